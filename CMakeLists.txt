@@ -1,0 +1,21 @@
+cmake_minimum_required(VERSION 3.25)
+project(Keelhold VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
+enable_testing()
+include(cmake/Dependencies.cmake)
+include(cmake/Layer.cmake)
+
+# In order of dependence: a folder uses only those before it.
+foreach(folder
+    src/base src/protocol src/ledger src/ordering src/recovery src/io src/client
+    src/vault src/replica src/warden src/host attack bench src/cli tests)
+  if(EXISTS ${CMAKE_SOURCE_DIR}/${folder}/CMakeLists.txt)
+    add_subdirectory(${folder})
+  endif()
+endforeach()

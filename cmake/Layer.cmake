@@ -1,0 +1,16 @@
+add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # GCC 12 reports these falsely inside the standard library once it has inlined enough.
+  add_compile_options(-Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow -Wno-restrict)
+endif()
+
+# keelhold_layer(name USES targets...): the library keelhold_<name>, made of this folder's sources except
+# main.cpp.
+function(keelhold_layer name)
+  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "USES")
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(keelhold_${name} STATIC ${sources})
+  target_include_directories(keelhold_${name} PUBLIC ${CMAKE_SOURCE_DIR}/src)
+  target_link_libraries(keelhold_${name} PUBLIC ${layer_USES})
+endfunction()

@@ -1,0 +1,1 @@
+keelhold_layer(base USES Boost::headers fmt::fmt OpenSSL::Crypto PkgConfig::sodium)

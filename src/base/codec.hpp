@@ -1,0 +1,197 @@
+#pragma once
+
+// The canonical encoding: every value has exactly one, so it can be hashed and signed.
+//
+//   integer, time      little-endian, full width       bool, enum   one byte, range-checked
+//   array of bytes     as it is                        struct       its fields in order
+//   vector, string     u32 count, then the elements    optional     bool, then the value
+//   variant            u8 index, then the alternative  shared_ptr   the value (never null)
+//
+// An enum says where it ends with a function `constexpr E highest(E)` beside it.
+
+#include <algorithm>
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <cstring>
+#include <optional>
+#include <type_traits>
+#include <variant>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+#include "base/time.hpp"
+
+namespace keelhold {
+
+static_assert(std::endian::native == std::endian::little);
+
+namespace codec {
+
+template <class T, template <class...> class Template>
+inline constexpr bool is_a = false;
+template <template <class...> class Template, class... Args>
+inline constexpr bool is_a<Template<Args...>, Template> = true;
+
+template <class T>
+inline constexpr bool is_byte_array = false;
+template <std::size_t size>
+inline constexpr bool is_byte_array<std::array<u8, size>> = true;
+
+template <class T>
+concept Raw = (std::is_integral_v<T> && !std::is_same_v<T, bool>) || is_byte_array<T> ||
+              std::is_same_v<T, Time> || std::is_same_v<T, Duration>;
+
+template <class T>
+concept ByteString = std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>;
+
+// `put(pointer, size)` receives the encoding piece by piece.
+template <class T, class Put>
+void write(const T& value, Put& put) {
+  if constexpr (Raw<T>) {
+    put(&value, sizeof value);
+  } else if constexpr (std::is_same_v<T, bool> || std::is_enum_v<T>) {
+    write(static_cast<u8>(value), put);
+  } else if constexpr (ByteString<T>) {
+    write(static_cast<u32>(value.size()), put);
+    if (!value.empty()) put(value.data(), value.size());
+  } else if constexpr (is_a<T, std::vector>) {
+    write(static_cast<u32>(value.size()), put);
+    for (const auto& element : value) write(element, put);
+  } else if constexpr (is_a<T, std::optional>) {
+    write(value.has_value(), put);
+    if (value) write(*value, put);
+  } else if constexpr (is_a<T, std::shared_ptr>) {
+    write(*value, put);
+  } else if constexpr (is_a<T, std::variant>) {
+    write(static_cast<u8>(value.index()), put);
+    std::visit([&](const auto& alternative) { write(alternative, put); }, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { write(field, put); });
+  }
+}
+
+// Reads untrusted bytes. What it allocates is bounded by a multiple of their size.
+class Reader {
+ public:
+  explicit Reader(ByteView input) : rest_(input), memory_left_(input.size() * memory_per_byte + 4 * kib) {}
+
+  bool at_end() const { return rest_.empty(); }
+
+  template <class T>
+  bool read(T& value) {
+    if constexpr (Raw<T>) {
+      return take(&value, sizeof value);
+    } else if constexpr (std::is_same_v<T, bool>) {
+      return read_small(value, 1);
+    } else if constexpr (std::is_enum_v<T>) {
+      return read_small(value, static_cast<u8>(highest(T{})));
+    } else if constexpr (ByteString<T>) {
+      return resize(value) && (value.empty() || take(value.data(), value.size()));
+    } else if constexpr (is_a<T, std::vector>) {
+      return resize(value) && std::all_of(value.begin(), value.end(), [&](auto& one) { return read(one); });
+    } else if constexpr (is_a<T, std::optional>) {
+      bool present = false;
+      value.reset();
+      return read(present) && (!present || read(value.emplace()));
+    } else if constexpr (is_a<T, std::shared_ptr>) {
+      if (!charge(sizeof(typename T::element_type))) return false;
+      auto pointee = std::make_shared<std::remove_const_t<typename T::element_type>>();
+      value = pointee;
+      return read(*pointee);
+    } else if constexpr (is_a<T, std::variant>) {
+      u8 index = 0;
+      return read(index) &&
+             read_alternative(value, index, std::make_index_sequence<std::variant_size_v<T>>{});
+    } else if constexpr (std::is_empty_v<T>) {
+      return true;
+    } else {
+      bool good = true;
+      boost::pfr::for_each_field(value, [&](auto& field) { good = good && read(field); });
+      return good;
+    }
+  }
+
+ private:
+  static constexpr std::size_t memory_per_byte = 64;
+
+  bool take(void* out, std::size_t size) {
+    if (rest_.size() < size) return false;
+    std::memcpy(out, rest_.data(), size);
+    rest_ = rest_.subspan(size);
+    return true;
+  }
+
+  bool charge(std::size_t memory) {
+    if (memory > memory_left_) return false;
+    memory_left_ -= memory;
+    return true;
+  }
+
+  template <class T>
+  bool read_small(T& value, u8 limit) {
+    u8 byte = 0;
+    if (!read(byte) || byte > limit) return false;
+    value = static_cast<T>(byte);
+    return true;
+  }
+
+  template <class T>
+  bool resize(T& sequence) {
+    u32 count = 0;
+    if (!read(count) || count > rest_.size() || !charge(count * sizeof(typename T::value_type))) return false;
+    sequence.resize(count);
+    return true;
+  }
+
+  template <class T, std::size_t... indexes>
+  bool read_alternative(T& value, u8 index, std::index_sequence<indexes...> /*all*/) {
+    return ((index == indexes && read(value.template emplace<indexes>())) || ...);
+  }
+
+  ByteView rest_;
+  std::size_t memory_left_;
+};
+
+}  // namespace codec
+
+template <class T>
+std::size_t encoded_size(const T& value) {
+  std::size_t total = 0;
+  auto count = [&](const void* /*data*/, std::size_t size) { total += size; };
+  codec::write(value, count);
+  return total;
+}
+
+// `out` must have room for encoded_size(value) bytes.
+template <class T>
+void encode_at(u8* out, const T& value) {
+  auto put = [&](const void* data, std::size_t size) {
+    std::memcpy(out, data, size);
+    out += size;
+  };
+  codec::write(value, put);
+}
+
+template <class T>
+void append_encoded(Bytes& out, const T& value) {
+  const std::size_t start = out.size();
+  out.resize(start + encoded_size(value));
+  encode_at(out.data() + start, value);
+}
+
+template <class T>
+Bytes encode(const T& value) {
+  Bytes out;
+  append_encoded(out, value);
+  return out;
+}
+
+template <class T>
+Expected<T> decode(ByteView input) {
+  T value{};
+  codec::Reader reader(input);
+  if (!reader.read(value) || !reader.at_end()) return failure("malformed encoding");
+  return value;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,43 @@
+#pragma once
+
+// Merkle trees in the shape of RFC 6962: the left subtree is the largest power of two that fits. A tree over
+// the roots of equal, power-of-two runs of leaves therefore has the same root as the tree over the leaves,
+// and a path is the path inside the run followed by the path above it.
+
+#include <optional>
+
+#include "base/hash.hpp"
+
+namespace keelhold {
+
+using MerklePath = std::vector<Digest>;  // siblings, from the leaf upwards
+
+// Leaves come from digest_of(), whose domains all start with a letter, so no leaf can pass for a node.
+Digest merkle_parent(const Digest& left, const Digest& right);
+
+// An append-only tree that can also speak for any earlier size of itself.
+class MerkleTree {
+ public:
+  void append(const Digest& leaf);
+
+  u64 size() const { return levels_.empty() ? 0 : levels_[0].size(); }
+  const Digest& leaf(u64 index) const { return levels_[0][index]; }
+
+  // The root of the first `count` leaves, followed by `last` if given. All zeros for no leaves.
+  Digest root(u64 count, const std::optional<Digest>& last = {}) const;
+  Digest root() const { return root(size()); }
+
+  // The path of leaf `index` in that same tree; `index == count` means `last`.
+  MerklePath path(u64 index, u64 count, const std::optional<Digest>& last = {}) const;
+  MerklePath path(u64 index) const { return path(index, size()); }
+
+ private:
+  Digest subtree(u64 begin, u64 end, u64 count, const std::optional<Digest>& last) const;
+
+  std::vector<std::vector<Digest>> levels_;  // levels_[k][i] covers leaves [i << k, (i + 1) << k)
+};
+
+// The root that `path` leads to, or nothing if it cannot be a path of leaf `index` among `count`.
+std::optional<Digest> merkle_root_from(const Digest& leaf, u64 index, u64 count, const MerklePath& path);
+
+}  // namespace keelhold

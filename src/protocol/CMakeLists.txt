@@ -1,0 +1,1 @@
+keelhold_layer(protocol USES keelhold_base)

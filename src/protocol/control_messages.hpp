@@ -1,0 +1,81 @@
+#pragma once
+
+// Between a host agent and a process that it started, over the process's standard input and output. Each
+// message is a u32 length and an encoding. The process exits when its input closes.
+
+#include "protocol/history_messages.hpp"
+#include "protocol/ordering_messages.hpp"
+
+namespace keelhold {
+
+// The process's first message.
+struct Born {
+  PublicKey key{};
+};
+
+// The answer to Born, once the warden has signed.
+struct Grant {
+  Lease lease;
+  // No process of this incarnation has held a lease before, so an empty disk has forgotten nothing.
+  bool first_start = false;
+  // For a vault.
+  SegmentRange range;
+  u64 copy_bytes_per_second = 0;
+};
+
+// A handover is near: send the gateways away, a few at a time. Zero calls that off.
+struct Drain {
+  Duration within{};
+};
+
+enum class ReplicaPhase : u8 {
+  fetching,     // a checkpoint
+  catching_up,  // on blocks, or asking peers about its own votes
+  ready,        // follows the blocks with its state on disk, and awaits its handover
+  voting,
+  retired,  // a later incarnation fills the seat
+  unfit,    // its log was lost, damaged or old: it will never vote, and must be replaced
+};
+constexpr ReplicaPhase highest(ReplicaPhase /*phase*/) {
+  return ReplicaPhase::unfit;
+}
+
+// What a replica's archive says of the sealed segments in its state.
+struct ArchiveReport {
+  SegmentNumber sealed = 0;
+  SegmentNumber safe_below = 0;  // 2f + 1 seats' vaults hold these
+  // Every sealed segment from `safe_below` on is synced on this disk, so a predecessor's may be wiped.
+  bool holds_the_rest = false;
+};
+
+struct ReplicaReport {
+  ReplicaPhase phase = ReplicaPhase::fetching;
+  Epoch epoch;
+  View view;
+  Seat leader = 0;
+  Height executed;
+  u64 journal_size = 0;
+  u32 pieces_fetched = 0;
+  u32 pieces_total = 0;
+  u32 callers = 0;
+  u64 view_changes = 0;
+  Duration leader_bound{};
+  std::optional<Time> first_vote;
+  ArchiveReport archive;
+  std::vector<Equivocation> evidence;  // at most one for each seat
+};
+
+struct VaultReport {
+  SegmentRange range;
+  // Below this the agreed list has segments. Nothing until f + 1 seats have vouched for the list.
+  std::optional<SegmentNumber> sealed;
+  SegmentNumber held_below = 0;  // all of the range below this is verified and synced
+  u64 bytes = 0;
+  u64 repaired = 0;
+};
+
+// Reports come ten times a second, and at once when a replica's phase changes.
+using FromProcess = std::variant<Born, ReplicaReport, VaultReport>;
+using ToProcess = std::variant<Grant, Drain>;
+
+}  // namespace keelhold

@@ -1,0 +1,94 @@
+#pragma once
+
+// Between a door and its callers: gateways, wardens and operators' tools. A caller believes only what it can
+// verify. The rest is advice, which can cost a door its callers and nothing more.
+
+#include "protocol/journal_entry.hpp"
+
+namespace keelhold {
+
+// A gateway's request must come over a connection that proved the same key.
+struct Submit {
+  Request request;
+};
+
+// Asks for a DoorStanding.
+struct Probe {
+  u64 query = 0;
+};
+
+// Up to `count` entries of the account's statement, from `start` backwards, proved against the journal as
+// it was at `journal_size`. Only for a gateway of the account's institution.
+struct WalkAccount {
+  u64 query = 0;
+  GatewayId gateway = 0;
+  AccountId account = 0;
+  Position start = 0;
+  u32 count = 0;
+  u64 journal_size = 0;
+};
+
+// The entry that decided one of the gateway's own ids.
+struct FindVerdict {
+  u64 query = 0;
+  GatewayId gateway = 0;
+  TransferId id = 0;
+  u64 journal_size = 0;
+};
+
+using ToDoor = std::variant<Submit, Probe, WalkAccount, FindVerdict>;
+
+enum class DoorState : u8 {
+  joining,  // not in the roster yet, or catching up
+  open,
+  leaving,  // still serves, but is about to be replaced: move to another door
+  closed,   // replaced, or unfit to vote
+};
+constexpr DoorState highest(DoorState /*state*/) {
+  return DoorState::closed;
+}
+
+// The first message on a connection, and sent again when `state` changes. A leaving door tells its callers a
+// few at a time. The lease's key must be the key that the connection proved.
+struct Greeting {
+  Lease lease;
+  DoorState state = DoorState::joining;
+};
+
+struct DoorStanding {
+  u64 query = 0;
+  DoorState state = DoorState::joining;
+  Seat leader = 0;
+  // The newest header that f + 1 seats attest: whether blocks advance.
+  std::optional<AttestedHeader> attested;
+  // The newest header on this replica's own disk, with its endorsement alone. Epochs and incarnations only
+  // grow, so a warden can count such headers from several seats even when their heights differ.
+  std::optional<AttestedHeader> synced;
+  // The replicas that this one is connected to.
+  std::vector<Lease> replicas;
+};
+
+enum class RefusalReason : u8 {
+  busy,          // shed before any work: send it again later
+  not_open,      // send it to another door
+  not_admitted,  // an unknown or revoked key, or a bad signature
+};
+constexpr RefusalReason highest(RefusalReason /*reason*/) {
+  return RefusalReason::not_admitted;
+}
+
+// This door will not answer the request. That is no verdict: it may have been, or yet be, executed.
+struct Refusal {
+  Digest request{};
+  RefusalReason reason = RefusalReason::busy;
+};
+
+// Answers WalkAccount or FindVerdict. It may stop short; empty means "not from here, not now".
+struct Entries {
+  u64 query = 0;
+  std::vector<ProvenEntry> entries;
+};
+
+using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries>;
+
+}  // namespace keelhold

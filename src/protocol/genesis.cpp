@@ -1,0 +1,57 @@
+#include "protocol/genesis.hpp"
+
+#include <limits>
+#include <set>
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+
+std::string to_string(const Address& address) {
+  const u32 ip = address.ip;
+  return fmt::format("{}.{}.{}.{}:{}", ip >> 24, (ip >> 16) & 255, (ip >> 8) & 255, ip & 255, address.port);
+}
+
+Expected<Cluster> Cluster::from(Genesis genesis) {
+  const std::size_t seats = genesis.seats.size();
+  if (seats < 4 || seats % 3 != 1 || seats > limits::seats) {
+    return failure("a cluster has 3f+1 replicas (4, 7, 10, ... {}), not {}", limits::seats, seats);
+  }
+  const std::set<PublicKey> operators(genesis.operators.begin(), genesis.operators.end());
+  if (operators.size() != genesis.operators.size()) return failure("two operators have the same key");
+  if (genesis.operator_threshold == 0 || genesis.operator_threshold > operators.size()) {
+    return failure("the operator threshold must be between 1 and {}", operators.size());
+  }
+  const Opening& opening = genesis.opening;
+  if (opening.institutions == 0) return failure("there must be at least one institution");
+  constexpr auto most_money = static_cast<Amount>(std::numeric_limits<std::int64_t>::max());
+  if (opening.accounts > 0 && opening.balance > most_money / opening.accounts) {
+    return failure("the opening balances add up to more than {}", most_money);
+  }
+  if (genesis.max_lease <= 0s || genesis.max_lease > 20min)
+    return failure("a lease lasts at most 20 minutes");
+  if (genesis.min_handover_gap < 0s || genesis.min_handover_gap > genesis.max_lease) {
+    return failure("the gap between handovers must be shorter than a lease");
+  }
+  if (genesis.segment_bits < 4 || genesis.segment_bits > 18) return failure("segment_bits must be 4 to 18");
+  if (genesis.checkpoint_blocks == 0 || genesis.checkpoint_operations == 0) {
+    return failure("checkpoint intervals must be positive");
+  }
+  return Cluster(std::move(genesis));
+}
+
+std::array<u8, 64> Cluster::signed_bytes(const Digest& subject) const {
+  std::array<u8, 64> bytes{};
+  std::ranges::copy(subject, std::ranges::copy(id_, bytes.begin()).out);
+  return bytes;
+}
+
+Signature Cluster::sign(const SigningKey& key, const Digest& subject) const {
+  return key.sign(signed_bytes(subject));
+}
+
+bool Cluster::verify(const PublicKey& key, const Digest& subject, const Signature& signature) const {
+  return verify_signature(key, signed_bytes(subject), signature);
+}
+
+}  // namespace keelhold

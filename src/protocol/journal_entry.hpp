@@ -1,0 +1,62 @@
+#pragma once
+
+#include "protocol/request.hpp"
+#include "protocol/result.hpp"
+
+namespace keelhold {
+
+enum class EntryKind : u8 {
+  transfer,  // a verdict, a decline too
+  void_ids,  // the gateway's ids [id, id + amount) never had a verdict and never will
+  funding,   // operators' order `id` created `amount` in `credit`
+  opening,   // operators' order `id` opened `amount` accounts from `credit` on, for institution `debit`
+};
+constexpr EntryKind highest(EntryKind /*kind*/) {
+  return EntryKind::opening;
+}
+
+// One leaf of the journal's Merkle tree; its index there is its position.
+struct JournalEntry {
+  static constexpr std::string_view domain = "keelhold/entry";
+  static constexpr std::size_t encoded_bytes = 78;
+
+  EntryKind kind = EntryKind::transfer;
+  Outcome outcome = Outcome::ok;
+  GatewayId gateway = 0;
+  TransferId id = 0;
+  AccountId debit = 0;
+  AccountId credit = 0;
+  Amount amount = 0;
+  Reference reference{};
+  Time time;
+  // The entry before this one that moved money in each account. A statement walks these.
+  Position previous_of_debit = no_position;
+  Position previous_of_credit = no_position;
+
+  bool operator==(const JournalEntry&) const = default;
+
+  // For an entry on `account`'s statement: the next older one.
+  Position previous_of(AccountId account) const {
+    return account == credit ? previous_of_credit : previous_of_debit;
+  }
+
+  // This entry is the last word on that id.
+  bool decides(GatewayId owner, TransferId wanted) const {
+    if (gateway != owner) return false;
+    if (kind == EntryKind::void_ids) return wanted >= id && wanted - id < amount;
+    return kind == EntryKind::transfer && wanted == id;
+  }
+};
+
+struct ProvenEntry {
+  Position position = 0;
+  JournalEntry entry;
+  MerklePath path;
+};
+
+inline bool is_included(const ProvenEntry& proven, const BlockHeader& header) {
+  return merkle_root_from(digest_of(proven.entry), proven.position, header.journal_size, proven.path) ==
+         header.journal_root;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace keelhold::limits {
+
+inline constexpr std::size_t seats = 31;
+
+inline constexpr std::size_t operations_per_request = 1024;
+// A transfer's id must be below its gateway's floor plus this.
+inline constexpr u64 id_window = 8192;
+inline constexpr std::size_t entries_per_query = 256;
+
+inline constexpr std::size_t batch_bytes = 256 * kib;
+// A lane's credit: how much of it may be unexecuted.
+inline constexpr std::size_t lane_batches = 32;
+inline constexpr std::size_t lane_bytes = 1 * mib;
+// A replica prepares height h only once it has executed h - pipeline_depth.
+inline constexpr u64 pipeline_depth = 8;
+
+inline constexpr std::size_t page_bytes = 64 * kib;
+
+inline constexpr std::size_t to_door_bytes = 64 * kib;
+inline constexpr std::size_t from_door_bytes = 1 * mib;
+inline constexpr std::size_t peer_message_bytes = 4 * mib;
+
+// How far a clock, a gateway's too, may be from true time. A clock that is further behind believes an ended
+// lease for that much longer; one that is further ahead refuses live leases early.
+inline constexpr Duration clock_skew = 2s;
+
+}  // namespace keelhold::limits

@@ -1,0 +1,97 @@
+#pragma once
+
+// Attesting, catching up and state transfer. These count from any f + 1 seats under live leases.
+
+#include "protocol/ordering_messages.hpp"
+#include "protocol/result.hpp"
+
+namespace keelhold {
+
+// Sent to every replica after each block.
+struct Attestation {
+  BlockHeader header;
+  Block block;
+  Signature signature{};
+};
+
+struct CheckpointName {
+  Height height;
+  Digest manifest{};
+
+  auto operator<=>(const CheckpointName&) const = default;
+};
+
+// The top of a checkpoint's hash tree. A piece is a run of pages.
+struct Manifest {
+  static constexpr std::string_view domain = "keelhold/manifest";
+
+  Height height;
+  std::vector<Digest> pieces;
+};
+
+// Sent on a beat. It doubles as the ping that the leader watch measures.
+struct Standing {
+  Time sent;
+  std::optional<Height> executed;  // nothing while the sender has no state
+  Height oldest_block;             // that it can still serve
+  std::vector<CheckpointName> checkpoints;
+};
+
+struct Echo {
+  Time sent;
+  Duration sync_time{};  // of the sender's log, lately
+};
+
+// Asks for attestations signed afresh, for executed blocks from `first` on.
+struct FetchAttestations {
+  Height first;
+};
+
+// Asks which blocks the peer has executed from `first` on. The link vouches for the reply.
+struct FetchBlocks {
+  Height first;
+};
+
+struct Blocks {
+  std::vector<Block> blocks;
+};
+
+// Asks for the batches that executed blocks took in, from `first` on.
+struct FetchContents {
+  Height first;
+};
+
+// One block's batches, in the order of execution. A large block takes several messages.
+struct Contents {
+  Height height;
+  std::vector<SharedBatch> batches;
+  bool ends_reply = false;
+};
+
+struct FetchManifest {
+  CheckpointName checkpoint;
+};
+
+struct FetchPiece {
+  CheckpointName checkpoint;
+  u32 index = 0;
+};
+
+struct Piece {
+  CheckpointName checkpoint;
+  u32 index = 0;
+  Bytes bytes;
+};
+
+// A replica that resumes on its own disk asks each peer for the newest vote of its own that the peer holds.
+struct RecallVote {};
+
+struct RecalledVote {
+  std::optional<SignedBallot> vote;
+};
+
+using RecoveryMessage =
+    std::variant<Attestation, Standing, Echo, FetchAttestations, FetchBlocks, Blocks, FetchContents, Contents,
+                 FetchManifest, Manifest, FetchPiece, Piece, RecallVote, RecalledVote>;
+
+}  // namespace keelhold

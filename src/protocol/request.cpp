@@ -1,0 +1,48 @@
+#include "protocol/request.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+bool is_signed(const Cluster& cluster, const GatewayRequest& request) {
+  const std::size_t count = request.order.operations.size();
+  return count >= 1 && count <= limits::operations_per_request &&
+         cluster.verify(request.order.key, digest_of(request.order), request.signature);
+}
+
+bool is_signed(const Cluster& cluster, const OperatorRequest& request) {
+  const Genesis& genesis = cluster.genesis();
+  if (request.signatures.size() < genesis.operator_threshold) return false;
+  const Digest subject = digest_of(request.order);
+  std::size_t lowest_unused = 0;
+  for (const auto& [index, signature] : request.signatures) {
+    if (index < lowest_unused || index >= genesis.operators.size()) return false;
+    if (!cluster.verify(genesis.operators[index], subject, signature)) return false;
+    lowest_unused = index + 1U;
+  }
+  return true;
+}
+
+bool is_signed(const Cluster& cluster, const HandoverRequest& request) {
+  return request.order.seat < cluster.seats() &&
+         cluster.verify(cluster.genesis().seats[request.order.seat].warden, digest_of(request.order),
+                        request.signature);
+}
+
+}  // namespace
+
+Digest request_digest(const Request& request) {
+  return std::visit([](const auto& kind) { return digest_of(kind.order); }, request);
+}
+
+bool is_authentic(const Cluster& cluster, const Request& request) {
+  return std::visit([&](const auto& kind) { return is_signed(cluster, kind); }, request);
+}
+
+std::size_t operation_count(const Request& request) {
+  const auto* from_gateway = std::get_if<GatewayRequest>(&request);
+  return from_gateway != nullptr ? from_gateway->order.operations.size() : 1;
+}
+
+}  // namespace keelhold

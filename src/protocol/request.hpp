@@ -1,0 +1,116 @@
+#pragma once
+
+// What can be asked of the cluster. Everything here is ordered, reads too.
+
+#include "protocol/genesis.hpp"
+
+namespace keelhold {
+
+using Reference = std::array<u8, 16>;
+using Nonce = std::array<u8, 16>;
+
+struct Transfer {
+  TransferId id = 0;  // from 1
+  AccountId debit = 0;
+  AccountId credit = 0;
+  Amount amount = 0;
+  Reference reference{};
+
+  bool operator==(const Transfer&) const = default;
+};
+
+// The balance, and where the account's statement starts.
+struct ReadAccount {
+  AccountId account = 0;
+};
+
+// The lowest id above every id of this gateway that has a verdict or is void.
+struct ReadNextId {};
+
+using Operation = std::variant<Transfer, ReadAccount, ReadNextId>;
+
+struct GatewayOrder {
+  static constexpr std::string_view domain = "keelhold/gateway-order";
+
+  GatewayId gateway = 0;
+  // Carried along so that a signature can be checked without state. Execution compares it with the ledger's.
+  PublicKey key{};
+  Nonce nonce{};  // fresh, so that no old result can answer this order
+  // The gateway awaits no id below this. Those that have no verdict by now are void.
+  TransferId floor = 0;
+  std::vector<Operation> operations;  // executed in order
+};
+
+struct GatewayRequest {
+  GatewayOrder order;
+  Signature signature{};
+};
+
+// Opens `count` empty accounts under the next free numbers. The result's value is the first.
+struct OpenAccounts {
+  InstitutionId institution = 0;
+  u32 count = 0;
+};
+
+// The only way to create money.
+struct FundAccount {
+  AccountId account = 0;
+  Amount amount = 0;
+  Reference reference{};
+};
+
+// Admits a new gateway under the next free number, or gives an old one a new key. Ids carry on.
+struct AdmitGateway {
+  GatewayId gateway = 0;
+  InstitutionId institution = 0;
+  PublicKey key{};
+};
+
+struct RevokeGateway {
+  GatewayId gateway = 0;
+};
+
+using OperatorAction = std::variant<OpenAccounts, FundAccount, AdmitGateway, RevokeGateway>;
+
+struct OperatorOrder {
+  static constexpr std::string_view domain = "keelhold/operator-order";
+
+  u64 serial = 0;  // 1, 2, 3, ...: each executes once, in this order
+  OperatorAction action;
+};
+
+struct OperatorSignature {
+  u16 index = 0;  // into Genesis::operators
+  Signature signature{};
+};
+
+struct OperatorRequest {
+  OperatorOrder order;
+  std::vector<OperatorSignature> signatures;  // by increasing index
+};
+
+// Does nothing unless `from` fills the seat, and `to` is greater.
+struct HandoverOrder {
+  static constexpr std::string_view domain = "keelhold/handover";
+
+  Seat seat = 0;
+  Incarnation from;
+  Incarnation to;
+};
+
+struct HandoverRequest {
+  HandoverOrder order;
+  Signature signature{};  // the seat's warden's
+};
+
+using Request = std::variant<GatewayRequest, OperatorRequest, HandoverRequest>;
+
+// The digest of the order: what is signed, and what a result names.
+Digest request_digest(const Request& request);
+
+// Within limits, and signed by whom it claims. Needs no state, so every replica at any height agrees.
+bool is_authentic(const Cluster& cluster, const Request& request);
+
+std::size_t operation_count(const Request& request);
+
+}  // namespace keelhold

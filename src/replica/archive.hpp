@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/files.hpp"
+#include "base/runtime.hpp"
+#include "ledger/ledger.hpp"
+#include "protocol/control_messages.hpp"
+#include "protocol/links.hpp"
+
+namespace keelhold {
+
+// A replica's dealings with history. It keeps each sealed segment on disk until 2f + 1 seats' vaults hold
+// it, fetches the ones that it should hold and lacks, tells vaults the agreed list, and proves old entries
+// to gateways. None of this ever delays a vote. Its files are named "segment-*".
+class Archive {
+ public:
+  Archive(const Cluster& cluster, const Identity& identity, Runtime& runtime, Files& files, PeerLinks& peers,
+          CallerLinks& callers);
+
+  // The replica has live state, from its disk or from peers, or has jumped to newer state. `ledger` stays
+  // valid until the next call.
+  void on_state(const Ledger& ledger);
+
+  // In order; again for the same segment when the log is replayed. The write is submitted to
+  // Queue::bulk_write before this returns, so a later checkpoint never reaches the disk before it.
+  void on_sealed(SealedSegment segment);
+
+  void on_peer_up(PeerId peer, const Lease& lease);
+  void on_peer_down(PeerId peer);
+  void on_message(PeerId peer, const HistoryMessage& message);
+
+  // The door has checked that the caller may see this. Each gets exactly one Entries in reply.
+  void on_query(CallerId caller, const WalkAccount& query);
+  void on_query(CallerId caller, const FindVerdict& query);
+
+  // Cheap when there is nothing to do. Returns when it next wants to be called.
+  Time poll();
+
+  ArchiveReport report() const;
+};
+
+}  // namespace keelhold
