@@ -1,5 +1,7 @@
 find_package(GTest REQUIRED)
 
+add_subdirectory(fakes)
+
 # tests/unit/<layer>/*.cpp becomes the program unit_<layer>, which tests the library keelhold_<layer>.
 file(GLOB folders CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
 foreach(folder ${folders})
@@ -7,6 +9,6 @@ foreach(folder ${folders})
   file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)
   add_executable(unit_${layer} ${sources})
   target_include_directories(unit_${layer} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(unit_${layer} PRIVATE keelhold_${layer} GTest::gmock_main)
+  target_link_libraries(unit_${layer} PRIVATE keelhold_${layer} keelhold_fakes GTest::gmock_main)
   add_test(NAME unit_${layer} COMMAND unit_${layer})
 endforeach()

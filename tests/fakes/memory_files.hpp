@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/files.hpp"
+#include "fakes/random.hpp"
+
+namespace keelhold::fakes {
+
+// A directory in memory that knows what has been synced, and can lose the rest.
+class MemoryFiles final : public Files {
+ public:
+  MemoryFiles();
+  MemoryFiles(const MemoryFiles&) = delete;
+  MemoryFiles& operator=(const MemoryFiles&) = delete;
+
+  Expected<std::shared_ptr<File>> create(const std::string& name) override;
+  Expected<std::shared_ptr<File>> open(const std::string& name) override;
+  Expected<std::vector<std::string>> list() override;
+  Expected<> rename(const std::string& from, const std::string& to) override;
+  Expected<> remove(const std::string& name) override;
+  Expected<> sync_names() override;
+
+  // Loses all that was not synced.
+  void cut_power();
+  // Keeps a random part of what was not synced: any sectors of any writes, and the earlier changes of names.
+  void cut_power(Random& random);
+
+  // After `changes` more writes, syncs or changes of names, every one fails until repair(). `on_failure`
+  // runs inside the first that does.
+  void fail_after(u64 changes, std::function<void()> on_failure = {});
+  void repair();
+
+  // The rest act from outside, and what they do is durable at once.
+  void wipe();
+  // Becomes what `other` holds now.
+  void copy_from(const MemoryFiles& other);
+  void put(const std::string& name, Bytes bytes);
+  // Null if there is no such file.
+  const Bytes* peek(const std::string& name) const;
+  // What would be left of it after cut_power().
+  const Bytes* peek_synced(const std::string& name) const;
+
+  std::vector<std::string> names() const;
+  u64 bytes_used() const;
+
+ private:
+  struct Inode;
+  struct Fuse;
+  class OpenFile;
+  using Names = std::map<std::string, std::shared_ptr<Inode>>;
+
+  struct NameChange {
+    std::string removed;
+    std::string added;
+    std::shared_ptr<Inode> inode;
+  };
+
+  static void apply(const NameChange& change, Names& names);
+  void change_names(NameChange change);
+
+  std::shared_ptr<Fuse> fuse_;
+  Names names_;
+  Names synced_names_;
+  std::vector<NameChange> unsynced_names_;
+};
+
+}  // namespace keelhold::fakes

@@ -1,0 +1,100 @@
+#include "fakes/test_cluster.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+constexpr u16 peer_port = 7000;
+constexpr u16 door_port = 7001;
+
+// 10.seat.role.host
+u32 host_ip(Seat seat, Role role, u16 host) {
+  return (10U << 24) | (u32{seat} << 16) | (static_cast<u32>(role) << 8) | (host + 1U);
+}
+
+Cluster make_cluster(const ClusterShape& shape) {
+  Genesis genesis{.operator_threshold = shape.operator_threshold,
+                  .opening = shape.opening,
+                  .max_lease = shape.max_lease,
+                  .min_handover_gap = shape.min_handover_gap,
+                  .segment_bits = shape.segment_bits,
+                  .checkpoint_blocks = shape.checkpoint_blocks,
+                  .checkpoint_operations = shape.checkpoint_operations};
+  for (u16 index = 0; index < shape.operators; ++index) {
+    genesis.operators.push_back(TestCluster::operator_key(index).public_key());
+  }
+  for (Seat seat = 0; seat < shape.seats; ++seat) {
+    SeatCharter& charter = genesis.seats.emplace_back();
+    charter.warden = TestCluster::warden_key(seat).public_key();
+    for (u16 host = 0; host < shape.replica_hosts; ++host) {
+      const u32 ip = host_ip(seat, Role::replica, host);
+      charter.replica_hosts.push_back({{ip, peer_port}, {ip, door_port}});
+    }
+    for (u16 host = 0; host < shape.vault_hosts; ++host) {
+      charter.vault_hosts.push_back({host_ip(seat, Role::vault, host), peer_port});
+    }
+  }
+  auto cluster = Cluster::from(std::move(genesis));
+  KEELHOLD_ASSERT(cluster.has_value());
+  return std::move(*cluster);
+}
+
+}  // namespace
+
+SigningKey test_key(std::string_view name, u64 number) {
+  return SigningKey(sha256({bytes_of(name), encode(number)}));
+}
+
+TestCluster::TestCluster(const ClusterShape& shape) : cluster_(make_cluster(shape)) {}
+
+std::vector<PublicKey> TestCluster::gateway_keys() const {
+  std::vector<PublicKey> keys;
+  for (GatewayId gateway = 0; gateway < cluster_.genesis().opening.gateways; ++gateway) {
+    keys.push_back(gateway_key(gateway).public_key());
+  }
+  return keys;
+}
+
+Identity TestCluster::identity(Seat seat, Role role, Incarnation incarnation, Time now) const {
+  const SeatCharter& charter = cluster_.genesis().seats[seat];
+  const u64 turn = (incarnation - 1).value;
+  const SigningKey key = test_key(fmt::format("process {} {} {}", seat, static_cast<int>(role), incarnation),
+                                  static_cast<u64>(now.time_since_epoch().count()));
+  const LeaseTerms terms{
+      .seat = seat,
+      .role = role,
+      .incarnation = incarnation,
+      .key = key.public_key(),
+      .addresses = role == Role::replica
+                       ? charter.replica_hosts[turn % charter.replica_hosts.size()]
+                       : HostAddresses{charter.vault_hosts[turn % charter.vault_hosts.size()]},
+      .expires = now + cluster_.genesis().max_lease};
+  return {key, grant_lease(cluster_, warden_key(seat), terms)};
+}
+
+AttestedHeader TestCluster::attest(const BlockHeader& header) const {
+  AttestedHeader attested{header};
+  for (Seat seat = 0; seat < cluster_.weak_quorum(); ++seat) {
+    attested.endorsements.push_back(identity(seat).endorse(cluster_, digest_of(header)));
+  }
+  return attested;
+}
+
+GatewayRequest TestCluster::request(GatewayId gateway, std::vector<Operation> operations, TransferId floor) {
+  const SigningKey key = gateway_key(gateway);
+  const GatewayOrder order{gateway, key.public_key(), nonces_.bytes<16>(), floor, std::move(operations)};
+  return {order, cluster_.sign(key, digest_of(order))};
+}
+
+OperatorRequest TestCluster::request(const OperatorOrder& order) const {
+  OperatorRequest signed_order{order};
+  for (u16 index = 0; index < cluster_.genesis().operator_threshold; ++index) {
+    signed_order.signatures.push_back({index, cluster_.sign(operator_key(index), digest_of(order))});
+  }
+  return signed_order;
+}
+
+HandoverRequest TestCluster::request(const HandoverOrder& order) const {
+  return {order, cluster_.sign(warden_key(order.seat), digest_of(order))};
+}
+
+}  // namespace keelhold::fakes

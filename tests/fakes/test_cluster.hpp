@@ -1,0 +1,56 @@
+#pragma once
+
+#include "fakes/scheduler.hpp"
+#include "protocol/lease.hpp"
+#include "protocol/request.hpp"
+#include "protocol/result.hpp"
+
+namespace keelhold::fakes {
+
+struct ClusterShape {
+  Seat seats = 4;
+  u16 replica_hosts = 3;  // of each seat
+  u16 vault_hosts = 3;
+  u16 operators = 3;
+  u16 operator_threshold = 2;
+  Opening opening{.accounts = 16, .gateways = 4, .institutions = 2, .balance = 1000};
+  Duration max_lease = 20min;
+  Duration min_handover_gap = 1s;
+  u8 segment_bits = 4;
+  u64 checkpoint_blocks = 16;
+  u64 checkpoint_operations = 256;
+};
+
+// The same name and number always give the same key.
+SigningKey test_key(std::string_view name, u64 number = 0);
+
+// A genesis together with every key behind it.
+class TestCluster {
+ public:
+  explicit TestCluster(const ClusterShape& shape = {});
+
+  const Cluster& cluster() const { return cluster_; }
+
+  static SigningKey warden_key(Seat seat) { return test_key("warden", seat); }
+  static SigningKey operator_key(u16 index) { return test_key("operator", index); }
+  static SigningKey gateway_key(GatewayId gateway) { return test_key("gateway", gateway); }
+  std::vector<PublicKey> gateway_keys() const;
+
+  // A process under the longest lease from `now`. Its key and its host follow from the arguments.
+  Identity identity(Seat seat, Role role = Role::replica, Incarnation incarnation = {1},
+                    Time now = start_of_time) const;
+
+  // Endorsed by the first f + 1 seats' identity().
+  AttestedHeader attest(const BlockHeader& header) const;
+
+  // Each call takes a new nonce.
+  GatewayRequest request(GatewayId gateway, std::vector<Operation> operations, TransferId floor = 1);
+  OperatorRequest request(const OperatorOrder& order) const;
+  HandoverRequest request(const HandoverOrder& order) const;
+
+ private:
+  Cluster cluster_;
+  Random nonces_{0};
+};
+
+}  // namespace keelhold::fakes
