@@ -1,0 +1,12 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(keelhold ${sources})
+foreach(layer io ledger ordering recovery client vault replica warden host bench)
+  if(TARGET keelhold_${layer})
+    target_link_libraries(keelhold PRIVATE keelhold_${layer})
+  endif()
+endforeach()
+target_link_libraries(keelhold PRIVATE nlohmann_json::nlohmann_json)
+target_include_directories(keelhold PRIVATE ${CMAKE_SOURCE_DIR})
+target_compile_definitions(keelhold PRIVATE KEELHOLD_VERSION="${PROJECT_VERSION}")
+# These two take longer to parse than any command does to compile.
+target_precompile_headers(keelhold PRIVATE <CLI/CLI.hpp> <nlohmann/json.hpp>)

@@ -1,0 +1,28 @@
+#pragma once
+
+// The small files that programs are started with.
+
+#include <filesystem>
+
+#include "protocol/genesis.hpp"
+
+namespace keelhold {
+
+Expected<Bytes> load_file(const std::filesystem::path& path, std::size_t max_bytes);
+
+enum class Readers : u8 { owner, everyone };
+
+// Creates missing directories. After a power cut the file holds all of `bytes`, or what it held before.
+Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers);
+
+Expected<Cluster> load_cluster(const std::filesystem::path& genesis_file);
+
+// A key file holds 32-byte seeds back to back.
+Expected<std::vector<KeySeed>> load_key_seeds(const std::filesystem::path& path);
+Expected<SigningKey> load_key(const std::filesystem::path& path, std::size_t index = 0);
+Expected<> store_key_seeds(const std::filesystem::path& path, std::span<const KeySeed> seeds);
+
+// "127.0.0.1:7000"
+Expected<Address> parse_address(std::string_view text);
+
+}  // namespace keelhold

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "io/event_loop.hpp"
+#include "io/frames.hpp"
+#include "io/session.hpp"
+
+namespace keelhold {
+
+// Frames over a session. What is sent in one turn of the loop goes out in one write. Destroying it hangs up.
+class Connection {
+ public:
+  Connection(EventLoop& loop, Session session, FrameLimits limits, FrameHandlers handlers);
+  Connection(const Connection&) = delete;
+  ~Connection();
+
+  // False, and nothing of it is sent, if the send queue is full or the connection has ended.
+  bool send(ByteView frame);
+
+  // While not reading, the other end is held back by TCP. Frames that were already read still arrive.
+  void set_reading(bool reading);
+
+  // Memory held for frames that are partly received or not yet written.
+  std::size_t buffered_bytes() const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "io/logic_loop.hpp"
+#include "protocol/links.hpp"
+
+namespace keelhold {
+
+struct DoorLimits {
+  std::size_t threads = 2;
+  std::size_t connections = 16'000;  // lowered to fit the limit on open files
+  std::size_t connections_per_key = 8;
+};
+
+// The network side of a door. Reading, decoding, encoding and writing happen on its own threads.
+class DoorServer final : public CallerLinks {
+ public:
+  // `loop` outlives the server.
+  static Expected<std::unique_ptr<DoorServer>> open(LogicLoop& loop, const Address& address,
+                                                    const SigningKey& key, DoorLimits limits = {});
+  ~DoorServer() override;
+
+  // Starts taking callers. `logic` is called on `loop`.
+  void start(CallerLogic& logic);
+
+  const Address& address() const;
+
+  void send(CallerId caller, FromDoor message) override;
+  // What was sent before still goes out if it can at once. on_caller_down() follows, as for any other end.
+  void close(CallerId caller) override;
+
+ private:
+  struct State;
+  explicit DoorServer(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace keelhold

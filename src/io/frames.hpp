@@ -1,0 +1,45 @@
+#pragma once
+
+// A frame is a u32 length and that many bytes.
+
+#include <functional>
+#include <optional>
+
+#include "base/bytes.hpp"
+#include "base/error.hpp"
+
+namespace keelhold {
+
+struct FrameLimits {
+  std::size_t frame_bytes = 0;       // a longer incoming frame ends the connection
+  std::size_t send_queue_bytes = 0;  // no frame is accepted while this much waits
+};
+
+// Never called from a constructor or from send().
+struct FrameHandlers {
+  std::function<void(ByteView frame)> on_frame;  // the view ends with the call
+  std::function<void(const Error& reason)> on_closed;
+};
+
+void append_frame(Bytes& out, ByteView frame);
+
+// Cuts a stream into frames. It holds memory only for bytes of an unfinished frame that have really arrived.
+class FrameReader {
+ public:
+  explicit FrameReader(std::size_t max_frame_bytes) : max_frame_bytes_(max_frame_bytes) {}
+
+  // Takes the next frame from the front of `input`. Gives nothing once `input` is used up: what there was of
+  // a frame is then kept for the next call. The view is valid until the next call.
+  Expected<std::optional<ByteView>> next(ByteView& input);
+
+  std::size_t buffered_bytes() const { return partial_.capacity(); }
+
+ private:
+  bool fill_to(std::size_t size, ByteView& input);
+
+  std::size_t max_frame_bytes_;
+  Bytes partial_;
+  bool partial_was_given_ = false;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "io/event_loop.hpp"
+#include "io/session.hpp"
+
+namespace keelhold {
+
+// Background threads for handshakes, so that a wave of them delays no established connection. One is enough
+// for a process. Any thread may use it; it must outlive its dials and listeners.
+class Handshaker {
+ public:
+  // For connecting and proving keys together.
+  static constexpr Duration deadline = 5s;
+
+  explicit Handshaker(std::size_t threads = 1);
+  ~Handshaker();
+
+ private:
+  friend class Dial;
+  friend class Listener;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// One attempt to connect. `on_done` is called once, on `loop`, never from the constructor.
+class Dial {
+ public:
+  Dial(EventLoop& loop, Handshaker& handshaker, const Address& address, const Credentials& credentials,
+       std::function<void(Expected<Session>)> on_done);
+  Dial(const Dial&) = delete;
+  ~Dial();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+// Accepts connections, and calls `on_session` on `loop` for each whose key is proved. Of those that have
+// proved nothing yet it keeps a bounded number, and drops the oldest to make room.
+class Listener {
+ public:
+  // Port 0 picks a free one.
+  static Expected<std::unique_ptr<Listener>> open(EventLoop& loop, Handshaker& handshaker,
+                                                  const Address& address, const Credentials& credentials,
+                                                  std::function<void(Session)> on_session);
+  Listener(const Listener&) = delete;
+  ~Listener();
+
+  const Address& address() const;
+
+ private:
+  struct State;
+  explicit Listener(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/runtime.hpp"
+#include "io/event_loop.hpp"
+#include "io/log.hpp"
+
+namespace keelhold {
+
+// The loop of a thread that runs pure logic, and that logic's Runtime. Workers start when first needed, so
+// it is cheap to have several.
+class LogicLoop final : public EventLoop, public Runtime {
+ public:
+  // `name` appears in every line of the log.
+  explicit LogicLoop(const std::string& name, std::size_t compute_threads = available_cores());
+
+  Time now() override { return EventLoop::now(); }
+  // Fit for nonces.
+  u64 random() override;
+  void submit(Queue queue, std::function<void()> work, std::function<void()> done) override;
+  // Any thread may call these two.
+  void log(Severity severity, std::string_view line) override { log_.write(severity, line); }
+  [[noreturn]] void halt(const Error& reason) override;
+
+  [[noreturn]] void exit(int status, std::string_view reason) { log_.exit(status, reason); }
+
+  using EventLoop::run;
+  using Runtime::run;
+
+ private:
+  static constexpr std::size_t bulk_read_threads = 4;
+
+  WorkerPool& pool_of(Queue queue);
+
+  Log log_;
+  std::array<u64, 32> random_words_{};
+  std::size_t random_words_left_ = 0;
+  WorkerPool compute_;
+  WorkerPool log_writer_{"log", Priority::normal, 1};
+  WorkerPool bulk_writer_{"bulk-write", Priority::background, 1};
+  WorkerPool bulk_readers_{"bulk-read", Priority::background, bulk_read_threads};
+};
+
+}  // namespace keelhold

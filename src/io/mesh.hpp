@@ -1,0 +1,28 @@
+#pragma once
+
+#include "io/logic_loop.hpp"
+#include "protocol/links.hpp"
+
+namespace keelhold {
+
+// One process's links to every other replica and vault shard that holds a live lease.
+class Mesh final : public PeerLinks {
+ public:
+  // Listens on the lease's peers address. `loop` and `cluster` outlive the mesh.
+  static Expected<std::unique_ptr<Mesh>> open(LogicLoop& loop, const Cluster& cluster,
+                                              const Identity& identity);
+  ~Mesh() override;
+
+  // Starts linking. `logic` is called on `loop`, whose poll function must call its poll().
+  void start(PeerLogic& logic);
+
+  void send(std::span<const PeerId> peers, const PeerMessage& message) override;
+
+ private:
+  struct State;
+  explicit Mesh(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace keelhold {
+
+enum class Priority : u8 { normal, background };
+
+// That this process may run on.
+std::size_t available_cores();
+
+// `name` shows in profilers. The thread blocks all signals, so they go to the main thread.
+std::thread start_thread(std::string name, Priority priority, std::function<void()> body);
+
+// Starts jobs in order, on up to `max_threads` threads that are made when first needed.
+class WorkerPool {
+ public:
+  WorkerPool(std::string name, Priority priority, std::size_t max_threads);
+  // Waits for the jobs that are running, and drops the rest.
+  ~WorkerPool();
+
+  void submit(std::function<void()> job);
+
+ private:
+  void work();
+
+  const std::string name_;
+  const Priority priority_;
+  const std::size_t max_threads_;
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<std::function<void()>> jobs_;
+  std::vector<std::thread> threads_;
+  std::size_t idle_ = 0;
+  bool stopping_ = false;
+};
+
+}  // namespace keelhold
