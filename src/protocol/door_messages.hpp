@@ -4,6 +4,7 @@
 // verify. The rest is advice, which can cost a door its callers and nothing more.
 
 #include "protocol/journal_entry.hpp"
+#include "protocol/ordering_messages.hpp"
 
 namespace keelhold {
 
@@ -66,6 +67,8 @@ struct DoorStanding {
   std::optional<AttestedHeader> synced;
   // The replicas that this one is connected to.
   std::vector<Lease> replicas;
+  // At most one for each seat. The accused will not tell its own warden, so every door does.
+  std::vector<Equivocation> evidence;
 };
 
 enum class RefusalReason : u8 {

@@ -1,0 +1,1 @@
+keelhold_layer(host USES keelhold_protocol)

@@ -1,0 +1,167 @@
+#include "host/agent.hpp"
+
+#include <utility>
+
+#include "base/overloaded.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration busy_beat = 100ms;
+constexpr Duration idle_beat = 500ms;
+constexpr Duration longest_wait_for_lease = 30s;
+// A longer gap between polls means that the whole host stood still, which says nothing about a process.
+constexpr Duration own_pause = 1s;
+
+}  // namespace
+
+Agent::Agent(Bay bays, Runtime& runtime, Machine& machine)
+    : bay_count_(bays), runtime_(runtime), machine_(machine), last_poll_(runtime.now()) {
+  for (Bay bay = 0; bay < bays; ++bay) {
+    if (!machine.is_empty(bay)) bays_[bay].empty = false;
+  }
+}
+
+void Agent::on_warden_message(const ToAgent& message) {
+  std::visit(Overloaded{[&](const BayOrder& order) { on_order(order); },
+                        [&](const Relay& relay) { on_relay(relay); }},
+             message);
+}
+
+void Agent::on_order(const BayOrder& order) {
+  if (order.bay >= bay_count_) return;
+  BayState& state = bays_[order.bay];
+  if (order.serial <= state.serial) return;
+  state.serial = order.serial;
+  state.pending = order;
+  news_ = true;
+}
+
+void Agent::on_relay(const Relay& relay) {
+  Process* process = process_in(relay.bay);
+  if (process == nullptr || process->serial != relay.serial) return;
+  if (const auto* grant = std::get_if<Grant>(&relay.message)) {
+    if (process->report.granted || process->report.key != grant->lease.terms.key) return;
+    process->report.granted = true;
+    process->heard = runtime_.now();
+    process->deadline = grant->lease.terms.expires;
+  } else {
+    if (!process->report.granted) return;
+    process->report.draining = std::get<Drain>(relay.message).within > 0s;
+  }
+  machine_.tell(relay.bay, relay.message);
+  news_ = true;
+}
+
+void Agent::on_process_message(Bay bay, FromProcess message) {
+  Process* process = process_in(bay);
+  if (process == nullptr) return;
+  process->heard = runtime_.now();
+  ProcessReport& known = process->report;
+  std::visit(Overloaded{[&](const Born& born) {
+                          if (known.key) return;
+                          known.key = born.key;
+                          known.pid = machine_.pid(bay);
+                          news_ = true;
+                        },
+                        [&](ReplicaReport& report) {
+                          if (report.evidence.size() > limits::seats) report.evidence.clear();
+                          news_ = news_ || !known.replica || known.replica->phase != report.phase;
+                          known.replica = std::move(report);
+                        },
+                        [&](const VaultReport& report) { known.vault = report; }},
+             message);
+}
+
+void Agent::on_exit(Bay bay, std::string reason) {
+  BayState& state = bays_[bay];
+  if (state.process && !state.process->killed) {
+    runtime_.warn("the process in bay {} ended: {}", bay, reason);
+    state.trouble = std::move(reason);
+  }
+  state.process.reset();
+  news_ = true;
+}
+
+void Agent::on_wiped(Bay bay, const Expected<>& outcome) {
+  BayState& state = bays_[bay];
+  state.wiping = false;
+  state.empty = outcome.has_value();
+  if (!outcome) state.trouble = outcome.error().message;
+  runtime_.info("bay {}: {}", bay, outcome ? "wiped" : state.trouble);
+  news_ = true;
+}
+
+Time Agent::poll() {
+  const Time now = runtime_.now();
+  const bool was_paused = now - std::exchange(last_poll_, now) > own_pause;
+  bool running = false;
+  Time wake = never;
+  for (auto& [bay, state] : bays_) {
+    if (state.process && now >= state.process->deadline) {
+      kill(bay, state, state.process->report.granted ? "its lease ended" : "it got no lease");
+    }
+    if (state.pending) carry_out(bay, state);
+    if (!state.process) continue;
+    running = true;
+    if (was_paused) state.process->heard = now;
+    if (!state.process->killed) wake = std::min(wake, state.process->deadline);
+  }
+  if (std::exchange(news_, false) || now >= next_report_) {
+    machine_.report_to_warden(report(now));
+    next_report_ = now + (running ? busy_beat : idle_beat);
+  }
+  return std::min(wake, next_report_);
+}
+
+Agent::Process* Agent::process_in(Bay bay) {
+  const auto found = bays_.find(bay);
+  if (found == bays_.end() || !found->second.process || found->second.process->killed) return nullptr;
+  return &*found->second.process;
+}
+
+void Agent::kill(Bay bay, BayState& state, std::string_view why) {
+  if (std::exchange(state.process->killed, true)) return;
+  runtime_.info("killing the process in bay {}: {}", bay, why);
+  state.trouble = why;
+  machine_.kill(bay);
+}
+
+// Every order waits until the bay's process is gone, so a disk never has two.
+void Agent::carry_out(Bay bay, BayState& state) {
+  if (state.process) return kill(bay, state, "the warden ordered it");
+  if (state.wiping) return;
+  const BayOrder order = *std::exchange(state.pending, std::nullopt);
+  state.trouble.clear();
+  news_ = true;
+  if (const auto* start = std::get_if<Start>(&order.action)) {
+    const auto image = machine_.start(bay, start->variant);
+    if (!image) {
+      state.trouble = image.error().message;
+      return runtime_.warn("cannot start {} in bay {}: {}", start->variant, bay, state.trouble);
+    }
+    runtime_.info("started {} in bay {}", start->variant, bay);
+    const Time now = runtime_.now();
+    state.empty = false;
+    state.process = Process{order.serial, {.image = *image}, now, now + longest_wait_for_lease};
+  } else if (std::holds_alternative<Wipe>(order.action)) {
+    state.wiping = true;
+    machine_.wipe(bay);
+  }
+}
+
+AgentReport Agent::report(Time now) {
+  AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}};
+  for (const auto& [bay, state] : bays_) {
+    BayReport& entry = report.bays.emplace_back(
+        BayReport{bay, state.serial, state.pending || state.wiping, state.empty, {}, state.trouble});
+    if (state.process && state.process->serial == state.serial) {
+      entry.process = state.process->report;
+      entry.process->silent_for = std::max(now - state.process->heard, Duration{0});
+    }
+  }
+  return report;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "base/runtime.hpp"
+#include "protocol/agent_messages.hpp"
+
+namespace keelhold {
+
+// All that an agent can do to its host. No call may raise one of the Agent's events before it returns.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  virtual std::vector<std::string> approved_variants() = 0;
+  virtual bool has_sandbox() = 0;
+  virtual bool is_empty(Bay bay) = 0;
+
+  // Nothing runs in the bay. Returns the image's digest. Agent::on_exit follows, sooner or later.
+  virtual Expected<Digest> start(Bay bay, const std::string& variant) = 0;
+  // Of a process that has been born.
+  virtual u32 pid(Bay bay) = 0;
+  virtual void tell(Bay bay, const ToProcess& message) = 0;
+  virtual void kill(Bay bay) = 0;
+  // Nothing runs in the bay. Agent::on_wiped follows.
+  virtual void wipe(Bay bay) = 0;
+
+  // Lost if the warden is not connected.
+  virtual void report_to_warden(const AgentReport& report) = 0;
+};
+
+// A host's agent, without any I/O. It remembers nothing across a restart, because its processes die with it.
+class Agent {
+ public:
+  Agent(Bay bays, Runtime& runtime, Machine& machine);
+
+  void on_warden_up() { news_ = true; }
+  void on_warden_message(const ToAgent& message);
+
+  void on_process_message(Bay bay, FromProcess message);
+  void on_exit(Bay bay, std::string reason);
+  void on_wiped(Bay bay, const Expected<>& outcome);
+
+  // Called after every run of events, and no later than the time that it returns.
+  Time poll();
+
+ private:
+  struct Process {
+    u64 serial = 0;
+    ProcessReport report;
+    Time heard;
+    Time deadline;  // the end of its lease, or of the wait for one
+    bool killed = false;
+  };
+
+  struct BayState {
+    u64 serial = 0;
+    std::optional<BayOrder> pending;
+    std::optional<Process> process;
+    bool wiping = false;
+    bool empty = true;
+    std::string trouble;
+  };
+
+  void on_order(const BayOrder& order);
+  void on_relay(const Relay& relay);
+  Process* process_in(Bay bay);
+  void kill(Bay bay, BayState& state, std::string_view why);
+  void carry_out(Bay bay, BayState& state);
+  AgentReport report(Time now);
+
+  Bay bay_count_;
+  Runtime& runtime_;
+  Machine& machine_;
+  std::map<Bay, BayState> bays_;
+  bool news_ = true;
+  Time next_report_;
+  Time last_poll_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,67 @@
+#pragma once
+
+// Between a warden and the host agents of its seat, over an ordered stream that may break at any time.
+// Every order may be repeated, and every report says all there is to say, so neither side replays anything.
+
+#include "protocol/control_messages.hpp"
+
+namespace keelhold {
+
+// A bay is room on a host for one disk and the one process that runs on it.
+using Bay = u16;
+
+// Kills what runs in the bay, then starts an approved image on the disk as it is.
+struct Start {
+  std::string variant;
+};
+
+struct Kill {};
+
+// Kills what runs in the bay, then empties the disk.
+struct Wipe {};
+
+// An agent ignores an order unless `serial` is above that of the last that it took for the bay.
+struct BayOrder {
+  Bay bay = 0;
+  u64 serial = 0;
+  std::variant<Start, Kill, Wipe> action;
+};
+
+// For the process that order `serial` started, if it still runs.
+struct Relay {
+  Bay bay = 0;
+  u64 serial = 0;
+  ToProcess message;
+};
+
+using ToAgent = std::variant<BayOrder, Relay>;
+
+struct ProcessReport {
+  Digest image{};
+  u32 pid = 0;                   // as seen from outside the sandbox
+  std::optional<PublicKey> key;  // once it is born
+  bool granted = false;
+  bool draining = false;
+  Duration silent_for{};  // since its last message, or its start
+  // Its own latest word.
+  std::optional<ReplicaReport> replica;
+  std::optional<VaultReport> vault;
+};
+
+struct BayReport {
+  Bay bay = 0;
+  u64 serial = 0;     // of the last order taken; 0 if none since the agent started
+  bool busy = false;  // still carrying that order out
+  bool empty = true;
+  std::optional<ProcessReport> process;
+  std::string trouble;  // why the last process ended, or the last order failed
+};
+
+// Sent on a beat, and at once when anything but a process's routine report changes.
+struct AgentReport {
+  std::vector<std::string> variants;  // those that the operators approve
+  bool sandboxed = false;
+  std::vector<BayReport> bays;  // leaves out empty bays that have had no order
+};
+
+}  // namespace keelhold

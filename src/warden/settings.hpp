@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/agent_messages.hpp"
+
+namespace keelhold {
+
+using HostId = u16;  // into WardenSettings::hosts
+
+// One machine of a seat's pool.
+struct PoolHost {
+  std::string name;
+  Role role = Role::replica;
+  HostAddresses addresses;  // of bay 0; bay k's ports are k higher
+  Bay bays = 1;
+
+  HostAddresses addresses_of(Bay bay) const;
+};
+
+struct Place {
+  HostId host = 0;
+  Bay bay = 0;
+
+  auto operator<=>(const Place&) const = default;
+};
+
+struct WardenSettings {
+  Seat seat = 0;
+  // Hosts may be added at the end, never removed or reordered: the warden's state names them by number.
+  std::vector<PoolHost> hosts;
+
+  // All wardens of a cluster share these two, and need no other agreement.
+  Duration period = 16min;
+  Time origin;  // seat s has its first turn (s + 1) / seats of a period after this
+
+  // Kills a replica before its successor starts. That uses up one of the f faults while it lasts.
+  bool kill_first = false;
+
+  SegmentNumber shard_segments = 400;  // shard i keeps [i, i + 1) times this; fixed for a cluster's life
+  u64 copy_bytes_per_second = 0;       // for each shard; 0 is no limit
+
+  SegmentRange range_of(u32 shard) const { return {shard * shard_segments, (shard + 1) * shard_segments}; }
+
+  // Where the first incarnation, and the first copy of a shard, are put before the warden ever runs: on
+  // the first replica host, and round the vault hosts in turn.
+  Place first_replica_place() const;
+  Place first_shard_place(u32 shard) const;
+};
+
+// Refuses settings that cannot keep the promise of a rebuild every 20 minutes, and says why.
+Expected<> check_settings(const Cluster& cluster, const WardenSettings& settings);
+Expected<> check_period(Duration period, Seat seats);
+
+}  // namespace keelhold

@@ -1,0 +1,53 @@
+#pragma once
+
+// What a warden tells operators. Nothing acts on it.
+
+#include "warden/settings.hpp"
+
+namespace keelhold {
+
+struct DiskStatus {
+  Incarnation incarnation;
+  Place place;
+  std::string variant;
+  u32 pid = 0;  // 0 unless a process runs on it under a lease
+  Time created;
+  std::optional<Time> lease_ends;
+  u32 shard = 0;
+  // The process's own word.
+  std::optional<ReplicaReport> replica;
+  std::optional<VaultReport> vault;
+};
+
+struct Alarm {
+  std::string name;  // one of those in docs/operating.md
+  std::string detail;
+};
+
+struct WardenStatus {
+  Seat seat = 0;
+  Epoch epoch;  // attested, as is the journal's size
+  u64 journal_size = 0;
+
+  DiskStatus incumbent;                 // the incarnation in the roster
+  std::optional<DiskStatus> successor;  // during a rebuild
+  std::vector<DiskStatus> kept;         // replaced or abandoned, and not wiped yet
+  std::string rebuild_reason;           // empty unless a rebuild is under way
+  std::string rebuild_step;
+  Time next_turn;
+  u64 rebuilds = 0;
+  u64 resumes = 0;
+  std::optional<Duration> last_rebuild;  // from the start of the process to its first vote
+
+  std::vector<DiskStatus> shards;  // by shard; two copies of one while it is rebuilt, the older first
+  u64 shard_rebuilds = 0;
+  u64 history_bytes = 0;
+  bool history_complete = false;
+
+  // How long a seat that was broken into may count as faulty: see docs/rebuilds.md.
+  Duration window_of_vulnerability{};
+  std::vector<Alarm> alarms;
+  std::vector<Equivocation> evidence;  // verified; the newest against each seat
+};
+
+}  // namespace keelhold

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/files.hpp"
+#include "base/runtime.hpp"
+#include "warden/links.hpp"
+#include "warden/status.hpp"
+
+namespace keelhold {
+
+// Writes a new warden's state, once: the first incarnation's disk and the first `shards` vault shards are in
+// their first places (see WardenSettings), and nothing has held a lease. A shard's disk may be empty.
+Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& files);
+
+// A seat's warden, without any I/O. Each poll decides, saves what it decided, and only then acts, and every
+// action follows from the saved state, so it may be killed at any moment.
+class Warden {
+ public:
+  // Fails on bad settings, and on a missing or damaged state: a warden that has forgotten what it signed
+  // must not sign. Everything passed by reference outlives the warden. A pool without vault hosts keeps no
+  // history.
+  static Expected<std::unique_ptr<Warden>> open(const Cluster& cluster, WardenSettings settings,
+                                                const SigningKey& key, Runtime& runtime, Files& files,
+                                                WardenLinks& links);
+  ~Warden();
+
+  void on_agent_report(HostId host, AgentReport report);
+  void on_door_message(const Address& door, const FromDoor& message);
+
+  // Brings the seat's rebuild forward. It is on disk once is_saved().
+  void rebuild_now();
+  bool is_saved() const;
+
+  // Called after every run of events and finished jobs, and no later than the time that it returns.
+  Time poll();
+
+  WardenStatus status() const;
+
+ private:
+  struct Parts;
+
+  explicit Warden(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+// As much as a warden's saved state tells, for when the warden itself does not answer.
+Expected<WardenStatus> saved_status(const WardenSettings& settings, Files& files);
+
+}  // namespace keelhold
