@@ -37,7 +37,15 @@ struct FindVerdict {
   u64 journal_size = 0;
 };
 
-using ToDoor = std::variant<Submit, Probe, WalkAccount, FindVerdict>;
+// Up to `count` entries from `start` on, for an auditor. Only for an operator's key. A reply never crosses a
+// multiple of limits::entries_per_slice or the end of a segment, so ask for aligned runs, a few at a time.
+struct ReadJournal {
+  u64 query = 0;
+  Position start = 0;
+  u32 count = 0;
+};
+
+using ToDoor = std::variant<Submit, Probe, WalkAccount, FindVerdict, ReadJournal>;
 
 enum class DoorState : u8 {
   joining,  // not in the roster yet, or catching up
@@ -92,6 +100,14 @@ struct Entries {
   std::vector<ProvenEntry> entries;
 };
 
-using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries>;
+// Answers ReadJournal, without proofs: the auditor hashes the whole journal itself. It may stop short; empty
+// means "not from here, not now".
+struct JournalRun {
+  u64 query = 0;
+  Position start = 0;
+  Bytes entries;  // their encodings, back to back
+};
+
+using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun>;
 
 }  // namespace keelhold

@@ -31,6 +31,8 @@ class Archive {
   // The door has checked that the caller may see this. Each gets exactly one Entries in reply.
   void on_query(CallerId caller, const WalkAccount& query);
   void on_query(CallerId caller, const FindVerdict& query);
+  // Gets exactly one JournalRun.
+  void on_query(CallerId caller, const ReadJournal& query);
 
   // Cheap when there is nothing to do. Returns when it next wants to be called.
   Time poll();

@@ -1,0 +1,1 @@
+keelhold_layer(vault USES keelhold_protocol)
