@@ -20,6 +20,11 @@ void MerkleTree::append(const Digest& leaf) {
   }
 }
 
+void MerkleTree::reserve(u64 leaves) {
+  levels_.resize(std::max<std::size_t>(levels_.size(), std::bit_width(leaves)));
+  for (std::size_t level = 0; level < levels_.size(); ++level) levels_[level].reserve(leaves >> level);
+}
+
 Digest MerkleTree::subtree(u64 begin, u64 end, u64 count, const std::optional<Digest>& last) const {
   const u64 width = end - begin;
   if (last && begin == count) return *last;

@@ -19,6 +19,8 @@ Digest merkle_parent(const Digest& left, const Digest& right);
 class MerkleTree {
  public:
   void append(const Digest& leaf);
+  // Up to this many leaves, append() moves no memory.
+  void reserve(u64 leaves);
 
   u64 size() const { return levels_.empty() ? 0 : levels_[0].size(); }
   const Digest& leaf(u64 index) const { return levels_[0][index]; }

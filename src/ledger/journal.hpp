@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/paged_table.hpp"
 #include "protocol/journal_entry.hpp"
 
 namespace keelhold {
@@ -8,22 +9,64 @@ struct SealedSegment {
   SegmentNumber number = 0;
   Digest root{};        // of the Merkle tree over its entries
   SharedBytes entries;  // their encodings, back to back
+  // That tree, from whoever sealed the segment, so that it need not be hashed again.
+  std::shared_ptr<const MerkleTree> tree;
 };
 
-// The live part of the journal: the roots of the sealed segments, and the unsealed end.
+// digest_of() the entry that has this encoding.
+Digest leaf_of(ByteView encoded_entry);
+
+// The tree over whole entries' encodings, back to back.
+MerkleTree tree_of(ByteView encoded_entries);
+
+// The live part of the journal: the roots of the sealed segments, and the unsealed end, or tail.
 class Journal {
  public:
-  u64 size() const;
+  // A journal that ends with the last of these segments.
+  explicit Journal(u64 segment_entries, std::span<const Digest> segment_roots = {});
+  // Of `size` entries. Takes its pages from the front of `unread`. Both are untrusted.
+  static Expected<Journal> restore(u64 segment_entries, u64 size, UnreadPages& unread);
+
+  // Seals the tail as soon as it is full.
+  Position append(const JournalEntry& entry);
+
+  u64 size() const { return tail_start() + tail_.size(); }
+  // Of the Merkle tree over all entries.
   Digest root() const;
 
   // Leaf k is the root of sealed segment k.
-  const MerkleTree& segment_roots() const;
+  const MerkleTree& segment_roots() const { return segment_roots_; }
 
-  // For positions in the unsealed end.
-  JournalEntry entry(Position position) const;
+  // The tail's first position, the tree whose leaf k is at tail_start() + k, and its encodings back to back.
+  // The last two are valid until the next append().
+  Position tail_start() const { return segment_roots_.size() * segment_entries_; }
+  const MerkleTree& tail_tree() const { return tail_tree_; }
+  ByteView tail_entries() const { return tail_entries_; }
+
+  // For positions in the tail.
+  JournalEntry entry(Position position) const { return tail_[position - tail_start()]; }
 
   // The segments sealed since the last call. From here on they are the caller's to keep.
-  std::vector<SealedSegment> take_sealed();
+  std::vector<SealedSegment> take_sealed() { return std::exchange(sealed_, {}); }
+
+  std::size_t page_count() const { return roots_.page_count() + tail_.page_count(); }
+  void share_into(Snapshot& snapshot);
+
+ private:
+  using Entries = PagedTable<JournalEntry, JournalEntry::encoded_bytes>;
+
+  void add_segment_root(const Digest& root);
+  void start_tail();
+  void seal();
+
+  u64 segment_entries_;
+  PagedTable<Digest> roots_;
+  MerkleTree segment_roots_;
+  // The tail is held twice, in pages and in one piece, so that neither a snapshot nor sealing copies it.
+  Entries tail_;
+  Bytes tail_entries_;
+  MerkleTree tail_tree_;
+  std::vector<SealedSegment> sealed_;
 };
 
 }  // namespace keelhold

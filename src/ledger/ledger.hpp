@@ -1,14 +1,11 @@
 #pragma once
 
+#include "ledger/accounts.hpp"
+#include "ledger/gateways.hpp"
 #include "ledger/journal.hpp"
 #include "protocol/snapshot.hpp"
 
 namespace keelhold {
-
-struct AdmittedGateway {
-  InstitutionId institution = 0;
-  PublicKey key{};
-};
 
 // Accounts, gateways and the journal: a pure function of the orders executed. Movable.
 class Ledger {
@@ -17,20 +14,52 @@ class Ledger {
   static Ledger open(const Cluster& cluster, std::span<const PublicKey> gateway_keys);
   // The pages are untrusted input.
   static Expected<Ledger> restore(const Cluster& cluster, const Snapshot& pages);
+  // Replaying `journal` must give the rest.
+  Ledger(Accounts accounts, Gateways gateways, Journal journal, u64 next_serial = 1);
 
   // The order is authentic, and otherwise untrusted. One result for each operation.
   std::vector<OperationResult> execute(const GatewayOrder& order, Time time);
+  // The next serial gets a verdict, `ok` or `invalid`, and an entry. A lower one, such as 0, gets
+  // decided_earlier and a higher one too_early, each with the next serial as its value.
   OperationResult execute(const OperatorOrder& order, Time time);
 
   // Copies no page: a page is copied when it is next written.
   Snapshot snapshot();
 
   // Nothing if unknown or revoked.
-  std::optional<AdmittedGateway> gateway(GatewayId gateway) const;
+  std::optional<AdmittedGateway> gateway(GatewayId gateway) const { return gateways_.find(gateway); }
   std::optional<InstitutionId> owner(AccountId account) const;
 
-  Journal& journal();
-  const Journal& journal() const;
+  const Accounts& accounts() const { return accounts_; }
+  Journal& journal() { return journal_; }
+  const Journal& journal() const { return journal_; }
+
+ private:
+  struct Sender {
+    GatewayId gateway = 0;
+    InstitutionId institution = 0;
+  };
+
+  void prefetch(const Operation& operation) const;
+  void raise_floor(GatewayId gateway, TransferId floor, Time time);
+
+  OperationResult perform(const Transfer& transfer, Sender sender, Time time);
+  OperationResult perform(const ReadAccount& read, Sender sender, Time time) const;
+  OperationResult perform(const ReadNextId& read, Sender sender, Time time) const;
+
+  // Each carries the action out if it may, and completes its entry.
+  void perform(const OpenAccounts& action, JournalEntry& entry);
+  void perform(const FundAccount& action, JournalEntry& entry);
+  void perform(const AdmitGateway& action, JournalEntry& entry);
+  void perform(const RevokeGateway& action, JournalEntry& entry);
+
+  // For whatever writes no entry.
+  OperationResult reply(Outcome outcome, u64 value = 0) const { return {outcome, journal_.size(), value}; }
+
+  Accounts accounts_;
+  Gateways gateways_;
+  Journal journal_;
+  u64 next_serial_;
 };
 
 }  // namespace keelhold

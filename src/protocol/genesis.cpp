@@ -1,6 +1,5 @@
 #include "protocol/genesis.hpp"
 
-#include <limits>
 #include <set>
 
 #include "protocol/limits.hpp"
@@ -24,9 +23,11 @@ Expected<Cluster> Cluster::from(Genesis genesis) {
   }
   const Opening& opening = genesis.opening;
   if (opening.institutions == 0) return failure("there must be at least one institution");
-  constexpr auto most_money = static_cast<Amount>(std::numeric_limits<std::int64_t>::max());
-  if (opening.accounts > 0 && opening.balance > most_money / opening.accounts) {
-    return failure("the opening balances add up to more than {}", most_money);
+  if (opening.accounts > limits::accounts || opening.gateways > limits::gateways) {
+    return failure("a cluster has at most {} accounts and {} gateways", limits::accounts, limits::gateways);
+  }
+  if (opening.accounts > 0 && opening.balance > limits::money / opening.accounts) {
+    return failure("the opening balances add up to more than {}", limits::money);
   }
   if (genesis.max_lease <= 0s || genesis.max_lease > 20min)
     return failure("a lease lasts at most 20 minutes");

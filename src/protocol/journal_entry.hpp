@@ -5,14 +5,18 @@
 
 namespace keelhold {
 
+// An operators' order has an entry even if its outcome is `invalid`, and then did nothing.
 enum class EntryKind : u8 {
-  transfer,  // a verdict, a decline too
-  void_ids,  // the gateway's ids [id, id + amount) never had a verdict and never will
-  funding,   // operators' order `id` created `amount` in `credit`
-  opening,   // operators' order `id` opened `amount` accounts from `credit` on, for institution `debit`
+  transfer,    // a verdict, a decline too
+  void_ids,    // the gateway's ids [id, id + amount) never had a verdict and never will
+  funding,     // operators' order `id` created `amount` in `credit`
+  opening,     // operators' order `id` opened `amount` accounts from `credit` on, for institution `debit`
+  admission,   // operators' order `id` gave `gateway`, of institution `debit`, a key that starts as
+               // `reference`
+  revocation,  // operators' order `id` revoked `gateway`
 };
 constexpr EntryKind highest(EntryKind /*kind*/) {
-  return EntryKind::opening;
+  return EntryKind::revocation;
 }
 
 // One leaf of the journal's Merkle tree; its index there is its position.

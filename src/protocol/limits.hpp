@@ -7,6 +7,12 @@ namespace keelhold::limits {
 
 inline constexpr std::size_t seats = 31;
 
+inline constexpr u64 accounts = 1'000'000'000;
+inline constexpr u64 accounts_per_order = 65'536;
+inline constexpr u64 gateways = 1'000'000;
+// All balances together, so that each also fits a signed 64-bit integer.
+inline constexpr u64 money = (u64{1} << 63) - 1;
+
 inline constexpr std::size_t operations_per_request = 1024;
 // A transfer's id must be below its gateway's floor plus this.
 inline constexpr u64 id_window = 8192;

@@ -59,7 +59,8 @@ struct FundAccount {
   Reference reference{};
 };
 
-// Admits a new gateway under the next free number, or gives an old one a new key. Ids carry on.
+// Admits a new gateway under the next free number, or gives an old one of that institution a new key. Ids
+// carry on.
 struct AdmitGateway {
   GatewayId gateway = 0;
   InstitutionId institution = 0;

@@ -1,0 +1,1 @@
+keelhold_layer(ledger USES keelhold_protocol Threads::Threads)

@@ -1,0 +1,145 @@
+#include "ledger/gateways.hpp"
+
+#include <limits>
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr u64 word_bits = 64;
+constexpr u64 window_words = limits::id_window / word_bits;
+static_assert(limits::id_window % word_bits == 0);
+
+u64 word_of(GatewayId gateway, TransferId id) {
+  return gateway * window_words + id % limits::id_window / word_bits;
+}
+
+u64 bit_of(TransferId id) {
+  return u64{1} << id % word_bits;
+}
+
+void add_run(std::vector<IdRun>& runs, IdRun run) {
+  if (!runs.empty() && runs.back().first + runs.back().count == run.first) {
+    runs.back().count += run.count;
+  } else {
+    runs.push_back(run);
+  }
+}
+
+}  // namespace
+
+Gateways::Gateways(const Opening& opening, std::span<const PublicKey> keys) {
+  KEELHOLD_ASSERT(keys.size() == opening.gateways);
+  for (GatewayId gateway = 0; gateway < opening.gateways; ++gateway) {
+    add(gateway % opening.institutions, keys[gateway]);
+  }
+}
+
+Expected<Gateways> Gateways::restore(u64 count, UnreadPages& unread) {
+  if (count > limits::gateways) return failure("the snapshot holds too many gateways");
+  auto rows = Rows::restore(count, unread);
+  KEELHOLD_TRY(rows);
+  auto marks = PagedTable<u64>::restore(count * window_words, unread);
+  KEELHOLD_TRY(marks);
+  Gateways gateways(std::move(*rows), std::move(*marks));
+  for (GatewayId gateway = 0; gateway < count; ++gateway) {
+    if (!gateways.has_sound_window(gateway))
+      return failure("gateway {} has an impossible id window", gateway);
+  }
+  return gateways;
+}
+
+std::optional<AdmittedGateway> Gateways::find(GatewayId gateway) const {
+  if (gateway >= size()) return std::nullopt;
+  const Row row = rows_[gateway];
+  if (row.revoked) return std::nullopt;
+  return AdmittedGateway{.institution = row.institution, .key = row.key};
+}
+
+Outcome Gateways::admit(const AdmitGateway& order) {
+  if (order.gateway > size() || order.gateway >= limits::gateways) return Outcome::invalid;
+  if (order.gateway == size()) {
+    add(order.institution, order.key);
+    return Outcome::ok;
+  }
+  Row row = rows_[order.gateway];
+  // A gateway may look up its old verdicts, so it must never pass to another institution.
+  if (row.institution != order.institution) return Outcome::invalid;
+  row.key = order.key;
+  row.revoked = false;
+  rows_.set(order.gateway, row);
+  return Outcome::ok;
+}
+
+Outcome Gateways::revoke(GatewayId gateway) {
+  if (gateway >= size()) return Outcome::invalid;
+  Row row = rows_[gateway];
+  row.revoked = true;
+  rows_.set(gateway, row);
+  return Outcome::ok;
+}
+
+Outcome Gateways::claim(GatewayId gateway, TransferId id) {
+  if (id == 0 || id == std::numeric_limits<TransferId>::max()) return Outcome::too_early;
+  Row row = rows_[gateway];
+  if (id < row.floor) return Outcome::decided_earlier;
+  if (id - row.floor >= limits::id_window) return Outcome::too_early;
+  if (is_marked(gateway, id)) return Outcome::decided_earlier;
+  flip_mark(gateway, id);
+  row.next_id = std::max(row.next_id, id + 1);
+  rows_.set(gateway, row);
+  return Outcome::ok;
+}
+
+std::vector<IdRun> Gateways::raise_floor(GatewayId gateway, TransferId floor) {
+  Row row = rows_[gateway];
+  if (floor <= row.floor) return {};
+  std::vector<IdRun> unclaimed;
+  // However far the floor moves, this visits at most one window.
+  for (TransferId id = row.floor; id < std::min(floor, row.next_id); ++id) {
+    if (is_marked(gateway, id)) {
+      flip_mark(gateway, id);
+    } else {
+      add_run(unclaimed, {.first = id, .count = 1});
+    }
+  }
+  if (floor > row.next_id) add_run(unclaimed, {.first = row.next_id, .count = floor - row.next_id});
+  row.floor = floor;
+  row.next_id = std::max(row.next_id, floor);
+  rows_.set(gateway, row);
+  return unclaimed;
+}
+
+void Gateways::share_into(Snapshot& snapshot) {
+  rows_.share_into(snapshot);
+  marks_.share_into(snapshot);
+}
+
+void Gateways::add(InstitutionId institution, const PublicKey& key) {
+  rows_.push_back({.key = key, .institution = institution});
+  for (u64 word = 0; word < window_words; ++word) marks_.push_back(0);
+}
+
+bool Gateways::is_marked(GatewayId gateway, TransferId id) const {
+  return (marks_[word_of(gateway, id)] & bit_of(id)) != 0;
+}
+
+void Gateways::flip_mark(GatewayId gateway, TransferId id) {
+  const u64 word = word_of(gateway, id);
+  marks_.set(word, marks_[word] ^ bit_of(id));
+}
+
+bool Gateways::has_sound_window(GatewayId gateway) const {
+  const Row row = rows_[gateway];
+  if (row.floor == 0 || row.next_id < row.floor || row.next_id - row.floor > limits::id_window) return false;
+  if (row.next_id > row.floor && !is_marked(gateway, row.next_id - 1)) return false;
+  int strays = 0;
+  for (u64 word = 0; word < window_words; ++word) {
+    strays += std::popcount(marks_[gateway * window_words + word]);
+  }
+  for (TransferId id = row.floor; id < row.next_id; ++id) strays -= is_marked(gateway, id) ? 1 : 0;
+  return strays == 0;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "ledger/paged_table.hpp"
+#include "protocol/request.hpp"
+#include "protocol/result.hpp"
+
+namespace keelhold {
+
+struct AdmittedGateway {
+  InstitutionId institution = 0;
+  PublicKey key{};
+};
+
+// The ids [first, first + count).
+struct IdRun {
+  TransferId first = 0;
+  u64 count = 0;
+};
+
+// Who may send orders, and which of their ids are spent. Every id from 1 up to a gateway's floor is decided;
+// of the next limits::id_window ids, those that are marked; and no other.
+class Gateways {
+ public:
+  // Gateway g has keys[g].
+  Gateways(const Opening& opening, std::span<const PublicKey> keys);
+  // Takes its pages from the front of `unread`. Both are untrusted.
+  static Expected<Gateways> restore(u64 count, UnreadPages& unread);
+
+  u64 size() const { return rows_.size(); }
+  // Nothing if unknown or revoked.
+  std::optional<AdmittedGateway> find(GatewayId gateway) const;
+
+  Outcome admit(const AdmitGateway& order);
+  Outcome revoke(GatewayId gateway);
+
+  // The rest are for known gateways only.
+
+  TransferId next_id(GatewayId gateway) const { return rows_[gateway].next_id; }
+
+  // `ok` at most once for an id, and the caller must then journal a verdict. Otherwise decided_earlier or
+  // too_early. No window ever holds id 0, which no entry decides, or the highest id, which has no next.
+  Outcome claim(GatewayId gateway, TransferId id);
+
+  // Returns each longest run of unclaimed ids that the floor passes, which the caller must journal as void.
+  std::vector<IdRun> raise_floor(GatewayId gateway, TransferId floor);
+
+  std::size_t page_count() const { return rows_.page_count() + marks_.page_count(); }
+  void share_into(Snapshot& snapshot);
+
+ private:
+  struct Row {
+    static constexpr std::size_t encoded_bytes = 53;
+
+    PublicKey key{};
+    InstitutionId institution = 0;
+    bool revoked = false;
+    TransferId floor = 1;
+    TransferId next_id = 1;  // above every marked id, and not below the floor
+  };
+  using Rows = PagedTable<Row, Row::encoded_bytes>;
+
+  Gateways(Rows rows, PagedTable<u64> marks) : rows_(std::move(rows)), marks_(std::move(marks)) {}
+
+  void add(InstitutionId institution, const PublicKey& key);
+  bool is_marked(GatewayId gateway, TransferId id) const;
+  void flip_mark(GatewayId gateway, TransferId id);
+  bool has_sound_window(GatewayId gateway) const;
+
+  Rows rows_;
+  PagedTable<u64> marks_;  // for each gateway a ring of id_window bits, clear outside [floor, next_id)
+};
+
+}  // namespace keelhold

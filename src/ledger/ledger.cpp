@@ -1,0 +1,174 @@
+#include "ledger/ledger.hpp"
+
+namespace keelhold {
+namespace {
+
+// A snapshot's first page. The accounts, the gateways and the journal follow, each from a fresh page.
+struct Contents {
+  u64 accounts = 0;
+  u64 gateways = 0;
+  u64 journal_size = 0;
+  Amount money = 0;
+  u64 next_serial = 0;
+};
+
+// How many operations ahead accounts are fetched from memory.
+constexpr std::size_t lookahead = 4;
+
+}  // namespace
+
+Ledger Ledger::open(const Cluster& cluster, std::span<const PublicKey> gateway_keys) {
+  const Opening& opening = cluster.genesis().opening;
+  return {Accounts(opening), Gateways(opening, gateway_keys), Journal(cluster.segment_entries())};
+}
+
+Expected<Ledger> Ledger::restore(const Cluster& cluster, const Snapshot& pages) {
+  if (pages.empty() || !pages.front()) return failure("the snapshot is empty");
+  const auto contents = decode<Contents>(*pages.front());
+  KEELHOLD_TRY(contents);
+  if (contents->next_serial == 0 || contents->next_serial - 1 > contents->journal_size) {
+    return failure("the snapshot has an impossible serial");
+  }
+  UnreadPages unread = UnreadPages(pages).subspan(1);
+  auto accounts = Accounts::restore(contents->accounts, contents->money, contents->journal_size, unread);
+  KEELHOLD_TRY(accounts);
+  auto gateways = Gateways::restore(contents->gateways, unread);
+  KEELHOLD_TRY(gateways);
+  auto journal = Journal::restore(cluster.segment_entries(), contents->journal_size, unread);
+  KEELHOLD_TRY(journal);
+  if (!unread.empty()) return failure("the snapshot has too many pages");
+  return Ledger(std::move(*accounts), std::move(*gateways), std::move(*journal), contents->next_serial);
+}
+
+Ledger::Ledger(Accounts accounts, Gateways gateways, Journal journal, u64 next_serial)
+    : accounts_(std::move(accounts)),
+      gateways_(std::move(gateways)),
+      journal_(std::move(journal)),
+      next_serial_(next_serial) {}
+
+Snapshot Ledger::snapshot() {
+  Snapshot pages;
+  pages.reserve(1 + accounts_.page_count() + gateways_.page_count() + journal_.page_count());
+  pages.push_back(std::make_shared<const Bytes>(encode(Contents{.accounts = accounts_.size(),
+                                                                .gateways = gateways_.size(),
+                                                                .journal_size = journal_.size(),
+                                                                .money = accounts_.money(),
+                                                                .next_serial = next_serial_})));
+  accounts_.share_into(pages);
+  gateways_.share_into(pages);
+  journal_.share_into(pages);
+  return pages;
+}
+
+std::optional<InstitutionId> Ledger::owner(AccountId account) const {
+  if (account >= accounts_.size()) return std::nullopt;
+  return accounts_[account].institution;
+}
+
+std::vector<OperationResult> Ledger::execute(const GatewayOrder& order, Time time) {
+  const std::vector<Operation>& operations = order.operations;
+  for (std::size_t index = 0; index < std::min(lookahead, operations.size()); ++index) {
+    prefetch(operations[index]);
+  }
+  const auto admitted = gateways_.find(order.gateway);
+  if (!admitted || admitted->key != order.key) {
+    return std::vector<OperationResult>(operations.size(), reply(Outcome::not_admitted));
+  }
+  raise_floor(order.gateway, order.floor, time);
+
+  const Sender sender{order.gateway, admitted->institution};
+  std::vector<OperationResult> results;
+  results.reserve(operations.size());
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    if (index + lookahead < operations.size()) prefetch(operations[index + lookahead]);
+    results.push_back(std::visit([&](const auto& operation) { return perform(operation, sender, time); },
+                                 operations[index]));
+  }
+  return results;
+}
+
+void Ledger::prefetch(const Operation& operation) const {
+  if (const auto* transfer = std::get_if<Transfer>(&operation)) {
+    accounts_.prefetch(transfer->debit);
+    accounts_.prefetch(transfer->credit);
+  } else if (const auto* read = std::get_if<ReadAccount>(&operation)) {
+    accounts_.prefetch(read->account);
+  }
+}
+
+void Ledger::raise_floor(GatewayId gateway, TransferId floor, Time time) {
+  for (const IdRun run : gateways_.raise_floor(gateway, floor)) {
+    journal_.append({.kind = EntryKind::void_ids,
+                     .gateway = gateway,
+                     .id = run.first,
+                     .amount = run.count,
+                     .time = time});
+  }
+}
+
+OperationResult Ledger::perform(const Transfer& transfer, Sender sender, Time time) {
+  if (const Outcome claim = gateways_.claim(sender.gateway, transfer.id); claim != Outcome::ok) {
+    return reply(claim);
+  }
+  JournalEntry entry{.gateway = sender.gateway,
+                     .id = transfer.id,
+                     .debit = transfer.debit,
+                     .credit = transfer.credit,
+                     .amount = transfer.amount,
+                     .reference = transfer.reference,
+                     .time = time};
+  accounts_.transfer(sender.institution, entry, journal_.size());
+  return {.outcome = entry.outcome, .position = journal_.append(entry)};
+}
+
+OperationResult Ledger::perform(const ReadAccount& read, Sender sender, Time /*time*/) const {
+  if (read.account >= accounts_.size()) return reply(Outcome::invalid);
+  const Account account = accounts_[read.account];
+  if (account.institution != sender.institution) return reply(Outcome::forbidden);
+  return {.position = journal_.size(), .value = account.balance, .newest_entry = account.newest_entry};
+}
+
+OperationResult Ledger::perform(const ReadNextId& /*read*/, Sender sender, Time /*time*/) const {
+  return reply(Outcome::ok, gateways_.next_id(sender.gateway));
+}
+
+OperationResult Ledger::execute(const OperatorOrder& order, Time time) {
+  if (order.serial < next_serial_) return reply(Outcome::decided_earlier, next_serial_);
+  if (order.serial > next_serial_) return reply(Outcome::too_early, next_serial_);
+  JournalEntry entry{.id = next_serial_++, .time = time};
+  std::visit([&](const auto& action) { perform(action, entry); }, order.action);
+  const bool opened = entry.kind == EntryKind::opening && entry.outcome == Outcome::ok;
+  return {.outcome = entry.outcome, .position = journal_.append(entry), .value = opened ? entry.credit : 0};
+}
+
+void Ledger::perform(const OpenAccounts& action, JournalEntry& entry) {
+  entry.kind = EntryKind::opening;
+  entry.debit = action.institution;
+  entry.credit = accounts_.size();
+  entry.amount = action.count;
+  entry.outcome = accounts_.open(action.institution, action.count);
+}
+
+void Ledger::perform(const FundAccount& action, JournalEntry& entry) {
+  entry.kind = EntryKind::funding;
+  entry.credit = action.account;
+  entry.amount = action.amount;
+  entry.reference = action.reference;
+  accounts_.fund(entry, journal_.size());
+}
+
+void Ledger::perform(const AdmitGateway& action, JournalEntry& entry) {
+  entry.kind = EntryKind::admission;
+  entry.gateway = action.gateway;
+  entry.debit = action.institution;
+  std::copy_n(action.key.begin(), entry.reference.size(), entry.reference.begin());
+  entry.outcome = gateways_.admit(action);
+}
+
+void Ledger::perform(const RevokeGateway& action, JournalEntry& entry) {
+  entry.kind = EntryKind::revocation;
+  entry.gateway = action.gateway;
+  entry.outcome = gateways_.revoke(action.gateway);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,120 @@
+#pragma once
+
+#include "base/codec.hpp"
+#include "protocol/snapshot.hpp"
+
+namespace keelhold {
+
+// The pages of a snapshot that have not been restored yet.
+using UnreadPages = std::span<const SharedBytes>;
+
+// An array of rows, kept in their canonical encoding in copy-on-write pages, so that a snapshot of it is a
+// list of pointers. Every Row encodes to exactly `row_bytes`.
+template <class Row, std::size_t row_bytes = sizeof(Row)>
+class PagedTable {
+ public:
+  PagedTable() = default;
+  // Two tables must never both write one page.
+  PagedTable(PagedTable&&) noexcept = default;
+  PagedTable& operator=(PagedTable&&) noexcept = default;
+
+  // Takes the pages of `rows` rows from the front of `unread`, sharing them. Both are untrusted.
+  static Expected<PagedTable> restore(u64 rows, UnreadPages& unread) {
+    if (rows > unread.size() * rows_per_page) return failure("the snapshot lacks pages");
+    PagedTable table;
+    while (table.size_ < rows) {
+      const SharedBytes& page = unread.front();
+      const u64 count = std::min(rows - table.size_, rows_per_page);
+      if (!page || page->size() != count * row_bytes) return failure("a page has the wrong size");
+      codec::Reader reader(*page);
+      for (Row row{}; !reader.at_end();) {
+        if (!reader.read(row)) return failure("a page holds a malformed row");
+      }
+      table.pages_.push_back({.bytes = page, .data = page->data()});
+      table.size_ += count;
+      unread = unread.subspan(1);
+    }
+    return table;
+  }
+
+  u64 size() const { return size_; }
+
+  Row operator[](u64 index) const {
+    KEELHOLD_ASSERT(index < size_);
+    Row row{};
+    const u8* next = address_of(index);
+    const auto take = [&](auto& field) {
+      std::memcpy(&field, next, sizeof field);
+      next += sizeof field;
+    };
+    // Every row was encoded here or checked by restore(), so it needs none of codec::Reader's checks.
+    if constexpr (codec::Raw<Row>) {
+      take(row);
+    } else {
+      boost::pfr::for_each_field(row, take);
+    }
+    return row;
+  }
+
+  void prefetch(u64 index) const {
+    if (index >= size_) return;
+    __builtin_prefetch(address_of(index));
+    __builtin_prefetch(address_of(index) + row_bytes - 1);
+  }
+
+  void set(u64 index, const Row& row) {
+    KEELHOLD_ASSERT(index < size_);
+    Page& page = pages_[index / rows_per_page];
+    if (page.own == nullptr) copy(page);
+    encode_at(const_cast<u8*>(address_of(index)), row);
+  }
+
+  void push_back(const Row& row) {
+    if (size_ % rows_per_page == 0) pages_.emplace_back();
+    Page& page = pages_.back();
+    if (page.own == nullptr) copy(page);
+    std::array<u8, row_bytes> encoded;
+    encode_at(encoded.data(), row);
+    page.own->insert(page.own->end(), encoded.begin(), encoded.end());
+    ++size_;
+  }
+
+  std::size_t page_count() const { return pages_.size(); }
+
+  void share_into(Snapshot& snapshot) {
+    constexpr std::size_t lookahead = 16;
+    for (std::size_t index = 0; index < pages_.size(); ++index) {
+      // The reference count lies beside the Bytes, and missing it in the cache is most of the cost.
+      if (index + lookahead < pages_.size()) __builtin_prefetch(pages_[index + lookahead].bytes.get(), 1);
+      pages_[index].own = nullptr;
+      snapshot.push_back(pages_[index].bytes);
+    }
+  }
+
+ private:
+  static constexpr u64 rows_per_page = 4 * kib / row_bytes;
+
+  struct Page {
+    SharedBytes bytes;
+    const u8* data = nullptr;  // bytes->data(), one cache miss nearer
+    // Set until a snapshot shares the page. A use count would not do: another thread's dropping its pointer
+    // does not order that thread's reads before our writes.
+    Bytes* own = nullptr;
+  };
+
+  const u8* address_of(u64 index) const {
+    return pages_[index / rows_per_page].data + index % rows_per_page * row_bytes;
+  }
+
+  static void copy(Page& page) {
+    auto fresh = std::make_shared<Bytes>();
+    fresh->reserve(rows_per_page * row_bytes);  // so that push_back() never moves it
+    if (page.bytes) fresh->assign(page.bytes->begin(), page.bytes->end());
+    page = {.bytes = fresh, .data = fresh->data(), .own = fresh.get()};
+  }
+
+  std::vector<Page> pages_;
+  u64 size_ = 0;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "ledger/ledger.hpp"
+
+namespace keelhold {
+
+// The same plan and the same Opening give the same history on every machine.
+struct HistoryPlan {
+  u64 seed = 0;
+  u64 segments = 0;
+  Time ends;  // no entry is later; it must be in the past when the cluster first starts
+};
+
+// Invents transfers and settles them under the ledger's own rules, a segment at a time, hashing nothing. A
+// few accounts and gateways are far busier than the rest, and some transfers are declined.
+class Past {
+ public:
+  static Expected<Past> begin(const Cluster& cluster, const HistoryPlan& plan);
+
+  // The encodings of the next segment's entries, back to back.
+  Bytes next_segment();
+  // The same, without keeping them.
+  void skip_segment();
+
+  // The ledger after the segments so far, which have these roots.
+  Ledger finish(std::span<const PublicKey> gateway_keys, std::span<const Digest> segment_roots) &&;
+
+ private:
+  struct Draft {
+    JournalEntry entry;
+    InstitutionId payer = 0;
+  };
+
+  Past(const Cluster& cluster, const HistoryPlan& plan);
+
+  template <class Keep>
+  void settle_segment(Keep keep);
+  void invent(Draft& draft);
+  u64 random();
+
+  Opening opening_;
+  u64 segment_entries_;
+  u64 random_state_;
+  Time time_;
+  Position position_ = 0;
+  Accounts accounts_;
+  std::vector<TransferId> next_ids_;  // by gateway
+};
+
+}  // namespace keelhold

@@ -1,0 +1,61 @@
+#include "ledger/preload.hpp"
+
+#include <deque>
+#include <future>
+
+namespace keelhold {
+namespace {
+
+SealedSegment seal(SegmentNumber number, Bytes entries) {
+  auto tree = std::make_shared<const MerkleTree>(tree_of(entries));
+  return {.number = number,
+          .root = tree->root(),
+          .entries = std::make_shared<const Bytes>(std::move(entries)),
+          .tree = tree};
+}
+
+// Execution cannot be split, but hashing, which costs several times as much, can.
+Expected<> seal_range(Past& past, SegmentRange range, unsigned threads, const SegmentSink& sink) {
+  std::deque<std::future<SealedSegment>> sealing;
+  for (SegmentNumber number = range.first; number < range.end || !sealing.empty();) {
+    if (number < range.end && sealing.size() < std::max(threads, 1U)) {
+      sealing.push_back(std::async(std::launch::async, seal, number++, past.next_segment()));
+    } else {
+      KEELHOLD_TRY(sink(sealing.front().get()));
+      sealing.pop_front();
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+u64 segments_for(const Cluster& cluster, u64 bytes) {
+  const u64 segment_bytes = cluster.segment_entries() * JournalEntry::encoded_bytes;
+  return bytes / segment_bytes + (bytes % segment_bytes != 0 ? 1 : 0);
+}
+
+Expected<Ledger> preload_history(const Cluster& cluster, std::span<const PublicKey> gateway_keys,
+                                 const HistoryPlan& plan, unsigned threads, const SegmentSink& sink) {
+  if (plan.segments == 0) return Ledger::open(cluster, gateway_keys);
+  auto past = Past::begin(cluster, plan);
+  KEELHOLD_TRY(past);
+  std::vector<Digest> roots;
+  KEELHOLD_TRY(seal_range(*past, {0, plan.segments}, threads, [&](const SealedSegment& segment) {
+    roots.push_back(segment.root);
+    return sink(segment);
+  }));
+  return std::move(*past).finish(gateway_keys, roots);
+}
+
+Expected<> preload_range(const Cluster& cluster, const HistoryPlan& plan, SegmentRange range,
+                         unsigned threads, const SegmentSink& sink) {
+  range.end = std::min(range.end, plan.segments);
+  if (range.first >= range.end) return {};
+  auto past = Past::begin(cluster, plan);
+  KEELHOLD_TRY(past);
+  for (SegmentNumber number = 0; number < range.first; ++number) past->skip_segment();
+  return seal_range(*past, range, threads, sink);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,29 @@
+#pragma once
+
+// Gives a new cluster a past: real journal, made from a seed, whose replay gives the balances.
+
+#include <functional>
+
+#include "ledger/past.hpp"
+#include "protocol/history_messages.hpp"
+
+namespace keelhold {
+
+// The fewest segments whose entries take at least `bytes`.
+u64 segments_for(const Cluster& cluster, u64 bytes);
+
+// Gets the segments in order, on the caller's thread. An error ends the preload.
+using SegmentSink = std::function<Expected<>(const SealedSegment&)>;
+
+// Hands every segment to `sink`, and returns the ledger that follows them, for format_first_disk(). Hashes on
+// up to `threads` threads, each of which holds one segment in memory. With no segments this is
+// Ledger::open().
+Expected<Ledger> preload_history(const Cluster& cluster, std::span<const PublicKey> gateway_keys,
+                                 const HistoryPlan& plan, unsigned threads, const SegmentSink& sink);
+
+// Hands `sink` only the plan's segments within `range`, to fill one vault shard on its own machine. Earlier
+// segments are executed but not hashed, and later ones are not made.
+Expected<> preload_range(const Cluster& cluster, const HistoryPlan& plan, SegmentRange range,
+                         unsigned threads, const SegmentSink& sink);
+
+}  // namespace keelhold
