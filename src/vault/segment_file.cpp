@@ -84,7 +84,7 @@ void derive_index(const SegmentLayout& layout, SegmentImage& image) {
     const TransferId last_id = entry.kind == EntryKind::void_ids ? entry.id + entry.amount - 1 : entry.id;
     rows.push_back({key_of(entry), last_id, offset});
   }
-  std::ranges::stable_sort(rows, {}, &Row::key);
+  std::ranges::sort(rows, {}, [](const Row& row) { return std::pair(row.key, row.offset); });
 
   for (const Row& row : rows) {
     for (u64 byte = 0; byte < layout.offset_bytes; ++byte) {
