@@ -1,0 +1,79 @@
+#include "ledger/preload.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "fakes/test_cluster.hpp"
+
+namespace keelhold {
+namespace {
+
+class Preload : public testing::Test {
+ protected:
+  static SegmentSink keep_in(std::vector<SealedSegment>& segments) {
+    return [&](const SealedSegment& segment) {
+      segments.push_back(segment);
+      return Expected<>{};
+    };
+  }
+
+  Expected<Ledger> preload(unsigned threads, const SegmentSink& sink) const {
+    return preload_history(world_.cluster(), world_.gateway_keys(), plan_, threads, sink);
+  }
+
+  fakes::TestCluster world_{
+      {.opening = {.accounts = 1001, .gateways = 10, .institutions = 4, .balance = 100'000},
+       .segment_bits = 8}};
+  HistoryPlan plan_{.seed = 7, .segments = 40, .ends = fakes::start_of_time};
+};
+
+TEST_F(Preload, GivesTheStateThatExecutingItsTransfersWould) {
+  std::vector<SealedSegment> segments;
+  Ledger preloaded = preload(3, keep_in(segments)).value();
+  ASSERT_EQ(segments.size(), plan_.segments);
+
+  const std::vector<PublicKey> keys = world_.gateway_keys();
+  Ledger executed = Ledger::open(world_.cluster(), keys);
+  std::map<Outcome, u64> outcomes;
+  for (const SealedSegment& segment : segments) {
+    codec::Reader reader(*segment.entries);
+    for (JournalEntry entry; reader.read(entry);) {
+      ASSERT_LE(entry.time, plan_.ends);
+      ++outcomes[entry.outcome];
+      const Transfer transfer{entry.id, entry.debit, entry.credit, entry.amount, entry.reference};
+      GatewayOrder order{.gateway = entry.gateway, .key = keys[entry.gateway], .operations = {transfer}};
+      executed.execute(order, entry.time);
+      order.floor = entry.id + 1;
+      executed.execute(order, entry.time);
+    }
+  }
+  EXPECT_EQ(preloaded.journal().root(), executed.journal().root());
+  EXPECT_EQ(encode(preloaded.snapshot()), encode(executed.snapshot()));
+  EXPECT_EQ(outcomes.size(), 4U);
+  EXPECT_GT(outcomes[Outcome::ok], executed.journal().size() * 9 / 10);
+}
+
+TEST_F(Preload, MakesTheSameSegmentsForOneShardAlone) {
+  std::vector<SealedSegment> all;
+  std::vector<SealedSegment> shard;
+  ASSERT_TRUE(preload(1, keep_in(all)));
+  ASSERT_TRUE(preload_range(world_.cluster(), plan_, {25, 1000}, 4, keep_in(shard)));
+  ASSERT_EQ(shard.size(), 15U);
+  for (const SealedSegment& segment : shard) EXPECT_EQ(*segment.entries, *all[segment.number].entries);
+  EXPECT_EQ(shard.front().number, 25U);
+}
+
+TEST_F(Preload, StopsAtTheSinksFirstError) {
+  int calls = 0;
+  const auto ledger = preload(4, [&](const SealedSegment& /*segment*/) -> Expected<> {
+    ++calls;
+    return failure("the disk is full");
+  });
+  ASSERT_FALSE(ledger);
+  EXPECT_EQ(ledger.error().message, "the disk is full");
+  EXPECT_EQ(calls, 1);
+}
+
+}  // namespace
+}  // namespace keelhold
