@@ -1,0 +1,1 @@
+keelhold_layer(warden USES keelhold_protocol)

@@ -1,0 +1,239 @@
+#include "warden/pool.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration host_silence_limit = 3s;
+constexpr Duration process_silence_limit = 5s;
+// Before its first report a process reads its disk.
+constexpr Duration start_limit = 30s;
+constexpr Duration resend_beat = 200ms;
+// A process that lasted this long did not fail because of how it started.
+constexpr Duration stable_run = 10s;
+
+}  // namespace
+
+Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
+           WardenState& state)
+    : cluster_(cluster),
+      settings_(settings),
+      key_(key),
+      runtime_(runtime),
+      state_(state),
+      schedule_(settings, cluster.seats()),
+      hosts_(settings.hosts.size(), Host{{}, runtime.now()}) {}
+
+void Pool::on_report(HostId host, AgentReport report) {
+  if (host < hosts_.size()) hosts_[host] = {std::move(report), runtime_.now()};
+}
+
+void Pool::on_wake() {
+  for (Host& host : hosts_) host.heard = runtime_.now();
+}
+
+bool Pool::is_silent(HostId host) const {
+  return runtime_.now() - hosts_[host].heard > host_silence_limit;
+}
+
+const BayReport* Pool::bay(Place place) const {
+  const auto& report = hosts_[place.host].report;
+  if (!report) return nullptr;
+  const auto found = std::ranges::find(report->bays, place.bay, &BayReport::bay);
+  return found == report->bays.end() ? nullptr : &*found;
+}
+
+bool Pool::lease_has_ended(const Disk& disk) const {
+  return disk.grant && runtime_.now() >= disk.grant->lease.terms.expires;
+}
+
+Condition Pool::condition(const Disk& disk) const {
+  if (is_silent(disk.place.host)) return Condition::unreachable;
+  if (!hosts_[disk.place.host].report) return Condition::changing;
+  if (disk.order.serial == 0) return Condition::stopped;
+  const BayReport* report = bay(disk.place);
+  if (report == nullptr || report->serial != disk.order.serial) {
+    // An agent that has forgotten an order which it carried out has restarted, and its processes are gone.
+    return disk.grant ? Condition::dead : Condition::changing;
+  }
+  if (report->busy) return Condition::changing;
+  if (disk.is_ordered_to<Start>()) return condition_after_start(disk, *report);
+  return disk.is_ordered_to<Wipe>() && report->empty ? Condition::wiped : Condition::stopped;
+}
+
+Condition Pool::condition_after_start(const Disk& disk, const BayReport& bay) const {
+  if (!bay.process || lease_has_ended(disk)) return Condition::dead;
+  const ProcessReport& process = *bay.process;
+  if (disk.grant && process.key != disk.grant->lease.terms.key) return Condition::dead;
+  if (!process.granted || (!process.replica && !process.vault)) {
+    return process.silent_for > start_limit ? Condition::hung : Condition::changing;
+  }
+  return process.silent_for > process_silence_limit ? Condition::hung : Condition::running;
+}
+
+const ProcessReport* Pool::process(const Disk& disk) const {
+  return disk.grant && condition(disk) == Condition::running ? &*bay(disk.place)->process : nullptr;
+}
+
+std::string Pool::trouble(const Disk& disk) const {
+  switch (condition(disk)) {
+    case Condition::unreachable:
+      return "its host is silent";
+    case Condition::hung:
+      return "it stopped reporting";
+    default:
+      break;
+  }
+  if (lease_has_ended(disk)) return "its lease ended";
+  const BayReport* report = bay(disk.place);
+  return report != nullptr && !report->trouble.empty() ? report->trouble : "it is not running";
+}
+
+bool Pool::is_used(Place place) const {
+  bool used = false;
+  WardenState::for_each_disk(state_, [&](const Disk& disk) { used = used || disk.place == place; });
+  return used;
+}
+
+std::optional<Place> Pool::free_place(HostId host, Role role) const {
+  if (settings_.hosts[host].role != role || variants(host).empty()) return {};
+  for (Place place{host, 0}; place.bay < settings_.hosts[host].bays; ++place.bay) {
+    const BayReport* report = bay(place);
+    if ((report == nullptr || (report->empty && !report->busy)) && !is_used(place)) return place;
+  }
+  return {};
+}
+
+std::span<const std::string> Pool::variants(HostId host) const {
+  if (is_silent(host) || !hosts_[host].report) return {};
+  return hosts_[host].report->variants;
+}
+
+std::string Pool::variant_after(HostId host, const std::string& last, const std::string& shunned) const {
+  const auto approved = variants(host);
+  KEELHOLD_ASSERT(!approved.empty());
+  const auto found = std::ranges::find(approved, last);
+  // Seats start at different places in the list, so that one flaw does not reach them all at once.
+  const std::size_t next = found == approved.end() ? settings_.seat : found - approved.begin() + 1;
+  const std::string& choice = approved[next % approved.size()];
+  return choice != shunned ? choice : approved[(next + 1) % approved.size()];
+}
+
+void Pool::order(Disk& disk, decltype(BayOrder::action) action) {
+  disk.order = {disk.place.bay, ++state_.last_serial, std::move(action)};
+  disk.ordered = runtime_.now();
+  disk.grant.reset();
+  disk.pid = 0;
+}
+
+void Pool::start(Disk& disk, const std::string& variant) {
+  if (disk.order.serial == 0) disk.created = runtime_.now();
+  disk.variant = variant;
+  order(disk, Start{variant});
+}
+
+bool Pool::restart(Disk& disk) {
+  const auto approved = variants(disk.place.host);
+  const Duration ran = runtime_.now() - disk.ordered;
+  if (approved.empty() || ran < retry_delay(disk.quick_restarts)) return false;
+  disk.quick_restarts = ran < stable_run ? disk.quick_restarts + 1 : 0;
+  // An image that fails again and again may itself be what is wrong.
+  const bool keep = disk.quick_restarts < 3 && std::ranges::find(approved, disk.variant) != approved.end();
+  start(disk, keep ? disk.variant : variant_after(disk.place.host, disk.variant, disk.variant));
+  return true;
+}
+
+void Pool::kill(Disk& disk) {
+  if (disk.is_ordered_to<Start>()) order(disk, Kill{});
+}
+
+void Pool::wipe(Disk& disk) {
+  const bool failed = condition(disk) == Condition::stopped && runtime_.now() > disk.ordered + stable_run;
+  if (!disk.is_ordered_to<Wipe>() || failed) order(disk, Wipe{});
+}
+
+void Pool::grant(Disk& disk, Role role, Grant duties) {
+  if (disk.grant || !disk.is_ordered_to<Start>() || is_silent(disk.place.host)) return;
+  const BayReport* report = bay(disk.place);
+  if (report == nullptr || report->serial != disk.order.serial) return;
+  if (!report->process || !report->process->key) return;
+  duties.lease = grant_lease(cluster_, key_,
+                             {.seat = settings_.seat,
+                              .role = role,
+                              .incarnation = disk.incarnation,
+                              .key = *report->process->key,
+                              .image = report->process->image,
+                              .addresses = settings_.hosts[disk.place.host].addresses_of(disk.place.bay),
+                              .expires = runtime_.now() + schedule_.lease()});
+  duties.first_start = !disk.leased;
+  disk.leased = true;
+  disk.grant = duties;
+  disk.pid = report->process->pid;
+}
+
+void Pool::send_orders(WardenLinks& links) {
+  WardenState::for_each_disk(state_, [&](const Disk& disk) {
+    if (disk.order.serial == 0 || !hosts_[disk.place.host].report) return;
+    const BayReport* report = bay(disk.place);
+    if (report == nullptr || report->serial < disk.order.serial) {
+      if (!disk.grant) send(disk, disk.order, links);
+    } else if (disk.grant && report->process && !report->process->granted) {
+      send(disk, Relay{disk.place.bay, disk.order.serial, *disk.grant}, links);
+    }
+  });
+}
+
+void Pool::send_drain(const Disk& disk, std::optional<Time> ends, WardenLinks& links) {
+  const ProcessReport* running = process(disk);
+  if (running == nullptr || running->draining == ends.has_value()) return;
+  const Drain drain{ends ? std::max<Duration>(*ends - runtime_.now(), 1ms) : 0s};
+  send(disk, Relay{disk.place.bay, disk.order.serial, drain}, links);
+}
+
+void Pool::send(const Disk& disk, const ToAgent& message, WardenLinks& links) {
+  const Time now = runtime_.now();
+  Sent& last = sent_[disk.place];
+  if (last.serial == disk.order.serial && last.kind == message.index() && now < last.when + resend_beat)
+    return;
+  last = {disk.order.serial, message.index(), now};
+  links.send_to_agent(disk.place.host, message);
+}
+
+void Pool::add_alarms(std::vector<Alarm>& alarms) const {
+  for (HostId host = 0; host < hosts_.size(); ++host) {
+    const std::string& name = settings_.hosts[host].name;
+    const auto& report = hosts_[host].report;
+    if (is_silent(host))
+      alarms.push_back({"host_silent", fmt::format("the agent of {} does not answer", name)});
+    if (is_silent(host) || !report) continue;
+    if (!report->sandboxed) {
+      alarms.push_back({"no_sandbox", fmt::format("{} runs images WITHOUT A SANDBOX", name)});
+    }
+    if (report->variants.size() < 2) {
+      alarms.push_back(
+          {"too_few_variants", fmt::format("{} has {} approved variants", name, report->variants.size())});
+    }
+    for (const BayReport& one : report->bays) {
+      if (one.empty || is_used({host, one.bay})) continue;
+      alarms.push_back(
+          {"unknown_disk", fmt::format("bay {} of {} holds files of unknown origin", one.bay, name)});
+    }
+  }
+}
+
+DiskStatus Pool::status(const Disk& disk) const {
+  DiskStatus status = saved_disk_status(disk);
+  if (condition(disk) == Condition::dead) status.pid = 0;
+  if (const ProcessReport* running = process(disk)) {
+    status.replica = running->replica;
+    status.vault = running->vault;
+  }
+  return status;
+}
+
+DiskStatus saved_disk_status(const Disk& disk) {
+  DiskStatus status{disk.incarnation, disk.place, disk.variant, disk.pid, disk.created};
+  if (disk.grant) status.lease_ends = disk.grant->lease.terms.expires;
+  return status;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+
+#include "base/runtime.hpp"
+#include "warden/links.hpp"
+#include "warden/schedule.hpp"
+#include "warden/state.hpp"
+#include "warden/status.hpp"
+
+namespace keelhold {
+
+// What has become of a disk's standing order.
+enum class Condition : u8 {
+  changing,  // the order is on its way, or the process is starting
+  running,
+  hung,
+  dead,     // it should run and does not
+  stopped,  // as ordered
+  wiped,
+  unreachable,  // the host's agent is silent
+};
+
+// A seat's hosts: what their agents say, and the orders and leases that go to them. The same for replicas
+// and vault shards.
+class Pool {
+ public:
+  Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
+       WardenState& state);
+
+  void on_report(HostId host, AgentReport report);
+  // The warden itself has stood still, so the silence until now says nothing about any host.
+  void on_wake();
+
+  Condition condition(const Disk& disk) const;
+  // Null unless a process runs on the disk under its lease.
+  const ProcessReport* process(const Disk& disk) const;
+  std::string trouble(const Disk& disk) const;
+  bool lease_has_ended(const Disk& disk) const;
+
+  // An empty bay that the state has no use for, on a host that answers and can start something.
+  std::optional<Place> free_place(HostId host, Role role) const;
+  // Empty unless the host answers.
+  std::span<const std::string> variants(HostId host) const;
+  // The first that follows `last` in the approved list and is not `shunned`, if there is a choice.
+  std::string variant_after(HostId host, const std::string& last, const std::string& shunned) const;
+
+  // These change only the state.
+  void start(Disk& disk, const std::string& variant);
+  // From a clean image on the disk as it is. False while it is too soon, or the host can start nothing.
+  bool restart(Disk& disk);
+  void kill(Disk& disk);
+  void wipe(Disk& disk);
+  // Signs the lease of a process that has been born, unless its order has had one. `duties` lacks just that.
+  void grant(Disk& disk, Role role, Grant duties = {});
+
+  // These act on the state, which must be saved.
+  void send_orders(WardenLinks& links);
+  void send_drain(const Disk& disk, std::optional<Time> ends, WardenLinks& links);
+
+  void add_alarms(std::vector<Alarm>& alarms) const;
+  DiskStatus status(const Disk& disk) const;
+
+ private:
+  struct Host {
+    std::optional<AgentReport> report;
+    Time heard;
+  };
+
+  struct Sent {
+    u64 serial = 0;
+    std::size_t kind = 0;
+    Time when;
+  };
+
+  bool is_silent(HostId host) const;
+  bool is_used(Place place) const;
+  const BayReport* bay(Place place) const;
+  Condition condition_after_start(const Disk& disk, const BayReport& bay) const;
+  void order(Disk& disk, decltype(BayOrder::action) action);
+  void send(const Disk& disk, const ToAgent& message, WardenLinks& links);
+
+  const Cluster& cluster_;
+  const WardenSettings& settings_;
+  const SigningKey& key_;
+  Runtime& runtime_;
+  WardenState& state_;
+  Schedule schedule_;
+  std::vector<Host> hosts_;
+  std::map<Place, Sent> sent_;
+};
+
+// What the saved state alone says of a disk.
+DiskStatus saved_disk_status(const Disk& disk);
+
+}  // namespace keelhold

@@ -1,0 +1,313 @@
+#include "warden/replica_keeper.hpp"
+
+namespace keelhold {
+namespace {
+
+// For a handover to make up for a lost replica, before that is resumed as well.
+constexpr Duration handover_patience = 2s;
+// After a restart of the whole cluster every seat wants a rebuild. They go this far apart.
+constexpr Duration restart_stagger = 2s;
+constexpr Duration least_ready_limit = 15s;
+
+bool is_lost(Condition condition) {
+  return condition == Condition::dead || condition == Condition::hung || condition == Condition::stopped;
+}
+
+}  // namespace
+
+ReplicaKeeper::ReplicaKeeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime,
+                             WardenState& state, Pool& pool, const RosterWatch& watch)
+    : settings_(settings),
+      runtime_(runtime),
+      state_(state),
+      pool_(pool),
+      watch_(watch),
+      schedule_(settings, cluster.seats()),
+      opened_(runtime.now()) {}
+
+void ReplicaKeeper::decide() {
+  std::erase_if(state_.replicas,
+                [&](const ReplicaDisk& one) { return pool_.condition(one.disk) == Condition::wiped; });
+  follow_roster();
+  if (ReplicaDisk* incumbent = state_.replica(state_.seated)) {
+    tend_incumbent(incumbent->disk);
+  } else {
+    begin_rebuild("the roster names an incarnation that this warden never made");
+  }
+  if (state_.rebuild) advance_rebuild(*state_.rebuild);
+  for (ReplicaDisk& replica : state_.replicas) {
+    if (replica.disk.is_ordered_to<Wipe>()) {
+      pool_.wipe(replica.disk);
+    } else if (replica.passed_by) {
+      retire(replica);
+    }
+    pool_.grant(replica.disk, Role::replica);
+  }
+}
+
+void ReplicaKeeper::begin_rebuild(std::string reason) {
+  if (state_.rebuild) return;
+  runtime_.info("rebuilding incarnation {}: {}", state_.seated, reason);
+  state_.rebuild = Rebuild{.reason = std::move(reason), .since = runtime_.now()};
+}
+
+void ReplicaKeeper::follow_roster() {
+  const std::optional<BlockHeader>& header = watch_.header();
+  if (!header || header->roster[settings_.seat] <= state_.seated) return;
+  const Incarnation seated = header->roster[settings_.seat];
+  runtime_.info("incarnation {} fills the seat by epoch {}", seated, header->epoch);
+  state_.seated = seated;
+  state_.last_incarnation = std::max(state_.last_incarnation, seated);
+  incumbent_lost_.reset();
+  for (ReplicaDisk& replica : state_.replicas) {
+    replica.seated = replica.seated || replica.disk.incarnation == seated;
+    if (replica.disk.incarnation >= seated || replica.passed_by) continue;
+    replica.passed_by = header->epoch;
+    replica.passed_at = runtime_.now();
+  }
+  if (!state_.rebuild) return;
+  const std::optional<Incarnation> successor = state_.rebuild->successor;
+  state_.awaits_first_vote = successor == seated;
+  if (successor == seated) ++state_.rebuilds;
+  // A handover that was held back may seat an abandoned successor. The rebuild then goes on, from that one.
+  if (successor <= seated) state_.rebuild.reset();
+}
+
+void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
+  const Time now = runtime_.now();
+  if (incumbent.order.serial == 0 && pool_.restart(incumbent)) return;
+  if (auto fault = fault_of(incumbent)) begin_rebuild(std::move(*fault));
+  if (incumbent.order.serial != 0 && now >= next_turn(incumbent)) begin_rebuild("its turn has come");
+
+  const ReplicaReport* report = report_of(incumbent);
+  if (state_.awaits_first_vote && report != nullptr && report->phase == ReplicaPhase::voting) {
+    state_.awaits_first_vote = false;
+    state_.last_rebuild =
+        std::clamp(report->first_vote.value_or(now), incumbent.created, std::max(now, incumbent.created)) -
+        incumbent.created;
+  }
+
+  if (!is_lost(pool_.condition(incumbent))) return incumbent_lost_.reset();
+  if (!incumbent_lost_) incumbent_lost_ = now;
+  const bool lease_ran_out = pool_.lease_has_ended(incumbent);
+  if (lease_ran_out && state_.rebuild) state_.rebuild->lease_ran_out = true;
+  if (lease_ran_out || now >= *incumbent_lost_ + patience_for_handover()) resume(incumbent);
+}
+
+std::optional<std::string> ReplicaKeeper::fault_of(const Disk& incumbent) const {
+  const Condition condition = pool_.condition(incumbent);
+  if (is_lost(condition) || condition == Condition::unreachable) return pool_.trouble(incumbent);
+  const ReplicaReport* report = report_of(incumbent);
+  if (report != nullptr && report->phase == ReplicaPhase::unfit) return "it is unfit to vote";
+  if (watch_.has_evidence_against(incumbent.incarnation)) return "it is proved to have voted twice";
+  return {};
+}
+
+Duration ReplicaKeeper::patience_for_handover() const {
+  if (!watch_.others_can_commit()) return 0s;
+  const std::optional<Rebuild>& rebuild = state_.rebuild;
+  return rebuild && rebuild->killed_first_at ? ready_limit(*rebuild) : handover_patience;
+}
+
+void ReplicaKeeper::resume(Disk& disk) {
+  const std::string why = pool_.trouble(disk);
+  if (!pool_.restart(disk)) return;
+  ++state_.resumes;
+  runtime_.warn("resuming incarnation {} on its own disk: {}", disk.incarnation, why);
+}
+
+void ReplicaKeeper::advance_rebuild(Rebuild& rebuild) {
+  if (ReplicaDisk* successor = rebuild.successor ? state_.replica(*rebuild.successor) : nullptr) {
+    tend_successor(rebuild, *successor);
+  } else if (may_start_successor(rebuild)) {
+    start_successor(rebuild);
+  }
+}
+
+bool ReplicaKeeper::may_start_successor(Rebuild& rebuild) {
+  const Time now = runtime_.now();
+  if (rebuild.failures > 0) return now >= rebuild.last_start + retry_delay(rebuild.failures - 1);
+  ReplicaDisk* incumbent = state_.replica(state_.seated);
+  if (incumbent == nullptr || fault_of(incumbent->disk)) return true;
+  Disk& disk = incumbent->disk;
+  const bool was_just_resumed = disk.ordered >= rebuild.since && disk.is_ordered_to<Start>();
+  if (was_just_resumed)
+    return now >= disk.ordered + std::min(restart_stagger * (settings_.seat + 1), schedule_.slack() / 2);
+  if (!settings_.kill_first || rebuild.killed_first_at) return true;
+  if (!fresh_place() || !has_drained(rebuild)) return false;
+  rebuild.killed_first_at = now;
+  pool_.kill(disk);
+  return true;
+}
+
+void ReplicaKeeper::start_successor(Rebuild& rebuild) {
+  const std::optional<Place> place = fresh_place();
+  if (!place) {
+    // Disks that a signed handover may still seat fill the pool. Seating the newest frees all the others.
+    ReplicaDisk& newest = state_.replicas.back();
+    if (!newest.offered || newest.disk.incarnation <= state_.seated || !pool_.restart(newest.disk)) return;
+    runtime_.warn("no host is free: taking up incarnation {} again", newest.disk.incarnation);
+    rebuild.successor = newest.disk.incarnation;
+    rebuild.last_start = runtime_.now();
+    return;
+  }
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  const std::string shunned = incumbent != nullptr ? incumbent->disk.variant : "";
+  rebuild.last_variant =
+      pool_.variant_after(place->host, rebuild.failures > 0 ? rebuild.last_variant : shunned, shunned);
+  rebuild.successor = ++state_.last_incarnation;
+  rebuild.last_start = runtime_.now();
+  state_.last_host = place->host;
+  Disk& disk = state_.replicas.emplace_back(ReplicaDisk{{*rebuild.successor, *place}}).disk;
+  pool_.start(disk, rebuild.last_variant);
+  runtime_.info("starting incarnation {}: {} on {}", disk.incarnation, disk.variant,
+                settings_.hosts[place->host].name);
+}
+
+void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
+  const Condition condition = pool_.condition(successor.disk);
+  if (is_lost(condition) || condition == Condition::unreachable) {
+    return abandon(rebuild, successor, pool_.trouble(successor.disk));
+  }
+  const ReplicaReport* report = report_of(successor.disk);
+  if (report != nullptr && report->phase == ReplicaPhase::unfit) {
+    return abandon(rebuild, successor, "it is unfit to vote");
+  }
+  if (successor.offered) return;
+  if (report == nullptr || report->phase != ReplicaPhase::ready) {
+    const Time since = std::max(rebuild.last_start, opened_);
+    if (runtime_.now() > since + ready_limit(rebuild)) abandon(rebuild, successor, "it never got ready");
+    return;
+  }
+  if (!has_drained(rebuild)) return;
+  successor.offered = true;
+  runtime_.info("handing over from incarnation {} to {}", state_.seated, successor.disk.incarnation);
+}
+
+void ReplicaKeeper::abandon(Rebuild& rebuild, ReplicaDisk& successor, std::string_view why) {
+  runtime_.warn("giving up on incarnation {}: {}", successor.disk.incarnation, why);
+  if (successor.offered) {
+    pool_.kill(successor.disk);
+  } else {
+    pool_.wipe(successor.disk);
+  }
+  rebuild.successor.reset();
+  rebuild.drain_ends.reset();
+  ++rebuild.failures;
+}
+
+// The predecessor is given time, and is never asked whether that was enough.
+bool ReplicaKeeper::has_drained(Rebuild& rebuild) {
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  if (incumbent == nullptr || fault_of(incumbent->disk) || report_of(incumbent->disk) == nullptr) return true;
+  if (!rebuild.drain_ends) rebuild.drain_ends = runtime_.now() + schedule_.drain();
+  return runtime_.now() >= *rebuild.drain_ends;
+}
+
+void ReplicaKeeper::retire(ReplicaDisk& passed) {
+  Disk& disk = passed.disk;
+  if (!passed.seated && !passed.heir) return pool_.wipe(disk);
+  passed.outlived = passed.outlived || watch_.is_outlived(disk.incarnation);
+  if (ReplicaDisk* heir = passed.copied ? nullptr : heir_of(passed)) {
+    passed.copied = true;
+    heir->heir = true;
+  }
+  if (passed.outlived && passed.copied) {
+    runtime_.info("wiping incarnation {}", disk.incarnation);
+    pool_.wipe(disk);
+  } else if (passed.outlived) {
+    pool_.kill(disk);
+  } else if (passed.seated && is_lost(pool_.condition(disk)) &&
+             runtime_.now() > std::max(passed.passed_at, opened_) + handover_patience) {
+    // It may be the only honest replica that has its own handover, which the others need in order to go on.
+    resume(disk);
+  }
+}
+
+// An offered successor counts too. Otherwise an attacker who took each incumbent in turn could deny ever
+// holding the rest, and fill the pool.
+ReplicaDisk* ReplicaKeeper::heir_of(const ReplicaDisk& passed) {
+  for (ReplicaDisk& later : state_.replicas) {
+    const ReplicaReport* report = report_of(later.disk);
+    if (later.passed_by || !later.offered || report == nullptr) continue;
+    const bool has_state = report->phase == ReplicaPhase::ready || report->phase == ReplicaPhase::voting;
+    if (has_state && report->epoch >= *passed.passed_by && report->archive.holds_the_rest) return &later;
+  }
+  return nullptr;
+}
+
+std::optional<HandoverOrder> ReplicaKeeper::handover() const {
+  if (!state_.rebuild || !state_.rebuild->successor) return {};
+  const ReplicaDisk* successor = state_.replica(*state_.rebuild->successor);
+  if (successor == nullptr || !successor->offered) return {};
+  return HandoverOrder{settings_.seat, state_.seated, successor->disk.incarnation};
+}
+
+bool ReplicaKeeper::awaits_roster() const {
+  return handover() || std::ranges::any_of(state_.replicas, [](const ReplicaDisk& replica) {
+           return replica.seated && replica.passed_by && !replica.outlived;
+         });
+}
+
+const ReplicaReport* ReplicaKeeper::report_of(const Disk& disk) const {
+  const ProcessReport* process = pool_.process(disk);
+  return process != nullptr && process->replica ? &*process->replica : nullptr;
+}
+
+// Round the pool in turn, so that a host rests as long as it can.
+std::optional<Place> ReplicaKeeper::fresh_place() const {
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  for (std::size_t step = 1; step <= settings_.hosts.size(); ++step) {
+    const auto host = static_cast<HostId>((state_.last_host + step) % settings_.hosts.size());
+    if (incumbent != nullptr && incumbent->disk.place.host == host) continue;
+    if (const auto place = pool_.free_place(host, Role::replica)) return place;
+  }
+  return {};
+}
+
+// It grows, so that a fetch which is merely slow gets through in the end.
+Duration ReplicaKeeper::ready_limit(const Rebuild& rebuild) const {
+  return std::max(least_ready_limit, schedule_.slack() / 4) * (1 << std::min(rebuild.failures, 4U));
+}
+
+Time ReplicaKeeper::next_turn(const Disk& incumbent) const {
+  const Time turn = schedule_.replica_turn_after(incumbent.created);
+  // The lease ends before the turn only if the schedule has changed since it was signed.
+  return incumbent.grant ? std::min(turn, incumbent.grant->lease.terms.expires - schedule_.slack() / 2)
+                         : turn;
+}
+
+std::string ReplicaKeeper::rebuild_step(const Rebuild& rebuild) const {
+  if (handover()) return "handing over";
+  if (rebuild.drain_ends && !rebuild.killed_first_at) return "draining";
+  if (!rebuild.successor) return "waiting";
+  const ReplicaReport* report = report_of(state_.replica(*rebuild.successor)->disk);
+  if (report == nullptr) return "starting";
+  return report->phase == ReplicaPhase::fetching ? "fetching" : "catching up";
+}
+
+void ReplicaKeeper::describe(WardenStatus& status) const {
+  const Time now = runtime_.now();
+  const auto alarm = [&](const char* name, std::string detail) {
+    status.alarms.push_back({name, std::move(detail)});
+  };
+  if (const ReplicaDisk* incumbent = state_.replica(state_.seated)) {
+    status.next_turn = next_turn(incumbent->disk);
+    if (const auto fault = fault_of(incumbent->disk)) alarm("replica_faulty", *fault);
+  }
+  for (const ReplicaDisk& replica : state_.replicas) {
+    if (!replica.passed_by || now < replica.passed_at + schedule_.slack()) continue;
+    alarm("wipe_delayed", fmt::format("the disk of incarnation {} is still kept", replica.disk.incarnation));
+  }
+  if (!state_.rebuild) return;
+  const Rebuild& rebuild = *state_.rebuild;
+  status.rebuild_step = rebuild_step(rebuild);
+  if (rebuild.lease_ran_out) alarm("lease_ended", "the replica was restarted on its old disk, not rebuilt");
+  if (now > rebuild.since + schedule_.slack()) {
+    alarm("rebuild_late", fmt::format("under way for {:.0f} s, with {} successors given up",
+                                      in_seconds(now - rebuild.since), rebuild.failures));
+  }
+  if (!rebuild.successor && !fresh_place()) alarm("no_free_host", "no replica host is empty and answering");
+}
+
+}  // namespace keelhold

@@ -1,0 +1,174 @@
+#include "warden/roster_watch.hpp"
+
+#include <utility>
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration eager_beat = 50ms;
+constexpr Duration calm_beat = 250ms;
+// Most addresses are spare hosts, where nothing listens.
+constexpr int silent_door_slowdown = 4;
+constexpr Duration lately = 750ms;
+constexpr std::size_t learned_doors_per_seat = 8;
+constexpr std::size_t leases_per_standing = 4 * limits::seats;
+
+const LeaseTerms& accused(const Equivocation& evidence) {
+  return evidence.first.endorsement.lease.terms;
+}
+
+bool is_proof(Verifier& verifier, const Equivocation& evidence) {
+  const auto& [first, second] = evidence;
+  const LeaseTerms& other = second.endorsement.lease.terms;
+  Ballot same_place = second.ballot;
+  same_place.block = first.ballot.block;
+  return first.ballot == same_place && first.ballot.block != second.ballot.block &&
+         accused(evidence).seat == other.seat && accused(evidence).incarnation == other.incarnation &&
+         verifier.is_genuine(first.endorsement, digest_of(first.ballot)) &&
+         verifier.is_genuine(second.endorsement, digest_of(second.ballot));
+}
+
+}  // namespace
+
+RosterWatch::RosterWatch(const Cluster& cluster, Seat seat, Runtime& runtime, WardenLinks& links)
+    : cluster_(cluster),
+      seat_(seat),
+      runtime_(runtime),
+      links_(links),
+      verifier_(cluster),
+      seats_(cluster.seats()) {
+  for (Seat owner = 0; owner < cluster.seats(); ++owner) {
+    for (const HostAddresses& host : cluster.genesis().seats[owner].replica_hosts) {
+      doors_[host.door].seat = owner;
+    }
+  }
+}
+
+void RosterWatch::on_standing(const Address& door, const DoorStanding& standing) {
+  const auto found = doors_.find(door);
+  // One answer for each probe bounds the signatures that a door can have checked.
+  if (found == doors_.end() || !std::exchange(found->second.owes_answer, false)) return;
+  if (standing.replicas.size() > leases_per_standing || standing.evidence.size() > cluster_.seats()) return;
+  const Seat from = found->second.seat;
+  found->second.heard = runtime_.now();
+  if (standing.state == DoorState::open || standing.state == DoorState::leaving) {
+    seats_[from].serving = runtime_.now();
+  }
+  if (standing.attested) learn_attested(*standing.attested, from);
+  if (standing.synced) learn_synced(*standing.synced);
+  for (const Lease& lease : standing.replicas) learn_door(lease);
+  for (const Equivocation& evidence : standing.evidence) learn_evidence(evidence);
+}
+
+void RosterWatch::learn_attested(const AttestedHeader& attested, Seat from) {
+  const BlockHeader& header = attested.header;
+  const Time now = runtime_.now();
+  if (header.roster.size() != cluster_.seats()) return;
+  if (!verifier_.attests(attested.endorsements, digest_of(header), cluster_.weak_quorum(), now)) return;
+  seats_[from].attested = now;
+  if (!header_ || header.height > header_->height) header_ = header;
+}
+
+void RosterWatch::learn_synced(const AttestedHeader& synced) {
+  const Roster& roster = synced.header.roster;
+  if (synced.endorsements.size() != 1 || roster.size() != cluster_.seats()) return;
+  const LeaseTerms& signer = synced.endorsements[0].lease.terms;
+  // The disk of a predecessor, or of a successor that may yet be abandoned, is no safe place for a handover.
+  if (signer.seat >= cluster_.seats() || roster[signer.seat] != signer.incarnation) return;
+  SeatNews& news = seats_[signer.seat];
+  if (roster[seat_] == news.synced && signer.expires <= news.synced_until) return;
+  if (roster[seat_] < news.synced && runtime_.now() < news.synced_until) return;
+  if (!verifier_.is_live(synced.endorsements[0], digest_of(synced.header), runtime_.now())) return;
+  news.synced = roster[seat_];
+  news.synced_until = signer.expires;
+}
+
+void RosterWatch::learn_door(const Lease& lease) {
+  const LeaseTerms& terms = lease.terms;
+  if (terms.role != Role::replica || !is_live(cluster_, lease, runtime_.now())) return;
+  if (!verifier_.is_genuine(lease)) return;
+  auto found = doors_.find(terms.addresses.door);
+  if (found == doors_.end()) {
+    const auto learned = std::ranges::count_if(
+        doors_, [&](const auto& door) { return door.second.seat == terms.seat && door.second.forget_at; });
+    if (std::cmp_greater_equal(learned, learned_doors_per_seat)) return;
+    found = doors_.emplace(terms.addresses.door, Door{terms.seat, terms.expires}).first;
+  }
+  Door& door = found->second;
+  door.heard = runtime_.now();
+  if (door.forget_at) door.forget_at = std::max(*door.forget_at, terms.expires);
+}
+
+void RosterWatch::learn_evidence(const Equivocation& evidence) {
+  const LeaseTerms& terms = accused(evidence);
+  if (terms.seat >= cluster_.seats()) return;
+  std::optional<Equivocation>& held = seats_[terms.seat].evidence;
+  if ((held && accused(*held).incarnation >= terms.incarnation) || !is_proof(verifier_, evidence)) return;
+  held = evidence;
+  runtime_.warn("incarnation {} of seat {} is proved to have voted twice", terms.incarnation, terms.seat);
+}
+
+Time RosterWatch::poll(bool awaited) {
+  const Time now = runtime_.now();
+  std::erase_if(doors_, [&](const auto& door) { return door.second.forget_at.value_or(never) < now; });
+  const Duration beat = awaited ? eager_beat : calm_beat;
+  Time wake = never;
+  for (auto& [address, door] : doors_) {
+    const Duration gap = now - door.heard < lately ? beat : beat * silent_door_slowdown;
+    if (now >= door.probed + gap) {
+      door.probed = now;
+      door.owes_answer = true;
+      links_.send_to_door(address, Probe{});
+    }
+    wake = std::min(wake, door.probed + gap);
+  }
+  return wake;
+}
+
+void RosterWatch::submit(const HandoverRequest& request) {
+  for (const auto& [address, door] : doors_) {
+    if (runtime_.now() - door.heard < lately * silent_door_slowdown)
+      links_.send_to_door(address, Submit{request});
+  }
+}
+
+SegmentNumber RosterWatch::sealed() const {
+  return header_ ? header_->journal_size / cluster_.segment_entries() : 0;
+}
+
+bool RosterWatch::is_fresh_since(Time time) const {
+  const auto count =
+      std::ranges::count_if(seats_, [&](const SeatNews& news) { return news.attested >= time; });
+  return std::cmp_greater_equal(count, cluster_.weak_quorum());
+}
+
+bool RosterWatch::is_outlived(Incarnation incarnation) const {
+  const auto count = std::ranges::count_if(seats_, [&](const SeatNews& news) {
+    return news.synced > incarnation && runtime_.now() < news.synced_until;
+  });
+  return std::cmp_greater_equal(count, cluster_.quorum());
+}
+
+bool RosterWatch::others_can_commit() const {
+  const auto count = std::ranges::count_if(seats_, [&](const SeatNews& news) {
+    return &news != &seats_[seat_] && runtime_.now() - news.serving < lately;
+  });
+  return std::cmp_greater_equal(count, cluster_.quorum());
+}
+
+bool RosterWatch::has_evidence_against(Incarnation incarnation) const {
+  const std::optional<Equivocation>& held = seats_[seat_].evidence;
+  return held && accused(*held).incarnation == incarnation;
+}
+
+std::vector<Equivocation> RosterWatch::evidence() const {
+  std::vector<Equivocation> all;
+  for (const SeatNews& news : seats_) {
+    if (news.evidence) all.push_back(*news.evidence);
+  }
+  return all;
+}
+
+}  // namespace keelhold

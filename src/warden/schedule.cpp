@@ -1,0 +1,38 @@
+#include "warden/schedule.hpp"
+
+namespace keelhold {
+
+Schedule::Schedule(const WardenSettings& settings, Seat seats)
+    : period_(settings.period), origin_(settings.origin), seat_(settings.seat), seats_(seats) {}
+
+Duration Schedule::slack() const {
+  // The work of a rebuild does not shrink with the period.
+  constexpr Duration least = 15s;
+  return std::min(std::max(period_ / 4, least), promise - period_);
+}
+
+Duration Schedule::drain() const {
+  return std::clamp<Duration>(period_ / seats_ / 4, 500ms, 3s);
+}
+
+Time Schedule::replica_turn_after(Time time) const {
+  return turn_after(period_ * (seat_ + 1) / seats_, time);
+}
+
+Time Schedule::shard_turn_after(u32 shard, Time time) const {
+  // Steps of the golden ratio spread any number of shards evenly, and adding one moves no other.
+  const Duration step = period_ * 618 / 1000;
+  const Duration between_replica_turns = period_ * (2 * seat_ + 1) / (2 * seats_);
+  return turn_after((between_replica_turns + step * shard) % period_, time);
+}
+
+Time Schedule::turn_after(Duration offset, Time time) const {
+  const Time first = origin_ + offset;
+  return time < first ? first : first + ((time - first) / period_ + 1) * period_;
+}
+
+Duration retry_delay(u32 failures) {
+  return Duration(250ms) * (1 << std::min(failures, 4U));
+}
+
+}  // namespace keelhold

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "warden/settings.hpp"
+
+namespace keelhold {
+
+// Time slots. Each seat works its own out from the period and the origin.
+class Schedule {
+ public:
+  static constexpr Duration promise = 20min;
+  static constexpr Duration longest_period = 19min;  // leaves a minute for the rebuild itself
+  static constexpr Duration shortest_turn = 2s;
+
+  Schedule(const WardenSettings& settings, Seat seats);
+
+  // The time that a rebuild may take before the predecessor's lease ends.
+  Duration slack() const;
+  Duration lease() const { return period_ + slack(); }
+  // For gateways to leave a predecessor.
+  Duration drain() const;
+
+  // The first turn after `time`.
+  Time replica_turn_after(Time time) const;
+  Time shard_turn_after(u32 shard, Time time) const;
+
+ private:
+  Time turn_after(Duration offset, Time time) const;
+
+  Duration period_;
+  Time origin_;
+  Seat seat_;
+  Seat seats_;
+};
+
+// The wait before another try, after `failures` in a row.
+Duration retry_delay(u32 failures);
+
+}  // namespace keelhold

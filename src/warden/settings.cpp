@@ -1,0 +1,91 @@
+#include "warden/settings.hpp"
+
+#include <limits>
+
+#include "warden/schedule.hpp"
+
+namespace keelhold {
+namespace {
+
+// A predecessor, a successor, and one more in case that successor fails after its handover was signed.
+constexpr std::size_t fewest_replica_hosts = 3;
+
+std::vector<HostId> hosts_of(const WardenSettings& settings, Role role) {
+  std::vector<HostId> found;
+  for (HostId host = 0; host < settings.hosts.size(); ++host) {
+    if (settings.hosts[host].role == role) found.push_back(host);
+  }
+  return found;
+}
+
+Expected<> check_pool(const WardenSettings& settings) {
+  if (settings.hosts.size() >= std::numeric_limits<HostId>::max()) return failure("too many hosts");
+  if (hosts_of(settings, Role::replica).size() < fewest_replica_hosts) {
+    return failure("seat {} needs at least {} replica hosts, so that a successor always finds a fresh one",
+                   settings.seat, fewest_replica_hosts);
+  }
+  if (hosts_of(settings, Role::vault).size() == 1) {
+    return failure("seat {} needs a second vault host to rebuild its shards on", settings.seat);
+  }
+  for (const PoolHost& host : settings.hosts) {
+    const int highest_port = std::max(host.addresses.peers.port, host.addresses.door.port) + host.bays - 1;
+    if (host.bays == 0 || highest_port > std::numeric_limits<u16>::max()) {
+      return failure("host {} cannot have {} bays", host.name, host.bays);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+HostAddresses PoolHost::addresses_of(Bay bay) const {
+  HostAddresses shifted = addresses;
+  shifted.peers.port += bay;
+  if (role == Role::replica) shifted.door.port += bay;
+  return shifted;
+}
+
+Place WardenSettings::first_replica_place() const {
+  return {hosts_of(*this, Role::replica).at(0), 0};
+}
+
+Place WardenSettings::first_shard_place(u32 shard) const {
+  const std::vector<HostId> vaults = hosts_of(*this, Role::vault);
+  KEELHOLD_ASSERT(!vaults.empty());
+  return {vaults[shard % vaults.size()], static_cast<Bay>(shard / vaults.size())};
+}
+
+Expected<> check_period(Duration period, Seat seats) {
+  if (period > Schedule::longest_period) {
+    return failure(
+        "a rebuild period of {:g} s cannot keep the promise of a rebuild every 20 minutes: the rebuild "
+        "itself "
+        "needs time, so the most is 19m",
+        in_seconds(period));
+  }
+  if (period < Schedule::shortest_turn * seats) {
+    return failure("a rebuild period of {:g} s is too short for {} seats to take turns: the least is {:g}s",
+                   in_seconds(period), seats, in_seconds(Schedule::shortest_turn * seats));
+  }
+  return {};
+}
+
+Expected<> check_settings(const Cluster& cluster, const WardenSettings& settings) {
+  if (settings.seat >= cluster.seats()) return failure("the cluster has no seat {}", settings.seat);
+  KEELHOLD_TRY(check_period(settings.period, cluster.seats()));
+  const Genesis& genesis = cluster.genesis();
+  if (const Duration lease = Schedule(settings, cluster.seats()).lease(); lease > genesis.max_lease) {
+    return failure("this rebuild period needs leases of {:g} s, and the genesis file allows {:g} s",
+                   in_seconds(lease), in_seconds(genesis.max_lease));
+  }
+  if (settings.period <= genesis.min_handover_gap) {
+    return failure("the rebuild period must be longer than the genesis file's gap between handovers");
+  }
+  constexpr SegmentNumber most_shard_segments = SegmentNumber{1} << 30;
+  if (settings.shard_segments == 0 || settings.shard_segments > most_shard_segments) {
+    return failure("a shard keeps between 1 and {} segments", most_shard_segments);
+  }
+  return check_pool(settings);
+}
+
+}  // namespace keelhold

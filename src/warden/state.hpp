@@ -1,0 +1,103 @@
+#pragma once
+
+// All that a warden must not forget. Whatever it sends follows from this.
+
+#include "base/files.hpp"
+#include "warden/settings.hpp"
+
+namespace keelhold {
+
+// A disk from the moment its bay is chosen until the agent says that it is wiped.
+struct Disk {
+  Incarnation incarnation;  // replicas and shards are numbered apart
+  Place place;
+  Time created;         // when its first process was ordered
+  bool leased = false;  // some process has been granted a lease on it
+  std::string variant;
+
+  // The standing order, repeated until the agent has taken it. Serial 0 is none yet.
+  BayOrder order{.action = Kill{}};
+  Time ordered;
+  u32 quick_restarts = 0;  // in a row
+
+  // For the process that the standing order started. There is never a second.
+  std::optional<Grant> grant;
+  u32 pid = 0;
+
+  template <class Action>
+  bool is_ordered_to() const {
+    return order.serial != 0 && std::holds_alternative<Action>(order.action);
+  }
+};
+
+struct ReplicaDisk {
+  Disk disk;
+  bool offered = false;  // a handover to it is signed, and may commit at any later time
+  bool seated = false;   // it has been in the roster
+  bool heir = false;     // an older disk was wiped on the word that this one holds the same
+
+  // Once a later incarnation fills the seat:
+  std::optional<Epoch> passed_by;  // an epoch that is no older than that handover
+  Time passed_at;
+  bool outlived = false;  // 2f + 1 seats have that handover on disk
+  bool copied = false;    // a later incarnation has its state and its segments on disk
+};
+
+struct ShardDisk {
+  Disk disk;
+  u32 shard = 0;
+  SegmentNumber claimed = 0;  // what it said it held when it was stopped for its replacement
+};
+
+struct Rebuild {
+  std::string reason;
+  Time since;
+  std::optional<Incarnation> successor;
+  u32 failures = 0;
+  Time last_start;
+  std::string last_variant;
+  std::optional<Time> drain_ends;
+  std::optional<Time> killed_first_at;
+  bool lease_ran_out = false;
+};
+
+struct WardenState {
+  static constexpr std::string_view domain = "keelhold/warden-state/1";
+
+  Seat seat = 0;
+  SegmentNumber shard_segments = 0;
+  u64 last_serial = 0;
+
+  std::vector<ReplicaDisk> replicas;  // by incarnation
+  Incarnation seated;                 // the latest that was attested to fill the seat
+  Incarnation last_incarnation;
+  HostId last_host = 0;
+  std::optional<Rebuild> rebuild;
+  u64 rebuilds = 0;
+  u64 resumes = 0;
+  bool awaits_first_vote = false;
+  std::optional<Duration> last_rebuild;
+
+  std::vector<ShardDisk> shards;  // by incarnation
+  u32 shard_count = 0;
+  Incarnation last_shard_incarnation;
+  u64 shard_rebuilds = 0;
+  Duration last_shard_copy{};
+
+  ReplicaDisk* replica(Incarnation incarnation);
+  const ReplicaDisk* replica(Incarnation incarnation) const;
+
+  // Calls `visit` with every Disk.
+  template <class Self, class Visit>
+  static void for_each_disk(Self& state, Visit visit) {
+    for (auto& replica : state.replicas) visit(replica.disk);
+    for (auto& shard : state.shards) visit(shard.disk);
+  }
+};
+
+Expected<> save_state(const WardenState& state, Files& files);
+
+// Also checks that the state belongs with `settings`.
+Expected<WardenState> load_state(const WardenSettings& settings, Files& files);
+
+}  // namespace keelhold

@@ -1,0 +1,185 @@
+#include "warden/vault_keeper.hpp"
+
+namespace keelhold {
+namespace {
+
+// For the attested journal to cover whatever a shard fetched just before it was stopped.
+constexpr Duration settling_time = 500ms;
+// An old copy that was stopped serves again if the new one has not caught up within this.
+constexpr Duration catch_up_limit = 5s;
+// A shard that fails this often in a row is moved, in case its disk or its host is the cause.
+constexpr u32 restarts_before_moving = 4;
+// The newest segments may still be on their way to a vault that is complete.
+constexpr SegmentNumber segments_in_flight = 2;
+
+}  // namespace
+
+VaultKeeper::VaultKeeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime,
+                         WardenState& state, Pool& pool, const RosterWatch& watch)
+    : settings_(settings),
+      runtime_(runtime),
+      state_(state),
+      pool_(pool),
+      watch_(watch),
+      schedule_(settings, cluster.seats()),
+      has_vault_hosts_(std::ranges::count(settings.hosts, Role::vault, &PoolHost::role) > 0) {}
+
+void VaultKeeper::decide() {
+  std::erase_if(state_.shards,
+                [&](const ShardDisk& one) { return pool_.condition(one.disk) == Condition::wiped; });
+  while (state_.shard_count < shards_needed() && add_copy(state_.shard_count)) ++state_.shard_count;
+  for (u32 shard = 0; shard < state_.shard_count; ++shard) tend(shard);
+  for (ShardDisk& copy : state_.shards) {
+    if (copy.disk.is_ordered_to<Wipe>()) pool_.wipe(copy.disk);
+    pool_.grant(
+        copy.disk, Role::vault,
+        {.range = settings_.range_of(copy.shard), .copy_bytes_per_second = settings_.copy_bytes_per_second});
+  }
+}
+
+// The next shard is started when the last is three quarters full.
+u32 VaultKeeper::shards_needed() const {
+  if (!has_vault_hosts_) return 0;
+  const SegmentNumber lead = (settings_.shard_segments + 3) / 4;
+  return static_cast<u32>((watch_.sealed() + lead) / settings_.shard_segments + 1);
+}
+
+VaultKeeper::Copies VaultKeeper::copies_of(u32 shard) const {
+  Copies copies;
+  for (ShardDisk& copy : state_.shards) {
+    if (copy.shard == shard && !copy.disk.is_ordered_to<Wipe>()) copies.push_back(&copy);
+  }
+  return copies;
+}
+
+void VaultKeeper::tend(u32 shard) {
+  if (wants_new_copy(copies_of(shard))) add_copy(shard);
+  const Copies copies = copies_of(shard);
+  keep_alive(*copies.back());
+  for (ShardDisk* old : std::span(copies).first(copies.size() - 1)) retire(*old, *copies.back());
+}
+
+bool VaultKeeper::wants_new_copy(const Copies& copies) const {
+  const ShardDisk& newest = *copies.back();
+  const Disk& disk = newest.disk;
+  if (pool_.condition(disk) == Condition::unreachable) return true;
+  if (disk.quick_restarts >= restarts_before_moving && report_of(newest) == nullptr) return true;
+  // A copy that takes longer than a period is finished, not begun again.
+  return copies.size() == 1 && disk.order.serial != 0 &&
+         runtime_.now() >= schedule_.shard_turn_after(newest.shard, disk.created);
+}
+
+bool VaultKeeper::add_copy(u32 shard) {
+  const std::optional<Place> place = fresh_place(shard);
+  if (!place) return false;
+  const Copies copies = copies_of(shard);
+  const std::string last = copies.empty() ? "" : copies.back()->disk.variant;
+  Disk& disk = state_.shards.emplace_back(ShardDisk{{++state_.last_shard_incarnation, *place}, shard}).disk;
+  pool_.start(disk, pool_.variant_after(place->host, last, last));
+  runtime_.info("starting a copy of shard {} on {}", shard, settings_.hosts[place->host].name);
+  return true;
+}
+
+// On the least loaded host that has no copy of this shard.
+std::optional<Place> VaultKeeper::fresh_place(u32 shard) const {
+  std::optional<Place> best;
+  std::ptrdiff_t best_load = 0;
+  for (HostId host = 0; host < settings_.hosts.size(); ++host) {
+    const auto is_here = [&](const ShardDisk& copy) { return copy.disk.place.host == host; };
+    const auto is_twin = [&](const ShardDisk& copy) { return is_here(copy) && copy.shard == shard; };
+    const auto load = std::ranges::count_if(state_.shards, is_here);
+    if ((best && load >= best_load) || std::ranges::any_of(state_.shards, is_twin)) continue;
+    if (const auto place = pool_.free_place(host, Role::vault)) {
+      best = place;
+      best_load = load;
+    }
+  }
+  return best;
+}
+
+void VaultKeeper::keep_alive(ShardDisk& copy) {
+  const Condition condition = pool_.condition(copy.disk);
+  if (condition != Condition::dead && condition != Condition::hung && condition != Condition::stopped) return;
+  const std::string why = pool_.trouble(copy.disk);
+  const bool ran_before = copy.disk.order.serial != 0;
+  if (pool_.restart(copy.disk) && ran_before) {
+    runtime_.warn("restarting shard {} on its own disk: {}", copy.shard, why);
+  }
+}
+
+// The old copy is stopped first, so that it gains nothing more, and wiped once the new one has all of it.
+void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
+  const Time now = runtime_.now();
+  Disk& disk = old.disk;
+  const bool caught_up = watch_.header() && holds(newest, watch_.sealed());
+  if (!disk.is_ordered_to<Kill>()) {
+    if (!caught_up) return keep_alive(old);
+    if (const VaultReport* report = report_of(old)) old.claimed = report->held_below;
+    return pool_.kill(disk);
+  }
+  // A claim that the attested journal has not reached in a whole period was false.
+  const SegmentNumber claimed = now < disk.ordered + settings_.period ? old.claimed : 0;
+  const Condition condition = pool_.condition(disk);
+  const bool gains_no_more = condition == Condition::stopped ||
+                             (condition == Condition::unreachable && now > disk.ordered + schedule_.lease());
+  if (caught_up && gains_no_more && holds(newest, claimed) &&
+      watch_.is_fresh_since(disk.ordered + settling_time)) {
+    runtime_.info("wiping the old copy of shard {}", old.shard);
+    ++state_.shard_rebuilds;
+    state_.last_shard_copy = now - newest.disk.created;
+    pool_.wipe(disk);
+  } else if (!caught_up && now > disk.ordered + catch_up_limit) {
+    keep_alive(old);
+  }
+}
+
+const VaultReport* VaultKeeper::report_of(const ShardDisk& copy) const {
+  const ProcessReport* process = pool_.process(copy.disk);
+  return process != nullptr && process->vault ? &*process->vault : nullptr;
+}
+
+bool VaultKeeper::holds(const ShardDisk& copy, SegmentNumber sealed) const {
+  const VaultReport* report = report_of(copy);
+  const SegmentRange range = settings_.range_of(copy.shard);
+  return report != nullptr && report->sealed &&
+         std::max(report->held_below, range.first) >= std::min(sealed, range.end);
+}
+
+void VaultKeeper::describe(WardenStatus& status) const {
+  status.history_complete =
+      has_vault_hosts_ && watch_.header() && watch_.sealed() <= state_.shard_count * settings_.shard_segments;
+  for (u32 shard = 0; shard < state_.shard_count; ++shard) describe_shard(shard, status);
+  if (state_.shard_count < shards_needed()) {
+    status.alarms.push_back({"no_free_host", "the journal needs another shard, and no vault bay is free"});
+  }
+}
+
+void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
+  const Time now = runtime_.now();
+  const Copies copies = copies_of(shard);
+  const SegmentNumber expected = watch_.sealed() - std::min(watch_.sealed(), segments_in_flight);
+  u64 bytes = 0;
+  bool complete = false;
+  bool runs = false;
+  for (const ShardDisk* copy : copies) {
+    if (const VaultReport* report = report_of(*copy)) bytes = std::max(bytes, report->bytes);
+    complete = complete || holds(*copy, expected);
+    runs = runs || report_of(*copy) != nullptr || pool_.condition(copy->disk) == Condition::changing;
+  }
+  status.history_bytes += bytes;
+  status.history_complete = status.history_complete && complete;
+
+  const Disk& newest = copies.back()->disk;
+  const auto alarm = [&](const char* name, std::string_view detail) {
+    status.alarms.push_back({name, fmt::format("shard {}: {}", shard, detail)});
+  };
+  if (!runs) alarm("shard_down", pool_.trouble(newest));
+  if (wants_new_copy(copies) && !fresh_place(shard))
+    alarm("no_free_host", "no other vault host has a free bay");
+  const bool is_filling = copies.size() > 1 || !complete;
+  if (is_filling && now > newest.created + schedule_.slack()) {
+    alarm("slow_copy", fmt::format("not finished after {:.0f} s", in_seconds(now - newest.created)));
+  }
+}
+
+}  // namespace keelhold

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "warden/pool.hpp"
+#include "warden/roster_watch.hpp"
+
+namespace keelhold {
+
+// Keeps the seat's vault: adds shards ahead of the journal, and rebuilds each, new beside old. It changes
+// the state and sends nothing.
+class VaultKeeper {
+ public:
+  VaultKeeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime, WardenState& state,
+              Pool& pool, const RosterWatch& watch);
+
+  void decide();
+  void describe(WardenStatus& status) const;
+
+ private:
+  // A shard's disks that are not being wiped, oldest first.
+  using Copies = std::vector<ShardDisk*>;
+
+  Copies copies_of(u32 shard) const;
+  u32 shards_needed() const;
+  void tend(u32 shard);
+  bool wants_new_copy(const Copies& copies) const;
+  bool add_copy(u32 shard);
+  std::optional<Place> fresh_place(u32 shard) const;
+  void keep_alive(ShardDisk& copy);
+  void retire(ShardDisk& old, const ShardDisk& newest);
+
+  const VaultReport* report_of(const ShardDisk& copy) const;
+  // It has verified and synced its share of the first `sealed` segments.
+  bool holds(const ShardDisk& copy, SegmentNumber sealed) const;
+  void describe_shard(u32 shard, WardenStatus& status) const;
+
+  const WardenSettings& settings_;
+  Runtime& runtime_;
+  WardenState& state_;
+  Pool& pool_;
+  const RosterWatch& watch_;
+  Schedule schedule_;
+  bool has_vault_hosts_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,197 @@
+#include "warden/warden.hpp"
+
+#include <utility>
+
+#include "protocol/limits.hpp"
+#include "recovery/first_disk.hpp"
+#include "warden/replica_keeper.hpp"
+#include "warden/vault_keeper.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration beat = 100ms;
+constexpr Duration submit_beat = 250ms;
+// A longer gap between polls means that the warden itself stood still.
+constexpr Duration own_pause = 1s;
+constexpr Duration cluster_silence_limit = 5s;
+
+template <class Describe>
+WardenStatus describe_state(const WardenState& state, Describe describe) {
+  WardenStatus status{.seat = state.seat,
+                      .incumbent = {.incarnation = state.seated},
+                      .rebuild_reason = state.rebuild ? state.rebuild->reason : "",
+                      .rebuilds = state.rebuilds,
+                      .resumes = state.resumes,
+                      .last_rebuild = state.last_rebuild,
+                      .shard_rebuilds = state.shard_rebuilds};
+  for (const ReplicaDisk& replica : state.replicas) {
+    const Disk& disk = replica.disk;
+    if (disk.incarnation == state.seated) {
+      status.incumbent = describe(disk);
+    } else if (state.rebuild && disk.incarnation == state.rebuild->successor) {
+      status.successor = describe(disk);
+    } else {
+      status.kept.push_back(describe(disk));
+    }
+  }
+  for (const ShardDisk& copy : state.shards)
+    status.shards.emplace_back(describe(copy.disk)).shard = copy.shard;
+  std::ranges::sort(status.shards, {},
+                    [](const DiskStatus& one) { return std::pair(one.shard, one.incarnation); });
+  return status;
+}
+
+}  // namespace
+
+struct Warden::Parts {
+  const Cluster& cluster;
+  const WardenSettings settings;
+  const SigningKey& key;
+  Runtime& runtime;
+  Files& files;
+  WardenLinks& links;
+  WardenState state;
+
+  Bytes saved = encode(state);
+  bool saving = false;
+  Time opened = runtime.now();
+  Time last_poll = opened;
+  Time next_submit{};
+
+  Pool pool{cluster, settings, key, runtime, state};
+  RosterWatch watch{cluster, settings.seat, runtime, links};
+  ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
+  VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
+
+  void save(Bytes encoded) {
+    saving = true;
+    runtime.run(
+        Queue::log, [&disk = files, copy = state] { return save_state(copy, disk); },
+        [this, encoded = std::move(encoded)](const Expected<>& outcome) {
+          if (!outcome) return runtime.halt(outcome.error());
+          saved = encoded;
+          saving = false;
+        });
+  }
+
+  void act() {
+    pool.send_orders(links);
+    if (const ReplicaDisk* incumbent = state.replica(state.seated)) {
+      pool.send_drain(incumbent->disk, state.rebuild ? state.rebuild->drain_ends : std::nullopt, links);
+    }
+    const std::optional<HandoverOrder> order = replicas.handover();
+    if (!order || runtime.now() < next_submit) return;
+    next_submit = runtime.now() + submit_beat;
+    watch.submit({*order, cluster.sign(key, digest_of(*order))});
+  }
+
+  // The stolen lease has ended on every clock, the disk has been replaced, and the vault is whole again.
+  Duration window_of_vulnerability() const {
+    const Time now = runtime.now();
+    Duration held = Schedule(settings, cluster.seats()).lease();
+    Duration refill = state.last_shard_copy;
+    const ReplicaDisk* incumbent = state.replica(state.seated);
+    if (incumbent != nullptr && incumbent->disk.leased) held = std::max(held, now - incumbent->disk.created);
+    for (const ShardDisk& copy : state.shards) {
+      if (copy.disk.leased) refill = std::max(refill, now - copy.disk.created - held);
+    }
+    return held + 2 * limits::clock_skew + refill;
+  }
+};
+
+Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& files) {
+  WardenState state{
+      .seat = settings.seat,
+      .shard_segments = settings.shard_segments,
+      .replicas = {{.disk = {first_incarnation, settings.first_replica_place()}, .seated = true}},
+      .seated = first_incarnation,
+      .last_incarnation = first_incarnation,
+      .last_host = settings.first_replica_place().host,
+      .shard_count = shards};
+  for (u32 shard = 0; shard < shards; ++shard) {
+    const Place place = settings.first_shard_place(shard);
+    if (place.bay >= settings.hosts[place.host].bays) {
+      return failure("seat {} has too few vault bays for {} shards", settings.seat, shards);
+    }
+    state.shards.push_back({{++state.last_shard_incarnation, place}, shard});
+  }
+  return save_state(state, files);
+}
+
+Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSettings settings,
+                                               const SigningKey& key, Runtime& runtime, Files& files,
+                                               WardenLinks& links) {
+  KEELHOLD_TRY(check_settings(cluster, settings));
+  if (key.public_key() != cluster.genesis().seats[settings.seat].warden) {
+    return failure("this is not the key of seat {}'s warden", settings.seat);
+  }
+  auto state = load_state(settings, files);
+  KEELHOLD_TRY(state);
+  // The last warden may have died between naming this state and making that name durable.
+  KEELHOLD_TRY(files.sync_names());
+  std::unique_ptr<Parts> parts(
+      new Parts{cluster, std::move(settings), key, runtime, files, links, std::move(*state)});
+  return std::unique_ptr<Warden>(new Warden(std::move(parts)));
+}
+
+Warden::Warden(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+Warden::~Warden() = default;
+
+void Warden::on_agent_report(HostId host, AgentReport report) {
+  parts_->pool.on_report(host, std::move(report));
+}
+
+void Warden::on_door_message(const Address& door, const FromDoor& message) {
+  if (const auto* standing = std::get_if<DoorStanding>(&message)) parts_->watch.on_standing(door, *standing);
+}
+
+void Warden::rebuild_now() {
+  parts_->replicas.begin_rebuild("an operator asked for it");
+}
+
+bool Warden::is_saved() const {
+  return encode(parts_->state) == parts_->saved;
+}
+
+Time Warden::poll() {
+  Parts& parts = *parts_;
+  const Time now = parts.runtime.now();
+  if (now - std::exchange(parts.last_poll, now) > own_pause) parts.pool.on_wake();
+  if (!parts.saving && is_saved()) {
+    parts.act();
+    parts.replicas.decide();
+    parts.vault.decide();
+  }
+  if (!parts.saving && !is_saved()) parts.save(encode(parts.state));
+  return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), now + beat);
+}
+
+WardenStatus Warden::status() const {
+  const Parts& parts = *parts_;
+  WardenStatus status =
+      describe_state(parts.state, [&](const Disk& disk) { return parts.pool.status(disk); });
+  if (const auto& header = parts.watch.header()) {
+    status.epoch = header->epoch;
+    status.journal_size = header->journal_size;
+  }
+  const Time quiet_since = parts.runtime.now() - cluster_silence_limit;
+  if (quiet_since > parts.opened && !parts.watch.is_fresh_since(quiet_since)) {
+    status.alarms.push_back({"cluster_silent", "fewer than f+1 seats show an attested header"});
+  }
+  parts.replicas.describe(status);
+  parts.vault.describe(status);
+  parts.pool.add_alarms(status.alarms);
+  status.window_of_vulnerability = parts.window_of_vulnerability();
+  status.evidence = parts.watch.evidence();
+  return status;
+}
+
+Expected<WardenStatus> saved_status(const WardenSettings& settings, Files& files) {
+  const auto state = load_state(settings, files);
+  KEELHOLD_TRY(state);
+  return describe_state(*state, saved_disk_status);
+}
+
+}  // namespace keelhold
