@@ -14,7 +14,7 @@ include(cmake/Layer.cmake)
 # In order of dependence: a folder uses only those before it.
 foreach(folder
     src/base src/protocol src/ledger src/ordering src/recovery src/io src/client
-    src/vault src/replica src/warden src/host attack bench src/cli tests)
+    src/audit src/vault src/replica src/warden src/host attack bench src/cli tests)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${folder}/CMakeLists.txt)
     add_subdirectory(${folder})
   endif()

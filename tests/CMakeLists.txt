@@ -12,3 +12,6 @@ foreach(folder ${folders})
   target_link_libraries(unit_${layer} PRIVATE keelhold_${layer} keelhold_fakes GTest::gmock_main)
   add_test(NAME unit_${layer} COMMAND unit_${layer})
 endforeach()
+
+# The audit shares no code with the ledger, but its tests need a ledger to audit.
+target_link_libraries(unit_audit PRIVATE keelhold_ledger)

@@ -1,0 +1,1 @@
+keelhold_layer(audit USES keelhold_protocol)

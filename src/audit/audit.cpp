@@ -1,0 +1,180 @@
+#include "audit/audit.hpp"
+
+#include <deque>
+#include <map>
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t entry_bytes = JournalEntry::encoded_bytes;
+// How many live balances may be waiting for the replay to reach their positions.
+constexpr u64 accounts_per_round = 256 * 1024;
+constexpr std::size_t lookahead = 8;
+
+class Auditor {
+ public:
+  Auditor(const Cluster& cluster, AuditSource& source, const EntryObserver& observer)
+      : source_(source),
+        observer_(observer),
+        slice_entries_(slice_entries(cluster)),
+        replay_(cluster.genesis().opening) {}
+
+  // The replay stands still while a round of balances is read, so no read is ever behind it.
+  Expected<AuditReport> run() {
+    KEELHOLD_TRY(catch_up());
+    for (AccountId first = 0; first < replay_.accounts().size();) {
+      const AccountId end = std::min<u64>(first + accounts_per_round, replay_.accounts().size());
+      KEELHOLD_TRY(read_live(first, end));
+      KEELHOLD_TRY(catch_up());
+      first = end;
+    }
+    const auto money = replay_.count_money();
+    KEELHOLD_TRY(money);
+    return AuditReport{header_, replay_.totals(), *money, replay_.accounts().size(), compared_};
+  }
+
+ private:
+  struct LiveRead {
+    AccountId account = 0;
+    OperationResult result;
+  };
+
+  Expected<> catch_up() {
+    const auto header = source_.newest_header();
+    KEELHOLD_TRY(header);
+    header_ = *header;
+    if (header_.journal_size > replay_.position()) {
+      KEELHOLD_TRY(source_.read_journal(slice_roots_.size() * slice_entries_, header_.journal_size,
+                                        [this](const HashedSlice& slice) { return replay(slice); }));
+    }
+    KEELHOLD_TRY(compare_due_reads());
+    if (replay_.position() != header_.journal_size || root() != header_.journal_root) {
+      return failure("the journal's {} entries do not hash to the root attested at height {}",
+                     replay_.position(), header_.height);
+    }
+    if (!reads_.empty()) return failure("the cluster read an account past the end of its journal");
+    return {};
+  }
+
+  Digest root() const {
+    if (open_slice_.empty()) return slice_roots_.root();
+    return slice_roots_.root(slice_roots_.size(), root_of_run(open_slice_));
+  }
+
+  Expected<> replay(const HashedSlice& slice) {
+    const Position start = slice_roots_.size() * slice_entries_;
+    const u64 count = std::min<u64>(slice.entries.size() / entry_bytes, header_.journal_size - start);
+    const ByteView wanted = ByteView(slice.entries).first(count * entry_bytes);
+    if (wanted.size() < open_slice_.size() ||
+        !std::ranges::equal(open_slice_, wanted.first(open_slice_.size()))) {
+      return failure("the journal from position {} on has been rewritten", start);
+    }
+    KEELHOLD_TRY(replay_entries(wanted.subspan(open_slice_.size())));
+    if (count == slice_entries_) {
+      slice_roots_.append(slice.root);
+      open_slice_.clear();
+    } else {
+      open_slice_.assign(wanted.begin(), wanted.end());
+    }
+    return {};
+  }
+
+  Expected<> replay_entries(ByteView encodings) {
+    codec::Reader reader(encodings);
+    decoded_.resize(encodings.size() / entry_bytes);
+    for (std::size_t index = 0; index < decoded_.size(); ++index) {
+      if (!reader.read(decoded_[index])) {
+        return failure("the journal entry at position {} is malformed", replay_.position() + index);
+      }
+    }
+    for (std::size_t index = 0; index < decoded_.size(); ++index) {
+      if (index + lookahead < decoded_.size()) replay_.prefetch(decoded_[index + lookahead]);
+      KEELHOLD_TRY(compare_due_reads());
+      KEELHOLD_TRY(replay_.apply(decoded_[index]));
+      if (observer_) observer_(replay_.position() - 1, decoded_[index]);
+    }
+    return {};
+  }
+
+  Expected<> compare_due_reads() {
+    for (; !reads_.empty() && reads_.front().result.position <= replay_.position(); reads_.pop_front()) {
+      KEELHOLD_TRY(replay_.check_read(reads_.front().account, reads_.front().result));
+      ++compared_;
+    }
+    return {};
+  }
+
+  Expected<> read_live(AccountId first, AccountId end) {
+    const std::vector<AuditSource::Reads> orders = plan_reads(first, end);
+    const auto results = source_.read_accounts(orders);
+    KEELHOLD_TRY(results);
+    for (const AuditSource::Reads& order : orders) {
+      for (const AccountId account : order.accounts) reads_.push_back({account, results->at(reads_.size())});
+    }
+    std::ranges::sort(reads_, {}, [](const LiveRead& read) { return read.result.position; });
+    return {};
+  }
+
+  std::vector<AuditSource::Reads> plan_reads(AccountId first, AccountId end) {
+    std::map<InstitutionId, AuditSource::Reads> filling;
+    for (auto gateway = static_cast<GatewayId>(replay_.gateways().size()); gateway-- > 0;) {
+      const InstitutionId institution = replay_.gateways()[gateway].institution;
+      if (!filling.contains(institution) && can_read_as(gateway)) filling[institution].gateway = gateway;
+    }
+    std::vector<AuditSource::Reads> orders;
+    for (AccountId account = first; account < end; ++account) {
+      const auto found = filling.find(replay_.accounts()[account].institution);
+      if (found == filling.end()) continue;
+      AuditSource::Reads& order = found->second;
+      order.accounts.push_back(account);
+      if (order.accounts.size() == limits::operations_per_request) {
+        orders.push_back({order.gateway, std::exchange(order.accounts, {})});
+      }
+    }
+    for (auto& [institution, order] : filling) {
+      if (!order.accounts.empty()) orders.push_back(std::move(order));
+    }
+    return orders;
+  }
+
+  bool can_read_as(GatewayId number) {
+    const Replay::Gateway& gateway = replay_.gateways()[number];
+    const auto key = gateway.admitted ? source_.key_of(number) : std::nullopt;
+    const auto& start = gateway.key_start;
+    return key && (!start || std::equal(start->begin(), start->end(), key->begin()));
+  }
+
+  AuditSource& source_;
+  const EntryObserver& observer_;
+  u64 slice_entries_;
+  Replay replay_;
+  BlockHeader header_;      // the replay goes this far, and no further
+  MerkleTree slice_roots_;  // of the whole slices replayed
+  Bytes open_slice_;        // what has been replayed after them
+  std::vector<JournalEntry> decoded_;
+  std::deque<LiveRead> reads_;  // by position
+  u64 compared_ = 0;
+};
+
+}  // namespace
+
+u64 slice_entries(const Cluster& cluster) {
+  return std::min(cluster.segment_entries(), limits::entries_per_slice);
+}
+
+Digest root_of_run(ByteView entries) {
+  static constexpr std::array<u8, 1> separator{0};
+  MerkleTree tree;
+  for (std::size_t offset = 0; offset + entry_bytes <= entries.size(); offset += entry_bytes) {
+    tree.append(sha256({bytes_of(JournalEntry::domain), separator, entries.subspan(offset, entry_bytes)}));
+  }
+  return tree.root();
+}
+
+Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const EntryObserver& observer) {
+  return Auditor(cluster, source, observer).run();
+}
+
+}  // namespace keelhold

@@ -1,0 +1,61 @@
+#pragma once
+
+// Replays the whole journal of a running cluster, and holds the cluster's roots and balances to it.
+
+#include <functional>
+
+#include "audit/replay.hpp"
+
+namespace keelhold {
+
+// The journal travels in aligned slices of this many entries, each a whole subtree of its Merkle tree.
+u64 slice_entries(const Cluster& cluster);
+
+// A slice, or as much of the last one as there is so far.
+struct HashedSlice {
+  Bytes entries;  // their encodings, back to back
+  Digest root{};  // root_of_run(entries), worked out by the auditor's own process
+};
+
+// Of the Merkle tree over whole entries' encodings.
+Digest root_of_run(ByteView entries);
+
+// What an audit asks of the cluster. Calls block, and return only what f + 1 seats attest.
+class AuditSource {
+ public:
+  using TakeSlice = std::function<Expected<>(const HashedSlice&)>;
+
+  virtual ~AuditSource() = default;
+
+  // No older than any result that read_accounts() has returned.
+  virtual Expected<BlockHeader> newest_header() = 0;
+
+  // In order, the slices from the one that starts at `start` to the one that holds the entry before `end`.
+  virtual Expected<> read_journal(Position start, Position end, const TakeSlice& take) = 0;
+
+  struct Reads {
+    GatewayId gateway = 0;
+    std::vector<AccountId> accounts;  // at most limits::operations_per_request
+  };
+  // Ordered reads that leave the gateways' floors alone. One result for each account, in order.
+  virtual Expected<std::vector<OperationResult>> read_accounts(const std::vector<Reads>& orders) = 0;
+
+  // The key that read_accounts() would use, if it has one.
+  virtual std::optional<PublicKey> key_of(GatewayId gateway) = 0;
+};
+
+struct AuditReport {
+  BlockHeader header;  // the last one that the journal was held to
+  ReplayTotals totals;
+  Amount money = 0;
+  u64 accounts = 0;
+  u64 accounts_compared = 0;  // the rest belong to institutions for which the source has no key
+};
+
+// Sees each entry once it has been checked.
+using EntryObserver = std::function<void(Position, const JournalEntry&)>;
+
+// Fails at the first thing that is wrong. Its memory follows the number of accounts, not of entries.
+Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const EntryObserver& observer);
+
+}  // namespace keelhold
