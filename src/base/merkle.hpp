@@ -24,6 +24,8 @@ class MerkleTree {
 
   u64 size() const { return levels_.empty() ? 0 : levels_[0].size(); }
   const Digest& leaf(u64 index) const { return levels_[0][index]; }
+  // The roots of the whole runs of 2^height leaves.
+  const std::vector<Digest>& level(std::size_t height) const { return levels_[height]; }
 
   // The root of the first `count` leaves, followed by `last` if given. All zeros for no leaves.
   Digest root(u64 count, const std::optional<Digest>& last = {}) const;

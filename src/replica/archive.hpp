@@ -5,6 +5,10 @@
 #include "ledger/ledger.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
+#include "replica/journal_queries.hpp"
+#include "vault/announcer.hpp"
+#include "vault/segment_fetcher.hpp"
+#include "vault/segment_server.hpp"
 
 namespace keelhold {
 
@@ -15,6 +19,8 @@ class Archive {
  public:
   Archive(const Cluster& cluster, const Identity& identity, Runtime& runtime, Files& files, PeerLinks& peers,
           CallerLinks& callers);
+  Archive(const Archive&) = delete;
+  Archive& operator=(const Archive&) = delete;
 
   // The replica has live state, from its disk or from peers, or has jumped to newer state. `ledger` stays
   // valid until the next call.
@@ -29,15 +35,40 @@ class Archive {
   void on_message(PeerId peer, const HistoryMessage& message);
 
   // The door has checked that the caller may see this. Each gets exactly one Entries in reply.
-  void on_query(CallerId caller, const WalkAccount& query);
-  void on_query(CallerId caller, const FindVerdict& query);
+  void on_query(CallerId caller, const WalkAccount& query) { queries_.add(caller, query); }
+  void on_query(CallerId caller, const FindVerdict& query) { queries_.add(caller, query); }
   // Gets exactly one JournalRun.
-  void on_query(CallerId caller, const ReadJournal& query);
+  void on_query(CallerId caller, const ReadJournal& query) { queries_.add(caller, query); }
 
   // Cheap when there is nothing to do. Returns when it next wants to be called.
   Time poll();
 
   ArchiveReport report() const;
+
+ private:
+  SegmentNumber sealed() const { return journal_ ? journal_->segment_roots().size() : 0; }
+  std::optional<Digest> root_of(SegmentNumber number) const;
+  void count_holders();
+  void send_roots(PeerId peer, const FetchRoots& request);
+  void fetch_unsafe();
+
+  const Cluster& cluster_;
+  Seat seat_;
+  Runtime& runtime_;
+  PeerLinks& peers_;
+  const Journal* journal_ = nullptr;
+  SegmentNumber safe_below_ = 0;  // may be ahead of this replica
+  Time fetch_from_ = never;
+
+  Neighbours neighbours_;
+  SegmentStore store_;
+  SegmentFetcher fetcher_;
+  SegmentServer server_;
+  Announcer<ArchiveStanding> announcer_;
+  HistorySearches searches_;
+  JournalQueries queries_;
+  Pace fetch_pace_;
+  std::vector<Pace> root_paces_;  // by seat
 };
 
 }  // namespace keelhold

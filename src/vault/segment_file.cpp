@@ -32,15 +32,10 @@ Expected<JournalEntry> entry_at(ByteView entries, u64 offset) {
   return decode<JournalEntry>(entries.subspan(offset * entry_size, entry_size));
 }
 
-// The same as digest_of() each, without decoding.
 std::vector<Digest> leaves_of(ByteView entries) {
-  constexpr std::size_t prefix = JournalEntry::domain.size() + 1;
-  std::array<u8, prefix + entry_size> hashed{};
-  std::ranges::copy(JournalEntry::domain, hashed.begin());
   std::vector<Digest> leaves(entries.size() / entry_size);
   for (std::size_t index = 0; index < leaves.size(); ++index) {
-    std::memcpy(&hashed[prefix], &entries[index * entry_size], entry_size);
-    leaves[index] = sha256({hashed});
+    leaves[index] = leaf_of(entries.subspan(index * entry_size, entry_size));
   }
   return leaves;
 }
@@ -97,6 +92,7 @@ void derive_index(const SegmentLayout& layout, SegmentImage& image) {
     image.spans.back().highest = std::max(image.spans.back().highest, row.last_id);
   }
   for (u64 rank = 0; rank < rows.size(); rank += fence_gap) append_encoded(image.derived, rows[rank].key);
+  KEELHOLD_ASSERT(layout.entry_bytes() + image.derived.size() == layout.file_bytes);
 }
 
 }  // namespace
@@ -129,10 +125,19 @@ SegmentLayout::SegmentLayout(const Cluster& cluster)
 SegmentImage derive_segment(const SegmentLayout& layout, SharedBytes entries) {
   KEELHOLD_ASSERT(entries->size() == layout.entry_bytes());
   SegmentImage image{.entries = std::move(entries)};
-  image.derived.reserve(layout.file_bytes - layout.entry_bytes());
   derive_tiers(layout, image);
   derive_index(layout, image);
-  KEELHOLD_ASSERT(layout.entry_bytes() + image.derived.size() == layout.file_bytes);
+  return image;
+}
+
+SegmentImage derive_segment(const SegmentLayout& layout, const SealedSegment& segment) {
+  if (!segment.tree) return derive_segment(layout, segment.entries);
+  SegmentImage image{.entries = segment.entries, .root = segment.tree->root()};
+  for (const auto& tier : layout.tiers) {
+    const auto height = static_cast<std::size_t>(std::countr_zero(layout.entries / tier.nodes));
+    for (const Digest& node : segment.tree->level(height)) append_encoded(image.derived, node);
+  }
+  derive_index(layout, image);
   return image;
 }
 
@@ -146,7 +151,7 @@ Expected<> write_segment(Files& files, SegmentNumber number, const SegmentImage&
 }
 
 Expected<> write_segment(const Cluster& cluster, Files& files, const SealedSegment& segment) {
-  const SegmentImage image = derive_segment(SegmentLayout(cluster), segment.entries);
+  const SegmentImage image = derive_segment(SegmentLayout(cluster), segment);
   if (image.root != segment.root) return failure("segment {} does not have its root", segment.number);
   return write_segment(files, segment.number, image);
 }

@@ -56,6 +56,8 @@ struct SegmentImage {
 
 // `entries` has the layout's size, and is otherwise untrusted: compare the root.
 SegmentImage derive_segment(const SegmentLayout& layout, SharedBytes entries);
+// Hashes nothing if the segment comes with its tree.
+SegmentImage derive_segment(const SegmentLayout& layout, const SealedSegment& segment);
 
 // After a power cut the file is whole, or as it was before.
 Expected<> write_segment(Files& files, SegmentNumber number, const SegmentImage& image);

@@ -1,0 +1,148 @@
+#include "replica/archive.hpp"
+
+#include "base/overloaded.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration tick = 100ms;
+// Kept even when they are safe: most statements and resends end in them.
+constexpr SegmentNumber kept_at_hand = 4;
+// Fetched from whoever has them. Older ones need a better reason: see fetch_unsafe().
+constexpr SegmentNumber always_fetched = 16;
+// For the vaults to say what they hold, so that a new replica does not fetch what is safe.
+constexpr Duration hearing_time = 300ms;
+
+constexpr SegmentStore::Settings store_settings{
+    .range = {0, ~SegmentNumber{0}}, .hashing_jobs = 2, .scrub_bytes_per_second = 1 * mib};
+constexpr std::size_t parallel_downloads = 2;
+constexpr u64 fetch_bytes_per_second = 100 * mib;
+constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 100 * mib, .look_ups_per_second = 2'000};
+constexpr u64 roots_per_second = 200'000;  // for each seat
+constexpr u64 roots_charged_per_message = 32;
+
+SegmentNumber back_from(SegmentNumber end, SegmentNumber count) {
+  return end - std::min(end, count);
+}
+
+}  // namespace
+
+Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runtime, Files& files,
+                 PeerLinks& peers, CallerLinks& callers)
+    : cluster_(cluster),
+      seat_(identity.seat()),
+      runtime_(runtime),
+      peers_(peers),
+      neighbours_(cluster),
+      store_(cluster, runtime, files, store_settings, [this](SegmentNumber number) { return root_of(number); }),
+      fetcher_(cluster, seat_, runtime, peers, neighbours_, store_, parallel_downloads),
+      server_(cluster, runtime, peers, neighbours_, store_, serving_rates),
+      announcer_(peers, neighbours_),
+      searches_(cluster, seat_, runtime, peers, neighbours_, store_),
+      queries_(cluster, runtime, callers, searches_),
+      fetch_pace_(fetch_bytes_per_second),
+      root_paces_(cluster.seats(), Pace(roots_per_second)) {}
+
+void Archive::on_state(const Ledger& ledger) {
+  journal_ = &ledger.journal();
+  queries_.on_state(*journal_);
+  fetch_from_ = std::min(fetch_from_, runtime_.now() + hearing_time);
+}
+
+void Archive::on_sealed(SealedSegment segment) {
+  store_.keep(std::move(segment));
+}
+
+std::optional<Digest> Archive::root_of(SegmentNumber number) const {
+  if (number >= sealed()) return std::nullopt;
+  return journal_->segment_roots().leaf(number);
+}
+
+void Archive::on_peer_up(PeerId peer, const Lease& lease) {
+  neighbours_.on_up(peer, lease);
+  announcer_.greet(peer);
+}
+
+void Archive::on_peer_down(PeerId peer) {
+  neighbours_.on_down(peer);
+  fetcher_.on_peer_down(peer);
+}
+
+void Archive::on_message(PeerId peer, const HistoryMessage& message) {
+  std::visit(Overloaded{
+                 [&](const VaultStanding& standing) {
+                   neighbours_.on_standing(peer, standing);
+                   count_holders();
+                 },
+                 [&](const ArchiveStanding& standing) { neighbours_.on_standing(peer, standing); },
+                 [&](const FetchRoots& request) { send_roots(peer, request); },
+                 [&](const FetchSlice& request) { server_.on_request(peer, request); },
+                 [&](const LookUp& request) { server_.on_request(peer, request); },
+                 [&](const Slice& slice) {
+                   fetcher_.on_slice(peer, slice);
+                   searches_.on_reply(peer, slice);
+                 },
+                 [&](const LookedUp& reply) { searches_.on_reply(peer, reply); },
+                 [](const Roots& /*for vaults*/) {},
+             },
+             message);
+}
+
+void Archive::count_holders() {
+  const auto reach = [&](const Neighbour& neighbour) {
+    return neighbour.held.contains(safe_below_) ? std::optional(neighbour.held.end) : std::nullopt;
+  };
+  while (const auto end = neighbours_.reached_by(cluster_.quorum(), reach)) safe_below_ = *end;
+}
+
+void Archive::send_roots(PeerId peer, const FetchRoots& request) {
+  const Neighbour* asker = neighbours_.find(peer);
+  const Time now = runtime_.now();
+  if (!asker || !root_paces_[asker->seat].allows(now)) return;
+  Roots reply{request.range.first};
+  const SegmentNumber end = std::min(request.range.end, sealed());
+  for (SegmentNumber next = reply.first; next < end && reply.roots.size() < limits::roots_per_message; ++next) {
+    reply.roots.push_back(journal_->segment_roots().leaf(next));
+  }
+  root_paces_[asker->seat].spend(now, roots_charged_per_message + reply.roots.size());
+  peers_.send_to(peer, HistoryMessage{std::move(reply)});
+}
+
+// With too few vaults up, all of history looks unsafe to a new replica, and would fill its disk. What truly
+// never became safe is still with its predecessor or with other replicas, so it goes back only as far as they.
+void Archive::fetch_unsafe() {
+  if (store_.stored().next_absent(safe_below_) >= sealed() || runtime_.now() < fetch_from_) return;
+  const auto depth = [&](const Neighbour& neighbour) -> u64 {
+    const bool keeps = neighbour.role == Role::replica && neighbour.offered.first < neighbour.offered.end;
+    return keeps ? back_from(sealed(), neighbour.offered.first) : 0;
+  };
+  const auto own_depth = [&](const Neighbour& neighbour) { return neighbour.seat == seat_ ? depth(neighbour) : 0; };
+  const u64 deepest = std::max({always_fetched, neighbours_.reached_by(1, own_depth).value_or(0),
+                                neighbours_.reached_by(cluster_.weak_quorum(), depth).value_or(0)});
+  fetcher_.fetch({std::max(safe_below_, back_from(sealed(), deepest)), sealed()}, fetch_pace_);
+}
+
+Time Archive::poll() {
+  const Time now = runtime_.now();
+  Time wake = now + tick;
+  if (journal_) {
+    store_.drop_below(std::min(safe_below_, back_from(sealed(), kept_at_hand)));
+    store_.poll(safe_below_);
+    fetcher_.expire(now);
+    fetch_unsafe();
+    wake = std::min(wake, announcer_.poll(now, {sealed(), store_.stored().bounds()}));
+  }
+  // Queries start searches, and a search that ends lets a query go on.
+  queries_.work();
+  wake = std::min({wake, server_.poll(), searches_.poll()});
+  return std::min(wake, queries_.next_wake());
+}
+
+ArchiveReport Archive::report() const {
+  return {.sealed = sealed(),
+          .safe_below = std::min(safe_below_, sealed()),
+          .holds_the_rest = journal_ != nullptr && store_.held().next_absent(safe_below_) >= sealed()};
+}
+
+}  // namespace keelhold

@@ -1,0 +1,51 @@
+#include "vault/neighbours.hpp"
+
+namespace keelhold {
+
+void Neighbours::on_standing(PeerId peer, const VaultStanding& standing) {
+  const auto found = all_.find(peer);
+  if (found == all_.end() || found->second.role != Role::vault) return;
+  found->second.offered = standing.offered;
+  found->second.held = {standing.range.first, std::min(standing.held_below, standing.range.end)};
+}
+
+void Neighbours::on_standing(PeerId peer, const ArchiveStanding& standing) {
+  const auto found = all_.find(peer);
+  if (found == all_.end() || found->second.role != Role::replica) return;
+  found->second.offered = standing.offered;
+  found->second.sealed = standing.sealed;
+}
+
+const Neighbour* Neighbours::find(PeerId peer) const {
+  const auto found = all_.find(peer);
+  return found == all_.end() ? nullptr : &found->second;
+}
+
+std::vector<PeerId> Neighbours::ids() const {
+  std::vector<PeerId> peers;
+  for (const auto& [peer, neighbour] : all_) peers.push_back(peer);
+  return peers;
+}
+
+Reputations::Reputations(const Cluster& cluster, Seat own_seat, Duration untried)
+    : own_seat_(own_seat), untried_(untried), records_(2U * cluster.seats()) {}
+
+Duration Reputations::expected(const Neighbour& source, Time now) const {
+  const Record& record = records_[slot(source)];
+  return now < record.until ? record.took : untried_;
+}
+
+void Reputations::on_answered(const Neighbour& source, Duration took, Time now) {
+  records_[slot(source)] = {(expected(source, now) + took) / 2, now + memory};
+}
+
+void Reputations::on_failed(const Neighbour& source, Duration cost, Time now) {
+  records_[slot(source)] = {std::min(expected(source, now) + cost, cost_of_a_lie), now + memory};
+}
+
+Duration Reputations::cost(const Neighbour& source, Time now) const {
+  return (expected(source, now) + 1us) * (source.seat == own_seat_ ? 1 : other_seat_factor) *
+         (source.role == Role::vault ? 1 : replica_factor);
+}
+
+}  // namespace keelhold

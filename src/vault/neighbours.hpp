@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/links.hpp"
+
+namespace keelhold {
+
+// A linked process, and what it last said of itself.
+struct Neighbour {
+  Seat seat = 0;
+  Role role = Role::replica;
+  SegmentRange offered;
+  SegmentRange held;                    // a vault's
+  std::optional<SegmentNumber> sealed;  // a replica's, once it has live state
+};
+
+class Neighbours {
+ public:
+  explicit Neighbours(const Cluster& cluster) : seats_(cluster.seats()) {}
+
+  void on_up(PeerId peer, const Lease& lease) { all_[peer] = {lease.terms.seat, lease.terms.role}; }
+  void on_down(PeerId peer) { all_.erase(peer); }
+  void on_standing(PeerId peer, const VaultStanding& standing);
+  void on_standing(PeerId peer, const ArchiveStanding& standing);
+
+  const std::map<PeerId, Neighbour>& all() const { return all_; }
+  // Null once the link is down.
+  const Neighbour* find(PeerId peer) const;
+  std::vector<PeerId> ids() const;
+
+  // The highest value that `count` different seats reach. `claim` gives a neighbour's value, if it has one.
+  template <class Claim>
+  std::optional<u64> reached_by(std::size_t count, Claim claim) const {
+    std::vector<std::optional<u64>> by_seat(seats_);
+    for (const auto& [peer, neighbour] : all_) {
+      by_seat[neighbour.seat] = std::max<std::optional<u64>>(by_seat[neighbour.seat], claim(neighbour));
+    }
+    std::ranges::sort(by_seat, std::greater{});
+    return by_seat[count - 1];
+  }
+
+ private:
+  Seat seats_;
+  std::map<PeerId, Neighbour> all_;
+};
+
+// What each source is likely to cost, from what it did lately. Kept by seat and role, so that a new link does
+// not clear a name.
+class Reputations {
+ public:
+  Reputations(const Cluster& cluster, Seat own_seat, Duration untried);
+
+  void on_answered(const Neighbour& source, Duration took, Time now);
+  void on_failed(const Neighbour& source, Duration cost, Time now);
+  void on_lied(const Neighbour& source, Time now) { on_failed(source, cost_of_a_lie, now); }
+
+  // Favours this seat, which is near, and vaults, which have no votes to delay.
+  Duration cost(const Neighbour& source, Time now) const;
+
+ private:
+  static constexpr Duration cost_of_a_lie = 1h;
+  static constexpr Duration memory = 30s;
+  static constexpr int other_seat_factor = 8;
+  static constexpr int replica_factor = 16;
+
+  struct Record {
+    Duration took{};
+    Time until;
+  };
+
+  static std::size_t slot(const Neighbour& source) { return 2U * source.seat + static_cast<u8>(source.role); }
+  Duration expected(const Neighbour& source, Time now) const;
+
+  Seat own_seat_;
+  Duration untried_;
+  std::vector<Record> records_;
+};
+
+}  // namespace keelhold

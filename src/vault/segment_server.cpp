@@ -1,0 +1,76 @@
+#include "vault/segment_server.hpp"
+
+namespace keelhold {
+
+SegmentServer::SegmentServer(const Cluster& cluster, Runtime& runtime, PeerLinks& peers,
+                             const Neighbours& neighbours, SegmentStore& store, const Rates& rates)
+    : runtime_(runtime),
+      peers_(peers),
+      neighbours_(neighbours),
+      store_(store),
+      copying_(cluster.seats(), {Pace(rates.bytes_per_second)}),
+      looking_up_(cluster.seats(), {Pace(rates.look_ups_per_second)}) {}
+
+void SegmentServer::on_request(PeerId peer, const FetchSlice& request) {
+  const bool have = store_.stored().contains(request.segment) && request.index < store_.layout().slices();
+  if (have && enqueue(copying_, {peer, request})) return;
+  peers_.send_to(peer, HistoryMessage{Slice{request.query, request.index, std::make_shared<const Bytes>()}});
+}
+
+void SegmentServer::on_request(PeerId peer, const LookUp& request) {
+  if (!enqueue(looking_up_, {peer, request})) peers_.send_to(peer, HistoryMessage{LookedUp{request.query}});
+}
+
+bool SegmentServer::enqueue(std::vector<Allowance>& allowances, const Waiting& waiting) {
+  const Neighbour* asker = neighbours_.find(waiting.peer);
+  if (!asker || allowances[asker->seat].waiting.size() >= waiting_per_allowance) return false;
+  allowances[asker->seat].waiting.push_back(waiting);
+  ++waiting_;
+  return true;
+}
+
+Time SegmentServer::poll() {
+  if (waiting_ == 0) return never;
+  const Time wake = serve_all(looking_up_);
+  return std::min(wake, serve_all(copying_));
+}
+
+Time SegmentServer::serve_all(std::vector<Allowance>& allowances) {
+  Time wake = never;
+  for (Allowance& allowance : allowances) {
+    while (!allowance.waiting.empty() && allowance.jobs < jobs_per_allowance) {
+      if (!allowance.pace.allows(runtime_.now())) {
+        wake = std::min(wake, allowance.pace.free_at());
+        break;
+      }
+      const Waiting next = allowance.waiting.front();
+      allowance.waiting.pop_front();
+      --waiting_;
+      if (!neighbours_.find(next.peer)) continue;
+      ++allowance.jobs;
+      std::visit([&](const auto& request) { serve(allowance, next.peer, request); }, next.request);
+    }
+  }
+  return wake;
+}
+
+void SegmentServer::serve(Allowance& allowance, PeerId peer, const FetchSlice& request) {
+  allowance.pace.spend(runtime_.now(), store_.layout().slice_bytes());
+  store_.read_slice(request.segment, request.index, [this, &allowance, peer, request](Slice slice) {
+    --allowance.jobs;
+    slice.query = request.query;
+    peers_.send_to(peer, HistoryMessage{std::move(slice)});
+  });
+}
+
+void SegmentServer::serve(Allowance& allowance, PeerId peer, const LookUp& request) {
+  store_.look_up(request.sought, [this, &allowance, peer, query = request.query](Shelf::Findings findings) {
+    --allowance.jobs;
+    allowance.pace.spend(runtime_.now(), 1 + findings.effort);
+    LookedUp reply{query};
+    for (Finding& finding : findings.found) reply.entries.push_back(std::move(finding.proven));
+    peers_.send_to(peer, HistoryMessage{std::move(reply)});
+  });
+}
+
+}  // namespace keelhold

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "vault/neighbours.hpp"
+#include "vault/segment_store.hpp"
+
+namespace keelhold {
+
+// Serves a store to peers. Each seat has its own allowance, so a greedy one delays only itself, and has one
+// for copying and one for look-ups, so a statement never waits behind a rebuild.
+class SegmentServer {
+ public:
+  struct Rates {  // for each seat
+    u64 bytes_per_second = 0;
+    u64 look_ups_per_second = 0;  // in Shelf::Findings::effort
+  };
+
+  SegmentServer(const Cluster& cluster, Runtime& runtime, PeerLinks& peers, const Neighbours& neighbours,
+                SegmentStore& store, const Rates& rates);
+
+  void on_request(PeerId peer, const FetchSlice& request);
+  void on_request(PeerId peer, const LookUp& request);
+  Time poll();
+
+ private:
+  static constexpr std::size_t waiting_per_allowance = 512;
+  static constexpr std::size_t jobs_per_allowance = 3;
+
+  struct Waiting {
+    PeerId peer = 0;
+    std::variant<FetchSlice, LookUp> request;
+  };
+
+  struct Allowance {
+    Pace pace;
+    std::deque<Waiting> waiting;
+    std::size_t jobs = 0;
+  };
+
+  bool enqueue(std::vector<Allowance>& allowances, const Waiting& waiting);
+  Time serve_all(std::vector<Allowance>& allowances);
+  void serve(Allowance& allowance, PeerId peer, const FetchSlice& request);
+  void serve(Allowance& allowance, PeerId peer, const LookUp& request);
+
+  Runtime& runtime_;
+  PeerLinks& peers_;
+  const Neighbours& neighbours_;
+  SegmentStore& store_;
+  std::vector<Allowance> copying_;  // by seat
+  std::vector<Allowance> looking_up_;
+  std::size_t waiting_ = 0;
+};
+
+}  // namespace keelhold

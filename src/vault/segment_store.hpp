@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+
+#include "base/runtime.hpp"
+#include "vault/number_set.hpp"
+#include "vault/pace.hpp"
+#include "vault/shelf.hpp"
+
+namespace keelhold {
+
+// The segments on one disk, and how far each can be trusted. A file found at the start is served at once,
+// since every reader checks what it gets, but is held only when it has been checked against the agreed root.
+// A damaged file is never removed, only replaced. A failed write halts the process.
+class SegmentStore {
+ public:
+  // Nothing while the root is not known.
+  using RootOf = std::function<std::optional<Digest>(SegmentNumber)>;
+
+  struct Settings {
+    SegmentRange range;  // other files are left alone
+    std::size_t hashing_jobs = 0;
+    u64 scrub_bytes_per_second = 0;
+  };
+
+  SegmentStore(const Cluster& cluster, Runtime& runtime, Files& files, const Settings& settings,
+               RootOf root_of);
+
+  const SegmentLayout& layout() const { return shelf_->layout(); }
+  // Verified and synced.
+  const NumberSet& held() const { return held_; }
+  // Those, and the ones being checked or written: all that need not be fetched.
+  const NumberSet& stored() const { return stored_; }
+  u64 repaired() const { return repaired_; }
+  std::optional<Digest> root_of(SegmentNumber number) const { return root_of_(number); }
+
+  // Submits the write to Queue::bulk_write before it returns.
+  void keep(SealedSegment segment);
+  // Keeps a peer's slices, which have the right sizes, if they have the agreed root.
+  void adopt(SegmentNumber number, std::vector<SharedBytes> slices, std::function<void(bool genuine)> done);
+  void drop_below(SegmentNumber end);
+  // No longer held, until it has been checked again.
+  void suspect(SegmentNumber number);
+
+  // Stops short of any entry that contradicts a known root.
+  void look_up(const Sought& sought, std::function<void(Shelf::Findings)> done);
+  // Unchecked. Its entries are empty if they cannot be read.
+  void read_slice(SegmentNumber number, u32 index, std::function<void(Slice)> done);
+
+  // Checks what awaits a check, and otherwise scrubs the held segments from `scrub_from` on.
+  void poll(SegmentNumber scrub_from);
+
+ private:
+  static constexpr Duration shortest_scrub_pass = 5s;
+
+  using Check = std::function<Shelf::Checked()>;
+
+  Expected<> read_directory(Files& files);
+  void check_file(SegmentNumber number, const Digest& root);
+  void check_then_write(SegmentNumber number, Check check, std::function<void(bool good)> done);
+  void start_hashing();
+  void on_written(SegmentNumber number, const Expected<>& written);
+  void hold(SegmentNumber number);
+  void scrub(SegmentNumber from);
+
+  Runtime& runtime_;
+  Settings settings_;
+  RootOf root_of_;
+  std::shared_ptr<Shelf> shelf_;
+
+  NumberSet held_;
+  NumberSet stored_;
+  NumberSet unchecked_;
+  NumberSet damaged_;
+  u64 repaired_ = 0;
+
+  // Hashing a segment takes long, so it may fill only some of the threads that also serve look-ups.
+  std::deque<std::function<void()>> awaiting_hashing_;
+  std::size_t hashing_ = 0;
+  std::size_t file_checks_ = 0;
+
+  Pace scrub_pace_;
+  std::optional<SegmentNumber> scrub_next_;
+  Time next_scrub_pass_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "vault/id_directory.hpp"
+
+namespace keelhold {
+
+// An entry, and the segment root that its path leads to. It is genuine if that is the agreed root.
+struct Finding {
+  ProvenEntry proven;
+  std::optional<Digest> root;
+};
+
+Finding finding_of(const SegmentLayout& layout, ProvenEntry proven);
+
+// The blocking half of a SegmentStore: all that its jobs do. Any thread may use it.
+class Shelf {
+ public:
+  struct Findings {
+    std::vector<Finding> found;
+    std::optional<SegmentNumber> unreadable;
+    u64 effort = 0;  // entries proved and indexes searched
+  };
+
+  struct Checked {
+    bool entries_good = false;
+    std::shared_ptr<const SegmentImage> to_write;  // if the entries are good and the file is not
+  };
+
+  Shelf(const Cluster& cluster, Files& files) : layout_(cluster), files_(files) {}
+
+  const SegmentLayout& layout() const { return layout_; }
+
+  // Serves the segment from memory until write_staged(). This call alone does not block.
+  void stage(SealedSegment segment);
+  Expected<> write_staged(SegmentNumber number);
+
+  // Compares the whole file with what the root implies, and syncs it.
+  Checked check(SegmentNumber number, const Digest& root);
+  Checked check(SegmentNumber number, const Digest& root, const std::vector<SharedBytes>& slices);
+  Expected<> write(SegmentNumber number, const SegmentImage& image);
+  void remove(const std::vector<SegmentRange>& ranges, SegmentNumber all_below);
+
+  Findings look_up(const Sought& sought);
+  Expected<Slice> slice(SegmentNumber number, u32 index);
+
+ private:
+  // A search waits for no more of the staged segments than this, however far the disk has fallen behind.
+  static constexpr std::size_t staged_searched = 4;
+
+  struct Staged {
+    SealedSegment segment;
+    std::once_flag derived;
+    std::shared_ptr<const SegmentImage> image;
+  };
+
+  // Derived by whichever job needs it first. Null if the segment is not staged.
+  std::shared_ptr<const SegmentImage> staged_image(SegmentNumber number);
+  std::vector<SegmentNumber> newest_staged();
+  Expected<SegmentReader> open(SegmentNumber number);
+  bool prove_into(Findings& findings, Position position);
+  Findings seek(const ChainFrom& chain);
+  Findings seek(const VerdictOn& wanted);
+
+  SegmentLayout layout_;
+  Files& files_;
+  IdDirectory directory_;
+  std::mutex staged_mutex_;
+  std::map<SegmentNumber, std::shared_ptr<Staged>> staged_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,88 @@
+#include "vault/vault.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration tick = 100ms;
+constexpr std::size_t hashing_jobs = 3;
+constexpr std::size_t parallel_downloads = 8;
+constexpr u64 scrub_bytes_per_second = 16 * mib;
+constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 512 * mib, .look_ups_per_second = 20'000};
+// So many may have been sealed while a shard that was up to date restarted.
+constexpr SegmentNumber missed_in_a_restart = 2;
+
+}  // namespace
+
+Vault::Vault(const Cluster& cluster, const Grant& grant, Runtime& runtime, Files& files, PeerLinks& peers)
+    : runtime_(runtime),
+      range_(grant.range),
+      neighbours_(cluster),
+      roots_(cluster, peers, neighbours_, range_),
+      store_(cluster, runtime, files, {range_, hashing_jobs, scrub_bytes_per_second},
+             [this](SegmentNumber number) { return roots_.root(number); }),
+      fetcher_(cluster, grant.lease.terms.seat, runtime, peers, neighbours_, store_, parallel_downloads),
+      server_(cluster, runtime, peers, neighbours_, store_, serving_rates),
+      announcer_(peers, neighbours_),
+      backfill_pace_(grant.copy_bytes_per_second) {}
+
+void Vault::on_peer_up(PeerId peer, const Lease& lease) {
+  neighbours_.on_up(peer, lease);
+  announcer_.greet(peer);
+}
+
+void Vault::on_peer_down(PeerId peer) {
+  neighbours_.on_down(peer);
+  roots_.on_peer_down(peer);
+  fetcher_.on_peer_down(peer);
+}
+
+void Vault::on_peer_message(PeerId peer, PeerMessage message) {
+  const auto* history = std::get_if<HistoryMessage>(&message);
+  if (!history) return;
+  std::visit(Overloaded{
+                 [&](const VaultStanding& standing) { neighbours_.on_standing(peer, standing); },
+                 [&](const ArchiveStanding& standing) {
+                   neighbours_.on_standing(peer, standing);
+                   roots_.on_standing();
+                 },
+                 [&](const Roots& roots) { roots_.on_roots(peer, roots); },
+                 [&](const FetchSlice& request) { server_.on_request(peer, request); },
+                 [&](const LookUp& request) { server_.on_request(peer, request); },
+                 [&](const Slice& slice) { fetcher_.on_slice(peer, slice); },
+                 [](const FetchRoots& /*for replicas*/) {},
+                 [](const LookedUp& /*for replicas*/) {},
+             },
+             *history);
+}
+
+Time Vault::poll() {
+  const Time now = runtime_.now();
+  roots_.poll(now);
+  store_.poll(range_.first);
+  fetcher_.expire(now);
+  fill();
+  return std::min({now + tick, server_.poll(),
+                   announcer_.poll(now, {range_, held_below(), store_.stored().bounds()}),
+                   backfill_pace_.allows(now) ? never : backfill_pace_.free_at()});
+}
+
+void Vault::fill() {
+  const auto sealed = roots_.sealed();
+  if (!sealed) return;
+  if (!new_from_) new_from_ = *sealed - std::min(*sealed, missed_in_a_restart);
+  const SegmentNumber split = std::clamp(*new_from_, range_.first, roots_.known_below());
+  fetcher_.fetch({split, roots_.known_below()}, unpaced_);
+  fetcher_.fetch({range_.first, split}, backfill_pace_);
+}
+
+VaultReport Vault::report() const {
+  return {.range = range_,
+          .sealed = roots_.sealed(),
+          .held_below = held_below(),
+          .bytes = store_.held().size() * store_.layout().file_bytes,
+          .repaired = store_.repaired()};
+}
+
+}  // namespace keelhold
