@@ -35,7 +35,8 @@ Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runt
       runtime_(runtime),
       peers_(peers),
       neighbours_(cluster),
-      store_(cluster, runtime, files, store_settings, [this](SegmentNumber number) { return root_of(number); }),
+      store_(cluster, runtime, files, store_settings,
+             [this](SegmentNumber number) { return root_of(number); }),
       fetcher_(cluster, seat_, runtime, peers, neighbours_, store_, parallel_downloads),
       server_(cluster, runtime, peers, neighbours_, store_, serving_rates),
       announcer_(peers, neighbours_),
@@ -102,7 +103,8 @@ void Archive::send_roots(PeerId peer, const FetchRoots& request) {
   if (!asker || !root_paces_[asker->seat].allows(now)) return;
   Roots reply{request.range.first};
   const SegmentNumber end = std::min(request.range.end, sealed());
-  for (SegmentNumber next = reply.first; next < end && reply.roots.size() < limits::roots_per_message; ++next) {
+  for (SegmentNumber next = reply.first; next < end && reply.roots.size() < limits::roots_per_message;
+       ++next) {
     reply.roots.push_back(journal_->segment_roots().leaf(next));
   }
   root_paces_[asker->seat].spend(now, roots_charged_per_message + reply.roots.size());
@@ -110,14 +112,17 @@ void Archive::send_roots(PeerId peer, const FetchRoots& request) {
 }
 
 // With too few vaults up, all of history looks unsafe to a new replica, and would fill its disk. What truly
-// never became safe is still with its predecessor or with other replicas, so it goes back only as far as they.
+// never became safe is still with its predecessor or with other replicas, so it goes back only as far as
+// they.
 void Archive::fetch_unsafe() {
   if (store_.stored().next_absent(safe_below_) >= sealed() || runtime_.now() < fetch_from_) return;
   const auto depth = [&](const Neighbour& neighbour) -> u64 {
     const bool keeps = neighbour.role == Role::replica && neighbour.offered.first < neighbour.offered.end;
     return keeps ? back_from(sealed(), neighbour.offered.first) : 0;
   };
-  const auto own_depth = [&](const Neighbour& neighbour) { return neighbour.seat == seat_ ? depth(neighbour) : 0; };
+  const auto own_depth = [&](const Neighbour& neighbour) {
+    return neighbour.seat == seat_ ? depth(neighbour) : 0;
+  };
   const u64 deepest = std::max({always_fetched, neighbours_.reached_by(1, own_depth).value_or(0),
                                 neighbours_.reached_by(cluster_.weak_quorum(), depth).value_or(0)});
   fetcher_.fetch({std::max(safe_below_, back_from(sealed(), deepest)), sealed()}, fetch_pace_);

@@ -48,7 +48,9 @@ void HistorySearches::finish(Id id, Found found) {
 
 Time HistorySearches::poll() {
   const Time now = runtime_.now();
-  const auto can_start = [&] { return !waiting_.empty() && searches_.size() - waiting_.size() < most_running; };
+  const auto can_start = [&] {
+    return !waiting_.empty() && searches_.size() - waiting_.size() < most_running;
+  };
   for (std::size_t turn = 0; turn < starts_per_poll; ++turn) {
     if (!wakes_.empty() && wakes_.begin()->first <= now) {
       const Id id = wakes_.begin()->second;
@@ -80,8 +82,9 @@ void HistorySearches::search_here(Id id, Search& search) {
     store_.read_slice(wanted->segment, wanted->index,
                       [this, id](const Slice& slice) { judge(id, std::nullopt, slice); });
   } else {
-    store_.look_up(std::get<Sought>(search.target),
-                   [this, id](Shelf::Findings findings) { judge(id, std::nullopt, std::move(findings.found)); });
+    store_.look_up(std::get<Sought>(search.target), [this, id](Shelf::Findings findings) {
+      judge(id, std::nullopt, std::move(findings.found));
+    });
   }
 }
 
@@ -97,7 +100,8 @@ std::vector<PeerId> HistorySearches::next_sources(const Search& search) const {
   std::optional<std::tuple<bool, Duration, PeerId>> best;
   for (const auto& [peer, neighbour] : neighbours_.all()) {
     if (!may_have(peer, neighbour)) continue;
-    const std::tuple rank(search.seats_tried.contains(neighbour.seat), reputations_.cost(neighbour, now), peer);
+    const std::tuple rank(search.seats_tried.contains(neighbour.seat), reputations_.cost(neighbour, now),
+                          peer);
     if (!best || rank < *best) best = rank;
   }
   if (!best) return {};
@@ -188,7 +192,8 @@ void HistorySearches::judge(Id id, std::optional<PeerId> peer, std::vector<Findi
   for (Finding& finding : findings) {
     const auto root = store_.root_of(finding.proven.position / cluster_.segment_entries());
     if (!root) break;  // the source may just be ahead
-    if (root != finding.root || !continues(std::get<Sought>(search->second.target), found.entries, finding.proven)) {
+    if (root != finding.root ||
+        !continues(std::get<Sought>(search->second.target), found.entries, finding.proven)) {
       return conclude(id, peer, {}, true);
     }
     found.entries.push_back(std::move(finding.proven));

@@ -30,7 +30,8 @@ void JournalProver::append_upper_path(const Journal& journal, ProvenEntry& prove
   if (cut_ > 0 && !cut_root_) {
     cut_root_ = cut_path_.empty() ? journal.tail_tree().root(cut_) : before_cut(cut_path_.size());
   }
-  const MerklePath upper = journal.segment_roots().path(proven.position / segment_entries_, whole_, cut_root_);
+  const MerklePath upper =
+      journal.segment_roots().path(proven.position / segment_entries_, whole_, cut_root_);
   proven.path.insert(proven.path.end(), upper.begin(), upper.end());
 }
 

@@ -48,8 +48,8 @@ void JournalQueries::add(CallerId caller, const Question& question) {
   if (!admits(caller)) return send(caller, question, {}, {});
   const Id id = ++last_id_;
   const u64 journal_size = journal_size_for(question);
-  Query& query =
-      queries_.emplace(id, Query{caller, question, journal_size, {segment_entries_, journal_size}}).first->second;
+  Query& query = queries_.emplace(id, Query{caller, question, journal_size, {segment_entries_, journal_size}})
+                     .first->second;
   set_deadline(id, query, runtime_.now() + lifetime);
   callers_[caller].waiting.insert(id);
   start_waiting(caller);
@@ -91,11 +91,12 @@ void JournalQueries::reply(Id id) {
 
 void JournalQueries::send(CallerId caller, const Question& question, std::vector<ProvenEntry> proved,
                           Bytes run) {
-  std::visit(Overloaded{[&](const ReadJournal& read) {
-                          links_.send(caller, JournalRun{read.query, read.start, std::move(run)});
-                        },
-                        [&](const auto& other) { links_.send(caller, Entries{other.query, std::move(proved)}); }},
-             question);
+  std::visit(
+      Overloaded{[&](const ReadJournal& read) {
+                   links_.send(caller, JournalRun{read.query, read.start, std::move(run)});
+                 },
+                 [&](const auto& other) { links_.send(caller, Entries{other.query, std::move(proved)}); }},
+      question);
 }
 
 void JournalQueries::work() {
@@ -137,7 +138,8 @@ JournalQueries::Next JournalQueries::step(Id id, Query& query) {
 
 JournalQueries::Next JournalQueries::step(Id id, Query& query, const WalkAccount& walk) {
   if (query.wanted == 0 || query.next >= query.journal_size) return Next::reply;
-  if (query.next >= journal_->tail_start()) return take(query, query.prover.prove_in_tail(*journal_, query.next));
+  if (query.next >= journal_->tail_start())
+    return take(query, query.prover.prove_in_tail(*journal_, query.next));
   return search_entries(id, ChainFrom{walk.account, query.next, query.wanted});
 }
 
@@ -200,13 +202,14 @@ JournalQueries::Next JournalQueries::search_entries(Id id, const Sought& sought)
 
 JournalQueries::Next JournalQueries::search(Id id, const HistorySearches::Target& target,
                                             std::function<void(Query&, HistorySearches::Found)> use) {
-  queries_.at(id).search = searches_.start(target, [this, id, use = std::move(use)](HistorySearches::Found found) {
-    Query& query = queries_.at(id);
-    query.search.reset();
-    if (found.entries.empty() && !found.slice) return reply(id);
-    use(query, std::move(found));
-    ready_.push_back(id);
-  });
+  queries_.at(id).search =
+      searches_.start(target, [this, id, use = std::move(use)](HistorySearches::Found found) {
+        Query& query = queries_.at(id);
+        query.search.reset();
+        if (found.entries.empty() && !found.slice) return reply(id);
+        use(query, std::move(found));
+        ready_.push_back(id);
+      });
   return Next::wait;
 }
 

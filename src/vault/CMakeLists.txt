@@ -1,1 +1,1 @@
-keelhold_layer(vault USES keelhold_protocol)
+keelhold_layer(vault USES keelhold_ledger)

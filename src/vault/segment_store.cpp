@@ -17,7 +17,8 @@ Expected<> SegmentStore::read_directory(Files& files) {
   const auto names = files.list();
   KEELHOLD_TRY(names);
   for (const std::string& name : *names) {
-    if (name.ends_with(partial_suffix) && segment_number(name.substr(0, name.size() - partial_suffix.size()))) {
+    if (name.ends_with(partial_suffix) &&
+        segment_number(name.substr(0, name.size() - partial_suffix.size()))) {
       std::ignore = files.remove(name);
     }
     const auto number = segment_number(name);
@@ -41,7 +42,8 @@ void SegmentStore::keep(SealedSegment segment) {
 
 void SegmentStore::adopt(SegmentNumber number, std::vector<SharedBytes> slices,
                          std::function<void(bool)> done) {
-  auto check = [shelf = shelf_, number, root = root_of_(number).value(), slices = std::move(slices)]() mutable {
+  auto check = [shelf = shelf_, number, root = root_of_(number).value(),
+                slices = std::move(slices)]() mutable {
     return shelf->check(number, root, std::exchange(slices, {}));
   };
   check_then_write(number, std::move(check), std::move(done));

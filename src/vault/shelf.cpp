@@ -5,8 +5,8 @@
 namespace keelhold {
 
 Finding finding_of(const SegmentLayout& layout, ProvenEntry proven) {
-  const auto root =
-      merkle_root_from(digest_of(proven.entry), proven.position % layout.entries, layout.entries, proven.path);
+  const auto root = merkle_root_from(digest_of(proven.entry), proven.position % layout.entries,
+                                     layout.entries, proven.path);
   return {std::move(proven), root};
 }
 
@@ -63,7 +63,8 @@ Shelf::Checked Shelf::check(SegmentNumber number, const Digest& root) {
   return {true, intact ? nullptr : std::make_shared<const SegmentImage>(std::move(image))};
 }
 
-Shelf::Checked Shelf::check(SegmentNumber number, const Digest& root, const std::vector<SharedBytes>& slices) {
+Shelf::Checked Shelf::check(SegmentNumber number, const Digest& root,
+                            const std::vector<SharedBytes>& slices) {
   auto entries = std::make_shared<Bytes>();
   entries->reserve(layout_.entry_bytes());
   for (const SharedBytes& part : slices) entries->insert(entries->end(), part->begin(), part->end());
@@ -130,7 +131,8 @@ Shelf::Findings Shelf::seek(const VerdictOn& wanted) {
   Findings findings;
   for (const SegmentNumber number : directory_.candidates(wanted)) {
     ++findings.effort;
-    const auto offset = open(number).and_then([&](const SegmentReader& reader) { return reader.find(wanted); });
+    const auto offset =
+        open(number).and_then([&](const SegmentReader& reader) { return reader.find(wanted); });
     if (!offset) {
       findings.unreadable = number;
     } else if (*offset) {

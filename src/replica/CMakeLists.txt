@@ -1,0 +1,1 @@
+keelhold_layer(replica USES keelhold_vault)
