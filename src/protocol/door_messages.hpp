@@ -43,6 +43,8 @@ struct ReadJournal {
   u64 query = 0;
   Position start = 0;
   u32 count = 0;
+  // If given, the run ends there at the latest, and is proved against the journal as it was at that size.
+  std::optional<u64> journal_size;
 };
 
 using ToDoor = std::variant<Submit, Probe, WalkAccount, FindVerdict, ReadJournal>;
@@ -100,12 +102,13 @@ struct Entries {
   std::vector<ProvenEntry> entries;
 };
 
-// Answers ReadJournal, without proofs: the auditor hashes the whole journal itself. It may stop short; empty
-// means "not from here, not now".
+// Answers ReadJournal. It may stop short; empty means "not from here, not now".
 struct JournalRun {
   u64 query = 0;
   Position start = 0;
   Bytes entries;  // their encodings, back to back
+  // Of the first entry. Its upper part proves a whole slice, so a door that lies is found out at once.
+  MerklePath path;
 };
 
 using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun>;

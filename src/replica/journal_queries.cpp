@@ -14,7 +14,9 @@ bool is_on_statement(const JournalEntry& entry, AccountId account) {
 }
 
 u64 journal_size_for(const JournalQueries::Question& question) {
-  return std::visit(Overloaded{[](const ReadJournal& read) { return std::max(read.start, read.start + 1); },
+  return std::visit(Overloaded{[](const ReadJournal& read) {
+                                 return read.journal_size.value_or(std::max(read.start, read.start + 1));
+                               },
                                [](const auto& proved) { return proved.journal_size; }},
                     question);
 }
@@ -93,7 +95,8 @@ void JournalQueries::send(CallerId caller, const Question& question, std::vector
                           Bytes run) {
   std::visit(
       Overloaded{[&](const ReadJournal& read) {
-                   links_.send(caller, JournalRun{read.query, read.start, std::move(run)});
+                   MerklePath path = proved.empty() ? MerklePath() : std::move(proved.front().path);
+                   links_.send(caller, JournalRun{read.query, read.start, std::move(run), std::move(path)});
                  },
                  [&](const auto& other) { links_.send(caller, Entries{other.query, std::move(proved)}); }},
       question);
@@ -155,10 +158,16 @@ JournalQueries::Next JournalQueries::step(Id id, Query& query, const FindVerdict
 }
 
 JournalQueries::Next JournalQueries::step(Id id, Query& query, const ReadJournal& read) {
-  if (!query.run.empty() || read.count == 0) return Next::reply;
+  const u64 end = read.journal_size.value_or(journal_->size());
+  if (!query.run.empty() || read.count == 0 || read.start >= end) return Next::reply;
+  if (read.journal_size && query.proved.empty()) {
+    if (read.start < journal_->tail_start())
+      return search_entries(id, ChainFrom{.start = read.start, .count = 1});
+    return take(query, query.prover.prove_in_tail(*journal_, read.start));
+  }
   const u64 slice_entries = std::min(segment_entries_, limits::entries_per_slice);
   const u64 offset = read.start % slice_entries;
-  const u64 count = std::min({u64{read.count}, slice_entries - offset, journal_->size() - read.start});
+  const u64 count = std::min({u64{read.count}, slice_entries - offset, end - read.start});
   if (read.start >= journal_->tail_start()) {
     query.run = copy_entries(journal_->tail_entries(), read.start - journal_->tail_start(), count);
     return Next::reply;
@@ -191,7 +200,7 @@ JournalQueries::Next JournalQueries::take(Query& query, ProvenEntry proven) {
     --query.wanted;
   }
   query.proved.push_back(std::move(proven));
-  return walk ? Next::step : Next::reply;
+  return std::holds_alternative<FindVerdict>(query.question) ? Next::reply : Next::step;
 }
 
 JournalQueries::Next JournalQueries::search_entries(Id id, const Sought& sought) {
