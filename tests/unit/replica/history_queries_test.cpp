@@ -1,0 +1,182 @@
+// Statements, old verdicts and the auditor's reads, wherever the entries are.
+
+#include "unit/replica/history_world.hpp"
+
+namespace keelhold::history_test {
+namespace {
+
+class Queries : public HistoryWorld {
+ protected:
+  using HistoryWorld::HistoryWorld;
+
+  void settle(u64 journal_size) {
+    start_vaults();
+    grow_to(journal_size);
+    scheduler.run_for(2s);
+    ASSERT_EQ(replicas[0]->archive.report().safe_below, sealed());
+  }
+
+  std::vector<ProvenEntry> found(const auto& query) { return ask<Entries>(0, query).entries; }
+};
+
+TEST_F(Queries, EveryEntryIsProvedAgainstEveryEarlierSizeOfTheJournal) {
+  settle(7 * segment_entries + 5);
+  for (u64 journal_size = 1; journal_size <= entries.size(); ++journal_size) {
+    for (Position position = 0; position < journal_size; ++position) expect_verdict(0, position, journal_size);
+    expect_statement(0, journal_size % 16, journal_size);
+  }
+}
+
+TEST_F(Queries, ASegmentIsServedFromTheMomentItIsSealed) {
+  replicas[0]->runtime.options().shortest_job = replicas[0]->runtime.options().longest_job = 60s;
+  grow_to(segment_entries + 3);
+  replicas[0]->runtime.options() = {};
+  for (Seat seat = 1; seat < seats; ++seat) replicas[seat].reset();
+  expect_all_answers(0);
+  EXPECT_TRUE(replica_disks[0].names().empty());
+}
+
+TEST_F(Queries, AWalkSurvivesSealsWhileItRuns) {
+  settle(40 * segment_entries + 9);
+  const u64 journal_size = entries.size();
+  for (Duration wait = 0us; wait < 1ms; wait += 100us) {
+    scheduler.after(wait, [&] { grow_to(entries.size() + 7); });
+  }
+  expect_statement(0, 1, journal_size);
+}
+
+TEST_F(Queries, AQueryAheadOfExecutionWaitsBriefly) {
+  grow_to(5);
+  scheduler.after(100ms, [&] { grow_to(20); });
+  expect_verdict(0, 2, 20);
+  const Time asked = scheduler.now();
+  EXPECT_TRUE(found(FindVerdict{1, entries[2].gateway, entries[2].id, 21}).empty());
+  EXPECT_LE(scheduler.now() - asked, 1s);
+}
+
+TEST_F(Queries, NothingIsShownThatTheCallerMayNotSeeOrCannotCheck) {
+  settle(10 * segment_entries + 10);
+  const u64 size = entries.size();
+  const std::vector<Position> own = statement_of(1, size);
+  for (Position start = 0; start <= size; ++start) {
+    EXPECT_EQ(found(WalkAccount{1, 1, 1, start, 1, size}).size(), std::ranges::count(own, start)) << start;
+  }
+  for (const Position position : {Position{3}, size - 1}) {
+    EXPECT_TRUE(found(FindVerdict{1, entries[position].gateway, entries[position].id, position}).empty());
+  }
+  EXPECT_TRUE(found(FindVerdict{1, 0, u64{1} << 60, size}).empty());
+  EXPECT_TRUE(found(WalkAccount{1, 1, 1, own[0], 0, size}).empty());
+  EXPECT_TRUE(found(WalkAccount{1, 1, 1, no_position, 5, no_position}).empty());
+  EXPECT_TRUE(ask<JournalRun>(0, ReadJournal{1, no_position, 5}).entries.empty());
+}
+
+TEST_F(Queries, OldEntriesComeFromWhicheverShardHasThem) {
+  grow_unheard(30 * segment_entries + 3);
+  std::array<fakes::MemoryFiles, 3> disks;
+  std::vector<std::unique_ptr<VaultProcess>> shards;
+  for (const SealedSegment& segment : segments) {
+    ASSERT_TRUE(write_segment(cluster, disks[segment.number / 10], segment));
+  }
+  for (u64 shard = 0; shard < disks.size(); ++shard) {
+    shards.push_back(
+        std::make_unique<VaultProcess>(*this, 2, disks[shard], SegmentRange{shard * 10, shard * 10 + 10}, 0));
+  }
+  scheduler.run_for(1s);
+  expect_all_answers(0);
+}
+
+TEST_F(Queries, ALyingVaultIsFoundOutAndAvoided) {
+  settle(30 * segment_entries + 3);
+  u64 lies = 0;
+  vaults[0]->tamper = falsify(lies);
+  expect_all_answers(0);
+  EXPECT_EQ(lies, 1U);
+  replace_replica(0);
+  scheduler.run_for(1s);
+  expect_journal(0);
+  EXPECT_EQ(lies, 2U);
+}
+
+TEST_F(Queries, AVaultCannotSkipAnEntryOfAStatement) {
+  settle(30 * segment_entries);
+  u64 skipped = 0;
+  vaults[0]->tamper = [&](HistoryMessage& message) {
+    if (auto* reply = std::get_if<LookedUp>(&message); reply && reply->entries.size() > 2) {
+      reply->entries.erase(reply->entries.begin() + 1);
+      ++skipped;
+    }
+    return Duration{};
+  };
+  expect_statement(0, 1, entries.size());
+  EXPECT_EQ(skipped, 1U);
+}
+
+TEST_F(Queries, ASilentVaultCostsOneShortWait) {
+  settle(30 * segment_entries + 3);
+  vaults[0]->runtime.pause();
+  const Time start = scheduler.now();
+  for (Position position = 0; position < 50; ++position) expect_verdict(0, position, entries.size());
+  EXPECT_GT(scheduler.now() - start, 100ms);
+  EXPECT_LT(scheduler.now() - start, 400ms);
+}
+
+TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {
+  settle(30 * segment_entries + 3);
+  damage(vault_disks[0], 2, 100);
+  damage(replica_disks[0], 29, 100);
+  expect_verdict(0, 2 * segment_entries, entries.size());
+  expect_verdict(0, 29 * segment_entries, entries.size());
+  scheduler.run_for(200ms);
+  EXPECT_EQ(vaults[0]->vault.report().repaired, 1U);
+}
+
+TEST_F(Queries, AFloodGetsOneReplyEachAndDoesNotShutOthersOut) {
+  settle(30 * segment_entries + 3);
+  ReplicaProcess& door = *replicas[0];
+  constexpr u64 flood = 20'000;
+  for (u64 query = 0; query < flood; ++query) {
+    door.archive.on_query(100 + query % 10, FindVerdict{query, 0, u64{1} << 60, entries.size()});
+  }
+  const std::size_t refused = door.replies.size();
+  EXPECT_GT(refused, flood / 2);
+  door.replies.clear();
+  door.archive.on_query(1, FindVerdict{flood, entries[0].gateway, entries[0].id, entries.size()});
+  door.runtime.wake();
+  scheduler.run_for(4s);
+  ASSERT_EQ(refused + door.replies.size(), flood + 1);
+  const auto honest =
+      std::ranges::find(door.replies, flood, [](const FromDoor& one) { return std::get<Entries>(one).query; });
+  EXPECT_LT(honest - door.replies.begin(), 100);
+  EXPECT_EQ(std::get<Entries>(*honest).entries.size(), 1U);
+}
+
+class QueriesLarge : public Queries {
+ protected:
+  QueriesLarge() : Queries(13) {}
+};
+
+TEST_F(QueriesLarge, AllKindsWorkOnSegmentsOfSeveralSlicesAndTiers) {
+  settle(6 * segment_entries + 5000);
+  expect_all_answers(0);
+  expect_statement(0, 5, segment_entries + 4097);
+}
+
+TEST_F(QueriesLarge, ThousandsOfResendsAfterAFailoverAreAllAnswered) {
+  settle(segment_entries + 1500);
+  ReplicaProcess& door = *replicas[0];
+  for (Position position = entries.size() - 3000; position < entries.size(); ++position) {
+    const JournalEntry& entry = entries[position];
+    door.archive.on_query(position / 2, FindVerdict{position, entry.gateway, entry.id, entries.size()});
+  }
+  door.runtime.wake();
+  scheduler.run_for(1s);
+  ASSERT_EQ(door.replies.size(), 3000U);
+  for (const FromDoor& reply : door.replies) {
+    const auto& [position, proofs] = std::get<Entries>(reply);
+    ASSERT_EQ(proofs.size(), 1U);
+    expect_proved(proofs[0], position, entries.size());
+  }
+}
+
+}  // namespace
+}  // namespace keelhold::history_test
