@@ -238,8 +238,8 @@ TEST_F(KeepingLarge, AHostileSourceIsDroppedEvenInTheShardsOwnSeat) {
     return [delay](HistoryMessage& message) { return std::holds_alternative<Slice>(message) ? delay : 0s; };
   };
   const u64 slices_of_one_round = 8 * SegmentLayout(cluster).slices();
-  for (const u64 asked :
-       {rebuild_beside(falsify(lies)), rebuild_beside(delay_slices(900ms)), rebuild_beside(delay_slices(1h))}) {
+  for (const u64 asked : {rebuild_beside(falsify(lies)), rebuild_beside(delay_slices(900ms)),
+                          rebuild_beside(delay_slices(1h))}) {
     EXPECT_GT(asked, 0U);
     EXPECT_LE(asked, slices_of_one_round);
   }

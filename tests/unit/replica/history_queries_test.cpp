@@ -22,7 +22,8 @@ class Queries : public HistoryWorld {
 TEST_F(Queries, EveryEntryIsProvedAgainstEveryEarlierSizeOfTheJournal) {
   settle(7 * segment_entries + 5);
   for (u64 journal_size = 1; journal_size <= entries.size(); ++journal_size) {
-    for (Position position = 0; position < journal_size; ++position) expect_verdict(0, position, journal_size);
+    for (Position position = 0; position < journal_size; ++position)
+      expect_verdict(0, position, journal_size);
     expect_statement(0, journal_size % 16, journal_size);
   }
 }
@@ -144,8 +145,8 @@ TEST_F(Queries, AFloodGetsOneReplyEachAndDoesNotShutOthersOut) {
   door.runtime.wake();
   scheduler.run_for(4s);
   ASSERT_EQ(refused + door.replies.size(), flood + 1);
-  const auto honest =
-      std::ranges::find(door.replies, flood, [](const FromDoor& one) { return std::get<Entries>(one).query; });
+  const auto honest = std::ranges::find(door.replies, flood,
+                                        [](const FromDoor& one) { return std::get<Entries>(one).query; });
   EXPECT_LT(honest - door.replies.begin(), 100);
   EXPECT_EQ(std::get<Entries>(*honest).entries.size(), 1U);
 }

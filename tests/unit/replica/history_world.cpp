@@ -11,7 +11,8 @@ void Process::send(std::span<const PeerId> peers, const PeerMessage& message) {
   if (!tamper) return node.send(peers, message);
   HistoryMessage changed = std::get<HistoryMessage>(message);
   const Duration delay = tamper(changed);
-  runtime.post(delay, [this, to = std::vector(peers.begin(), peers.end()), changed] { node.send(to, changed); });
+  runtime.post(delay,
+               [this, to = std::vector(peers.begin(), peers.end()), changed] { node.send(to, changed); });
 }
 
 ReplicaProcess::ReplicaProcess(HistoryWorld& world, Seat seat, Files& files)
@@ -60,7 +61,8 @@ void HistoryWorld::replace_replica(Seat seat) {
 void HistoryWorld::start_vault(Seat seat, u64 copy_bytes_per_second) {
   vaults[seat].reset();
   vault_disks[seat].cut_power(scheduler.random());
-  vaults[seat] = std::make_unique<VaultProcess>(*this, seat, vault_disks[seat], everything, copy_bytes_per_second);
+  vaults[seat] =
+      std::make_unique<VaultProcess>(*this, seat, vault_disks[seat], everything, copy_bytes_per_second);
 }
 
 void HistoryWorld::start_vaults() {
@@ -131,7 +133,8 @@ void HistoryWorld::expect_proved(const ProvenEntry& proven, Position position, u
 void HistoryWorld::expect_statement(Seat seat, AccountId account, u64 journal_size) {
   const std::vector<Position> expected = statement_of(account, journal_size);
   for (std::size_t done = 0; done < expected.size();) {
-    const auto page = ask<Entries>(seat, WalkAccount{1, 0, account, expected[done], 1000, journal_size}).entries;
+    const auto page =
+        ask<Entries>(seat, WalkAccount{1, 0, account, expected[done], 1000, journal_size}).entries;
     ASSERT_EQ(page.size(), std::min<std::size_t>(expected.size() - done, 256));
     for (const ProvenEntry& proven : page) expect_proved(proven, expected[done++], journal_size);
   }

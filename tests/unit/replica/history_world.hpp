@@ -73,7 +73,7 @@ class HistoryWorld : public testing::Test {
 
   // Executes random transfers, with a void range now and then, until the journal has exactly this size.
   void grow_to(u64 journal_size);
-  void grow_to_segments(SegmentNumber segments) { grow_to(segments * segment_entries); }
+  void grow_to_segments(SegmentNumber count) { grow_to(count * segment_entries); }
   // The segments that it seals go nowhere.
   void grow_unheard(u64 journal_size);
 

@@ -34,7 +34,8 @@ TEST(NumberSet, AgreesWithAPlainSet) {
     ASSERT_EQ(runs.next_absent(from), absent);
     ASSERT_EQ(runs.next_present(from), present == plain.end() ? std::nullopt : std::optional(*present));
     ASSERT_EQ(runs.size(), plain.size());
-    ASSERT_EQ(runs.bounds(), (plain.empty() ? SegmentRange{} : SegmentRange{*plain.begin(), *plain.rbegin() + 1}));
+    ASSERT_EQ(runs.bounds(),
+              (plain.empty() ? SegmentRange{} : SegmentRange{*plain.begin(), *plain.rbegin() + 1}));
   }
 }
 

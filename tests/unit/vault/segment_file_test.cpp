@@ -75,7 +75,8 @@ TEST_P(SegmentFile, FindsVerdictsAndBothEndsOfVoidRanges) {
 TEST_P(SegmentFile, EachSliceLeadsToTheRoot) {
   for (u32 index = 0; index < layout.slices(); ++index) {
     const Slice slice = reader().slice(index).value();
-    EXPECT_EQ(merkle_root_from(root_of_entries(*slice.entries), index, layout.slices(), slice.path), tree.root());
+    EXPECT_EQ(merkle_root_from(root_of_entries(*slice.entries), index, layout.slices(), slice.path),
+              tree.root());
   }
   EXPECT_FALSE(reader().slice(static_cast<u32>(layout.slices())));
 }
