@@ -144,14 +144,15 @@ struct FetchBatches {
   Tip tip;
 };
 
-using OrderingMessage = std::variant<SharedBatch, SharedSummary, Proposal, Prepare, Commit, SignedViewChange,
-                                     NewView, Progress, Reminder, FetchBatches>;
-
 // A prepare vote as a third party can check it.
 struct SignedBallot {
   Ballot ballot;
   Endorsement endorsement;
 };
+
+// A SignedBallot on its own shows a peer what the leader proposed here, when the peer prepared another block.
+using OrderingMessage = std::variant<SharedBatch, SharedSummary, Proposal, Prepare, Commit, SignedViewChange,
+                                     NewView, Progress, Reminder, FetchBatches, SignedBallot>;
 
 // Proof of misbehaviour: one incarnation prepared two blocks for one place in one view.
 struct Equivocation {

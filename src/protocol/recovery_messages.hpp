@@ -33,7 +33,6 @@ struct Manifest {
 struct Standing {
   Time sent;
   std::optional<Height> executed;  // nothing while the sender has no state
-  Height oldest_block;             // that it can still serve
   std::vector<CheckpointName> checkpoints;
 };
 
@@ -42,7 +41,7 @@ struct Echo {
   Duration sync_time{};  // of the sender's log, lately
 };
 
-// Asks for attestations signed afresh, for executed blocks from `first` on.
+// Asks for attestations under the peer's present lease, for executed blocks from `first` on.
 struct FetchAttestations {
   Height first;
 };
@@ -61,9 +60,8 @@ struct FetchContents {
   Height first;
 };
 
-// One block's batches, in the order of execution. A large block takes several messages.
+// The receiver finds each batch by its digest, so a reply may be cut anywhere.
 struct Contents {
-  Height height;
   std::vector<SharedBatch> batches;
   bool ends_reply = false;
 };

@@ -1,0 +1,1 @@
+keelhold_layer(ordering USES keelhold_protocol)

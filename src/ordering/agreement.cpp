@@ -1,0 +1,267 @@
+#include "ordering/agreement.hpp"
+
+#include "ordering/view_change.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// Below: a new view may need this replica's vote on a block that it has already executed.
+// Above: votes may arrive while execution here waits for a batch.
+constexpr u64 window_below = 2 * limits::pipeline_depth;
+constexpr u64 window_above = 4 * limits::pipeline_depth;
+
+}  // namespace
+
+Agreement::Agreement(const Context& context, Height executed)
+    : context_(context),
+      carried_to_(context.terms.start),
+      accepted_(context.terms.start),
+      decided_(executed),
+      executed_(executed),
+      newest_votes_(context.cluster.seats()) {}
+
+void Agreement::restore(const Ballot& own_vote) {
+  if (in_window(own_vote.height)) slot_at(own_vote.height).own_vote = own_vote;
+}
+
+void Agreement::restore(const Lock& lock) {
+  keep_lock(lock);
+  for (const Endorsement& prepare : lock.prepares) {
+    if (context_.terms.has_member(prepare.lease)) note_newest({ballot_of(lock.view, lock.block), prepare});
+  }
+}
+
+void Agreement::append_records(std::vector<OrderingRecord>& records) const {
+  for (const auto& [height, slot] : slots_) {
+    if (slot.own_vote) records.emplace_back(*slot.own_vote);
+  }
+  for (const auto& [height, lock] : locks_) records.emplace_back(lock);
+}
+
+bool Agreement::in_window(Height height) const {
+  return height > context_.terms.start && height > executed_ - window_below && height <= executed_ + window_above;
+}
+
+Agreement::Slot& Agreement::slot_at(Height height) {
+  Slot& slot = slots_[height];
+  slot.prepares.resize(context_.cluster.seats());
+  slot.commits.resize(context_.cluster.seats());
+  return slot;
+}
+
+void Agreement::leave_for(View view) {
+  KEELHOLD_ASSERT(view >= view_);
+  view_ = view;
+  in_view_ = false;
+  carried_to_ = accepted_ = context_.terms.start;
+  for (auto& [height, slot] : slots_) slot.round.reset();
+}
+
+void Agreement::start_view(const std::vector<Block>& carried_over) {
+  in_view_ = true;
+  for (const Block& block : carried_over) {
+    // Kept even above the window: nobody will send it again, and this replica may be needed once it is there.
+    if (block.height > executed_ - window_below) accept(block, std::nullopt);
+    carried_to_ = accepted_ = block.height;
+  }
+}
+
+std::optional<Height> Agreement::next_height() const {
+  const Height next = std::max(accepted_, decided_) + 1;
+  if (!in_view_ || next > executed_ + limits::pipeline_depth) return std::nullopt;
+  return next;
+}
+
+void Agreement::propose(const Block& block, Summaries certificate) {
+  accept(block, std::move(certificate));
+}
+
+bool Agreement::awaits(const Proposal& proposal) const {
+  const Height height = proposal.block.height;
+  if (!in_view_ || proposal.view != view_ || height <= carried_to_ || !in_window(height)) return false;
+  const auto found = slots_.find(height);
+  return found == slots_.end() || !found->second.round;
+}
+
+void Agreement::on_proposal(const Proposal& proposal) {
+  KEELHOLD_ASSERT(awaits(proposal));
+  accept(proposal.block, std::nullopt);
+}
+
+void Agreement::accept(const Block& block, std::optional<Summaries> certificate) {
+  slot_at(block.height).round = Round{block, ballot_of(view_, block), std::move(certificate)};
+  accepted_ = std::max(accepted_, block.height);
+}
+
+void Agreement::on_prepare(const Lease& from, const Prepare& prepare) {
+  record_prepare({{prepare.ballot, {from, prepare.signature}}});
+}
+
+void Agreement::record_prepare(PrepareVote vote) {
+  note_newest(vote);
+  if (!in_window(vote.ballot.height)) return;
+  auto& known = slot_at(vote.ballot.height).prepares[vote.endorsement.seat()];
+  if (known && known->ballot.view > vote.ballot.view) return;
+  if (known && known->ballot.view == vote.ballot.view) {
+    if (known->ballot != vote.ballot) return context_.outlet.on_equivocation({*known, vote});
+    if (known->endorsement.lease == vote.endorsement.lease) return;
+  }
+  known = std::move(vote);
+}
+
+void Agreement::note_newest(const SignedBallot& vote) {
+  auto& newest = newest_votes_[vote.endorsement.seat()];
+  const auto place = [](const Ballot& ballot) { return std::pair(ballot.view, ballot.height); };
+  if (!newest || place(newest->ballot) < place(vote.ballot)) newest = vote;
+}
+
+void Agreement::on_commit(const Lease& from, const Commit& commit) {
+  if (!in_window(commit.ballot.height)) return;
+  auto& known = slot_at(commit.ballot.height).commits[from.terms.seat];
+  if (!known || known->ballot.view <= commit.ballot.view) known = CommitVote{commit.ballot, from.terms.expires};
+}
+
+void Agreement::on_shown_vote(const SignedBallot& vote) {
+  const auto found = slots_.find(vote.ballot.height);
+  if (found == slots_.end() || !context_.terms.has_member(vote.endorsement.lease)) return;
+  const auto& known = found->second.prepares[vote.endorsement.seat()];
+  if (known && known->ballot.view == vote.ballot.view && known->ballot != vote.ballot) {
+    context_.outlet.on_equivocation({*known, vote});
+  }
+}
+
+// A leader that equivocates shows each replica one block only. The proof appears when two compare notes.
+void Agreement::show_leader_if_contradicted(Slot& slot) const {
+  Round& round = *slot.round;
+  const auto& leaders = slot.prepares[context_.terms.leader_of(view_)];
+  if (round.leader_shown || !leaders || leaders->ballot != round.ballot) return;
+  round.leader_shown = std::ranges::any_of(slot.prepares, [&](const auto& vote) {
+    return vote && vote->ballot.view == view_ && vote->ballot != round.ballot;
+  });
+  if (round.leader_shown) context_.broadcast(SignedBallot(*leaders));
+}
+
+void Agreement::poll() {
+  for (auto& [height, slot] : slots_) {
+    if (!slot.round) continue;
+    Round& round = *slot.round;
+    if (!round.commit_sent) {
+      try_prepare(slot, round);
+      try_lock(slot, round);
+      show_leader_if_contradicted(slot);
+    }
+    if (!slot.decided && height > decided_) try_decide(slot, round);
+  }
+  advance_decided();
+}
+
+void Agreement::try_prepare(Slot& slot, Round& round) {
+  if (round.prepare_sent) return;
+  if (round.vote_logged == 0) {
+    if (round.ballot.height > executed_ + limits::pipeline_depth) return;
+    // After a restart, the leader may offer another block than the one this replica prepared before.
+    if (slot.own_vote && slot.own_vote->view == view_ && slot.own_vote != round.ballot) return;
+    slot.own_vote = round.ballot;
+    round.vote_logged = context_.outlet.persist(round.ballot);
+  }
+  if (!context_.outlet.is_synced(round.vote_logged)) return;
+  round.prepare_sent = true;
+  slot.prepares[context_.seat()] = PrepareVote{{round.ballot, context_.endorse(digest_of(round.ballot))}, true};
+  send_prepare(slot, round);
+}
+
+void Agreement::send_prepare(const Slot& slot, const Round& round) const {
+  const Signature& signature = slot.prepares[context_.seat()]->endorsement.signature;
+  if (round.certificate) {
+    context_.broadcast(Proposal{view_, round.block, *round.certificate, signature});
+  } else {
+    context_.broadcast(Prepare{round.ballot, signature});
+  }
+}
+
+void Agreement::try_lock(Slot& slot, Round& round) {
+  if (round.lock_logged == 0) {
+    const Time now = context_.now();
+    const auto counts = [&](const std::optional<PrepareVote>& vote) {
+      return vote && vote->ballot == round.ballot && now < vote->endorsement.lease.terms.expires;
+    };
+    const std::size_t quorum = context_.cluster.quorum();
+    if (static_cast<std::size_t>(std::ranges::count_if(slot.prepares, counts)) < quorum) return;
+
+    // A lock must convince others, so its signatures are checked: the own vote is free, then as few as will do.
+    Lock lock{view_, round.block};
+    const Digest subject = digest_of(round.ballot);
+    for (std::size_t step = 0; step < slot.prepares.size() && lock.prepares.size() < quorum; ++step) {
+      auto& vote = slot.prepares[(context_.seat() + step) % slot.prepares.size()];
+      if (!counts(vote)) continue;
+      vote->verified = vote->verified || context_.verifier.is_genuine(vote->endorsement, subject);
+      if (vote->verified) {
+        lock.prepares.push_back(vote->endorsement);
+      } else {
+        vote.reset();
+      }
+    }
+    if (lock.prepares.size() < quorum) return;
+    std::ranges::sort(lock.prepares, {}, &Endorsement::seat);
+    keep_lock(lock);
+    round.lock_logged = context_.outlet.persist(std::move(lock));
+  }
+  if (!round.prepare_sent || !context_.outlet.is_synced(round.lock_logged)) return;
+  round.commit_sent = true;
+  on_commit(context_.identity.lease, Commit{round.ballot});
+  context_.broadcast(Commit{round.ballot});
+}
+
+void Agreement::keep_lock(const Lock& lock) {
+  locks_.insert_or_assign(lock.block.height, lock);
+  locks_.erase(locks_.begin(), locks_.upper_bound(locks_.rbegin()->first - limits::pipeline_depth));
+}
+
+void Agreement::try_decide(Slot& slot, const Round& round) {
+  const Time now = context_.now();
+  const auto commits = std::ranges::count_if(
+      slot.commits, [&](const auto& vote) { return vote && vote->ballot == round.ballot && now < vote->expires; });
+  if (static_cast<std::size_t>(commits) < context_.cluster.quorum()) return;
+  slot.decided = round.block;
+  context_.outlet.on_decided(round.block);
+}
+
+void Agreement::advance_decided() {
+  for (auto next = slots_.find(decided_ + 1); next != slots_.end() && next->first == decided_ + 1; ++next) {
+    if (!next->second.decided) break;
+    raise_tips(decided_tips_, next->second.decided->tips);
+    ++decided_;
+  }
+}
+
+void Agreement::on_executed(Height height, const std::vector<Tip>& tips) {
+  executed_ = height;
+  decided_ = std::max(decided_, height);
+  raise_tips(decided_tips_, tips);
+  slots_.erase(slots_.begin(), slots_.upper_bound(executed_ - window_below));
+  advance_decided();
+}
+
+void Agreement::resend_above(Height height) const {
+  for (auto next = slots_.upper_bound(height); next != slots_.end(); ++next) {
+    const auto& round = next->second.round;
+    if (round && round->prepare_sent) send_prepare(next->second, *round);
+    if (round && round->commit_sent) context_.broadcast(Commit{round->ballot});
+  }
+}
+
+std::vector<Lock> Agreement::locks() const {
+  std::vector<Lock> locks;
+  for (const auto& [height, lock] : locks_) locks.push_back(lock);
+  return locks;
+}
+
+bool Agreement::has_forgotten(const Ballot& ballot) const {
+  if (ballot.view > view_) return true;
+  if (ballot.height <= executed_) return false;
+  const auto found = slots_.find(ballot.height);
+  return found == slots_.end() || !found->second.own_vote || found->second.own_vote->view < ballot.view;
+}
+
+}  // namespace keelhold

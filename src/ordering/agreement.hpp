@@ -1,0 +1,115 @@
+#pragma once
+
+#include <map>
+
+#include "ordering/context.hpp"
+#include "ordering/cut.hpp"
+
+namespace keelhold {
+
+// PBFT's normal case (section 4.2), pipelined: propose, prepare, commit, for several heights at once.
+//
+// Invariants:
+// - This replica prepares at most one block for each view and height, and none in a view that it has left.
+// - It prepares height h only when it has executed h - pipeline_depth.
+// - A prepare vote, and the lock behind a commit vote, are synced before the vote is sent or counted.
+// - A vote counts only while the lease of the process that cast it is live.
+class Agreement {
+ public:
+  Agreement(const Context& context, Height executed);
+
+  void restore(const Ballot& own_vote);
+  void restore(const Lock& lock);
+  void append_records(std::vector<OrderingRecord>& records) const;
+
+  // Stops voting until start_view().
+  void leave_for(View view);
+  void start_view(const std::vector<Block>& carried_over);
+
+  // As the leader. Nothing while the pipeline is full.
+  std::optional<Height> next_height() const;
+  void propose(const Block& block, Summaries certificate);
+
+  // Whether on_proposal() could use it, before paying for the check of its certificate.
+  bool awaits(const Proposal& proposal) const;
+  // From the view's leader, with a good certificate. Its vote goes to on_prepare().
+  void on_proposal(const Proposal& proposal);
+  void on_prepare(const Lease& from, const Prepare& prepare);
+  void on_commit(const Lease& from, const Commit& commit);
+  void on_shown_vote(const SignedBallot& vote);
+  void on_executed(Height height, const std::vector<Tip>& tips);
+
+  // Casts the votes that have become possible.
+  void poll();
+  // Repeats this view's votes for heights above `height`.
+  void resend_above(Height height) const;
+
+  // Every block up to here is decided.
+  Height decided() const { return decided_; }
+  const std::vector<Tip>& decided_tips() const { return decided_tips_; }
+  Height executed() const { return executed_; }
+  // The highest block that this view has accepted.
+  Height accepted() const { return accepted_; }
+  std::vector<Lock> locks() const;
+
+  const std::optional<SignedBallot>& newest_vote_of(Seat seat) const { return newest_votes_[seat]; }
+  // This replica's own vote, as a peer recalls it, is for a height still open and is not in the log.
+  bool has_forgotten(const Ballot& ballot) const;
+
+ private:
+  struct PrepareVote : SignedBallot {
+    bool verified = false;
+  };
+
+  struct CommitVote {
+    Ballot ballot;
+    Time expires;
+  };
+
+  // What this view has done at one height.
+  struct Round {
+    Block block;
+    Ballot ballot;
+    std::optional<Summaries> certificate;  // if this replica proposed it
+    LogMark vote_logged = 0;
+    LogMark lock_logged = 0;
+    bool prepare_sent = false;
+    bool commit_sent = false;
+    bool leader_shown = false;
+  };
+
+  struct Slot {
+    std::optional<Round> round;
+    std::optional<Ballot> own_vote;                    // the latest, from any view
+    std::vector<std::optional<PrepareVote>> prepares;  // each seat's latest
+    std::vector<std::optional<CommitVote>> commits;
+    std::optional<Block> decided;
+  };
+
+  bool in_window(Height height) const;
+  Slot& slot_at(Height height);
+  void accept(const Block& block, std::optional<Summaries> certificate);
+  void record_prepare(PrepareVote vote);
+  void note_newest(const SignedBallot& vote);
+  void show_leader_if_contradicted(Slot& slot) const;
+  void try_prepare(Slot& slot, Round& round);
+  void send_prepare(const Slot& slot, const Round& round) const;
+  void try_lock(Slot& slot, Round& round);
+  void keep_lock(const Lock& lock);
+  void try_decide(Slot& slot, const Round& round);
+  void advance_decided();
+
+  const Context& context_;
+  View view_;
+  bool in_view_ = true;
+  Height carried_to_;  // the leader may propose freely only above this
+  Height accepted_;
+  Height decided_;
+  Height executed_;
+  std::vector<Tip> decided_tips_;
+  std::map<Height, Slot> slots_;
+  std::map<Height, Lock> locks_;  // a lock is dropped only for one that is a pipeline's depth higher
+  std::vector<std::optional<SignedBallot>> newest_votes_;
+};
+
+}  // namespace keelhold

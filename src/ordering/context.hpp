@@ -1,0 +1,90 @@
+#pragma once
+
+#include "base/runtime.hpp"
+#include "ordering/delay_gauge.hpp"
+#include "protocol/ordering_messages.hpp"
+#include "protocol/result.hpp"
+#include "protocol/verifier.hpp"
+
+namespace keelhold {
+
+// Fixed for one epoch. Ordering starts afresh in each: empty lanes, view 0, no locks.
+struct EpochTerms {
+  Epoch epoch;
+  Height start;  // the block that ended the epoch before
+  Roster roster;
+  Seat first_leader = 0;
+
+  bool has_member(const Lease& lease) const {
+    const LeaseTerms& terms = lease.terms;
+    return terms.role == Role::replica && terms.seat < roster.size() && roster[terms.seat] == terms.incarnation;
+  }
+
+  Seat leader_of(View view) const {
+    return static_cast<Seat>((first_leader + view.value % roster.size()) % roster.size());
+  }
+};
+
+// "I will not vote in an earlier view."
+struct EnteredView {
+  Epoch epoch;
+  View view;
+};
+
+// What a replica must never forget, because it has told others: batches that it has, its prepare votes, the
+// locks behind its commit votes, and the view that it has reached.
+using OrderingRecord = std::variant<SharedBatch, Ballot, Lock, EnteredView>;
+
+// Counts the records of the log, from 1.
+using LogMark = u64;
+
+// Where ordering's effects go.
+class Outlet {
+ public:
+  virtual ~Outlet() = default;
+
+  virtual void send(const EpochTerms& terms, Seat member, OrderingMessage message) = 0;
+  virtual void send_to_members(const EpochTerms& terms, OrderingMessage message) = 0;
+  // To successors too, which follow the blocks without voting.
+  virtual void send_to_all(OrderingMessage message) = 0;
+
+  virtual LogMark persist(OrderingRecord record) = 0;
+  virtual bool is_synced(LogMark mark) const = 0;
+
+  // In any order, and perhaps beyond the block that ends the epoch.
+  virtual void on_decided(const Block& block) = 0;
+  // Its signatures have not been checked.
+  virtual void on_equivocation(const Equivocation& proof) = 0;
+};
+
+// One replica process, as its parts see it.
+struct Process {
+  const Cluster& cluster;
+  const Identity& identity;
+  Runtime& runtime;
+  Verifier& verifier;
+  const DelayGauge& gauge;
+
+  Seat seat() const { return identity.seat(); }
+  Time now() const { return runtime.now(); }
+
+  Endorsement endorse(const Digest& subject) const {
+    Endorsement endorsement = identity.endorse(cluster, subject);
+    verifier.remember(endorsement, subject);
+    return endorsement;
+  }
+};
+
+// One replica process in one epoch.
+struct Context : Process {
+  Outlet& outlet;
+  EpochTerms terms;
+
+  void send(Seat member, OrderingMessage message) const { outlet.send(terms, member, std::move(message)); }
+  void broadcast(OrderingMessage message) const { outlet.send_to_members(terms, std::move(message)); }
+};
+
+// How often a replica repeats itself, in case something was lost.
+inline constexpr Duration beat = 50ms;
+
+}  // namespace keelhold

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "ordering/context.hpp"
+
+namespace keelhold {
+
+// A batch, hashed once.
+struct HashedBatch {
+  SharedBatch batch;
+  Digest digest{};
+  std::size_t bytes = 0;
+
+  static HashedBatch from(SharedBatch batch);
+};
+
+// What one replica holds of one lane.
+//
+// It keeps the first batch that the lane's owner sends for each number, and lets another take its place only
+// when that other is decided. A rival of a decided batch can never be certified, so no two certified batches
+// share a number.
+class Lane {
+ public:
+  enum class Trust : u8 { unchecked, checking, authentic, forged };
+
+  struct Held : HashedBatch {
+    Time arrived;
+    LogMark logged = 0;  // 0 while the replica does not vote
+    bool decided = false;
+    // Shared with the job that checks the signatures.
+    std::shared_ptr<Trust> trust = std::make_shared<Trust>(Trust::unchecked);
+  };
+
+  // A decided batch that is missing here.
+  struct Gap {
+    Digest digest{};
+    Time ask_at;
+  };
+
+  explicit Lane(const Tip& executed) : executed_(executed) {}
+
+  const Tip& executed() const { return executed_; }
+  std::map<u64, Held>& held() { return held_; }
+  const std::map<u64, Held>& held() const { return held_; }
+  std::map<u64, Gap>& gaps() { return gaps_; }
+  std::size_t held_bytes() const { return held_bytes_; }
+
+  // The highest batch held, or else the last executed.
+  Tip end() const;
+
+  // Whether a batch with this number could be of use, before paying for its hash.
+  bool could_use(u64 number, bool from_owner) const;
+  void offer(const HashedBatch& batch, bool from_owner, Time now);
+  // From this replica's own log, where a later record replaces an earlier.
+  void restore(const HashedBatch& batch, Time now);
+
+  // Notes what is missing below a decided tip, to be asked for at `ask_at`.
+  void on_decided(Tip tip, Time ask_at);
+  void on_executed(const Tip& tip);
+
+  // Among the batches held, or executed lately.
+  const HashedBatch* find(const Tip& tip) const;
+
+ private:
+  Held& store(const HashedBatch& batch, Time now);
+
+  Tip executed_;
+  std::map<u64, Held> held_;
+  std::size_t held_bytes_ = 0;
+  std::map<u64, Gap> gaps_;
+  std::deque<HashedBatch> recent_;  // executed, and kept for peers that were left out
+  std::size_t recent_bytes_ = 0;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,268 @@
+#include "ordering/lanes.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// After a quiet spell the first batch and summary go at once. These gaps only group a steady stream.
+constexpr Duration batch_gap = 1500us;
+constexpr Duration summary_gap = 700us;
+
+constexpr Duration least_check_patience = 4ms;
+constexpr Duration excused_for = 2s;
+constexpr std::size_t requests_per_job = 8;
+constexpr Duration least_fetch_retry = 5ms;
+
+}  // namespace
+
+Lanes::Lanes(const Context& context, SummaryTable& summaries, const std::vector<Tip>& executed)
+    : context_(context),
+      summaries_(summaries),
+      lanes_(executed.begin(), executed.end()),
+      vouched_(executed),
+      excused_until_(executed.size()),
+      check_time_(std::make_shared<Duration>()) {}
+
+void Lanes::restore(const SharedBatch& batch) {
+  if (batch->lane < lanes_.size()) lanes_[batch->lane].restore(HashedBatch::from(batch), context_.now());
+}
+
+void Lanes::append_records(std::vector<OrderingRecord>& records) const {
+  for (const Lane& lane : lanes_) {
+    for (const auto& [number, held] : lane.held()) records.emplace_back(held.batch);
+  }
+}
+
+Time Lanes::next_batch_at() const {
+  const Lane& own = lanes_[context_.seat()];
+  const u64 unexecuted = own.end().number - own.executed().number;
+  if (unexecuted >= limits::lane_batches || own.held_bytes() >= limits::lane_bytes) return never;
+  // Batches grow as the credit runs out, so that it lasts through a long round trip.
+  return last_batch_at_ + batch_gap * (1 + unexecuted / 8);
+}
+
+void Lanes::add_own(std::vector<Request> requests) {
+  Lane& own = lanes_[context_.seat()];
+  const Tip end = own.end();
+  last_batch_at_ = context_.now();
+  own.restore(HashedBatch::from(std::make_shared<const Batch>(
+                  Batch{context_.terms.epoch, context_.seat(), end.number + 1, end.digest, std::move(requests)})),
+              last_batch_at_);
+  *own.held().at(end.number + 1).trust = Lane::Trust::authentic;
+}
+
+std::vector<SharedBatch> Lanes::unexecuted_own() const {
+  std::vector<SharedBatch> batches;
+  for (const auto& [number, held] : lanes_[context_.seat()].held()) batches.push_back(held.batch);
+  return batches;
+}
+
+void Lanes::on_batch(const Lease& from, const SharedBatch& batch) {
+  if (batch->lane >= lanes_.size() || batch->requests.empty()) return;
+  Lane& lane = lanes_[batch->lane];
+  const bool from_owner = from.terms.seat == batch->lane && context_.terms.has_member(from);
+  if (lane.could_use(batch->number, from_owner)) lane.offer(HashedBatch::from(batch), from_owner, context_.now());
+}
+
+std::vector<HashedBatch> Lanes::on_fetch(const FetchBatches& fetch) const {
+  std::vector<HashedBatch> reply;
+  if (fetch.lane >= lanes_.size()) return reply;
+  std::size_t bytes = 0;
+  for (Tip tip = fetch.tip; tip.number > fetch.after && bytes < limits::lane_bytes;) {
+    const HashedBatch* found = find(fetch.lane, tip);
+    if (found == nullptr) break;
+    reply.push_back(*found);
+    bytes += found->bytes;
+    tip = {tip.number - 1, found->batch->parent};
+  }
+  return reply;
+}
+
+void Lanes::on_decided(const Block& block) {
+  if (block.tips.size() != lanes_.size()) return;
+  for (Seat lane = 0; lane < lanes_.size(); ++lane) lanes_[lane].on_decided(block.tips[lane], context_.now());
+}
+
+void Lanes::on_executed(const std::vector<Tip>& tips) {
+  for (Seat lane = 0; lane < lanes_.size(); ++lane) lanes_[lane].on_executed(tips[lane]);
+}
+
+Time Lanes::fill_gaps() {
+  const Time now = context_.now();
+  Time wake = never;
+  for (Seat index = 0; index < lanes_.size(); ++index) {
+    Lane& lane = lanes_[index];
+    u64 after = lane.executed().number;
+    for (auto& [number, gap] : lane.gaps()) {
+      if (gap.ask_at <= now) {
+        gap.ask_at = now + least_fetch_retry + 2 * context_.gauge.delay();
+        if (const auto source = next_source(index, number)) {
+          context_.send(*source, FetchBatches{context_.terms.epoch, index, after, {number, gap.digest}});
+        }
+      }
+      after = number;
+      wake = std::min(wake, gap.ask_at);
+    }
+  }
+  return wake;
+}
+
+// The next seat in turn that is known to have come as far as `number`; failing that, just the next seat. The
+// owner has had its chance.
+std::optional<Seat> Lanes::next_source(Seat lane, u64 number) {
+  std::optional<Seat> choice;
+  for (std::size_t step = 1; step <= lanes_.size(); ++step) {
+    const auto seat = static_cast<Seat>((last_source_ + step) % lanes_.size());
+    if (seat == context_.seat() || seat == lane) continue;
+    const Summary* summary = summaries_.newest(seat);
+    const bool has_it =
+        summary != nullptr && summary->lanes[lane].first + summary->lanes[lane].digests.size() > number;
+    if (has_it || !choice) choice = seat;
+    if (has_it) break;
+  }
+  if (choice) last_source_ = *choice;
+  return choice;
+}
+
+Time Lanes::vouch() {
+  Time wake = never;
+  for (Seat lane = 0; lane < lanes_.size(); ++lane) {
+    for (auto& [number, held] : lanes_[lane].held()) {
+      if (held.logged == 0) held.logged = context_.outlet.persist(held.batch);
+      if (*held.trust == Lane::Trust::forged) break;
+      if (*held.trust != Lane::Trust::authentic) wake = std::min(wake, authenticate(lane, number, held));
+    }
+  }
+  send_own();
+  if (resend_at_ <= context_.now()) resend_own();
+  return std::min({wake, summarise(), resend_at_});
+}
+
+// Among f + 1 seats that have a batch, one is honest, so the first honest seat to have it checked it. The
+// owner and f more check at once. The rest wait for their word, and check only if it does not come.
+Time Lanes::authenticate(Seat lane, u64 number, Lane::Held& held) {
+  const Tip tip{number, held.digest};
+  std::size_t have_it = 0;
+  for (Seat seat = 0; seat < lanes_.size(); ++seat) have_it += seat_lists(seat, lane, tip) ? 1 : 0;
+  if (have_it >= context_.cluster.weak_quorum()) {
+    held.trust = std::make_shared<Lane::Trust>(Lane::Trust::authentic);
+    return never;
+  }
+  if (*held.trust == Lane::Trust::checking) return never;
+
+  const std::vector<Seat> checkers = checkers_of(lane);
+  if (lane != context_.seat() && std::ranges::find(checkers, context_.seat()) == checkers.end()) {
+    const Time now = context_.now();
+    const Time overdue = held.arrived + least_check_patience + 2 * context_.gauge.delay() + 3 * *check_time_;
+    if (now < overdue) return overdue;
+    for (const Seat checker : checkers) {
+      if (!seat_lists(checker, lane, tip)) excused_until_[checker] = now + excused_for;
+    }
+  }
+  check_signatures(held);
+  return never;
+}
+
+bool Lanes::seat_lists(Seat seat, Seat lane, const Tip& tip) const {
+  const Summary* summary = summaries_.newest(seat);
+  return summary != nullptr && lists(summary->lanes[lane], tip);
+}
+
+// The f seats after the owner, passing over those that are silent or were late.
+std::vector<Seat> Lanes::checkers_of(Seat lane) const {
+  const Time now = context_.now();
+  std::vector<Seat> checkers;
+  for (std::size_t step = 1; step < lanes_.size() && checkers.size() < context_.cluster.f(); ++step) {
+    const auto seat = static_cast<Seat>((lane + step) % lanes_.size());
+    const bool dependable = excused_until_[seat] <= now && now < summaries_.heard_at(seat) + 4 * beat;
+    if (seat == context_.seat() || dependable) checkers.push_back(seat);
+  }
+  return checkers;
+}
+
+void Lanes::check_signatures(Lane::Held& held) {
+  *held.trust = Lane::Trust::checking;
+  const std::size_t count = held.batch->requests.size();
+  auto jobs_left = std::make_shared<std::size_t>((count + requests_per_job - 1) / requests_per_job);
+  for (std::size_t first = 0; first < count; first += requests_per_job) {
+    context_.runtime.run(
+        Queue::compute,
+        [&cluster = context_.cluster, batch = held.batch, first, size = std::min(requests_per_job, count - first)] {
+          return std::ranges::all_of(std::span(batch->requests).subspan(first, size),
+                                     [&](const Request& request) { return is_authentic(cluster, request); });
+        },
+        [&runtime = context_.runtime, trust = held.trust, jobs_left, check_time = check_time_,
+         started = context_.now()](bool authentic) {
+          if (!authentic) *trust = Lane::Trust::forged;
+          if (--*jobs_left > 0) return;
+          if (*trust == Lane::Trust::checking) *trust = Lane::Trust::authentic;
+          *check_time += (runtime.now() - started - *check_time) / 8;
+        });
+  }
+}
+
+Holding Lanes::holding_of(const Lane& lane) const {
+  Holding holding{lane.executed().number + 1};
+  Tip end = lane.executed();
+  std::size_t bytes = 0;
+  for (const auto& [number, held] : lane.held()) {
+    if (holding.digests.size() == limits::lane_batches || bytes >= limits::lane_bytes) break;
+    if (number != end.number + 1 || held.batch->parent != end.digest) break;
+    if (*held.trust != Lane::Trust::authentic || !context_.outlet.is_synced(held.logged)) break;
+    holding.digests.push_back(held.digest);
+    end = {number, held.digest};
+    bytes += held.bytes;
+  }
+  return holding;
+}
+
+Time Lanes::summarise() {
+  const Time now = context_.now();
+  Summary summary{context_.terms.epoch, summary_serial_ + 1, now};
+  std::vector<Tip> ends(lanes_.size());
+  for (Seat lane = 0; lane < lanes_.size(); ++lane) {
+    const Holding& holding = summary.lanes.emplace_back(holding_of(lanes_[lane]));
+    if (!holding.digests.empty()) ends[lane] = {holding.first + holding.digests.size() - 1, holding.digests.back()};
+  }
+  const Time due = last_summary_at_ + (advances(ends, vouched_) ? summary_gap : beat);
+  if (now < due) return due;
+
+  raise_tips(vouched_, ends);
+  ++summary_serial_;
+  last_summary_at_ = now;
+  Endorsement endorsement = context_.endorse(digest_of(summary));
+  const auto signed_summary =
+      std::make_shared<const SignedSummary>(SignedSummary{std::move(summary), std::move(endorsement)});
+  summaries_.on_summary(context_.identity.lease, signed_summary);
+  context_.broadcast(signed_summary);
+  return now + beat;
+}
+
+// Only once it is synced, so that a crash cannot make an honest owner use a number twice.
+void Lanes::send_own() {
+  const auto& held = lanes_[context_.seat()].held();
+  for (auto next = held.upper_bound(own_sent_); next != held.end(); ++next) {
+    if (!context_.outlet.is_synced(next->second.logged)) break;
+    context_.outlet.send_to_all(next->second.batch);
+    own_sent_ = next->first;
+  }
+}
+
+void Lanes::resend_own() {
+  const Seat own = context_.seat();
+  const Time now = context_.now();
+  const auto& held = lanes_[own].held();
+  for (Seat seat = 0; seat < lanes_.size(); ++seat) {
+    const Summary* summary = summaries_.newest(seat);
+    if (seat == own || summary == nullptr || summaries_.heard_at(seat) + 4 * beat < now) continue;
+    const u64 lacks = summary->lanes[own].first + summary->lanes[own].digests.size();
+    for (auto next = held.lower_bound(lacks); next != held.end() && next->first <= own_sent_a_beat_ago_; ++next) {
+      context_.send(seat, next->second.batch);
+    }
+  }
+  own_sent_a_beat_ago_ = own_sent_;
+  resend_at_ = now + beat + 2 * context_.gauge.delay();
+}
+
+}  // namespace keelhold

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "ordering/lane.hpp"
+#include "ordering/summary_table.hpp"
+
+namespace keelhold {
+
+// Spreads requests without the leader. Each replica sends its own lane's batches to all, and tells all, in
+// summaries, which batches it has: synced, and known to be authentic.
+class Lanes {
+ public:
+  Lanes(const Context& context, SummaryTable& summaries, const std::vector<Tip>& executed);
+
+  void restore(const SharedBatch& batch);
+  void append_records(std::vector<OrderingRecord>& records) const;
+
+  // When the own lane takes its next batch: `never` while its credit is used up.
+  Time next_batch_at() const;
+  // The requests are authentic, and fit in one batch.
+  void add_own(std::vector<Request> requests);
+  std::vector<SharedBatch> unexecuted_own() const;
+
+  void on_batch(const Lease& from, const SharedBatch& batch);
+  // The batches to send in reply.
+  std::vector<HashedBatch> on_fetch(const FetchBatches& fetch) const;
+
+  void on_decided(const Block& block);
+  void on_executed(const std::vector<Tip>& tips);
+  const HashedBatch* find(Seat lane, const Tip& tip) const { return lanes_[lane].find(tip); }
+
+  // Asks for decided batches that are missing. All that a replica does here while it does not vote.
+  Time fill_gaps();
+  // Logs, authenticates and vouches for batches, and sends the own lane's.
+  Time vouch();
+
+ private:
+  Time authenticate(Seat lane, u64 number, Lane::Held& held);
+  std::vector<Seat> checkers_of(Seat lane) const;
+  bool seat_lists(Seat seat, Seat lane, const Tip& tip) const;
+  void check_signatures(Lane::Held& held);
+  Holding holding_of(const Lane& lane) const;
+  Time summarise();
+  void send_own();
+  void resend_own();
+  std::optional<Seat> next_source(Seat lane, u64 number);
+
+  const Context& context_;
+  SummaryTable& summaries_;
+  std::vector<Lane> lanes_;
+
+  Time last_batch_at_;
+  u64 own_sent_ = 0;
+  u64 own_sent_a_beat_ago_ = 0;
+  Time resend_at_;
+
+  std::vector<Tip> vouched_;  // the ends of the lanes in the last summary
+  u64 summary_serial_ = 0;
+  Time last_summary_at_;
+
+  std::vector<Time> excused_until_;       // by seat: it failed to check a batch in time
+  std::shared_ptr<Duration> check_time_;  // smoothed, queueing included; jobs update it
+  Seat last_source_ = 0;
+};
+
+}  // namespace keelhold

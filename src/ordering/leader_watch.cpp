@@ -1,0 +1,120 @@
+#include "ordering/leader_watch.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// Room for signatures, the gap between blocks, and a busy scheduler.
+constexpr Duration least_bound = 15ms;
+constexpr Duration longest_bound = 4s;
+constexpr unsigned most_doublings = 8;
+// The leader gets the same summaries at the same time, so a reminder is rarely needed.
+constexpr Duration least_reminder_wait = 5ms;
+constexpr Duration sampling_gap = 3ms;
+constexpr std::size_t certificates_timed = 32;
+
+}  // namespace
+
+Duration LeaderWatch::bound() const {
+  // Reminder, proposal, prepare and commit are two round trips and three syncs; the third is slack.
+  const Duration base = least_bound + 3 * context_.gauge.delay();
+  return std::min(base * (1 << failed_views_), longest_bound);
+}
+
+Time LeaderWatch::Awaited::update(Height wanted, Height reached, Time now) {
+  if (reached >= wanted) {
+    height = {};
+    return never;
+  }
+  if (height <= reached) *this = {wanted, now};
+  return since;
+}
+
+void LeaderWatch::notice_view() {
+  if (agreement_.decided() > decided_seen_) {
+    decided_seen_ = agreement_.decided();
+    failed_views_ = 0;
+  }
+  const std::pair current(views_.view(), views_.in_view());
+  if (current == view_seen_) return;
+  if (current.first != view_seen_.first) failed_views_ = std::min(failed_views_ + 1, most_doublings);
+  view_seen_ = current;
+  view_seen_at_ = context_.now();
+  certified_.clear();
+  table_version_seen_ = 0;
+  decision_ = company_ = {};
+}
+
+Time LeaderWatch::poll(bool expects_blocks) {
+  notice_view();
+  const Time now = context_.now();
+  Time deadline = never;
+  Time wake = never;
+  const auto allow = [&](Time since, Duration wait) {
+    if (since != never) deadline = std::min(deadline, since + wait);
+  };
+
+  if (!views_.in_view()) {
+    allow(view_seen_at_, bound());
+  } else if (agreement_.decided() >= agreement_.executed() + limits::pipeline_depth && expects_blocks) {
+    // The pipeline waits for execution, and no leader could do better.
+    certified_.clear();
+    decision_ = {};
+  } else {
+    if (expects_blocks) {
+      notice_certificates();
+      wake = watch_certificates();
+      if (!certified_.empty() && certified_.front().handed_over) allow(certified_.front().since, bound());
+      allow(decision_.update(agreement_.accepted(), agreement_.decided(), now), 2 * bound() + beat);
+    }
+    // A leader may let a block be decided here and at too few other seats for it to be attested.
+    const Height reached = std::max(views_.widely_decided(), context_.terms.start);
+    allow(company_.update(agreement_.decided(), reached, now), 4 * (bound() + beat));
+  }
+
+  if (deadline > now) return std::min(wake, deadline);
+  views_.complain();
+  return wake;
+}
+
+void LeaderWatch::notice_certificates() {
+  while (!certified_.empty() && !advances(certified_.front().tips, agreement_.decided_tips())) {
+    certified_.pop_front();
+  }
+  const Time now = context_.now();
+  if (table_version_seen_ == summaries_.version() || now < table_seen_at_ + sampling_gap) return;
+  if (certified_.size() >= certificates_timed) return;
+  table_version_seen_ = summaries_.version();
+  table_seen_at_ = now;
+  Summaries all = summaries_.all();
+  std::vector<Tip> tips = certified_tips(context_.cluster, all);
+  const bool is_new = certified_.empty() || advances(tips, certified_.back().tips);
+  if (is_new && advances(tips, agreement_.decided_tips())) {
+    certified_.push_back({std::move(tips), std::move(all), now});
+  }
+}
+
+Time LeaderWatch::watch_certificates() {
+  const Time now = context_.now();
+  const bool unseen = table_version_seen_ != summaries_.version() && certified_.size() < certificates_timed;
+  const Time wake = unseen ? table_seen_at_ + sampling_gap : never;
+  if (certified_.empty() || certified_.front().handed_over) return wake;
+
+  Certified& oldest = certified_.front();
+  const Time due = oldest.since + least_reminder_wait + 2 * context_.gauge.delay();
+  if (now < due) return std::min(wake, due);
+  // The leader answers only for what it can show to others.
+  oldest.certificate = summaries_.presentable(std::move(oldest.certificate));
+  oldest.tips = certified_tips(context_.cluster, oldest.certificate);
+  oldest.handed_over = true;
+  oldest.since = due;
+  if (!advances(oldest.tips, agreement_.decided_tips())) {
+    certified_.pop_front();
+    return now;
+  }
+  context_.send(views_.leader(), Reminder{context_.terms.epoch, oldest.certificate});
+  return wake;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+
+#include "ordering/summary_table.hpp"
+#include "ordering/views.hpp"
+
+namespace keelhold {
+
+// Decides when to complain about the leader. It times one thing above all: the way from handing the leader a
+// certificate to the decision of all that it certifies. That takes the same few messages at any load, so the
+// bound follows the measured network, and leaving out a lane is as visible as being slow.
+class LeaderWatch {
+ public:
+  LeaderWatch(const Context& context, SummaryTable& summaries, const Agreement& agreement, Views& views)
+      : context_(context), summaries_(summaries), agreement_(agreement), views_(views) {}
+
+  // Doubles with each view that decides nothing.
+  Duration bound() const;
+
+  // `expects_blocks` is false once this replica has executed the end of the epoch.
+  Time poll(bool expects_blocks);
+
+ private:
+  struct Certified {
+    std::vector<Tip> tips;
+    Summaries certificate;
+    Time since;
+    bool handed_over = false;
+  };
+
+  // A height that has been wanted, without being reached, since a time.
+  struct Awaited {
+    Height height;
+    Time since;
+
+    // When the wait began; `never` if there is none.
+    Time update(Height wanted, Height reached, Time now);
+  };
+
+  void notice_view();
+  void notice_certificates();
+  Time watch_certificates();
+
+  const Context& context_;
+  SummaryTable& summaries_;
+  const Agreement& agreement_;
+  Views& views_;
+
+  std::pair<View, bool> view_seen_{View{}, true};
+  Time view_seen_at_;
+  Height decided_seen_;
+  unsigned failed_views_ = 0;
+
+  std::deque<Certified> certified_;
+  u64 table_version_seen_ = 0;
+  Time table_seen_at_;
+  Awaited decision_;
+  Awaited company_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,103 @@
+#include "ordering/ordering.hpp"
+
+#include "base/overloaded.hpp"
+#include "ordering/view_change.hpp"
+
+namespace keelhold {
+
+Epoch epoch_of(const OrderingMessage& message) {
+  return std::visit(Overloaded{
+                        [](const SharedBatch& batch) { return batch->epoch; },
+                        [](const SharedSummary& summary) { return summary->summary.epoch; },
+                        [](const Proposal& proposal) { return proposal.block.epoch; },
+                        [](const Prepare& vote) { return vote.ballot.epoch; },
+                        [](const Commit& vote) { return vote.ballot.epoch; },
+                        [](const SignedBallot& vote) { return vote.ballot.epoch; },
+                        [](const SignedViewChange& change) { return change.change.epoch; },
+                        [](const auto& other) { return other.epoch; },
+                    },
+                    message);
+}
+
+Epoch epoch_of(const OrderingRecord& record) {
+  return std::visit(Overloaded{
+                        [](const SharedBatch& batch) { return batch->epoch; },
+                        [](const Lock& lock) { return lock.block.epoch; },
+                        [](const auto& other) { return other.epoch; },
+                    },
+                    record);
+}
+
+Ordering::Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Height executed,
+                   const std::vector<Tip>& tips)
+    : context_{process, outlet, std::move(terms)},
+      summaries_(context_),
+      lanes_(context_, summaries_, tips),
+      agreement_(context_, executed),
+      views_(context_, agreement_),
+      proposer_(context_, summaries_, agreement_),
+      watch_(context_, summaries_, agreement_, views_) {
+  agreement_.on_executed(executed, tips);
+}
+
+void Ordering::restore(const OrderingRecord& record) {
+  std::visit(Overloaded{
+                 [&](const SharedBatch& batch) { lanes_.restore(batch); },
+                 [&](const EnteredView& entered) { views_.restore(entered.view); },
+                 [&](const auto& vote_or_lock) { agreement_.restore(vote_or_lock); },
+             },
+             record);
+}
+
+void Ordering::append_records(std::vector<OrderingRecord>& records) const {
+  records.emplace_back(EnteredView{terms().epoch, views_.view()});
+  agreement_.append_records(records);
+  if (!closed_) lanes_.append_records(records);
+}
+
+void Ordering::on_message(const Lease& from, const OrderingMessage& message) {
+  if (const auto* batch = std::get_if<SharedBatch>(&message)) {
+    if (!closed_) lanes_.on_batch(from, *batch);
+    return;
+  }
+  // A vote counts only from the roster of its own epoch.
+  const Seat seat = from.terms.seat;
+  if (!voting_ || !terms().has_member(from) || seat == context_.seat()) return;
+  std::visit(Overloaded{
+                 [&](const SharedSummary& summary) { summaries_.on_summary(from, summary); },
+                 [&](const Proposal& proposal) { on_proposal(from, proposal); },
+                 [&](const Prepare& prepare) { agreement_.on_prepare(from, prepare); },
+                 [&](const Commit& commit) { agreement_.on_commit(from, commit); },
+                 [&](const SignedBallot& vote) { agreement_.on_shown_vote(vote); },
+                 [&](const SignedViewChange& change) { views_.on_view_change(seat, change); },
+                 [&](const NewView& new_view) { views_.on_new_view(seat, new_view); },
+                 [&](const Progress& progress) { views_.on_progress(seat, progress); },
+                 [&](const Reminder& reminder) { proposer_.on_reminder(seat, reminder); },
+                 [](const SharedBatch& /*taken above*/) {},
+                 [](const FetchBatches& /*served by the replica, within the asker's allowance*/) {},
+             },
+             message);
+}
+
+void Ordering::on_proposal(const Lease& from, const Proposal& proposal) {
+  if (from.terms.seat != terms().leader_of(proposal.view)) return;
+  agreement_.on_prepare(from, {ballot_of(proposal.view, proposal.block), proposal.signature});
+  if (agreement_.awaits(proposal) && proposer_.is_justified(proposal)) agreement_.on_proposal(proposal);
+}
+
+void Ordering::on_executed(Height height, const std::vector<Tip>& tips) {
+  lanes_.on_executed(tips);
+  agreement_.on_executed(height, tips);
+}
+
+Time Ordering::poll() {
+  Time wake = closed_ ? never : lanes_.fill_gaps();
+  if (!voting_) return wake;
+  if (!closed_) wake = std::min(wake, lanes_.vouch());
+  wake = std::min(wake, views_.poll());
+  if (!closed_ && views_.leader() == context_.seat()) wake = std::min(wake, proposer_.poll(views_.view()));
+  agreement_.poll();
+  return std::min(wake, watch_.poll(!closed_));
+}
+
+}  // namespace keelhold

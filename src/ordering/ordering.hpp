@@ -1,0 +1,57 @@
+#pragma once
+
+#include "ordering/lanes.hpp"
+#include "ordering/leader_watch.hpp"
+#include "ordering/proposer.hpp"
+
+namespace keelhold {
+
+Epoch epoch_of(const OrderingMessage& message);
+Epoch epoch_of(const OrderingRecord& record);
+
+// One replica's part in ordering one epoch. It starts by following: it holds the batches that it is sent, so
+// that attested blocks can be executed at once, and says nothing.
+class Ordering {
+ public:
+  Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Height executed,
+           const std::vector<Tip>& tips);
+  Ordering(const Ordering&) = delete;
+  Ordering& operator=(const Ordering&) = delete;
+
+  void restore(const OrderingRecord& record);
+  // All that restore() would need, were the log to start here.
+  void append_records(std::vector<OrderingRecord>& records) const;
+
+  // For a member whose log holds every vote that its incarnation has cast.
+  void start_voting() { voting_ = true; }
+  // This replica has executed the epoch's last block. It goes on voting, since others may need its votes to
+  // get there too, but orders nothing new.
+  void close() { closed_ = true; }
+
+  // The message is of this epoch, and `from` is the live lease of the replica whose link it came over.
+  void on_message(const Lease& from, const OrderingMessage& message);
+  void on_executed(Height height, const std::vector<Tip>& tips);
+
+  Time poll();
+
+  const EpochTerms& terms() const { return context_.terms; }
+  Lanes& lanes() { return lanes_; }
+  const Agreement& agreement() const { return agreement_; }
+  const Views& views() const { return views_; }
+  Duration leader_bound() const { return watch_.bound(); }
+
+ private:
+  void on_proposal(const Lease& from, const Proposal& proposal);
+
+  Context context_;
+  SummaryTable summaries_;
+  Lanes lanes_;
+  Agreement agreement_;
+  Views views_;
+  Proposer proposer_;
+  LeaderWatch watch_;
+  bool voting_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,81 @@
+#include "ordering/proposer.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration least_block_gap = 1500us;
+
+}  // namespace
+
+bool Proposer::is_justified(const Proposal& proposal) const {
+  const Block& block = proposal.block;
+  const Cluster& cluster = context_.cluster;
+  return block.leader == context_.terms.leader_of(proposal.view) && block.deputy < cluster.seats() &&
+         block.deputy != block.leader && summaries_.is_certificate(proposal.summaries) &&
+         block.tips == certified_tips(cluster, proposal.summaries) &&
+         block.time == agreed_time(cluster, proposal.summaries);
+}
+
+Time Proposer::poll(View view) {
+  if (view != view_) {
+    view_ = view;
+    proposed_.clear();
+    table_version_seen_ = 0;
+  }
+  const auto height = agreement_.next_height();
+  if (!height) return never;
+  // A block takes about two round trips. Spread over that, the pipeline never fills in a burst.
+  const Duration gap = std::max<Duration>(least_block_gap, 2 * context_.gauge.delay() / limits::pipeline_depth);
+  if (context_.now() < proposed_at_ + gap) return proposed_at_ + gap;
+
+  raise_tips(proposed_, agreement_.decided_tips());
+  // In turns, so that neither a stream of reminders nor the lack of them can hold a lane back.
+  reminder_first_ = !reminder_first_;
+  const bool proposed = reminder_first_ ? propose_from_reminder(*height) || propose_from_table(*height)
+                                        : propose_from_table(*height) || propose_from_reminder(*height);
+  if (!proposed) return never;
+  proposed_at_ = context_.now();
+  return proposed_at_ + gap;
+}
+
+bool Proposer::propose_from_table(Height height) {
+  if (table_version_seen_ == summaries_.version()) return false;
+  table_version_seen_ = summaries_.version();
+  Summaries all = summaries_.all();
+  if (!advances(certified_tips(context_.cluster, all), proposed_)) return false;
+  return propose(height, summaries_.presentable(std::move(all)));
+}
+
+// A faulty seat may have shown other replicas a summary that it hides from the leader.
+bool Proposer::propose_from_reminder(Height height) {
+  for (std::size_t step = 0; step < reminders_.size(); ++step) {
+    last_reminder_ = static_cast<Seat>((last_reminder_ + 1U) % reminders_.size());
+    Summaries certificate = std::exchange(reminders_[last_reminder_], {});
+    if (summaries_.is_presentable_certificate(certificate) && propose(height, std::move(certificate))) return true;
+  }
+  return false;
+}
+
+bool Proposer::propose(Height height, Summaries certificate) {
+  std::vector<Tip> tips = certified_tips(context_.cluster, certificate);
+  if (!advances(tips, proposed_)) return false;
+  raise_tips(proposed_, tips);
+  const Time time = agreed_time(context_.cluster, certificate);
+  agreement_.propose({context_.terms.epoch, height, time, context_.seat(), deputy(), std::move(tips)},
+                     std::move(certificate));
+  return true;
+}
+
+// The next seat that is evidently at work.
+Seat Proposer::deputy() const {
+  const Seat seats = context_.cluster.seats();
+  for (Seat step = 1; step < seats; ++step) {
+    const auto seat = static_cast<Seat>((context_.seat() + step) % seats);
+    if (context_.now() < summaries_.heard_at(seat) + 2 * beat) return seat;
+  }
+  return static_cast<Seat>((context_.seat() + 1) % seats);
+}
+
+}  // namespace keelhold

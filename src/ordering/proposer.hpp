@@ -1,0 +1,41 @@
+#pragma once
+
+#include "ordering/agreement.hpp"
+#include "ordering/summary_table.hpp"
+
+namespace keelhold {
+
+// The leader's whole job: whenever summaries certify something new, propose the tip of every lane. It never
+// reads a batch, so its work does not grow with the load.
+class Proposer {
+ public:
+  Proposer(const Context& context, SummaryTable& summaries, Agreement& agreement)
+      : context_(context), summaries_(summaries), agreement_(agreement), reminders_(context.cluster.seats()) {}
+
+  // The block is the one that its certificate dictates, so a faulty leader chooses neither tips nor time.
+  bool is_justified(const Proposal& proposal) const;
+
+  void on_reminder(Seat from, const Reminder& reminder) { reminders_[from] = reminder.summaries; }
+
+  // Only while this replica leads `view`.
+  Time poll(View view);
+
+ private:
+  bool propose_from_table(Height height);
+  bool propose_from_reminder(Height height);
+  bool propose(Height height, Summaries certificate);
+  Seat deputy() const;
+
+  const Context& context_;
+  SummaryTable& summaries_;
+  Agreement& agreement_;
+  std::vector<Summaries> reminders_;
+  Seat last_reminder_ = 0;
+  View view_;
+  std::vector<Tip> proposed_;  // in this view
+  u64 table_version_seen_ = 0;
+  Time proposed_at_;
+  bool reminder_first_ = false;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,70 @@
+#include "ordering/summary_table.hpp"
+
+namespace keelhold {
+
+void SummaryTable::on_summary(const Lease& from, SharedSummary summary) {
+  Author& author = seats_[from.terms.seat];
+  if (summary->endorsement.lease != from || author.signs_badly == from.terms.key) return;
+  if (!is_well_formed(context_.cluster, summary->summary)) return;
+  author.heard.push_front(digest_of(summary->summary));
+  if (author.heard.size() > digests_kept) author.heard.pop_back();
+  const bool same_process = author.newest && author.newest->endorsement.lease == from;
+  if (same_process && summary->summary.serial <= author.newest->summary.serial) return;
+  author.newest = std::move(summary);
+  author.heard_at = context_.now();
+  ++version_;
+}
+
+const Summary* SummaryTable::newest(Seat seat) const {
+  const SharedSummary& newest = seats_[seat].newest;
+  return newest && context_.now() < newest->endorsement.lease.terms.expires ? &newest->summary : nullptr;
+}
+
+Summaries SummaryTable::all() const {
+  Summaries summaries;
+  for (Seat seat = 0; seat < seats_.size(); ++seat) {
+    if (newest(seat) != nullptr) summaries.push_back(seats_[seat].newest);
+  }
+  return summaries;
+}
+
+Summaries SummaryTable::presentable(Summaries summaries) {
+  std::erase_if(summaries, [&](const SharedSummary& summary) {
+    const Endorsement& endorsement = summary->endorsement;
+    if (is_signed(*summary)) return false;
+    Author& author = seats_[endorsement.seat()];
+    author.signs_badly = endorsement.lease.terms.key;
+    if (author.newest && author.newest->endorsement.lease == endorsement.lease) author.newest.reset();
+    return true;
+  });
+  return summaries;
+}
+
+bool SummaryTable::is_certificate(const Summaries& summaries) const {
+  if (summaries.size() < context_.cluster.quorum()) return false;
+  std::size_t lowest_unused = 0;
+  for (const SharedSummary& summary : summaries) {
+    const Endorsement& endorsement = summary->endorsement;
+    if (!context_.terms.has_member(endorsement.lease) || endorsement.seat() < lowest_unused) return false;
+    lowest_unused = endorsement.seat() + 1U;
+    if (summary->summary.epoch != context_.terms.epoch) return false;
+    if (!is_well_formed(context_.cluster, summary->summary)) return false;
+    const Digest digest = digest_of(summary->summary);
+    const auto& heard = seats_[endorsement.seat()].heard;
+    const bool heard_directly =
+        newest(endorsement.seat()) != nullptr && std::ranges::find(heard, digest) != heard.end();
+    if (!heard_directly && !is_signed(*summary)) return false;
+  }
+  return true;
+}
+
+bool SummaryTable::is_presentable_certificate(const Summaries& summaries) const {
+  return is_certificate(summaries) &&
+         std::ranges::all_of(summaries, [&](const SharedSummary& summary) { return is_signed(*summary); });
+}
+
+bool SummaryTable::is_signed(const SignedSummary& summary) const {
+  return context_.verifier.is_live(summary.endorsement, digest_of(summary.summary), context_.now());
+}
+
+}  // namespace keelhold

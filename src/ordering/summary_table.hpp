@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+
+#include "ordering/context.hpp"
+#include "ordering/cut.hpp"
+
+namespace keelhold {
+
+// The newest summary of each seat. One that came over its author's own link is believed as it is; a signature
+// is checked only when the summary is to be shown to others, or was shown by another.
+class SummaryTable {
+ public:
+  explicit SummaryTable(const Context& context) : context_(context), seats_(context.cluster.seats()) {}
+
+  void on_summary(const Lease& from, SharedSummary summary);
+
+  // Rises whenever the table changes.
+  u64 version() const { return version_; }
+
+  // Nothing if the seat has sent none, or its lease has ended.
+  const Summary* newest(Seat seat) const;
+  Time heard_at(Seat seat) const { return seats_[seat].heard_at; }
+  Summaries all() const;
+
+  // Those of `summaries` that any replica would accept. A seat that signed badly is not listened to again.
+  Summaries presentable(Summaries summaries);
+
+  // At least 2f + 1 summaries, by increasing seat, each truly from a live member of this epoch.
+  bool is_certificate(const Summaries& summaries) const;
+  // The same, with every signature checked.
+  bool is_presentable_certificate(const Summaries& summaries) const;
+
+ private:
+  static constexpr std::size_t digests_kept = 16;
+
+  struct Author {
+    SharedSummary newest;
+    Time heard_at;
+    std::deque<Digest> heard;  // the last few, which a proposal is likely to quote
+    std::optional<PublicKey> signs_badly;
+  };
+
+  bool is_signed(const SignedSummary& summary) const;
+
+  const Context& context_;
+  std::vector<Author> seats_;
+  u64 version_ = 0;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,66 @@
+#include "ordering/view_change.hpp"
+
+#include <map>
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+bool is_valid(const Context& context, const Lock& lock) {
+  if (lock.block.epoch != context.terms.epoch || lock.prepares.size() != context.cluster.quorum()) return false;
+  const Digest subject = digest_of(ballot_of(lock.view, lock.block));
+  std::size_t lowest_unused = 0;
+  for (const Endorsement& prepare : lock.prepares) {
+    if (!context.terms.has_member(prepare.lease) || prepare.seat() < lowest_unused) return false;
+    if (!context.verifier.is_genuine(prepare, subject)) return false;
+    lowest_unused = prepare.seat() + 1U;
+  }
+  return true;
+}
+
+}  // namespace
+
+Ballot ballot_of(View view, const Block& block) {
+  return {block.epoch, view, block.height, digest_of(block)};
+}
+
+bool is_valid(const Context& context, const SignedViewChange& signed_change) {
+  const ViewChange& change = signed_change.change;
+  return change.epoch == context.terms.epoch && change.locks.size() <= limits::pipeline_depth &&
+         context.terms.has_member(signed_change.endorsement.lease) &&
+         context.verifier.is_genuine(signed_change.endorsement, digest_of(change)) &&
+         std::ranges::all_of(change.locks,
+                             [&](const Lock& lock) { return lock.view <= change.view && is_valid(context, lock); });
+}
+
+bool is_valid(const Context& context, const NewView& new_view) {
+  if (new_view.changes.size() != context.cluster.quorum()) return false;
+  std::size_t lowest_unused = 0;
+  for (const SignedViewChange& change : new_view.changes) {
+    if (change.change.view != new_view.view || change.endorsement.seat() < lowest_unused) return false;
+    if (!is_valid(context, change)) return false;
+    lowest_unused = change.endorsement.seat() + 1U;
+  }
+  return true;
+}
+
+std::vector<Block> carried_over(const NewView& new_view, Height epoch_start) {
+  std::map<Height, const Lock*> latest;
+  for (const SignedViewChange& change : new_view.changes) {
+    for (const Lock& lock : change.change.locks) {
+      const Lock*& best = latest[lock.block.height];
+      if (best == nullptr || best->view < lock.view) best = &lock;
+    }
+  }
+  std::vector<Block> blocks;
+  if (latest.empty()) return blocks;
+  const Height top = latest.rbegin()->first;
+  for (Height height = std::max(epoch_start, top - limits::pipeline_depth) + 1; height <= top; ++height) {
+    const auto found = latest.find(height);
+    blocks.push_back(found != latest.end() ? found->second->block : Block{new_view.epoch, height});
+  }
+  return blocks;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,26 @@
+#pragma once
+
+// What a new view must carry over from the old ones (PBFT, section 4.4).
+//
+// PBFT starts from the last stable checkpoint. Here the pipeline gives a much nearer start: a replica
+// prepares height h only when it has executed h - depth, so a lock at h proves that f + 1 honest replicas
+// have executed h - depth and can attest it. A view change therefore concerns `depth` heights at most.
+
+#include "ordering/context.hpp"
+
+namespace keelhold {
+
+Ballot ballot_of(View view, const Block& block);
+
+// Signed by a member, with locks that 2f + 1 members signed. Their leases may have ended since.
+bool is_valid(const Context& context, const SignedViewChange& change);
+
+// Valid view changes for that very view, from 2f + 1 seats in increasing order.
+bool is_valid(const Context& context, const NewView& new_view);
+
+// The blocks that the view must propose again, by increasing height, ending at the highest lock. Each is the
+// one locked in the latest view, or an empty block where there is no lock. If a block was decided, f + 1
+// honest replicas locked it, one of them is in any quorum, and so it is either here or below all of these.
+std::vector<Block> carried_over(const NewView& new_view, Height epoch_start);
+
+}  // namespace keelhold

@@ -1,0 +1,154 @@
+#include "ordering/views.hpp"
+
+#include "base/rank.hpp"
+#include "ordering/view_change.hpp"
+
+namespace keelhold {
+
+Views::Views(const Context& context, Agreement& agreement)
+    : context_(context), agreement_(agreement), members_(context.cluster.seats()) {}
+
+// The NewView was not logged. The leader sends it again, or else the view changes once more.
+void Views::restore(View view) {
+  if (view <= view_) return;
+  view_ = view;
+  wish_ = std::max(wish_, view);
+  in_view_ = false;
+  agreement_.leave_for(view);
+}
+
+void Views::complain() {
+  if (wish_ > view_) return;
+  wish_ = view_ + 1;
+  announce();
+  follow_wishes();
+}
+
+void Views::on_progress(Seat from, const Progress& progress) {
+  Member& member = members_[from];
+  const View wish = std::max(member.progress.wish, progress.wish);
+  member.progress = progress;
+  member.progress.wish = wish;
+  member.heard_at = context_.now();
+  if (wish > view_) follow_wishes();
+}
+
+View Views::nth_highest_wish(std::size_t rank) const {
+  std::vector<View> wishes;
+  for (const Member& member : members_) wishes.push_back(member.progress.wish);
+  wishes[context_.seat()] = wish_;
+  return nth_highest(std::move(wishes), rank);
+}
+
+void Views::follow_wishes() {
+  if (const View joined = nth_highest_wish(context_.cluster.weak_quorum()); joined > wish_) {
+    wish_ = joined;
+    announce();
+  }
+  if (const View agreed = nth_highest_wish(context_.cluster.quorum()); agreed > view_) enter(agreed);
+}
+
+void Views::enter(View view) {
+  restore(view);
+  own_change_.reset();
+  own_new_view_.reset();
+  entry_logged_ = context_.outlet.persist(EnteredView{context_.terms.epoch, view});
+  context_.runtime.info("epoch {}: view {}, led by seat {}", context_.terms.epoch, view, leader());
+}
+
+void Views::send_view_change() {
+  if (!own_change_) {
+    if (entry_logged_ != 0 && !context_.outlet.is_synced(entry_logged_)) return;
+    ViewChange change{context_.terms.epoch, view_, agreement_.locks()};
+    Endorsement endorsement = context_.endorse(digest_of(change));
+    own_change_ = SignedViewChange{std::move(change), std::move(endorsement)};
+  }
+  if (leader() == context_.seat()) {
+    members_[leader()].change = own_change_;
+  } else {
+    context_.send(leader(), *own_change_);
+  }
+}
+
+void Views::on_view_change(Seat from, const SignedViewChange& change) {
+  const View view = change.change.view;
+  auto& known = members_[from].change;
+  if (change.endorsement.seat() != from || context_.terms.leader_of(view) != context_.seat()) return;
+  if (view < view_ || (view == view_ && in_view_) || (known && known->change.view >= view)) return;
+  if (is_valid(context_, change)) known = change;
+}
+
+void Views::try_new_view() {
+  if (leader() != context_.seat() || !own_change_) return;
+  const auto is_for_this_view = [&](const Member& member) {
+    return member.change && member.change->change.view == view_;
+  };
+  const std::size_t quorum = context_.cluster.quorum();
+  if (static_cast<std::size_t>(std::ranges::count_if(members_, is_for_this_view)) < quorum) return;
+  NewView new_view{context_.terms.epoch, view_};
+  for (const Member& member : members_) {
+    if (is_for_this_view(member) && new_view.changes.size() < quorum) new_view.changes.push_back(*member.change);
+  }
+  context_.broadcast(new_view);
+  start(new_view);
+  own_new_view_ = std::move(new_view);
+}
+
+void Views::on_new_view(Seat from, const NewView& new_view) {
+  if (from != context_.terms.leader_of(new_view.view)) return;
+  if (new_view.view < view_ || (new_view.view == view_ && in_view_) || !is_valid(context_, new_view)) return;
+  if (new_view.view > view_) enter(new_view.view);
+  start(new_view);
+}
+
+void Views::start(const NewView& new_view) {
+  in_view_ = true;
+  agreement_.start_view(carried_over(new_view, context_.terms.start));
+}
+
+Height Views::widely_decided() const {
+  std::vector<Height> heights;
+  for (const Member& member : members_) heights.push_back(member.progress.decided);
+  heights[context_.seat()] = agreement_.decided();
+  return nth_highest(std::move(heights), context_.cluster.quorum());
+}
+
+Time Views::poll() {
+  if (!in_view_ && !own_change_) send_view_change();
+  if (!in_view_) try_new_view();
+  if (beat_at_ <= context_.now()) {
+    beat_at_ = context_.now() + beat;
+    announce();
+    resend();
+  }
+  return beat_at_;
+}
+
+void Views::announce() {
+  context_.broadcast(Progress{context_.terms.epoch, view_, in_view_, wish_, agreement_.decided()});
+}
+
+// Votes go again to all while any replica stands still: the one that is stuck may be waiting for a commit
+// vote from another, which lacks a prepare vote from a third.
+void Views::resend() {
+  if (!in_view_) send_view_change();
+  const Time now = context_.now();
+  Member& self = members_[context_.seat()];
+  self.progress.decided = agreement_.decided();
+  self.heard_at = now;
+  std::optional<Height> stuck_at;
+  for (Seat seat = 0; seat < members_.size(); ++seat) {
+    Member& member = members_[seat];
+    const Progress& progress = member.progress;
+    if (member.heard_at + 4 * beat < now) continue;
+    if (progress.decided == member.decided_a_beat_ago) {
+      stuck_at = std::min(stuck_at.value_or(progress.decided), progress.decided);
+    }
+    member.decided_a_beat_ago = progress.decided;
+    const bool lacks_new_view = progress.view < view_ || (progress.view == view_ && !progress.in_view);
+    if (own_new_view_ && seat != context_.seat() && lacks_new_view) context_.send(seat, *own_new_view_);
+  }
+  if (stuck_at) agreement_.resend_above(*stuck_at);
+}
+
+}  // namespace keelhold

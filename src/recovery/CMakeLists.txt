@@ -1,0 +1,1 @@
+keelhold_layer(recovery USES keelhold_ledger keelhold_ordering)

@@ -1,0 +1,146 @@
+#include "recovery/catch_up.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr u64 blocks_ahead = 4 * CatchUp::blocks_per_reply;
+constexpr Duration least_retry = 10ms;
+constexpr Duration least_reply_time = 100ms;
+constexpr Duration failed_source_rests = 3s;
+
+}  // namespace
+
+void CatchUp::on_decided(const Block& block) {
+  if (block.height <= executed_ || block.epoch < epoch_) return;
+  const auto [known, is_new] = decided_.try_emplace(block.height, block);
+  // The earlier epoch ended below this height.
+  if (!is_new && known->second.epoch < block.epoch) known->second = block;
+  while (decided_.contains(decided_through_ + 1)) ++decided_through_;
+}
+
+void CatchUp::on_claim(const Lease& from, const Block& block) {
+  if (block.height <= executed_ || block.height > executed_ + blocks_ahead) return;
+  if (const Block* known = decided(block.height); known != nullptr && known->epoch >= block.epoch) return;
+  std::vector<Claim>& claims = claims_[block.height];
+  claims.resize(process_.cluster.seats());
+  const Digest digest = digest_of(block);
+  claims[from.terms.seat] = {digest, from.terms.expires};
+  // Only live leases count, or an attacker could gather f + 1 claims by taking one seat after another.
+  const Time now = process_.now();
+  const auto agreeing =
+      std::ranges::count_if(claims, [&](const Claim& claim) { return claim.block == digest && now < claim.expires; });
+  if (static_cast<std::size_t>(agreeing) >= process_.cluster.weak_quorum()) on_decided(block);
+}
+
+void CatchUp::on_contents(PeerId from, const Contents& contents) {
+  if (!request_ || request_->source != from || request_->answered) return;
+  // The largest block, and the rest of a reply.
+  const std::size_t room = (process_.cluster.seats() + 4U) * (limits::lane_bytes + limits::batch_bytes);
+  for (const SharedBatch& batch : contents.batches) {
+    if (contents_bytes_ > room) break;
+    HashedBatch hashed = HashedBatch::from(batch);
+    contents_bytes_ += hashed.bytes;
+    contents_.try_emplace(hashed.digest, std::move(hashed));
+  }
+  request_->answered = contents.ends_reply;
+}
+
+void CatchUp::on_executed(Height height, Epoch epoch) {
+  executed_ = height;
+  decided_.erase(decided_.begin(), decided_.upper_bound(height));
+  claims_.erase(claims_.begin(), claims_.upper_bound(height));
+  if (epoch != epoch_) {
+    epoch_ = epoch;
+    std::erase_if(decided_, [&](const auto& entry) { return entry.second.epoch < epoch; });
+    decided_through_ = height;
+  }
+  decided_through_ = std::max(decided_through_, height);
+  while (decided_.contains(decided_through_ + 1)) ++decided_through_;
+  behind_since_ = missing_since_ = never;
+}
+
+const Block* CatchUp::decided(Height height) const {
+  const auto found = decided_.find(height);
+  return found != decided_.end() ? &found->second : nullptr;
+}
+
+const HashedBatch* CatchUp::find(const Tip& tip) const {
+  const auto found = contents_.find(tip.digest);
+  return found != contents_.end() ? &found->second : nullptr;
+}
+
+void CatchUp::on_batches_missing() {
+  missing_since_ = std::min(missing_since_, process_.now());
+}
+
+Duration CatchUp::stuck_for() const {
+  return behind_since_ == never ? Duration{} : process_.now() - behind_since_;
+}
+
+Time CatchUp::poll() {
+  const Height peers_executed = peers_.executed();
+  behind_since_ = peers_executed > executed_ ? std::min(behind_since_, process_.now()) : never;
+  return std::min(fetch_blocks(peers_executed), fetch_contents(peers_executed));
+}
+
+Time CatchUp::fetch_blocks(Height peers_executed) {
+  if (decided_through_ >= peers_executed || decided_through_ + blocks_per_reply > executed_ + blocks_ahead) {
+    return never;
+  }
+  const Time now = process_.now();
+  const Duration retry = least_retry + 2 * process_.gauge.delay();
+  const bool reply_used_up = decided_through_ + 1 >= blocks_asked_from_ + blocks_per_reply;
+  if (reply_used_up || blocks_asked_at_ + retry <= now) {
+    blocks_asked_from_ = decided_through_ + 1;
+    blocks_asked_at_ = now;
+    peers_.send_to_all(FetchBlocks{blocks_asked_from_});
+  }
+  return blocks_asked_at_ + retry;
+}
+
+// Near the head the lanes fetch single batches, which is quicker, so this gives them a moment first.
+Time CatchUp::fetch_contents(Height peers_executed) {
+  const Time now = process_.now();
+  const Duration delay = process_.gauge.delay();
+  if (request_) {
+    const Time overdue = request_->sent + least_reply_time + 4 * delay;
+    if (!request_->answered && now < overdue) return overdue;
+    if (missing_since_ == never && executed_ < peers_executed) return never;  // it is still being used
+    if (!request_->answered || executed_ < request_->first) failed_at_[request_->source] = now;
+    const bool was_useless = executed_ < request_->first;
+    request_.reset();
+    contents_.clear();
+    contents_bytes_ = 0;
+    if (was_useless && missing_since_ != never) missing_since_ = now;
+  }
+  if (missing_since_ == never) return never;
+  const bool is_far_behind = peers_executed > executed_ + 2 * limits::pipeline_depth;
+  const bool just_failed = failed_at_.contains(last_source_) && now < failed_at_[last_source_] + least_retry;
+  const Time due = missing_since_ + (is_far_behind && !just_failed ? Duration{} : least_retry + 3 * delay);
+  if (now < due) return due;
+  const auto source = next_source();
+  if (!source) return now + least_retry;
+  request_ = ContentsRequest{*source, executed_ + 1, now};
+  peers_.send(*source, FetchContents{request_->first});
+  return now + least_reply_time;
+}
+
+// In turn among the peers that are ahead, preferring those that have not failed lately.
+std::optional<PeerId> CatchUp::next_source() {
+  const Time now = process_.now();
+  std::erase_if(failed_at_, [&](const auto& entry) { return entry.second + failed_source_rests < now; });
+  std::optional<std::tuple<Time, bool, PeerId>> best;
+  for (const auto& [id, peer] : peers_.all()) {
+    if (peer.executed <= executed_) continue;
+    const auto failed = failed_at_.find(id);
+    const std::tuple rank(failed != failed_at_.end() ? failed->second : Time{}, id <= last_source_, id);
+    if (!best || rank < *best) best = rank;
+  }
+  if (!best) return std::nullopt;
+  last_source_ = std::get<PeerId>(*best);
+  return last_source_;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "ordering/lane.hpp"
+#include "recovery/replica_peers.hpp"
+
+namespace keelhold {
+
+// The blocks that are decided and not yet executed, however this replica learned of them: from its own
+// agreement, or because f + 1 seats say that they executed them. The second way needs no roster and no vote,
+// so it serves a successor, a laggard and a replica that the leader leaves out, all alike.
+class CatchUp {
+ public:
+  // A reply to FetchBlocks has at most this many.
+  static constexpr u64 blocks_per_reply = 256;
+
+  CatchUp(const Process& process, const ReplicaPeers& peers) : process_(process), peers_(peers) {}
+
+  void on_decided(const Block& block);
+  // The peer has executed this block.
+  void on_claim(const Lease& from, const Block& block);
+  void on_contents(PeerId from, const Contents& contents);
+  // Blocks of an earlier epoch that were decided beyond its end are dropped here.
+  void on_executed(Height height, Epoch epoch);
+
+  const Block* decided(Height height) const;
+  // Among the batches fetched with FetchContents.
+  const HashedBatch* find(const Tip& tip) const;
+  // The next block is decided, but a batch of it is missing.
+  void on_batches_missing();
+
+  // Peers have been ahead for this long without a block being executed here.
+  Duration stuck_for() const;
+
+  Time poll();
+
+ private:
+  struct Claim {
+    Digest block{};
+    Time expires;
+  };
+
+  struct ContentsRequest {
+    PeerId source = 0;
+    Height first;
+    Time sent;
+    bool answered = false;
+  };
+
+  Time fetch_blocks(Height peers_executed);
+  Time fetch_contents(Height peers_executed);
+  std::optional<PeerId> next_source();
+
+  const Process& process_;
+  const ReplicaPeers& peers_;
+  Height executed_;
+  Epoch epoch_;
+  Time behind_since_ = never;
+
+  std::map<Height, Block> decided_;
+  Height decided_through_;
+  std::map<Height, std::vector<Claim>> claims_;  // by seat
+  Height blocks_asked_from_;
+  Time blocks_asked_at_;
+
+  Time missing_since_ = never;
+  std::optional<ContentsRequest> request_;
+  std::unordered_map<Digest, HashedBatch, DigestHash> contents_;
+  std::size_t contents_bytes_ = 0;
+  std::map<PeerId, Time> failed_at_;
+  PeerId last_source_ = 0;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,84 @@
+#include "recovery/checkpoint_file.hpp"
+
+#include "protocol/limits.hpp"
+#include "recovery/numbered_files.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t largest_index_bytes = most_pieces * 64;
+constexpr std::size_t largest_piece_bytes = piece_bytes + 2 * limits::page_bytes;
+
+}  // namespace
+
+Expected<CheckpointFile> CheckpointFile::write(Files& files, Height height, const Snapshot& pages) {
+  const std::string name = numbered_name(checkpoint_prefix, height.value);
+  auto file = files.create(name + std::string(partial_suffix));
+  KEELHOLD_TRY(file);
+  Index index{{height}};
+  u64 offset = 0;
+  Bytes bytes;
+  for (auto page = pages.begin(); page != pages.end();) {
+    Snapshot run;
+    for (std::size_t size = 0; page != pages.end() && size < piece_bytes; ++page) {
+      size += encoded_size(*page);
+      run.push_back(*page);
+    }
+    bytes.resize(encoded_size(run));
+    encode_at(bytes.data(), run);
+    KEELHOLD_TRY((*file)->write(offset, bytes));
+    offset += bytes.size();
+    index.manifest.pieces.push_back(sha256({bytes}));
+    index.piece_ends.push_back(offset);
+  }
+  if (index.piece_ends.size() > most_pieces) return failure("the live state has outgrown a checkpoint");
+  bytes = encode(index);
+  append_encoded(bytes, static_cast<u32>(bytes.size()));
+  KEELHOLD_TRY((*file)->write(offset, bytes));
+  KEELHOLD_TRY(publish(files, **file, name));
+  return CheckpointFile(std::move(*file), std::move(index));
+}
+
+Expected<CheckpointFile> CheckpointFile::open(Files& files, Height height) {
+  auto file = files.open(numbered_name(checkpoint_prefix, height.value));
+  KEELHOLD_TRY(file);
+  const auto size = (*file)->size();
+  KEELHOLD_TRY(size);
+  if (*size < sizeof(u32)) return failure("it is empty");
+  const u64 index_end = *size - sizeof(u32);
+  const auto length = (*file)->read(index_end, sizeof(u32)).and_then(decode<u32>);
+  KEELHOLD_TRY(length);
+  if (*length > index_end || *length > largest_index_bytes) return failure("its index is damaged");
+  auto index = (*file)->read(index_end - *length, *length).and_then(decode<Index>);
+  if (!index || index->manifest.height != height || index->manifest.pieces.size() != index->piece_ends.size()) {
+    return failure("its index is damaged");
+  }
+  return CheckpointFile(std::move(*file), std::move(*index));
+}
+
+Expected<Bytes> CheckpointFile::read_piece(std::size_t index) const {
+  if (index >= index_.piece_ends.size()) return failure("there is no piece {}", index);
+  const u64 begin = index == 0 ? 0 : index_.piece_ends[index - 1];
+  const u64 size = index_.piece_ends[index] - begin;
+  if (size > largest_piece_bytes) return failure("its index is damaged");
+  return file_->read(begin, size);
+}
+
+Expected<Snapshot> CheckpointFile::read_pages() const {
+  Snapshot pages;
+  for (std::size_t index = 0; index < manifest().pieces.size(); ++index) {
+    const auto piece = read_piece(index);
+    KEELHOLD_TRY(piece);
+    const auto run = open_piece(*piece, manifest().pieces[index]);
+    KEELHOLD_TRY(run);
+    pages.insert(pages.end(), run->begin(), run->end());
+  }
+  return pages;
+}
+
+Expected<Snapshot> open_piece(ByteView piece, const Digest& digest) {
+  if (sha256({piece}) != digest) return failure("a piece does not match its hash");
+  return decode<Snapshot>(piece);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,47 @@
+#pragma once
+
+// A checkpoint on disk: its pieces back to back, then an Index, then the Index's length as a u32. A piece is
+// the encoding of a run of pages, so it is served to peers exactly as it is stored.
+
+#include "base/files.hpp"
+#include "protocol/recovery_messages.hpp"
+#include "protocol/snapshot.hpp"
+
+namespace keelhold {
+
+inline constexpr std::string_view checkpoint_prefix = "checkpoint-";
+inline constexpr std::size_t piece_bytes = 512 * kib;
+inline constexpr std::size_t most_pieces = 16 * 1024;
+
+// Immutable. Its methods block, and any thread may call them.
+class CheckpointFile {
+ public:
+  static Expected<CheckpointFile> write(Files& files, Height height, const Snapshot& pages);
+  static Expected<CheckpointFile> open(Files& files, Height height);
+
+  const CheckpointName& name() const { return name_; }
+  const Manifest& manifest() const { return index_.manifest; }
+
+  // As stored, and so perhaps damaged.
+  Expected<Bytes> read_piece(std::size_t index) const;
+  // Checked against the manifest.
+  Expected<Snapshot> read_pages() const;
+
+ private:
+  struct Index {
+    Manifest manifest;
+    std::vector<u64> piece_ends;
+  };
+
+  CheckpointFile(std::shared_ptr<File> file, Index index)
+      : file_(std::move(file)), index_(std::move(index)), name_{manifest().height, digest_of(manifest())} {}
+
+  std::shared_ptr<File> file_;
+  Index index_;
+  CheckpointName name_;
+};
+
+// The pages of a piece, if it has this digest.
+Expected<Snapshot> open_piece(ByteView piece, const Digest& digest);
+
+}  // namespace keelhold

@@ -1,0 +1,161 @@
+#include "recovery/log.hpp"
+
+#include "recovery/numbered_files.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t congested_bytes = 32 * mib;
+constexpr Duration lazy_sync_after = 10ms;
+
+// The first byte of a record is its index in LogRecord.
+constexpr u8 executed_block_tag = 2;
+static_assert(std::is_same_v<std::variant_alternative_t<executed_block_tag, LogRecord>, ExecutedBlock>);
+
+Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
+  if (handle.file) {
+    KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
+    return handle.file->sync();
+  }
+  const std::string name = numbered_name(log_prefix, handle.number);
+  auto file = files.create(name + std::string(partial_suffix));
+  KEELHOLD_TRY(file);
+  KEELHOLD_TRY((*file)->write(0, frame.finish()));
+  KEELHOLD_TRY(publish(files, **file, name));
+  handle.file = std::move(*file);
+  return {};
+}
+
+}  // namespace
+
+Expected<ExecutedBlock> Log::StoredBlock::read() const {
+  return handle->file->read(extent.offset + 1, extent.size - 1).and_then(decode<ExecutedBlock>);
+}
+
+Expected<Log::Votes> Log::read() {
+  const auto numbers = list_numbered(files_, log_prefix);
+  KEELHOLD_TRY(numbers);
+  if (numbers->empty()) return failure("there is no log");
+  Votes votes;
+  LogEnd end = LogEnd::damaged;
+  for (const u64 number : *numbers) {
+    auto file = files_.open(numbered_name(log_prefix, number));
+    handles_.push_back(std::make_shared<Handle>(Handle{number, file.value_or(nullptr)}));
+    end = file ? read_file(handles_.back(), number == numbers->back() ? &votes : nullptr) : LogEnd::damaged;
+  }
+  if (end == LogEnd::damaged) return failure("the log is damaged");
+  if (end == LogEnd::torn) runtime_.info("the log's last write was torn; nobody was told of it");
+  // After a kill, what was just read may still be only in the page cache.
+  KEELHOLD_TRY(handles_.back()->file->sync());
+  return votes;
+}
+
+LogEnd Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
+  return read_frames(*handle->file, [&](ByteView bytes, Extent extent) {
+    if (bytes.front() == executed_block_tag) {
+      StoredBlock stored{{}, handle, extent};
+      if (!codec::Reader(bytes.subspan(1)).read(stored.block)) return false;
+      remember(std::move(stored));
+      return true;
+    }
+    if (votes == nullptr) return true;
+    auto record = decode<LogRecord>(bytes);
+    if (!record) return false;
+    if (const auto* start = std::get_if<LogStart>(&*record)) {
+      votes->start = *start;
+    } else {
+      votes->records.push_back(std::get<OrderingRecord>(std::move(*record)));
+    }
+    return true;
+  });
+}
+
+void Log::remember(StoredBlock stored) {
+  if (!blocks_.empty() && stored.block.height != blocks_.back().block.height + 1) blocks_.clear();
+  blocks_.push_back(std::move(stored));
+}
+
+void Log::start_file(const LogStart& start, const std::vector<OrderingRecord>& records) {
+  if (open_frame_ && open_frame_->has_records()) close_frame();
+  handles_.push_back(std::make_shared<Handle>(Handle{handles_.empty() ? 1 : handles_.back()->number + 1}));
+  open_frame_.emplace(runtime_.random() | 1U, 0);
+  open_frame_->add(start);
+  for (const OrderingRecord& record : records) open_frame_->add(record);
+  newest_file_mark_ = ++appended_;
+  close_frame();
+}
+
+LogMark Log::append(OrderingRecord record) {
+  open_frame_->add(std::move(record));
+  close_frame_at_ = Time{};
+  return ++appended_;
+}
+
+LogMark Log::append(ExecutedBlock executed) {
+  Block block = executed.block;
+  remember({std::move(block), handles_.back(), open_frame_->add(std::move(executed)), ++appended_});
+  close_frame_at_ = std::min(close_frame_at_, runtime_.now() + lazy_sync_after);
+  return appended_;
+}
+
+bool Log::is_congested() const {
+  std::size_t bytes = open_frame_ ? open_frame_->size() : 0;
+  for (const auto& write : writes_) bytes += write->frame.size();
+  return bytes > congested_bytes;
+}
+
+void Log::close_frame() {
+  // An empty frame follows the last one soon, so that damage to that one is not taken for a torn write.
+  close_frame_at_ = open_frame_->has_records() ? runtime_.now() + lazy_sync_after : never;
+  FrameBuilder next = open_frame_->next();
+  writes_.push_back(std::make_shared<Write>(Write{handles_.back(), std::move(*open_frame_), appended_}));
+  open_frame_ = std::move(next);
+}
+
+Time Log::poll() {
+  if (writes_.empty() && close_frame_at_ <= runtime_.now()) close_frame();
+  if (!writing_ && !writes_.empty()) write_next();
+  return writing_ ? never : close_frame_at_;
+}
+
+void Log::write_next() {
+  writing_ = true;
+  runtime_.run(
+      Queue::log, [&files = files_, write = writes_.front()] { return write_frame(files, *write->handle, write->frame); },
+      [this, started = runtime_.now()](const Expected<>& written) {
+        // After a failed sync nobody can say what the disk holds, so there is no second try.
+        if (!written) return runtime_.halt({"cannot write the log: " + written.error().message});
+        synced_ = writes_.front()->mark;
+        writes_.pop_front();
+        writing_ = false;
+        sync_time_ += (runtime_.now() - started - sync_time_) / 16;
+      });
+}
+
+const Log::StoredBlock* Log::find(Height height) const {
+  if (blocks_.empty() || height < blocks_.front().block.height) return nullptr;
+  const u64 index = height.value - blocks_.front().block.height.value;
+  return index < blocks_.size() ? &blocks_[index] : nullptr;
+}
+
+void Log::forget_blocks_unless_they_reach(Height executed) {
+  if (!blocks_.empty() && blocks_.back().block.height != executed) blocks_.clear();
+}
+
+void Log::drop_through(Height height) {
+  while (!blocks_.empty() && blocks_.front().block.height <= height) blocks_.pop_front();
+  // Until the newest file is on disk, the one before it holds the votes.
+  if (!is_synced(newest_file_mark_)) return;
+  while (handles_.size() > 1 && (blocks_.empty() || handles_.front() != blocks_.front().handle)) {
+    runtime_.submit(
+        Queue::bulk_write,
+        [&files = files_, handle = std::move(handles_.front())]() mutable {
+          (void)files.remove(numbered_name(log_prefix, handle->number));  // a leftover only takes room
+          handle.reset();
+        },
+        [] {});
+    handles_.pop_front();
+  }
+}
+
+}  // namespace keelhold

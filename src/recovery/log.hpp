@@ -1,0 +1,88 @@
+#pragma once
+
+#include <deque>
+
+#include "recovery/log_format.hpp"
+
+namespace keelhold {
+
+// A replica's votes and executed blocks, on disk. Whatever is appended while one sync runs shares the next.
+class Log {
+ public:
+  // One file. Jobs on Queue::log open it; others use it only for records that are synced.
+  struct Handle {
+    u64 number = 0;
+    std::shared_ptr<File> file;
+  };
+
+  struct StoredBlock {
+    Block block;
+    std::shared_ptr<Handle> handle;
+    Extent extent;
+    LogMark mark = 0;
+
+    // Blocks. The batches are not checked: whoever uses them finds them by their digests.
+    Expected<ExecutedBlock> read() const;
+  };
+
+  // What the newest file says.
+  struct Votes {
+    LogStart start;
+    std::vector<OrderingRecord> records;
+  };
+
+  Log(Runtime& runtime, Files& files) : runtime_(runtime), files_(files) {}
+
+  // Once, at start-up. Finds the blocks in all files, and fails if the newest is missing or damaged.
+  Expected<Votes> read();
+
+  // Must come before the first append().
+  void start_file(const LogStart& start, const std::vector<OrderingRecord>& records);
+  LogMark append(OrderingRecord record);
+  // A block is safe without this record, in the locks of f + 1 honest replicas, so it starts no sync itself.
+  LogMark append(ExecutedBlock executed);
+
+  LogMark last_mark() const { return appended_; }
+  bool is_synced(LogMark mark) const { return mark != 0 && mark <= synced_; }
+  // The disk is far behind: execute no more for now.
+  bool is_congested() const;
+  Duration sync_time() const { return sync_time_; }
+
+  // Nothing if the block is not held.
+  const StoredBlock* find(Height height) const;
+  bool is_readable(const StoredBlock& stored) const { return stored.mark <= synced_; }
+  // Forgets blocks that the state in use did not come from.
+  void forget_blocks_unless_they_reach(Height executed);
+  // Removes the files that hold nothing above `height`.
+  void drop_through(Height height);
+
+  Time poll();
+
+ private:
+  struct Write {
+    std::shared_ptr<Handle> handle;
+    FrameBuilder frame;
+    LogMark mark = 0;
+  };
+
+  LogEnd read_file(const std::shared_ptr<Handle>& handle, Votes* votes);
+  void remember(StoredBlock stored);
+  void close_frame();
+  void write_next();
+
+  Runtime& runtime_;
+  Files& files_;
+  std::deque<std::shared_ptr<Handle>> handles_;
+  std::deque<StoredBlock> blocks_;  // consecutive heights
+
+  std::optional<FrameBuilder> open_frame_;
+  Time close_frame_at_ = never;
+  std::deque<std::shared_ptr<Write>> writes_;  // the first may be running
+  bool writing_ = false;
+  LogMark appended_ = 0;
+  LogMark synced_ = 0;
+  LogMark newest_file_mark_ = 0;
+  Duration sync_time_{};
+};
+
+}  // namespace keelhold

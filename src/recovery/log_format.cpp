@@ -1,0 +1,99 @@
+#include "recovery/log_format.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t largest_frame_bytes = 256 * mib;
+constexpr std::size_t checked_header_bytes = FrameHeader::encoded_bytes - sizeof(Digest);
+constexpr std::size_t scan_bytes = 1 * mib;
+
+Digest checksum_of(ByteView header, ByteView records) {
+  return sha256({header.first(checked_header_bytes), records});
+}
+
+struct Frame {
+  u64 salt = 0;
+  Bytes records;
+};
+
+std::optional<Frame> read_frame(File& file, u64 offset, u64 file_size) {
+  const auto header_bytes = file.read(offset, FrameHeader::encoded_bytes);
+  if (!header_bytes) return std::nullopt;
+  const FrameHeader header = *decode<FrameHeader>(*header_bytes);
+  const u64 start = offset + FrameHeader::encoded_bytes;
+  if (header.offset != offset || header.length > std::min<u64>(largest_frame_bytes, file_size - start)) {
+    return std::nullopt;
+  }
+  auto records = file.read(start, header.length);
+  if (!records || checksum_of(*header_bytes, *records) != header.checksum) return std::nullopt;
+  return Frame{header.salt, std::move(*records)};
+}
+
+// A later frame was begun, so the one at `bad_offset` had been synced. The later one need not be whole: its
+// salt and its own offset say enough. What cannot be read is assumed to hide one.
+bool was_followed(File& file, u64 salt, u64 bad_offset, u64 file_size) {
+  constexpr std::size_t mark_bytes = 2 * sizeof(u64);
+  const Bytes pattern = encode(salt);
+  const std::boyer_moore_horspool_searcher searcher(pattern.begin(), pattern.end());
+  for (u64 start = bad_offset + 1; start + mark_bytes <= file_size; start += scan_bytes) {
+    const auto bytes = file.read(start, std::min<u64>(scan_bytes + mark_bytes, file_size - start));
+    if (!bytes) return true;
+    const auto last = bytes->end() - sizeof(u64);
+    for (auto found = bytes->begin(); (found = std::search(found, last, searcher)) != last; ++found) {
+      const auto index = static_cast<std::size_t>(found - bytes->begin());
+      if (*decode<u64>(ByteView(*bytes).subspan(index + sizeof(u64), sizeof(u64))) == start + index) return true;
+    }
+  }
+  return false;
+}
+
+bool visit_records(ByteView records, u64 offset, const std::function<bool(ByteView, Extent)>& visit) {
+  while (!records.empty()) {
+    if (records.size() < sizeof(u32)) return false;
+    const u32 size = *decode<u32>(records.first(sizeof(u32)));
+    records = records.subspan(sizeof(u32));
+    offset += sizeof(u32);
+    if (size == 0 || size > records.size() || !visit(records.first(size), {offset, size})) return false;
+    records = records.subspan(size);
+    offset += size;
+  }
+  return true;
+}
+
+}  // namespace
+
+Extent FrameBuilder::add(const LogRecord& record) {
+  const auto size = static_cast<u32>(encoded_size(record));
+  append_encoded(bytes_, size);
+  const std::size_t start = bytes_.size();
+  bytes_.resize(start + size);
+  encode_at(bytes_.data() + start, record);
+  return {offset_ + start, size};
+}
+
+ByteView FrameBuilder::finish() {
+  const ByteView records = ByteView(bytes_).subspan(FrameHeader::encoded_bytes);
+  encode_at(bytes_.data(), FrameHeader{salt_, offset_, static_cast<u32>(records.size())});
+  encode_at(bytes_.data() + checked_header_bytes, checksum_of(bytes_, records));
+  return bytes_;
+}
+
+LogEnd read_frames(File& file, const std::function<bool(ByteView, Extent)>& visit) {
+  const auto size = file.size();
+  if (!size) return LogEnd::damaged;
+  std::optional<u64> salt;
+  u64 offset = 0;
+  do {
+    const auto frame = read_frame(file, offset, *size);
+    if (!frame || frame->salt != salt.value_or(frame->salt)) {
+      return !salt || was_followed(file, *salt, offset, *size) ? LogEnd::damaged : LogEnd::torn;
+    }
+    salt = frame->salt;
+    offset += FrameHeader::encoded_bytes;
+    if (!visit_records(frame->records, offset, visit)) return LogEnd::damaged;
+    offset += frame->records.size();
+  } while (offset < *size);
+  return LogEnd::whole;
+}
+
+}  // namespace keelhold

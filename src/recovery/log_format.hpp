@@ -1,0 +1,73 @@
+#pragma once
+
+// The log is a series of files, and a file a series of frames. A frame is written and synced whole before the
+// next is begun, so only the last can be torn: a bad frame with a good one after it is damage.
+//
+// A file's first frame holds a LogStart and then all the ordering records that still matter. It is written
+// atomically. So the newest file alone has every vote, and older ones are kept only for their blocks.
+
+#include "base/files.hpp"
+#include "ordering/context.hpp"
+
+namespace keelhold {
+
+inline constexpr std::string_view log_prefix = "log-";
+
+struct FrameHeader {
+  static constexpr std::size_t encoded_bytes = 52;
+
+  u64 salt = 0;  // random for each file, so that no request can carry something that looks like a frame
+  u64 offset = 0;
+  u32 length = 0;
+  Digest checksum{};  // of the fields above and the records
+};
+
+struct LogStart {
+  Digest cluster{};
+  Seat seat = 0;
+  Incarnation incarnation;
+  Height executed;
+  // This incarnation may have cast votes that no log holds.
+  bool unfit = false;
+};
+
+struct ExecutedBlock {
+  Block block;
+  std::vector<SharedBatch> batches;
+};
+
+using LogRecord = std::variant<LogStart, OrderingRecord, ExecutedBlock>;
+
+// Where one record's encoding lies in its file.
+struct Extent {
+  u64 offset = 0;
+  u32 size = 0;
+};
+
+class FrameBuilder {
+ public:
+  FrameBuilder(u64 salt, u64 offset) : salt_(salt), offset_(offset), bytes_(FrameHeader::encoded_bytes) {}
+
+  Extent add(const LogRecord& record);
+
+  u64 offset() const { return offset_; }
+  std::size_t size() const { return bytes_.size(); }
+  bool has_records() const { return bytes_.size() > FrameHeader::encoded_bytes; }
+  FrameBuilder next() const { return {salt_, offset_ + size()}; }
+
+  // Computes the checksum.
+  ByteView finish();
+
+ private:
+  u64 salt_;
+  u64 offset_;
+  Bytes bytes_;
+};
+
+enum class LogEnd : u8 { whole, torn, damaged };
+
+// Hands `visit` each record of each good frame, up to the first bad one. It returns false for a record that
+// it cannot use, which counts as damage.
+LogEnd read_frames(File& file, const std::function<bool(ByteView record, Extent extent)>& visit);
+
+}  // namespace keelhold

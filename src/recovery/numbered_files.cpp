@@ -1,0 +1,25 @@
+#include "recovery/numbered_files.hpp"
+
+#include <charconv>
+
+namespace keelhold {
+
+std::string numbered_name(std::string_view prefix, u64 number) {
+  return fmt::format("{}{:020}", prefix, number);
+}
+
+Expected<std::vector<u64>> list_numbered(Files& files, std::string_view prefix) {
+  const auto names = files.list();
+  KEELHOLD_TRY(names);
+  std::vector<u64> numbers;
+  for (const std::string& name : *names) {
+    if (!name.starts_with(prefix)) continue;
+    if (name.ends_with(partial_suffix)) KEELHOLD_TRY(files.remove(name));
+    u64 number = 0;
+    std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+    if (name == numbered_name(prefix, number)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,161 @@
+#include "recovery/state_machine.hpp"
+
+#include "base/overloaded.hpp"
+#include "ordering/cut.hpp"
+#include "protocol/limits.hpp"
+#include "recovery/first_disk.hpp"
+
+namespace keelhold {
+namespace {
+
+// Far beyond any real count or date, and far enough from the end of the range that nothing overflows.
+constexpr u64 largest_count = u64{1} << 62;
+
+bool is_sound(const Cluster& cluster, const EpochTerms& terms) {
+  return terms.roster.size() == cluster.seats() && terms.first_leader < cluster.seats();
+}
+
+bool is_sound(const Cluster& cluster, const Chain& chain) {
+  const auto is_date = [](Time time) { return static_cast<u64>(time.time_since_epoch().count()) < largest_count; };
+  return is_sound(cluster, chain.terms) && (!chain.previous_terms || is_sound(cluster, *chain.previous_terms)) &&
+         chain.header.roster == chain.terms.roster && chain.header.epoch == chain.terms.epoch &&
+         chain.header.height.value < largest_count && chain.terms.start <= chain.header.height &&
+         chain.last_checkpoint == chain.header.height && chain.tips.size() == cluster.seats() &&
+         std::ranges::all_of(chain.tips, [](const Tip& tip) { return tip.number < largest_count; }) &&
+         chain.handed_over_at.size() == cluster.seats() && std::ranges::all_of(chain.handed_over_at, is_date) &&
+         is_date(chain.header.time);
+}
+
+Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
+  Snapshot pages = ledger.snapshot();
+  pages.insert(pages.begin(), std::make_shared<const Bytes>(encode(chain)));
+  return pages;
+}
+
+}  // namespace
+
+Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
+  const Roster roster(cluster.seats(), first_incarnation);
+  const Chain chain{
+      .header = {.parent = cluster.id(),
+                 .journal_size = ledger.journal().size(),
+                 .journal_root = ledger.journal().root(),
+                 .roster = roster},
+      .terms = {.roster = roster},
+      .tips = std::vector<Tip>(cluster.seats()),
+      .handed_over_at = std::vector<Time>(cluster.seats()),
+  };
+  return snapshot_of(chain, ledger);
+}
+
+Expected<StateMachine> StateMachine::restore(const Cluster& cluster, const Snapshot& pages) {
+  if (pages.empty()) return failure("the checkpoint has no pages");
+  auto chain = decode<Chain>(*pages.front());
+  if (!chain || !is_sound(cluster, *chain)) return failure("the checkpoint's first page is malformed");
+  auto ledger = Ledger::restore(cluster, Snapshot(pages.begin() + 1, pages.end()));
+  KEELHOLD_TRY(ledger);
+  return StateMachine(cluster, std::move(*chain), std::move(*ledger));
+}
+
+Snapshot StateMachine::snapshot() {
+  return snapshot_of(chain_, ledger_);
+}
+
+std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block, const BatchFinder& find) const {
+  const bool is_next = block.epoch == chain_.terms.epoch && block.height == height() + 1;
+  if (!is_next || block.tips.size() > cluster_->seats()) return std::nullopt;
+  std::vector<SharedBatch> batches;
+  for (std::size_t step = 0; step < block.tips.size(); ++step) {
+    // No lane is always first to the money.
+    const auto lane = static_cast<Seat>((block.height.value + step) % block.tips.size());
+    const auto lane_start = static_cast<std::ptrdiff_t>(batches.size());
+    for (Tip tip = block.tips[lane]; tip.number > chain_.tips[lane].number;) {
+      const HashedBatch* found = find(lane, tip);
+      if (found == nullptr) return std::nullopt;
+      batches.push_back(found->batch);
+      tip = {tip.number - 1, found->batch->parent};
+    }
+    std::reverse(batches.begin() + lane_start, batches.end());
+  }
+  return batches;
+}
+
+Execution StateMachine::execute(const Block& block, const std::vector<SharedBatch>& batches) {
+  BlockHeader& header = chain_.header;
+  header.parent = digest_of(header);
+  header.height = block.height;
+  header.block = digest_of(block);
+  header.time = std::max(header.time, block.time);
+
+  Execution execution;
+  for (const SharedBatch& batch : batches) {
+    for (const Request& request : batch->requests) {
+      const Result& result = execution.results.emplace_back(Result{request_digest(request), execute(request)});
+      execution.tree.append(digest_of(result));
+      execution.operations += result.operations.size();
+    }
+  }
+  header.result_count = static_cast<u32>(execution.results.size());
+  header.results_root = execution.tree.root();
+  header.journal_size = ledger_.journal().size();
+  header.journal_root = ledger_.journal().root();
+
+  raise_tips(chain_.tips, block.tips);
+  execution.tips = chain_.tips;
+  execution.ends_epoch = header.roster != chain_.terms.roster;
+  if (execution.ends_epoch) begin_epoch(block);
+
+  chain_.operations_since_checkpoint += execution.operations;
+  execution.is_checkpoint = execution.ends_epoch || is_checkpoint_due();
+  if (execution.is_checkpoint) {
+    chain_.last_checkpoint = header.height;
+    chain_.operations_since_checkpoint = 0;
+  }
+  return execution;
+}
+
+std::vector<OperationResult> StateMachine::execute(const Request& request) {
+  const Time time = chain_.header.time;
+  return std::visit(Overloaded{
+                        [&](const GatewayRequest& kind) { return ledger_.execute(kind.order, time); },
+                        [&](const OperatorRequest& kind) { return std::vector{ledger_.execute(kind.order, time)}; },
+                        [&](const HandoverRequest& kind) {
+                          return std::vector{OperationResult{hand_over(kind.order), ledger_.journal().size()}};
+                        },
+                    },
+                    request);
+}
+
+Outcome StateMachine::hand_over(const HandoverOrder& order) {
+  BlockHeader& header = chain_.header;
+  if (order.seat >= cluster_->seats() || order.to <= order.from) return Outcome::invalid;
+  if (header.roster[order.seat] != order.from) return Outcome::decided_earlier;
+  // So that a faulty warden cannot end epochs without pause.
+  Time& last = chain_.handed_over_at[order.seat];
+  if (header.time < last + cluster_->genesis().min_handover_gap) return Outcome::too_early;
+  last = header.time;
+  header.roster[order.seat] = order.to;
+  return Outcome::ok;
+}
+
+// The leader has just proved itself, so it stays, unless it is the one that leaves. No timeout is needed.
+void StateMachine::begin_epoch(const Block& last) {
+  BlockHeader& header = chain_.header;
+  const auto leader = static_cast<Seat>(last.leader % cluster_->seats());
+  const auto deputy = static_cast<Seat>(last.deputy % cluster_->seats());
+  const bool leader_stays = header.roster[leader] == chain_.terms.roster[leader];
+  ++header.epoch;
+  chain_.previous_terms = std::exchange(
+      chain_.terms, EpochTerms{header.epoch, header.height, header.roster, leader_stays ? leader : deputy});
+  chain_.tips.assign(cluster_->seats(), Tip{});
+}
+
+bool StateMachine::is_checkpoint_due() const {
+  const u64 blocks = height().value - chain_.last_checkpoint.value;
+  const Genesis& genesis = cluster_->genesis();
+  // Honest replicas in a stalled cluster may be a pipeline apart, and must still have a checkpoint in common.
+  return blocks >= limits::pipeline_depth && (blocks >= genesis.checkpoint_blocks ||
+                                              chain_.operations_since_checkpoint >= genesis.checkpoint_operations);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "ledger/ledger.hpp"
+#include "ordering/lane.hpp"
+
+namespace keelhold {
+
+// The live state that is not the ledger's. It is the first page of every checkpoint.
+struct Chain {
+  BlockHeader header;
+  EpochTerms terms;
+  std::optional<EpochTerms> previous_terms;
+  std::vector<Tip> tips;             // executed in this epoch
+  std::vector<Time> handed_over_at;  // by seat
+  Height last_checkpoint;
+  u64 operations_since_checkpoint = 0;
+};
+
+struct Execution {
+  std::vector<Result> results;
+  MerkleTree tree;        // over the results
+  std::vector<Tip> tips;  // reached in the block's own epoch
+  u64 operations = 0;
+  bool ends_epoch = false;
+  bool is_checkpoint = false;
+};
+
+using BatchFinder = std::function<const HashedBatch*(Seat lane, const Tip& tip)>;
+
+// The replicated state: a pure function of the blocks.
+class StateMachine {
+ public:
+  // The checkpoint of height 0.
+  static Snapshot first_snapshot(const Cluster& cluster, Ledger& ledger);
+  // The pages are untrusted input.
+  static Expected<StateMachine> restore(const Cluster& cluster, const Snapshot& pages);
+
+  // The batches that the next block takes in, in order of execution. Nothing if one is missing.
+  std::optional<std::vector<SharedBatch>> gather(const Block& block, const BatchFinder& find) const;
+  Execution execute(const Block& block, const std::vector<SharedBatch>& batches);
+
+  Snapshot snapshot();
+
+  const Chain& chain() const { return chain_; }
+  Height height() const { return chain_.header.height; }
+  Ledger& ledger() { return ledger_; }
+  const Ledger& ledger() const { return ledger_; }
+
+ private:
+  StateMachine(const Cluster& cluster, Chain chain, Ledger ledger)
+      : cluster_(&cluster), chain_(std::move(chain)), ledger_(std::move(ledger)) {}
+
+  std::vector<OperationResult> execute(const Request& request);
+  Outcome hand_over(const HandoverOrder& order);
+  void begin_epoch(const Block& last);
+  bool is_checkpoint_due() const;
+
+  const Cluster* cluster_;
+  Chain chain_;
+  Ledger ledger_;
+};
+
+}  // namespace keelhold

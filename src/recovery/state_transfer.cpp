@@ -1,0 +1,102 @@
+#include "recovery/state_transfer.hpp"
+
+#include "recovery/checkpoint_file.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t requests_per_source = 4;
+constexpr Duration least_patience = 50ms;
+// An honest source with a damaged disk also sends bad pieces, and may be the only one with the others.
+constexpr Duration rest_after_bad_piece = 500ms;
+constexpr int patiences_until_lost = 10;
+
+}  // namespace
+
+Duration StateTransfer::patience() const {
+  return least_patience + 2 * process_.gauge.delay();
+}
+
+void StateTransfer::aim_at(const CheckpointName& target) {
+  target_ = target;
+  has_manifest_ = false;
+  manifest_asked_at_ = {};
+  sources_.clear();
+  progress_at_ = process_.now();
+}
+
+void StateTransfer::on_manifest(const Manifest& manifest) {
+  if (has_manifest_ || manifest.pieces.size() > most_pieces || digest_of(manifest) != target_.manifest) return;
+  has_manifest_ = true;
+  progress_at_ = process_.now();
+  pieces_.resize(manifest.pieces.size());
+  fetched_ = 0;
+  for (std::size_t index = 0; index < pieces_.size(); ++index) {
+    Wanted& piece = pieces_[index];
+    if (piece.digest != manifest.pieces[index]) piece = Wanted{manifest.pieces[index]};
+    if (piece.pages) ++fetched_;
+  }
+}
+
+void StateTransfer::on_piece(PeerId from, const Piece& piece) {
+  const auto source = sources_.find(from);
+  if (piece.checkpoint != target_ || source == sources_.end()) return;
+  if (source->second.asked.erase(piece.index) == 0) return;
+  Wanted& wanted = pieces_[piece.index];
+  if (wanted.pages) return;
+  auto pages = open_piece(piece.bytes, wanted.digest);
+  if (!pages) {
+    process_.runtime.warn("a source sent a false piece of checkpoint {}", target_.height);
+    source->second.rests_until = process_.now() + rest_after_bad_piece;
+    wanted.asked_at = {};
+    return;
+  }
+  wanted.pages = std::move(*pages);
+  ++fetched_;
+  progress_at_ = process_.now();
+}
+
+bool StateTransfer::is_stalled() const {
+  return process_.now() > progress_at_ + 2 * patiences_until_lost * patience();
+}
+
+Snapshot StateTransfer::take_pages() {
+  KEELHOLD_ASSERT(is_complete());
+  Snapshot pages;
+  for (Wanted& piece : pieces_) std::ranges::move(*piece.pages, std::back_inserter(pages));
+  return pages;
+}
+
+Time StateTransfer::poll() {
+  std::erase_if(sources_, [&](const auto& source) { return !peers_.all().contains(source.first); });
+  // A source stays one when it has moved on: it keeps a checkpoint for as long as it is being fetched.
+  for (const auto& [id, peer] : peers_.all()) {
+    if (std::ranges::find(peer.checkpoints, target_) != peer.checkpoints.end()) sources_.try_emplace(id);
+  }
+  const Time now = process_.now();
+  if (has_manifest_) {
+    for (auto& [id, source] : sources_) ask(id, source);
+  } else if (manifest_asked_at_ + patience() <= now) {
+    manifest_asked_at_ = now;
+    for (const auto& [id, source] : sources_) peers_.send(id, FetchManifest{target_});
+  }
+  return now + least_patience / 2;
+}
+
+void StateTransfer::ask(PeerId id, Source& source) {
+  const Time now = process_.now();
+  std::erase_if(source.asked, [&](const auto& ask) { return ask.second + patiences_until_lost * patience() < now; });
+  while (source.asked.size() < requests_per_source && source.rests_until <= now) {
+    // The missing piece that was asked for longest ago, or never.
+    std::optional<u32> best;
+    for (u32 index = 0; index < pieces_.size(); ++index) {
+      if (pieces_[index].pages || source.asked.contains(index)) continue;
+      if (!best || pieces_[index].asked_at < pieces_[*best].asked_at) best = index;
+    }
+    if (!best || now < pieces_[*best].asked_at + patience()) return;
+    pieces_[*best].asked_at = source.asked[*best] = now;
+    peers_.send(id, FetchPiece{target_, *best});
+  }
+}
+
+}  // namespace keelhold

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "ordering/context.hpp"
+#include "protocol/snapshot.hpp"
+#include "recovery/replica_peers.hpp"
+
+namespace keelhold {
+
+// Fetches a checkpoint that f + 1 seats vouch for, from all of them at once.
+//
+// A source gets its next request only when it has answered one, and an idle source repeats what another is
+// slow with. So a slow source costs a moment at the end, and a lying one a single piece.
+class StateTransfer {
+ public:
+  StateTransfer(const Process& process, const ReplicaPeers& peers) : process_(process), peers_(peers) {}
+
+  // Pieces already fetched are kept wherever the new checkpoint has the same.
+  void aim_at(const CheckpointName& target);
+  const CheckpointName& target() const { return target_; }
+
+  void on_manifest(const Manifest& manifest);
+  void on_piece(PeerId from, const Piece& piece);
+
+  // Nothing has come for a while: the sources may have dropped this checkpoint.
+  bool is_stalled() const;
+  bool is_complete() const { return has_manifest_ && fetched_ == pieces_.size(); }
+  Snapshot take_pages();
+
+  u32 pieces_fetched() const { return static_cast<u32>(fetched_); }
+  u32 pieces_total() const { return static_cast<u32>(pieces_.size()); }
+
+  Time poll();
+
+ private:
+  struct Wanted {
+    Digest digest{};
+    std::optional<Snapshot> pages;
+    Time asked_at;
+  };
+
+  struct Source {
+    std::map<u32, Time> asked;
+    Time rests_until;
+  };
+
+  Duration patience() const;
+  void ask(PeerId id, Source& source);
+
+  const Process& process_;
+  const ReplicaPeers& peers_;
+  CheckpointName target_;
+  bool has_manifest_ = false;
+  Time manifest_asked_at_;
+  std::vector<Wanted> pieces_;
+  std::size_t fetched_ = 0;
+  std::map<PeerId, Source> sources_;
+  Time progress_at_;
+};
+
+}  // namespace keelhold

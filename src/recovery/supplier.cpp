@@ -1,0 +1,142 @@
+#include "recovery/supplier.hpp"
+
+#include "recovery/catch_up.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t most_waiting = 32;
+constexpr std::size_t most_reading = 2;
+constexpr std::size_t bytes_per_microsecond = 200;
+constexpr Duration cost_of_any_reply = 200us;
+constexpr Duration burst = 100ms;
+constexpr Duration kept_after_use = 10s;
+constexpr std::size_t contents_reply_bytes = 2 * mib;
+constexpr std::size_t contents_message_bytes = 512 * kib;
+
+std::vector<PeerMessage> read_contents(const std::vector<Log::StoredBlock>& blocks) {
+  std::vector<PeerMessage> messages;
+  Contents contents;
+  std::size_t bytes = 0;
+  for (const Log::StoredBlock& stored : blocks) {
+    auto executed = stored.read();
+    if (!executed) break;
+    for (SharedBatch& batch : executed->batches) {
+      if (bytes >= contents_message_bytes) {
+        messages.emplace_back(std::exchange(contents, {}));
+        bytes = 0;
+      }
+      bytes += encoded_size(batch);
+      contents.batches.push_back(std::move(batch));
+    }
+  }
+  contents.ends_reply = true;
+  messages.emplace_back(std::move(contents));
+  return messages;
+}
+
+}  // namespace
+
+void Supplier::on_fetch(PeerId from, Seat seat, const Fetch& fetch) {
+  auto& waiting = seats_[seat].waiting;
+  if (waiting.size() < most_waiting) waiting.emplace_back(from, fetch);
+}
+
+bool Supplier::may_serve(Seat seat) const {
+  return seats_[seat].paid_until <= process_.now() + burst;
+}
+
+void Supplier::charge(Seat seat, std::size_t bytes) {
+  Time& paid_until = seats_[seat].paid_until;
+  paid_until = std::max(paid_until, process_.now()) + cost_of_any_reply + Duration(bytes / bytes_per_microsecond);
+}
+
+void Supplier::note_use(Seat seat, Height height) {
+  seats_[seat].works_from = height;
+  seats_[seat].worked_at = process_.now();
+}
+
+std::optional<Height> Supplier::in_use() const {
+  std::optional<Height> lowest;
+  for (const Customer& customer : seats_) {
+    if (customer.worked_at + kept_after_use < process_.now()) continue;
+    lowest = std::min(lowest.value_or(customer.works_from), customer.works_from);
+  }
+  return lowest;
+}
+
+Time Supplier::poll() {
+  Time wake = never;
+  for (Seat seat = 0; seat < seats_.size(); ++seat) {
+    Customer& customer = seats_[seat];
+    while (!customer.waiting.empty() && customer.reading < most_reading) {
+      if (!may_serve(seat)) {
+        wake = std::min(wake, customer.paid_until - burst);
+        break;
+      }
+      const auto next = std::move(customer.waiting.front());
+      customer.waiting.pop_front();
+      std::visit([&](const auto& fetch) { serve(next.first, seat, fetch); }, next.second);
+    }
+  }
+  return wake;
+}
+
+void Supplier::serve(PeerId peer, Seat seat, const FetchBlocks& fetch) {
+  Blocks reply;
+  for (Height height = fetch.first; reply.blocks.size() < CatchUp::blocks_per_reply; ++height) {
+    const Log::StoredBlock* stored = log_.find(height);
+    if (stored == nullptr) break;
+    reply.blocks.push_back(stored->block);
+  }
+  if (reply.blocks.empty()) return;
+  charge(seat, encoded_size(reply));
+  peers_.send(peer, std::move(reply));
+}
+
+void Supplier::serve(PeerId peer, Seat seat, const FetchContents& fetch) {
+  std::vector<Log::StoredBlock> blocks;
+  std::size_t bytes = 0;
+  for (Height height = fetch.first; bytes < contents_reply_bytes && blocks.size() < CatchUp::blocks_per_reply;
+       ++height) {
+    const Log::StoredBlock* stored = log_.find(height);
+    if (stored == nullptr || !log_.is_readable(*stored)) break;
+    blocks.push_back(*stored);
+    bytes += stored->extent.size;
+  }
+  if (!blocks.empty()) note_use(seat, fetch.first - 1);
+  charge(seat, bytes);
+  read_and_send(peer, seat, [blocks = std::move(blocks)] { return read_contents(blocks); });
+}
+
+void Supplier::serve(PeerId peer, Seat seat, const FetchManifest& fetch) {
+  const auto file = checkpoints_.find(fetch.checkpoint);
+  if (!file) return;
+  note_use(seat, fetch.checkpoint.height);
+  charge(seat, encoded_size(file->manifest()));
+  peers_.send(peer, file->manifest());
+}
+
+void Supplier::serve(PeerId peer, Seat seat, const FetchPiece& fetch) {
+  auto file = checkpoints_.find(fetch.checkpoint);
+  if (!file) return;
+  note_use(seat, fetch.checkpoint.height);
+  charge(seat, piece_bytes);
+  read_and_send(peer, seat, [file = std::move(file), fetch] {
+    std::vector<PeerMessage> reply;
+    if (auto bytes = file->read_piece(fetch.index)) {
+      reply.emplace_back(Piece{fetch.checkpoint, fetch.index, std::move(*bytes)});
+    }
+    return reply;
+  });
+}
+
+void Supplier::read_and_send(PeerId peer, Seat seat, std::function<std::vector<PeerMessage>()> read) {
+  ++seats_[seat].reading;
+  process_.runtime.run(Queue::bulk_read, std::move(read), [this, peer, seat](const std::vector<PeerMessage>& reply) {
+    --seats_[seat].reading;
+    for (const PeerMessage& message : reply) peers_.send(peer, message);
+  });
+}
+
+}  // namespace keelhold
