@@ -27,6 +27,8 @@ class Ordering {
   // This replica has executed the epoch's last block. It goes on voting, since others may need its votes to
   // get there too, but orders nothing new.
   void close() { closed_ = true; }
+  // About a leader that is proved faulty.
+  void complain() { views_.complain(); }
 
   // The message is of this epoch, and `from` is the live lease of the replica whose link it came over.
   void on_message(const Lease& from, const OrderingMessage& message);

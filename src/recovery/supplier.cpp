@@ -37,28 +37,28 @@ std::vector<PeerMessage> read_contents(const std::vector<Log::StoredBlock>& bloc
 
 }  // namespace
 
-void Supplier::on_fetch(PeerId from, Seat seat, const Fetch& fetch) {
-  auto& waiting = seats_[seat].waiting;
+void Supplier::on_fetch(PeerId from, const Lease& lease, const Fetch& fetch) {
+  auto& waiting = customers_[lease.terms.key].waiting;
   if (waiting.size() < most_waiting) waiting.emplace_back(from, fetch);
 }
 
-bool Supplier::may_serve(Seat seat) const {
-  return seats_[seat].paid_until <= process_.now() + burst;
+bool Supplier::may_serve(const Customer& customer) const {
+  return customer.paid_until <= process_.now() + burst;
 }
 
-void Supplier::charge(Seat seat, std::size_t bytes) {
-  Time& paid_until = seats_[seat].paid_until;
+void Supplier::charge(Customer& customer, std::size_t bytes) const {
+  Time& paid_until = customer.paid_until;
   paid_until = std::max(paid_until, process_.now()) + cost_of_any_reply + Duration(bytes / bytes_per_microsecond);
 }
 
-void Supplier::note_use(Seat seat, Height height) {
-  seats_[seat].works_from = height;
-  seats_[seat].worked_at = process_.now();
+void Supplier::note_use(Customer& customer, Height height) {
+  customer.works_from = height;
+  customer.worked_at = process_.now();
 }
 
 std::optional<Height> Supplier::in_use() const {
   std::optional<Height> lowest;
-  for (const Customer& customer : seats_) {
+  for (const auto& [key, customer] : customers_) {
     if (customer.worked_at + kept_after_use < process_.now()) continue;
     lowest = std::min(lowest.value_or(customer.works_from), customer.works_from);
   }
@@ -67,22 +67,27 @@ std::optional<Height> Supplier::in_use() const {
 
 Time Supplier::poll() {
   Time wake = never;
-  for (Seat seat = 0; seat < seats_.size(); ++seat) {
-    Customer& customer = seats_[seat];
+  std::erase_if(customers_, [&](const auto& entry) {
+    const Customer& customer = entry.second;
+    return customer.waiting.empty() && customer.reading == 0 &&
+           customer.paid_until + kept_after_use < process_.now();
+  });
+  for (auto& entry : customers_) {
+    Customer& customer = entry.second;
     while (!customer.waiting.empty() && customer.reading < most_reading) {
-      if (!may_serve(seat)) {
+      if (!may_serve(customer)) {
         wake = std::min(wake, customer.paid_until - burst);
         break;
       }
       const auto next = std::move(customer.waiting.front());
       customer.waiting.pop_front();
-      std::visit([&](const auto& fetch) { serve(next.first, seat, fetch); }, next.second);
+      std::visit([&](const auto& fetch) { serve(next.first, customer, fetch); }, next.second);
     }
   }
   return wake;
 }
 
-void Supplier::serve(PeerId peer, Seat seat, const FetchBlocks& fetch) {
+void Supplier::serve(PeerId peer, Customer& customer, const FetchBlocks& fetch) {
   Blocks reply;
   for (Height height = fetch.first; reply.blocks.size() < CatchUp::blocks_per_reply; ++height) {
     const Log::StoredBlock* stored = log_.find(height);
@@ -90,11 +95,11 @@ void Supplier::serve(PeerId peer, Seat seat, const FetchBlocks& fetch) {
     reply.blocks.push_back(stored->block);
   }
   if (reply.blocks.empty()) return;
-  charge(seat, encoded_size(reply));
+  charge(customer, encoded_size(reply));
   peers_.send(peer, std::move(reply));
 }
 
-void Supplier::serve(PeerId peer, Seat seat, const FetchContents& fetch) {
+void Supplier::serve(PeerId peer, Customer& customer, const FetchContents& fetch) {
   std::vector<Log::StoredBlock> blocks;
   std::size_t bytes = 0;
   for (Height height = fetch.first; bytes < contents_reply_bytes && blocks.size() < CatchUp::blocks_per_reply;
@@ -104,25 +109,25 @@ void Supplier::serve(PeerId peer, Seat seat, const FetchContents& fetch) {
     blocks.push_back(*stored);
     bytes += stored->extent.size;
   }
-  if (!blocks.empty()) note_use(seat, fetch.first - 1);
-  charge(seat, bytes);
-  read_and_send(peer, seat, [blocks = std::move(blocks)] { return read_contents(blocks); });
+  if (!blocks.empty()) note_use(customer, fetch.first - 1);
+  charge(customer, bytes);
+  read_and_send(peer, customer, [blocks = std::move(blocks)] { return read_contents(blocks); });
 }
 
-void Supplier::serve(PeerId peer, Seat seat, const FetchManifest& fetch) {
+void Supplier::serve(PeerId peer, Customer& customer, const FetchManifest& fetch) {
   const auto file = checkpoints_.find(fetch.checkpoint);
   if (!file) return;
-  note_use(seat, fetch.checkpoint.height);
-  charge(seat, encoded_size(file->manifest()));
+  note_use(customer, fetch.checkpoint.height);
+  charge(customer, encoded_size(file->manifest()));
   peers_.send(peer, file->manifest());
 }
 
-void Supplier::serve(PeerId peer, Seat seat, const FetchPiece& fetch) {
+void Supplier::serve(PeerId peer, Customer& customer, const FetchPiece& fetch) {
   auto file = checkpoints_.find(fetch.checkpoint);
   if (!file) return;
-  note_use(seat, fetch.checkpoint.height);
-  charge(seat, piece_bytes);
-  read_and_send(peer, seat, [file = std::move(file), fetch] {
+  note_use(customer, fetch.checkpoint.height);
+  charge(customer, piece_bytes);
+  read_and_send(peer, customer, [file = std::move(file), fetch] {
     std::vector<PeerMessage> reply;
     if (auto bytes = file->read_piece(fetch.index)) {
       reply.emplace_back(Piece{fetch.checkpoint, fetch.index, std::move(*bytes)});
@@ -131,10 +136,10 @@ void Supplier::serve(PeerId peer, Seat seat, const FetchPiece& fetch) {
   });
 }
 
-void Supplier::read_and_send(PeerId peer, Seat seat, std::function<std::vector<PeerMessage>()> read) {
-  ++seats_[seat].reading;
-  process_.runtime.run(Queue::bulk_read, std::move(read), [this, peer, seat](const std::vector<PeerMessage>& reply) {
-    --seats_[seat].reading;
+void Supplier::read_and_send(PeerId peer, Customer& customer, std::function<std::vector<PeerMessage>()> read) {
+  ++customer.reading;
+  process_.runtime.run(Queue::bulk_read, std::move(read), [this, peer, &customer](const std::vector<PeerMessage>& reply) {
+    --customer.reading;
     for (const PeerMessage& message : reply) peers_.send(peer, message);
   });
 }

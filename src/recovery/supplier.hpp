@@ -7,19 +7,19 @@
 namespace keelhold {
 
 // Serves checkpoints and executed blocks to replicas that are behind, from the disk, at a bounded rate for
-// each seat. What a peer is working from is kept for it, so that it can finish while checkpoints move on.
+// each process, so that a faulty one cannot starve its own successor. What a peer is working from is kept for it, so that it can finish while checkpoints move on.
 class Supplier {
  public:
   using Fetch = std::variant<FetchBlocks, FetchContents, FetchManifest, FetchPiece>;
 
   Supplier(const Process& process, const ReplicaPeers& peers, const Log& log, const Checkpoints& checkpoints)
-      : process_(process), peers_(peers), log_(log), checkpoints_(checkpoints), seats_(process.cluster.seats()) {}
+      : process_(process), peers_(peers), log_(log), checkpoints_(checkpoints) {}
 
-  void on_fetch(PeerId from, Seat seat, const Fetch& fetch);
+  void on_fetch(PeerId from, const Lease& lease, const Fetch& fetch);
 
-  // For replies that others make: whether the seat is within its rate, and what a reply cost.
-  bool may_serve(Seat seat) const;
-  void charge(Seat seat, std::size_t bytes);
+  // For replies that others make: whether the peer is within its rate, and what a reply cost.
+  bool may_serve(const Lease& lease) { return may_serve(customers_[lease.terms.key]); }
+  void charge(const Lease& lease, std::size_t bytes) { charge(customers_[lease.terms.key], bytes); }
 
   // The lowest height that a peer has worked from lately.
   std::optional<Height> in_use() const;
@@ -35,18 +35,20 @@ class Supplier {
     Time worked_at;
   };
 
-  void note_use(Seat seat, Height height);
-  void serve(PeerId peer, Seat seat, const FetchBlocks& fetch);
-  void serve(PeerId peer, Seat seat, const FetchContents& fetch);
-  void serve(PeerId peer, Seat seat, const FetchManifest& fetch);
-  void serve(PeerId peer, Seat seat, const FetchPiece& fetch);
-  void read_and_send(PeerId peer, Seat seat, std::function<std::vector<PeerMessage>()> read);
+  bool may_serve(const Customer& customer) const;
+  void charge(Customer& customer, std::size_t bytes) const;
+  void note_use(Customer& customer, Height height);
+  void serve(PeerId peer, Customer& customer, const FetchBlocks& fetch);
+  void serve(PeerId peer, Customer& customer, const FetchContents& fetch);
+  void serve(PeerId peer, Customer& customer, const FetchManifest& fetch);
+  void serve(PeerId peer, Customer& customer, const FetchPiece& fetch);
+  void read_and_send(PeerId peer, Customer& customer, std::function<std::vector<PeerMessage>()> read);
 
   const Process& process_;
   const ReplicaPeers& peers_;
   const Log& log_;
   const Checkpoints& checkpoints_;
-  std::vector<Customer> seats_;
+  std::map<PublicKey, Customer> customers_;
 };
 
 }  // namespace keelhold

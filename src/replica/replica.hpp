@@ -1,33 +1,115 @@
 #pragma once
 
-#include "base/files.hpp"
-#include "base/runtime.hpp"
 #include "protocol/control_messages.hpp"
-#include "protocol/links.hpp"
+#include "recovery/catch_up.hpp"
+#include "recovery/state_transfer.hpp"
+#include "recovery/supplier.hpp"
+#include "replica/archive.hpp"
+#include "replica/door.hpp"
+#include "replica/epochs.hpp"
+#include "replica/evidence.hpp"
 
 namespace keelhold {
 
 // All that one replica is, without any I/O. The real process and the simulator both run this.
-class Replica final : public PeerLogic, public CallerLogic {
+//
+// It only connects its parts, in three files: replica.cpp takes a block from decision to answer,
+// replica_joining.cpp leads from a disk in any condition to the first vote, and replica_messages.cpp hands each
+// message to the part that it concerns.
+class Replica final : public PeerLogic, public CallerLogic, private Outlet {
  public:
   // Reads the disk, as untrusted input. Everything passed by reference outlives the replica.
   Replica(const Cluster& cluster, Identity identity, bool first_start, Runtime& runtime, Files& files,
           PeerLinks& peers, CallerLinks& callers);
+  Replica(const Replica&) = delete;
+  Replica& operator=(const Replica&) = delete;
 
   void on_peer_up(PeerId peer, const Lease& lease) override;
   void on_peer_down(PeerId peer) override;
   void on_peer_message(PeerId peer, PeerMessage message) override;
 
-  void on_caller_up(CallerId caller, const PublicKey& key) override;
-  void on_caller_down(CallerId caller) override;
+  void on_caller_up(CallerId caller, const PublicKey& key) override { door_.on_caller_up(caller, key); }
+  void on_caller_down(CallerId caller) override { door_.on_caller_down(caller); }
   void on_caller_message(CallerId caller, ToDoor message) override;
 
-  void on_drain(const Drain& drain);
+  void on_drain(const Drain& drain) { door_.drain(drain.within); }
 
   Time poll() override;
 
   ReplicaPhase phase() const;
   ReplicaReport report() const;
+
+ private:
+  using Peer = ReplicaPeers::Peer;
+
+  // Whether the log can be trusted to hold every vote that this incarnation has cast.
+  enum class Memory : u8 { in_doubt, whole, lost };
+
+  void send(const EpochTerms& terms, Seat member, OrderingMessage message) override;
+  void send_to_members(const EpochTerms& terms, OrderingMessage message) override;
+  void send_to_all(OrderingMessage message) override { peers_.send_to_all(std::move(message)); }
+  LogMark persist(OrderingRecord record) override { return log_.append(std::move(record)); }
+  bool is_synced(LogMark mark) const override { return log_.is_synced(mark); }
+  void on_decided(const Block& block) override { catch_up_.on_decided(block); }
+  void on_equivocation(const Equivocation& proof) override;
+
+  Time order_and_execute();
+  bool execute_next();
+  std::optional<std::vector<SharedBatch>> gather(const Block& block);
+  Execution apply(const Block& block, const std::vector<SharedBatch>& batches);
+  void start_log_file();
+  void on_beat();
+  Standing standing() const;
+  DoorState door_state() const;
+
+  void read_disk(bool first_start);
+  void replay_log();
+  void take_up_state();
+  void lose_memory(std::string_view reason);
+  Time transfer_state();
+  void on_installed(StateMachine state);
+  void consider_voting();
+
+  void on_message(PeerId from, Peer& peer, const OrderingMessage& message);
+  void on_message(PeerId from, Peer& peer, const RecoveryMessage& message);
+  void on_attestation(Peer& peer, const Attestation& attestation);
+  void on_standing(PeerId from, Peer& peer, const Standing& standing);
+  void on_echo(const Peer& peer, const Echo& echo);
+  void on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch);
+  void on_fetch_attestations(PeerId from, const Peer& peer, const FetchAttestations& fetch);
+  void on_recalled_vote(const Peer& peer, const RecalledVote& recalled);
+  void on_probe(CallerId caller, const Probe& probe);
+
+  Identity identity_;
+  Verifier verifier_;
+  DelayGauge gauge_;
+  Process process_;
+  CallerLinks& callers_;
+  ReplicaPeers peers_;
+
+  Log log_;
+  Checkpoints checkpoints_;
+  std::optional<StateMachine> state_;
+  Archive archive_;
+
+  Epochs epochs_;
+  CatchUp catch_up_;
+  Attestations attestations_;
+  Door door_;
+  Supplier supplier_;
+  Evidence evidence_;
+
+  std::optional<StateTransfer> transfer_;
+  bool installing_ = false;
+  LogMark state_logged_ = 0;
+  Memory memory_ = Memory::in_doubt;
+  std::set<Seat> recalled_by_;
+  bool caught_up_ = false;
+  std::optional<Time> first_vote_;
+
+  Time beat_at_;
+  Time executed_at_;
+  std::optional<std::pair<Time, DoorStanding>> door_standing_;  // shared by probes that come together
 };
 
 }  // namespace keelhold

@@ -1,0 +1,181 @@
+#include "replica/door.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace keelhold {
+namespace {
+
+// Wardens and operators queue as an institution of their own, so that no flood keeps a handover out.
+constexpr InstitutionId staff = ~InstitutionId{0};
+constexpr GatewayId operators = ~GatewayId{0};
+constexpr Duration least_attestation_patience = 20ms;
+constexpr Duration longest_drain = 5min;
+
+}  // namespace
+
+Door::Door(const Process& process, CallerLinks& links)
+    : process_(process), links_(links), intake_(process, [this](const Digest& request) { on_forged(request); }) {}
+
+void Door::on_caller_up(CallerId caller, const PublicKey& key) {
+  callers_[caller] = Caller{key, draining_};
+  greet(caller);
+}
+
+void Door::greet(CallerId caller) {
+  links_.send(caller, Greeting{process_.identity.lease, state_for(caller)});
+}
+
+DoorState Door::state_for(CallerId caller) const {
+  const auto found = callers_.find(caller);
+  const bool told_to_leave = found != callers_.end() && found->second.told_to_leave;
+  return state_ == DoorState::open && told_to_leave ? DoorState::leaving : state_;
+}
+
+bool Door::has_key(CallerId caller, const PublicKey& key) const {
+  const auto found = callers_.find(caller);
+  return found != callers_.end() && found->second.key == key;
+}
+
+std::optional<InstitutionId> Door::institution_of(CallerId caller, GatewayId gateway, const Ledger& ledger) const {
+  const auto admitted = ledger.gateway(gateway);
+  if (!admitted || !has_key(caller, admitted->key)) return std::nullopt;
+  return admitted->institution;
+}
+
+bool Door::is_operator(CallerId caller) const {
+  return std::ranges::any_of(process_.cluster.genesis().operators,
+                             [&](const PublicKey& key) { return has_key(caller, key); });
+}
+
+std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& request, const Ledger& ledger) const {
+  using Sender = std::optional<Intake::Sender>;
+  return std::visit(Overloaded{
+                        [&](const GatewayRequest& kind) {
+                          const auto institution = institution_of(caller, kind.order.gateway, ledger);
+                          if (!institution || !has_key(caller, kind.order.key)) return Sender();
+                          return Sender({*institution, kind.order.gateway});
+                        },
+                        [&](const OperatorRequest& /*kind*/) {
+                          return is_operator(caller) ? Sender({staff, operators}) : Sender();
+                        },
+                        [&](const HandoverRequest& kind) {
+                          const auto& seats = process_.cluster.genesis().seats;
+                          const Seat seat = kind.order.seat;
+                          const bool is_warden = seat < seats.size() && has_key(caller, seats[seat].warden);
+                          return is_warden ? Sender({staff, seat}) : Sender();
+                        },
+                    },
+                    request);
+}
+
+void Door::on_submit(CallerId caller, Request request, const Ledger* ledger) {
+  const Digest digest = request_digest(request);
+  const auto refuse = [&](RefusalReason reason) { links_.send(caller, Refusal{digest, reason}); };
+  if (state_ != DoorState::open || ledger == nullptr) return refuse(RefusalReason::not_open);
+  const auto sender = sender_of(caller, request, *ledger);
+  if (!sender) return refuse(RefusalReason::not_admitted);
+  // A copy of one that is under way costs nothing more.
+  if (!pending_.contains(digest) && !intake_.admit(*sender, std::move(request), digest)) {
+    return refuse(RefusalReason::busy);
+  }
+  pending_[digest] = caller;
+}
+
+void Door::on_forged(const Digest& request) {
+  const auto pending = pending_.extract(request);
+  if (!pending) return;
+  links_.send(pending.mapped(), Refusal{request, RefusalReason::not_admitted});
+  links_.close(pending.mapped());
+}
+
+void Door::set_state(DoorState state) {
+  if (state == state_) return;
+  state_ = state;
+  for (const auto& [caller, known] : callers_) greet(caller);
+  if (state != DoorState::open) refuse_pending();
+}
+
+void Door::refuse_pending() {
+  for (const auto& [request, caller] : pending_) {
+    links_.send(caller, Refusal{request, RefusalReason::not_open});
+  }
+  pending_.clear();
+}
+
+void Door::drain(Duration within) {
+  const bool draining = within > 0s;
+  if (draining == draining_) return;
+  draining_ = draining;
+  departures_.clear();
+  const auto spread = static_cast<u64>(std::min(within, longest_drain).count());
+  for (auto& [caller, known] : callers_) {
+    if (draining) {
+      departures_.emplace_back(process_.now() + Duration(process_.runtime.random() % spread), caller);
+    } else if (std::exchange(known.told_to_leave, false)) {
+      greet(caller);
+    }
+  }
+  std::ranges::sort(departures_, std::greater{});
+}
+
+void Door::on_executed(Height height, Execution& execution) {
+  for (u32 index = 0; index < execution.results.size() && !pending_.empty(); ++index) {
+    Result& result = execution.results[index];
+    const auto pending = pending_.extract(result.request);
+    if (!pending) continue;
+    unattested_[height].emplace_back(pending.mapped(), Answer{std::move(result), index, execution.tree.path(index)});
+  }
+}
+
+Time Door::take_requests(Lanes& lanes) {
+  return intake_.poll(lanes, [this](const Digest& request) { return pending_.contains(request); });
+}
+
+Duration Door::attestation_patience() const {
+  return least_attestation_patience + 2 * process_.gauge.delay();
+}
+
+bool Door::try_answer(Height height, Answers& answers, Attestations& attestations) {
+  if (height < attestations.oldest()) {
+    for (const auto& [caller, answer] : answers) {
+      links_.send(caller, Refusal{answer.result.request, RefusalReason::not_open});
+    }
+    return true;
+  }
+  auto attested = attestations.attested(height);
+  if (!attested) return false;
+  const auto shared = std::make_shared<const AttestedHeader>(std::move(*attested));
+  for (auto& [caller, answer] : answers) {
+    answer.attested = shared;
+    links_.send(caller, std::move(answer));
+  }
+  return true;
+}
+
+std::optional<Height> Door::send_answers(Attestations& attestations) {
+  const Time now = process_.now();
+  const Height first = unattested_.empty() ? Height{} : unattested_.begin()->first;
+  for (auto next = unattested_.begin(); next != unattested_.end();) {
+    next = try_answer(next->first, next->second, attestations) ? unattested_.erase(next) : std::next(next);
+  }
+  if (unattested_.empty()) {
+    ask_for_attestations_at_ = never;
+    return std::nullopt;
+  }
+  const bool is_new_wait = unattested_.begin()->first != first || ask_for_attestations_at_ == never;
+  if (!is_new_wait && now < ask_for_attestations_at_) return std::nullopt;
+  ask_for_attestations_at_ = now + attestation_patience();
+  return is_new_wait ? std::nullopt : std::optional(first);
+}
+
+Time Door::poll() {
+  for (; !departures_.empty() && departures_.back().first <= process_.now(); departures_.pop_back()) {
+    const auto caller = callers_.find(departures_.back().second);
+    if (caller == callers_.end()) continue;
+    caller->second.told_to_leave = true;
+    greet(caller->first);
+  }
+  return std::min(ask_for_attestations_at_, departures_.empty() ? never : departures_.back().first);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "protocol/links.hpp"
+#include "recovery/state_machine.hpp"
+#include "replica/attestations.hpp"
+#include "replica/intake.hpp"
+
+namespace keelhold {
+
+// A replica's face to gateways. It takes their requests into its lane, and returns each result with its
+// Merkle path and the signatures of f + 1 seats.
+class Door {
+ public:
+  Door(const Process& process, CallerLinks& links);
+
+  void on_caller_up(CallerId caller, const PublicKey& key);
+  void on_caller_down(CallerId caller) { callers_.erase(caller); }
+  std::size_t caller_count() const { return callers_.size(); }
+
+  // The institution of `gateway`, if the caller has proved that gateway's key.
+  std::optional<InstitutionId> institution_of(CallerId caller, GatewayId gateway, const Ledger& ledger) const;
+  bool is_operator(CallerId caller) const;
+
+  // `ledger` is null while the replica has no state.
+  void on_submit(CallerId caller, Request request, const Ledger* ledger);
+
+  // Open, joining or closed. Leaving comes from drain().
+  void set_state(DoorState state);
+  void drain(Duration within);
+  DoorState state_for(CallerId caller) const;
+
+  // Looks in every lane's results: a request may have come through another door first.
+  void on_executed(Height height, Execution& execution);
+  void on_lane_ended(const std::vector<SharedBatch>& unexecuted) { intake_.repack(unexecuted); }
+  // The replica has skipped blocks, and with them perhaps the results that its callers await.
+  void refuse_pending();
+
+  Time take_requests(Lanes& lanes);
+  // Returns a height whose attestations are overdue and should be asked for.
+  std::optional<Height> send_answers(Attestations& attestations);
+  Time poll();
+
+ private:
+  struct Caller {
+    PublicKey key{};
+    bool told_to_leave = false;
+  };
+
+  using Answers = std::vector<std::pair<CallerId, Answer>>;
+
+  bool try_answer(Height height, Answers& answers, Attestations& attestations);
+  std::optional<Intake::Sender> sender_of(CallerId caller, const Request& request, const Ledger& ledger) const;
+  bool has_key(CallerId caller, const PublicKey& key) const;
+  void on_forged(const Digest& request);
+  void greet(CallerId caller);
+  Duration attestation_patience() const;
+
+  const Process& process_;
+  CallerLinks& links_;
+  Intake intake_;
+  DoorState state_ = DoorState::joining;
+  std::map<CallerId, Caller> callers_;
+  std::unordered_map<Digest, CallerId, DigestHash> pending_;
+  std::map<Height, Answers> unattested_;
+  Time ask_for_attestations_at_ = never;
+  bool draining_ = false;
+  std::vector<std::pair<Time, CallerId>> departures_;  // the next at the back
+};
+
+}  // namespace keelhold

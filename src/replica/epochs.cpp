@@ -1,0 +1,112 @@
+#include "replica/epochs.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t early_messages_per_sender = 256;
+constexpr std::size_t early_bytes_per_sender = 2 * limits::lane_bytes;
+constexpr std::size_t early_senders_per_seat = 3;
+
+}  // namespace
+
+std::unique_ptr<Ordering> Epochs::begin(const EpochTerms& terms, Height executed, const std::vector<Tip>& tips) {
+  auto ordering = std::make_unique<Ordering>(process_, outlet_, terms, executed, tips);
+  if (may_vote_ && is_member(*ordering)) ordering->start_voting();
+  return ordering;
+}
+
+void Epochs::follow(const Chain& chain, const std::vector<Tip>& reached) {
+  const Height height = chain.header.height;
+  // A block of the new epoch had 2f + 1 votes, so f + 1 honest replicas can attest the end of the old.
+  const bool is_at_start = height == chain.terms.start && chain.previous_terms;
+  if (current_ && current_->terms().epoch == chain.terms.epoch) {
+    current_->on_executed(height, chain.tips);
+    if (!is_at_start) closing_.reset();
+    return;
+  }
+
+  if (current_) earlier_view_changes_ += current_->views().view().value;
+  closing_.reset();
+  if (is_at_start) {
+    const bool was_there = current_ && current_->terms().epoch == chain.previous_terms->epoch;
+    closing_ = was_there ? std::move(current_) : begin(*chain.previous_terms, height, reached);
+    closing_->on_executed(height, reached);
+    closing_->close();
+  }
+  current_ = begin(chain.terms, height, chain.tips);
+  for (const auto& [sender, early] : std::exchange(early_, {})) {
+    for (const auto& [from, message] : early.messages) {
+      if (process_.now() < from.terms.expires) on_message(from, message);
+    }
+  }
+}
+
+Ordering* Epochs::find(Epoch epoch) const {
+  for (Ordering* ordering : {current_.get(), closing_.get()}) {
+    if (ordering != nullptr && ordering->terms().epoch == epoch) return ordering;
+  }
+  return nullptr;
+}
+
+void Epochs::restore(const OrderingRecord& record) {
+  if (Ordering* ordering = find(epoch_of(record))) ordering->restore(record);
+}
+
+std::vector<OrderingRecord> Epochs::records() const {
+  std::vector<OrderingRecord> records;
+  if (closing_) closing_->append_records(records);
+  current_->append_records(records);
+  return records;
+}
+
+void Epochs::start_voting() {
+  may_vote_ = true;
+  for (Ordering* ordering : {current_.get(), closing_.get()}) {
+    if (ordering != nullptr && is_member(*ordering)) ordering->start_voting();
+  }
+}
+
+void Epochs::on_message(const Lease& from, const OrderingMessage& message) {
+  const Epoch epoch = epoch_of(message);
+  if (Ordering* ordering = find(epoch)) {
+    ordering->on_message(from, message);
+  } else if (current_ && epoch == current_->terms().epoch + 1) {
+    keep_for_later(from, message);
+  }
+}
+
+void Epochs::keep_for_later(const Lease& from, const OrderingMessage& message) {
+  const Seat seat = from.terms.seat;
+  const std::pair sender(seat, from.terms.incarnation);
+  const auto of_seat = std::ranges::count_if(early_, [&](const auto& entry) { return entry.first.first == seat; });
+  if (!early_.contains(sender) && static_cast<std::size_t>(of_seat) >= early_senders_per_seat) return;
+  Early& early = early_[sender];
+  if (early.messages.size() >= early_messages_per_sender || early.bytes >= early_bytes_per_sender) return;
+  early.bytes += encoded_size(message);
+  early.messages.emplace_back(from, message);
+}
+
+std::optional<SignedBallot> Epochs::newest_vote_of(const Lease& lease) const {
+  for (const Ordering* ordering : {current_.get(), closing_.get()}) {
+    if (ordering == nullptr || !ordering->terms().has_member(lease)) continue;
+    if (const auto& vote = ordering->agreement().newest_vote_of(lease.terms.seat)) return vote;
+  }
+  return std::nullopt;
+}
+
+bool Epochs::has_forgotten(const Ballot& own_vote) const {
+  if (const Ordering* ordering = find(own_vote.epoch)) return ordering->agreement().has_forgotten(own_vote);
+  return own_vote.epoch > current_->terms().epoch;
+}
+
+u64 Epochs::view_changes() const {
+  return earlier_view_changes_ + (current_ ? current_->views().view().value : 0);
+}
+
+Time Epochs::poll() {
+  return std::min(closing_ ? closing_->poll() : never, current_->poll());
+}
+
+}  // namespace keelhold

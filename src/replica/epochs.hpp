@@ -1,0 +1,60 @@
+#pragma once
+
+#include "ordering/ordering.hpp"
+#include "recovery/state_machine.hpp"
+
+namespace keelhold {
+
+// Carries ordering across handovers.
+//
+// Replicas do not all reach the end of an epoch at once. One that is ahead keeps voting in the old epoch until
+// the new one has decided a block, since those behind may need its votes to reach the end at all. One that is
+// behind holds on to the new epoch's first messages, so that a handover costs no retransmission.
+class Epochs {
+ public:
+  Epochs(const Process& process, Outlet& outlet) : process_(process), outlet_(outlet) {}
+
+  // After every block, and on taking up a checkpoint. `reached` are the last block's tips in its own epoch.
+  void follow(const Chain& chain, const std::vector<Tip>& reached);
+
+  void restore(const OrderingRecord& record);
+  std::vector<OrderingRecord> records() const;
+
+  // From now on this replica votes in every epoch whose roster names it.
+  void start_voting();
+  bool is_voting() const { return may_vote_ && current_ && is_member(*current_); }
+
+  void on_message(const Lease& from, const OrderingMessage& message);
+
+  // Only once follow() has been called.
+  Ordering& current() const { return *current_; }
+  Ordering* find(Epoch epoch) const;
+
+  // The newest prepare vote of that incarnation that this replica holds.
+  std::optional<SignedBallot> newest_vote_of(const Lease& lease) const;
+  bool has_forgotten(const Ballot& own_vote) const;
+
+  u64 view_changes() const;
+
+  Time poll();
+
+ private:
+  struct Early {
+    std::vector<std::pair<Lease, OrderingMessage>> messages;
+    std::size_t bytes = 0;
+  };
+
+  bool is_member(const Ordering& ordering) const { return ordering.terms().has_member(process_.identity.lease); }
+  std::unique_ptr<Ordering> begin(const EpochTerms& terms, Height executed, const std::vector<Tip>& tips);
+  void keep_for_later(const Lease& from, const OrderingMessage& message);
+
+  const Process& process_;
+  Outlet& outlet_;
+  std::unique_ptr<Ordering> current_;
+  std::unique_ptr<Ordering> closing_;
+  std::map<std::pair<Seat, Incarnation>, Early> early_;
+  bool may_vote_ = false;
+  u64 earlier_view_changes_ = 0;
+};
+
+}  // namespace keelhold

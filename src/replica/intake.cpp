@@ -1,0 +1,112 @@
+#include "replica/intake.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// Checking a signature weighs about as much as carrying this many bytes.
+constexpr std::size_t signature_cost = 1 * kib;
+// Some 28,000 single transfers: enough for any leader change, little enough to clear in a second or so.
+constexpr std::size_t door_share = 32 * mib;
+constexpr std::size_t gateway_share = 2 * mib;
+
+// Past the fair queue it is first come, first served, so little is let past at a time.
+constexpr std::size_t most_checking = 128;
+constexpr std::size_t most_checked_bytes = 2 * limits::batch_bytes;
+constexpr std::size_t requests_per_job = 8;
+constexpr Duration check_gap = 250us;
+
+constexpr std::size_t batch_overhead_bytes = 128;
+
+std::size_t bytes_of(const Intake::Item& item) {
+  return item.cost - signature_cost;
+}
+
+}  // namespace
+
+bool Intake::admit(Sender sender, Request request, const Digest& digest) {
+  const std::size_t cost = encoded_size(request) + signature_cost;
+  if (cost > limits::to_door_bytes + signature_cost) return false;
+  if (const auto* institution = waiting_.find(sender.institution)) {
+    // One share is always left over for an institution that has nothing waiting yet.
+    const std::size_t share = door_share / (waiting_.flow_count() + 1);
+    const std::size_t own = institution->cost_of(sender.gateway);
+    const bool is_full = waiting_.cost() >= 2 * door_share || institution->cost() >= 2 * share;
+    const bool takes_more_than_its_part = institution->cost() >= share && own >= share / institution->flow_count();
+    if (is_full || takes_more_than_its_part || own >= gateway_share) return false;
+  }
+  waiting_.push({std::move(request), digest, cost}, sender.institution, sender.gateway);
+  return true;
+}
+
+void Intake::repack(const std::vector<SharedBatch>& batches) {
+  std::deque<Item> later = std::exchange(ready_, {});
+  for (const SharedBatch& batch : batches) {
+    for (const Request& request : batch->requests) {
+      ready_.push_back({request, request_digest(request), encoded_size(request) + signature_cost});
+      checked_bytes_ += bytes_of(ready_.back());
+    }
+  }
+  std::ranges::move(later, std::back_inserter(ready_));
+}
+
+Time Intake::poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted) {
+  if (!ready_.empty() && lanes.next_batch_at() <= process_.now()) {
+    std::vector<Request> requests;
+    std::size_t bytes = batch_overhead_bytes;
+    for (; !ready_.empty() && bytes + bytes_of(ready_.front()) <= limits::batch_bytes; ready_.pop_front()) {
+      Item& item = ready_.front();
+      checked_bytes_ -= bytes_of(item);
+      if (!is_wanted(item.digest)) continue;
+      bytes += bytes_of(item);
+      requests.push_back(std::move(item.request));
+    }
+    if (!requests.empty()) lanes.add_own(std::move(requests));
+  }
+  return std::min(start_checks(), ready_.empty() ? never : lanes.next_batch_at());
+}
+
+Time Intake::start_checks() {
+  const auto has_room = [&] {
+    return !waiting_.empty() && checking_ < most_checking && checked_bytes_ < most_checked_bytes;
+  };
+  if (!has_room()) return never;
+  if (process_.now() < checks_started_at_ + check_gap) return checks_started_at_ + check_gap;
+  checks_started_at_ = process_.now();
+  while (has_room()) {
+    std::vector<Item> items;
+    for (; has_room() && items.size() < requests_per_job; ++checking_) {
+      checked_bytes_ += bytes_of(items.emplace_back(waiting_.pop()));
+    }
+    check(std::move(items));
+  }
+  return never;
+}
+
+void Intake::check(std::vector<Item> items) {
+  using Checked = std::vector<std::pair<Item, bool>>;
+  process_.runtime.run(
+      Queue::compute,
+      [&cluster = process_.cluster, items = std::move(items)]() mutable {
+        Checked checked;
+        for (Item& item : items) {
+          const bool authentic = is_authentic(cluster, item.request);
+          checked.emplace_back(std::move(item), authentic);
+        }
+        return checked;
+      },
+      [this](Checked checked) {
+        checking_ -= checked.size();
+        for (auto& [item, authentic] : checked) {
+          if (authentic) {
+            ready_.push_back(std::move(item));
+          } else {
+            checked_bytes_ -= bytes_of(item);
+            on_forged_(item.digest);
+          }
+        }
+      });
+}
+
+}  // namespace keelhold

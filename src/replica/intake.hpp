@@ -1,0 +1,48 @@
+#pragma once
+
+#include "ordering/lanes.hpp"
+#include "replica/fair_queue.hpp"
+
+namespace keelhold {
+
+// The way from a door into its lane: wait fairly, have the signature checked, be packed into a batch.
+// Load is shed at the entrance, before any costly work.
+class Intake {
+ public:
+  struct Item {
+    Request request;
+    Digest digest{};
+    std::size_t cost = 0;
+  };
+
+  // Whose share a request is charged to.
+  struct Sender {
+    InstitutionId institution = 0;
+    GatewayId gateway = 0;
+  };
+
+  Intake(const Process& process, std::function<void(const Digest&)> on_forged)
+      : process_(process), on_forged_(std::move(on_forged)) {}
+
+  // False if the sender has had its share.
+  bool admit(Sender sender, Request request, const Digest& digest);
+  // For batches that ended with their epoch. They go first, and need no second check.
+  void repack(const std::vector<SharedBatch>& batches);
+
+  // Skips requests that are no longer wanted.
+  Time poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted);
+
+ private:
+  Time start_checks();
+  void check(std::vector<Item> items);
+
+  const Process& process_;
+  std::function<void(const Digest&)> on_forged_;
+  FairQueue<Item, FairQueue<Item, FifoQueue<Item>>> waiting_;
+  std::size_t checking_ = 0;
+  std::size_t checked_bytes_ = 0;  // being checked, or ready
+  Time checks_started_at_;
+  std::deque<Item> ready_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,203 @@
+#include "replica/replica.hpp"
+
+namespace keelhold {
+namespace {
+
+// A replica that is catching up takes a breath this often, to hear its peers and answer them.
+constexpr u64 blocks_per_poll = 16;
+constexpr u64 operations_per_poll = 4096;
+// Further behind than this, a replica's attestations are of no use to anybody, nor is its door.
+constexpr u64 attests_within_blocks = 32;
+constexpr u64 serves_within_blocks = 256;
+
+}  // namespace
+
+Replica::Replica(const Cluster& cluster, Identity identity, bool first_start, Runtime& runtime, Files& files,
+                 PeerLinks& peers, CallerLinks& callers)
+    : identity_(std::move(identity)),
+      verifier_(cluster),
+      gauge_(cluster, identity_.seat()),
+      process_{cluster, identity_, runtime, verifier_, gauge_},
+      callers_(callers),
+      peers_(cluster, peers),
+      log_(runtime, files),
+      checkpoints_(cluster, runtime, files),
+      archive_(cluster, identity_, runtime, files, peers, callers),
+      epochs_(process_, *this),
+      catch_up_(process_, peers_),
+      attestations_(process_),
+      door_(process_, callers),
+      supplier_(process_, peers_, log_, checkpoints_) {
+  read_disk(first_start);
+}
+
+Time Replica::poll() {
+  if (attestations_.has_diverged()) {
+    process_.runtime.halt({"f + 1 other seats attest another state than this replica's"});
+    return never;
+  }
+  Time wake = never;
+  if (state_) {
+    consider_voting();
+    wake = order_and_execute();
+    wake = std::min(wake, catch_up_.poll());
+    if (const auto overdue = door_.send_answers(attestations_)) peers_.send_to_all(FetchAttestations{*overdue});
+    wake = std::min(wake, log_.poll());
+  }
+  if (beat_at_ <= process_.now()) on_beat();
+  door_.set_state(door_state());
+  return std::min({wake, beat_at_, transfer_state(), door_.poll(), supplier_.poll(), archive_.poll()});
+}
+
+Time Replica::order_and_execute() {
+  const Height first = state_->height();
+  const Position first_entry = state_->chain().header.journal_size;
+  while (true) {
+    Time wake = epochs_.is_voting() ? door_.take_requests(epochs_.current().lanes()) : never;
+    wake = std::min(wake, epochs_.poll());
+    // Executing a block may allow another vote, or another batch.
+    if (!execute_next()) return wake;
+    if (state_->height() >= first + blocks_per_poll ||
+        state_->chain().header.journal_size >= first_entry + operations_per_poll) {
+      epochs_.poll();
+      return process_.now();
+    }
+  }
+}
+
+bool Replica::execute_next() {
+  const Block* decided = catch_up_.decided(state_->height() + 1);
+  if (decided == nullptr || log_.is_congested() || checkpoints_.is_congested()) return false;
+  auto batches = gather(*decided);
+  if (!batches) return false;
+
+  const Block block = *decided;
+  Execution execution = apply(block, *batches);
+  const Chain& chain = state_->chain();
+  attestations_.on_executed(chain.header, block, log_.append(ExecutedBlock{block, std::move(*batches)}));
+  if (execution.ends_epoch || peers_.executed() <= block.height + attests_within_blocks) {
+    peers_.send_to_all(attestations_.attestation(block.height));
+  }
+  door_.on_executed(block.height, execution);
+  executed_at_ = process_.now();
+
+  if (execution.ends_epoch) {
+    if (epochs_.is_voting()) door_.on_lane_ended(epochs_.current().lanes().unexecuted_own());
+    process_.runtime.info("epoch {} begins after block {}, led by seat {}", chain.terms.epoch, block.height,
+                          chain.terms.first_leader);
+  }
+  epochs_.follow(chain, execution.tips);
+  catch_up_.on_executed(block.height, chain.terms.epoch);
+  if (execution.is_checkpoint) start_log_file();
+  return true;
+}
+
+std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
+  Lanes& lanes = epochs_.current().lanes();
+  auto batches = state_->gather(block, [&](Seat lane, const Tip& tip) {
+    const HashedBatch* found = lanes.find(lane, tip);
+    return found != nullptr ? found : catch_up_.find(tip);
+  });
+  if (batches) return batches;
+
+  catch_up_.on_batches_missing();
+  if (peers_.executed() > block.height + attests_within_blocks) return std::nullopt;
+  // Asking for later blocks' batches too keeps a replica that some lane leaves out one round trip behind,
+  // rather than one for each block.
+  for (Height height = block.height; height < block.height + attests_within_blocks; ++height) {
+    const Block* later = catch_up_.decided(height);
+    if (later == nullptr || later->epoch != block.epoch) break;
+    lanes.on_decided(*later);
+  }
+  lanes.fill_gaps();
+  return std::nullopt;
+}
+
+// What happens to a block alike when it is new and when it is replayed from the log.
+Execution Replica::apply(const Block& block, const std::vector<SharedBatch>& batches) {
+  Execution execution = state_->execute(block, batches);
+  for (SealedSegment& segment : state_->ledger().journal().take_sealed()) archive_.on_sealed(std::move(segment));
+  if (execution.is_checkpoint) checkpoints_.save(block.height, state_->snapshot());
+  return execution;
+}
+
+void Replica::start_log_file() {
+  const LogStart start{process_.cluster.id(), identity_.seat(), identity_.incarnation(), state_->height(),
+                       memory_ == Memory::lost};
+  log_.start_file(start, epochs_.records());
+}
+
+void Replica::on_beat() {
+  const Time now = process_.now();
+  beat_at_ = now + beat;
+  peers_.send_to_all(standing());
+  if (!state_) return;
+  if (memory_ == Memory::in_doubt) peers_.send_to_all(RecallVote{});
+  // While nothing happens, the last header must stay attested under whatever leases are live.
+  if (executed_at_ + 4 * beat <= now) {
+    executed_at_ = now;
+    peers_.send_to_all(attestations_.attestation(state_->height()));
+  }
+  log_.drop_through(checkpoints_.prune(supplier_.in_use()));
+}
+
+Standing Replica::standing() const {
+  return {process_.now(), state_ ? std::optional(state_->height()) : std::nullopt, checkpoints_.names()};
+}
+
+void Replica::send(const EpochTerms& terms, Seat member, OrderingMessage message) {
+  peers_.send_where([&](const Lease& lease) { return lease.terms.seat == member && terms.has_member(lease); },
+                    std::move(message));
+}
+
+void Replica::send_to_members(const EpochTerms& terms, OrderingMessage message) {
+  peers_.send_where([&](const Lease& lease) { return terms.has_member(lease); }, std::move(message));
+}
+
+void Replica::on_equivocation(const Equivocation& proof) {
+  if (!evidence_.add(verifier_, proof)) return;
+  process_.runtime.warn("seat {} prepared two blocks for height {}", proof.first.endorsement.seat(),
+                        proof.first.ballot.height);
+  peers_.send_to_all(proof);
+}
+
+ReplicaPhase Replica::phase() const {
+  if (state_ && state_->chain().terms.roster[identity_.seat()] > identity_.incarnation()) {
+    return ReplicaPhase::retired;
+  }
+  if (memory_ == Memory::lost) return ReplicaPhase::unfit;
+  if (!state_) return ReplicaPhase::fetching;
+  if (epochs_.is_voting()) return ReplicaPhase::voting;
+  return caught_up_ ? ReplicaPhase::ready : ReplicaPhase::catching_up;
+}
+
+DoorState Replica::door_state() const {
+  const ReplicaPhase now = phase();
+  if (now == ReplicaPhase::retired || now == ReplicaPhase::unfit) return DoorState::closed;
+  const bool serves = now == ReplicaPhase::voting && peers_.executed() <= state_->height() + serves_within_blocks;
+  return serves ? DoorState::open : DoorState::joining;
+}
+
+ReplicaReport Replica::report() const {
+  ReplicaReport report{
+      .phase = phase(),
+      .pieces_fetched = transfer_ ? transfer_->pieces_fetched() : 0,
+      .pieces_total = transfer_ ? transfer_->pieces_total() : 0,
+      .callers = static_cast<u32>(door_.caller_count()),
+      .view_changes = epochs_.view_changes(),
+      .first_vote = first_vote_,
+      .archive = archive_.report(),
+      .evidence = evidence_.all(),
+  };
+  if (!state_) return report;
+  const Ordering& ordering = epochs_.current();
+  report.epoch = ordering.terms().epoch;
+  report.view = ordering.views().view();
+  report.leader = ordering.views().leader();
+  report.leader_bound = ordering.leader_bound();
+  report.executed = state_->height();
+  report.journal_size = state_->chain().header.journal_size;
+  return report;
+}
+
+}  // namespace keelhold

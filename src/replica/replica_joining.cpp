@@ -1,0 +1,155 @@
+// From a disk in any condition to the first vote.
+//
+// State can always be fetched again. Votes cannot: a replica that may have forgotten one never votes again in
+// this incarnation. It still follows and attests, and its warden replaces it.
+
+#include "protocol/limits.hpp"
+#include "replica/replica.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr u64 caught_up_within_blocks = 2 * limits::pipeline_depth;
+constexpr Duration least_wait_before_transfer = 300ms;
+// If the blocks that peers claim cannot be had, one of those peers lies, and this replica's vote is needed.
+constexpr Duration longest_wait_to_catch_up = 2s;
+
+}  // namespace
+
+void Replica::read_disk(bool first_start) {
+  state_ = checkpoints_.read();
+  const auto votes = log_.read();
+  if (state_) {
+    archive_.on_state(state_->ledger());
+    attestations_.restart_at(state_->chain().header);
+    replay_log();
+    take_up_state();
+  }
+
+  const auto trouble = [&]() -> std::optional<std::string> {
+    if (!votes) return votes.error().message;
+    const LogStart& start = votes->start;
+    if (start.cluster != process_.cluster.id() || start.seat != identity_.seat() ||
+        start.incarnation != identity_.incarnation()) {
+      return "the log is another replica's";
+    }
+    if (start.unfit) return "it was found so before";
+    if (!state_ || state_->height() < start.executed) return "the state that its votes refer to is gone";
+    return std::nullopt;
+  }();
+  if (first_start) {
+    memory_ = Memory::whole;
+  } else if (trouble) {
+    return lose_memory(*trouble);
+  }
+  if (!state_) return;
+  if (!trouble) {
+    for (const OrderingRecord& record : votes->records) epochs_.restore(record);
+  }
+  start_log_file();
+  state_logged_ = log_.last_mark();
+  process_.runtime.info("resumes at block {} in epoch {}", state_->height(), state_->chain().terms.epoch);
+}
+
+void Replica::replay_log() {
+  while (const Log::StoredBlock* stored = log_.find(state_->height() + 1)) {
+    const auto executed = stored->read();
+    if (!executed) return;
+    std::map<Digest, HashedBatch> logged;
+    for (const SharedBatch& batch : executed->batches) {
+      HashedBatch hashed = HashedBatch::from(batch);
+      logged.try_emplace(hashed.digest, hashed);
+    }
+    const auto batches = state_->gather(executed->block, [&](Seat /*lane*/, const Tip& tip) {
+      const auto found = logged.find(tip.digest);
+      return found != logged.end() ? &found->second : nullptr;
+    });
+    if (!batches) return;
+    apply(executed->block, *batches);
+    attestations_.on_executed(state_->chain().header, executed->block, 0);
+  }
+}
+
+void Replica::take_up_state() {
+  const Chain& chain = state_->chain();
+  log_.forget_blocks_unless_they_reach(state_->height());
+  epochs_.follow(chain, chain.tips);
+  catch_up_.on_executed(state_->height(), chain.terms.epoch);
+}
+
+void Replica::lose_memory(std::string_view reason) {
+  process_.runtime.warn("unfit to vote until replaced: {}", reason);
+  memory_ = Memory::lost;
+  if (state_) start_log_file();
+}
+
+void Replica::on_recalled_vote(const Peer& peer, const RecalledVote& recalled) {
+  if (memory_ != Memory::in_doubt || !state_ || peer.lease.terms.seat == identity_.seat()) return;
+  if (const auto& vote = recalled.vote) {
+    const LeaseTerms& voter = vote->endorsement.lease.terms;
+    const bool is_own = voter.seat == identity_.seat() && voter.incarnation == identity_.incarnation();
+    if (is_own && epochs_.has_forgotten(vote->ballot) &&
+        verifier_.is_genuine(vote->endorsement, digest_of(vote->ballot))) {
+      return lose_memory("a peer holds a vote that the log lacks");
+    }
+  }
+  recalled_by_.insert(peer.lease.terms.seat);
+  // No block can be decided without this many others anyway.
+  if (recalled_by_.size() + 1 >= process_.cluster.quorum()) memory_ = Memory::whole;
+}
+
+void Replica::consider_voting() {
+  if (!caught_up_ && memory_ == Memory::whole && log_.is_synced(state_logged_) && !transfer_ && !installing_) {
+    const bool is_near = peers_.executed() <= state_->height() + caught_up_within_blocks;
+    caught_up_ = is_near || catch_up_.stuck_for() > longest_wait_to_catch_up;
+    if (caught_up_) epochs_.start_voting();
+  }
+  if (!epochs_.is_voting()) return;
+  if (!first_vote_) {
+    first_vote_ = process_.now();
+    process_.runtime.info("votes from block {} on", state_->height() + 1);
+  }
+  Ordering& ordering = epochs_.current();
+  const Seat leader = ordering.views().leader();
+  if (evidence_.accuses(leader, ordering.terms().roster[leader])) ordering.complain();
+}
+
+// Blocks are cheaper than a checkpoint, so a replica that has state turns to this only when they do not come.
+Time Replica::transfer_state() {
+  if (installing_) return never;
+  const bool needs_state = !state_ || catch_up_.stuck_for() > least_wait_before_transfer + 10 * gauge_.delay();
+  if (transfer_ && state_ && (!needs_state || transfer_->target().height <= state_->height())) transfer_.reset();
+  if (needs_state && (!transfer_ || transfer_->is_stalled())) {
+    const auto newest = peers_.newest_checkpoint();
+    if (newest && (!state_ || newest->height > state_->height())) {
+      process_.runtime.info("fetches checkpoint {}", newest->height);
+      if (!transfer_) transfer_.emplace(process_, peers_);
+      transfer_->aim_at(*newest);
+    } else if (state_) {
+      transfer_.reset();
+    }
+  }
+  if (!transfer_) return never;
+  if (!transfer_->is_complete()) return transfer_->poll();
+
+  installing_ = true;
+  checkpoints_.install(transfer_->target().height, transfer_->take_pages(),
+                       [this](StateMachine state) { on_installed(std::move(state)); });
+  return never;
+}
+
+void Replica::on_installed(StateMachine state) {
+  installing_ = false;
+  transfer_.reset();
+  if (state_ && state.height() <= state_->height()) return;
+  state_ = std::move(state);
+  process_.runtime.info("installed checkpoint {}", state_->height());
+  archive_.on_state(state_->ledger());
+  attestations_.restart_at(state_->chain().header);
+  door_.refuse_pending();
+  take_up_state();
+  start_log_file();
+  state_logged_ = log_.last_mark();
+}
+
+}  // namespace keelhold

@@ -1,0 +1,164 @@
+// Hands each message to the part that it concerns.
+
+#include "base/overloaded.hpp"
+#include "replica/replica.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t checkpoints_per_standing = 8;
+constexpr u64 attestations_per_reply = 32;
+constexpr Duration longest_echo = 10s;
+constexpr Duration door_standing_lasts = 2ms;
+
+}  // namespace
+
+void Replica::on_peer_up(PeerId peer, const Lease& lease) {
+  archive_.on_peer_up(peer, lease);
+  if (lease.terms.role != Role::replica) return;
+  peers_.add(peer, lease);
+  peers_.send(peer, standing());
+  for (const Equivocation& proof : evidence_.all()) peers_.send(peer, proof);
+  if (!state_) return;
+  peers_.send(peer, attestations_.attestation(state_->height()));
+  if (memory_ == Memory::in_doubt) peers_.send(peer, RecallVote{});
+}
+
+void Replica::on_peer_down(PeerId peer) {
+  archive_.on_peer_down(peer);
+  peers_.remove(peer);
+}
+
+void Replica::on_peer_message(PeerId from, PeerMessage message) {
+  if (const auto* history = std::get_if<HistoryMessage>(&message)) return archive_.on_message(from, *history);
+  Peer* peer = peers_.find(from);
+  if (peer == nullptr || peer->lease.terms.expires <= process_.now()) return;
+  std::visit(Overloaded{
+                 [&](const Equivocation& proof) { on_equivocation(proof); },
+                 [](const HistoryMessage& /*taken above*/) {},
+                 [&](const auto& family) { on_message(from, *peer, family); },
+             },
+             message);
+}
+
+void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message) {
+  if (const auto* fetch = std::get_if<FetchBatches>(&message)) return on_fetch_batches(from, peer, *fetch);
+  epochs_.on_message(peer.lease, message);
+}
+
+void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message) {
+  std::visit(Overloaded{
+                 [&](const Attestation& attestation) { on_attestation(peer, attestation); },
+                 [&](const Standing& standing) { on_standing(from, peer, standing); },
+                 [&](const Echo& echo) { on_echo(peer, echo); },
+                 [&](const FetchAttestations& fetch) { on_fetch_attestations(from, peer, fetch); },
+                 [&](const Blocks& reply) {
+                   if (!state_ || reply.blocks.size() > CatchUp::blocks_per_reply) return;
+                   for (const Block& block : reply.blocks) catch_up_.on_claim(peer.lease, block);
+                 },
+                 [&](const Contents& contents) { catch_up_.on_contents(from, contents); },
+                 [&](const Manifest& manifest) {
+                   if (transfer_ && !installing_) transfer_->on_manifest(manifest);
+                 },
+                 [&](const Piece& piece) {
+                   if (transfer_ && !installing_) transfer_->on_piece(from, piece);
+                 },
+                 [&](const RecallVote& /*recall*/) {
+                   peers_.send(from, RecalledVote{epochs_.newest_vote_of(peer.lease)});
+                 },
+                 [&](const RecalledVote& recalled) { on_recalled_vote(peer, recalled); },
+                 [&](const auto& fetch) { supplier_.on_fetch(from, peer.lease, fetch); },
+             },
+             message);
+}
+
+void Replica::on_attestation(Peer& peer, const Attestation& attestation) {
+  peer.executed = std::max(peer.executed.value_or(Height{}), attestation.header.height);
+  if (!state_) return;
+  attestations_.on_attestation(peer.lease, attestation);
+  // The header of a checkpoint comes with an empty block, of height 0.
+  catch_up_.on_claim(peer.lease, attestation.block);
+}
+
+void Replica::on_standing(PeerId from, Peer& peer, const Standing& standing) {
+  if (standing.checkpoints.size() > checkpoints_per_standing) return;
+  peer.executed = std::max(peer.executed, standing.executed);
+  peer.checkpoints = standing.checkpoints;
+  peers_.send(from, Echo{standing.sent, log_.sync_time()});
+}
+
+void Replica::on_echo(const Peer& peer, const Echo& echo) {
+  const Time now = process_.now();
+  const Seat seat = peer.lease.terms.seat;
+  if (echo.sent > now || echo.sent < now - longest_echo || seat == identity_.seat()) return;
+  // A successor that is busy catching up says nothing about how fast its seat votes.
+  if (state_ && !state_->chain().terms.has_member(peer.lease)) return;
+  gauge_.on_sample(seat, now - echo.sent + std::clamp<Duration>(echo.sync_time, 0s, longest_echo));
+}
+
+void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch) {
+  Ordering* ordering = epochs_.find(fetch.epoch);
+  if (ordering == nullptr || !supplier_.may_serve(peer.lease)) return;
+  std::size_t bytes = 0;
+  for (const HashedBatch& found : ordering->lanes().on_fetch(fetch)) {
+    peers_.send(from, found.batch);
+    bytes += found.bytes;
+  }
+  supplier_.charge(peer.lease, bytes);
+}
+
+void Replica::on_fetch_attestations(PeerId from, const Peer& peer, const FetchAttestations& fetch) {
+  if (!state_ || fetch.first > attestations_.newest() || !supplier_.may_serve(peer.lease)) return;
+  const Height last = std::min(attestations_.newest(), fetch.first + (attestations_per_reply - 1));
+  for (Height height = std::max(fetch.first, attestations_.oldest()); height <= last; ++height) {
+    peers_.send(from, attestations_.attestation(height));
+    supplier_.charge(peer.lease, 0);
+  }
+}
+
+void Replica::on_caller_message(CallerId caller, ToDoor message) {
+  const Ledger* ledger = state_ ? &state_->ledger() : nullptr;
+  const auto institution_of = [&](GatewayId gateway) {
+    return ledger != nullptr ? door_.institution_of(caller, gateway, *ledger) : std::nullopt;
+  };
+  std::visit(Overloaded{
+                 [&](Submit& submit) { door_.on_submit(caller, std::move(submit.request), ledger); },
+                 [&](Probe& probe) { on_probe(caller, probe); },
+                 [&](WalkAccount& query) {
+                   const auto institution = institution_of(query.gateway);
+                   if (institution && institution == ledger->owner(query.account)) {
+                     return archive_.on_query(caller, query);
+                   }
+                   callers_.send(caller, Entries{query.query});
+                 },
+                 [&](FindVerdict& query) {
+                   if (institution_of(query.gateway)) return archive_.on_query(caller, query);
+                   callers_.send(caller, Entries{query.query});
+                 },
+                 [&](ReadJournal& query) {
+                   if (state_ && door_.is_operator(caller)) return archive_.on_query(caller, query);
+                   callers_.send(caller, JournalRun{query.query, query.start});
+                 },
+             },
+             message);
+}
+
+void Replica::on_probe(CallerId caller, const Probe& probe) {
+  const Time now = process_.now();
+  if (!door_standing_ || door_standing_->first + door_standing_lasts <= now) {
+    DoorStanding standing{
+        .leader = state_ ? epochs_.current().views().leader() : Seat{0},
+        .attested = attestations_.newest_attested(),
+        .synced = attestations_.newest_synced([this](LogMark mark) { return log_.is_synced(mark); }),
+        .evidence = evidence_.all(),
+    };
+    for (const auto& [id, peer] : peers_.all()) standing.replicas.push_back(peer.lease);
+    door_standing_.emplace(now, std::move(standing));
+  }
+  DoorStanding reply = door_standing_->second;
+  reply.query = probe.query;
+  reply.state = door_.state_for(caller);
+  callers_.send(caller, std::move(reply));
+}
+
+}  // namespace keelhold
