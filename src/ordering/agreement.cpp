@@ -40,7 +40,8 @@ void Agreement::append_records(std::vector<OrderingRecord>& records) const {
 }
 
 bool Agreement::in_window(Height height) const {
-  return height > context_.terms.start && height > executed_ - window_below && height <= executed_ + window_above;
+  return height > context_.terms.start && height > executed_ - window_below &&
+         height <= executed_ + window_above;
 }
 
 Agreement::Slot& Agreement::slot_at(Height height) {
@@ -119,7 +120,8 @@ void Agreement::note_newest(const SignedBallot& vote) {
 void Agreement::on_commit(const Lease& from, const Commit& commit) {
   if (!in_window(commit.ballot.height)) return;
   auto& known = slot_at(commit.ballot.height).commits[from.terms.seat];
-  if (!known || known->ballot.view <= commit.ballot.view) known = CommitVote{commit.ballot, from.terms.expires};
+  if (!known || known->ballot.view <= commit.ballot.view)
+    known = CommitVote{commit.ballot, from.terms.expires};
 }
 
 void Agreement::on_shown_vote(const SignedBallot& vote) {
@@ -167,7 +169,8 @@ void Agreement::try_prepare(Slot& slot, Round& round) {
   }
   if (!context_.outlet.is_synced(round.vote_logged)) return;
   round.prepare_sent = true;
-  slot.prepares[context_.seat()] = PrepareVote{{round.ballot, context_.endorse(digest_of(round.ballot))}, true};
+  slot.prepares[context_.seat()] =
+      PrepareVote{{round.ballot, context_.endorse(digest_of(round.ballot))}, true};
   send_prepare(slot, round);
 }
 
@@ -189,7 +192,8 @@ void Agreement::try_lock(Slot& slot, Round& round) {
     const std::size_t quorum = context_.cluster.quorum();
     if (static_cast<std::size_t>(std::ranges::count_if(slot.prepares, counts)) < quorum) return;
 
-    // A lock must convince others, so its signatures are checked: the own vote is free, then as few as will do.
+    // A lock must convince others, so its signatures are checked: the own vote is free, then as few as will
+    // do.
     Lock lock{view_, round.block};
     const Digest subject = digest_of(round.ballot);
     for (std::size_t step = 0; step < slot.prepares.size() && lock.prepares.size() < quorum; ++step) {
@@ -220,8 +224,9 @@ void Agreement::keep_lock(const Lock& lock) {
 
 void Agreement::try_decide(Slot& slot, const Round& round) {
   const Time now = context_.now();
-  const auto commits = std::ranges::count_if(
-      slot.commits, [&](const auto& vote) { return vote && vote->ballot == round.ballot && now < vote->expires; });
+  const auto commits = std::ranges::count_if(slot.commits, [&](const auto& vote) {
+    return vote && vote->ballot == round.ballot && now < vote->expires;
+  });
   if (static_cast<std::size_t>(commits) < context_.cluster.quorum()) return;
   slot.decided = round.block;
   context_.outlet.on_decided(round.block);

@@ -17,7 +17,8 @@ struct EpochTerms {
 
   bool has_member(const Lease& lease) const {
     const LeaseTerms& terms = lease.terms;
-    return terms.role == Role::replica && terms.seat < roster.size() && roster[terms.seat] == terms.incarnation;
+    return terms.role == Role::replica && terms.seat < roster.size() &&
+           roster[terms.seat] == terms.incarnation;
   }
 
   Seat leader_of(View view) const {

@@ -27,8 +27,8 @@ Tip certified_tip(const Summaries& summaries, Seat lane, std::size_t quorum) {
       const Digest* digest = digest_at(summaries[first]->summary.lanes[lane], number);
       if (digest == nullptr) continue;
       const Tip tip{number, *digest};
-      const auto support =
-          std::ranges::count_if(summaries, [&](const auto& one) { return lists(one->summary.lanes[lane], tip); });
+      const auto support = std::ranges::count_if(
+          summaries, [&](const auto& one) { return lists(one->summary.lanes[lane], tip); });
       if (static_cast<std::size_t>(support) >= quorum) return tip;
     }
   }
@@ -38,7 +38,8 @@ Tip certified_tip(const Summaries& summaries, Seat lane, std::size_t quorum) {
 }  // namespace
 
 bool is_well_formed(const Cluster& cluster, const Summary& summary) {
-  return summary.lanes.size() == cluster.seats() && std::ranges::all_of(summary.lanes, [](const Holding& lane) {
+  return summary.lanes.size() == cluster.seats() &&
+         std::ranges::all_of(summary.lanes, [](const Holding& lane) {
            return lane.first >= 1 && lane.first < highest_batch_number &&
                   lane.digests.size() <= limits::lane_batches;
          });
@@ -51,7 +52,8 @@ bool lists(const Holding& holding, const Tip& tip) {
 
 std::vector<Tip> certified_tips(const Cluster& cluster, const Summaries& summaries) {
   std::vector<Tip> tips(cluster.seats());
-  for (Seat lane = 0; lane < cluster.seats(); ++lane) tips[lane] = certified_tip(summaries, lane, cluster.quorum());
+  for (Seat lane = 0; lane < cluster.seats(); ++lane)
+    tips[lane] = certified_tip(summaries, lane, cluster.quorum());
   return tips;
 }
 

@@ -46,8 +46,8 @@ void Lanes::add_own(std::vector<Request> requests) {
   Lane& own = lanes_[context_.seat()];
   const Tip end = own.end();
   last_batch_at_ = context_.now();
-  own.restore(HashedBatch::from(std::make_shared<const Batch>(
-                  Batch{context_.terms.epoch, context_.seat(), end.number + 1, end.digest, std::move(requests)})),
+  own.restore(HashedBatch::from(std::make_shared<const Batch>(Batch{
+                  context_.terms.epoch, context_.seat(), end.number + 1, end.digest, std::move(requests)})),
               last_batch_at_);
   *own.held().at(end.number + 1).trust = Lane::Trust::authentic;
 }
@@ -62,7 +62,8 @@ void Lanes::on_batch(const Lease& from, const SharedBatch& batch) {
   if (batch->lane >= lanes_.size() || batch->requests.empty()) return;
   Lane& lane = lanes_[batch->lane];
   const bool from_owner = from.terms.seat == batch->lane && context_.terms.has_member(from);
-  if (lane.could_use(batch->number, from_owner)) lane.offer(HashedBatch::from(batch), from_owner, context_.now());
+  if (lane.could_use(batch->number, from_owner))
+    lane.offer(HashedBatch::from(batch), from_owner, context_.now());
 }
 
 std::vector<HashedBatch> Lanes::on_fetch(const FetchBatches& fetch) const {
@@ -188,7 +189,8 @@ void Lanes::check_signatures(Lane::Held& held) {
   for (std::size_t first = 0; first < count; first += requests_per_job) {
     context_.runtime.run(
         Queue::compute,
-        [&cluster = context_.cluster, batch = held.batch, first, size = std::min(requests_per_job, count - first)] {
+        [&cluster = context_.cluster, batch = held.batch, first,
+         size = std::min(requests_per_job, count - first)] {
           return std::ranges::all_of(std::span(batch->requests).subspan(first, size),
                                      [&](const Request& request) { return is_authentic(cluster, request); });
         },
@@ -223,7 +225,8 @@ Time Lanes::summarise() {
   std::vector<Tip> ends(lanes_.size());
   for (Seat lane = 0; lane < lanes_.size(); ++lane) {
     const Holding& holding = summary.lanes.emplace_back(holding_of(lanes_[lane]));
-    if (!holding.digests.empty()) ends[lane] = {holding.first + holding.digests.size() - 1, holding.digests.back()};
+    if (!holding.digests.empty())
+      ends[lane] = {holding.first + holding.digests.size() - 1, holding.digests.back()};
   }
   const Time due = last_summary_at_ + (advances(ends, vouched_) ? summary_gap : beat);
   if (now < due) return due;
@@ -257,7 +260,8 @@ void Lanes::resend_own() {
     const Summary* summary = summaries_.newest(seat);
     if (seat == own || summary == nullptr || summaries_.heard_at(seat) + 4 * beat < now) continue;
     const u64 lacks = summary->lanes[own].first + summary->lanes[own].digests.size();
-    for (auto next = held.lower_bound(lacks); next != held.end() && next->first <= own_sent_a_beat_ago_; ++next) {
+    for (auto next = held.lower_bound(lacks); next != held.end() && next->first <= own_sent_a_beat_ago_;
+         ++next) {
       context_.send(seat, next->second.batch);
     }
   }

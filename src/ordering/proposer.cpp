@@ -27,7 +27,8 @@ Time Proposer::poll(View view) {
   const auto height = agreement_.next_height();
   if (!height) return never;
   // A block takes about two round trips. Spread over that, the pipeline never fills in a burst.
-  const Duration gap = std::max<Duration>(least_block_gap, 2 * context_.gauge.delay() / limits::pipeline_depth);
+  const Duration gap =
+      std::max<Duration>(least_block_gap, 2 * context_.gauge.delay() / limits::pipeline_depth);
   if (context_.now() < proposed_at_ + gap) return proposed_at_ + gap;
 
   raise_tips(proposed_, agreement_.decided_tips());
@@ -53,7 +54,8 @@ bool Proposer::propose_from_reminder(Height height) {
   for (std::size_t step = 0; step < reminders_.size(); ++step) {
     last_reminder_ = static_cast<Seat>((last_reminder_ + 1U) % reminders_.size());
     Summaries certificate = std::exchange(reminders_[last_reminder_], {});
-    if (summaries_.is_presentable_certificate(certificate) && propose(height, std::move(certificate))) return true;
+    if (summaries_.is_presentable_certificate(certificate) && propose(height, std::move(certificate)))
+      return true;
   }
   return false;
 }

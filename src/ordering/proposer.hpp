@@ -10,7 +10,10 @@ namespace keelhold {
 class Proposer {
  public:
   Proposer(const Context& context, SummaryTable& summaries, Agreement& agreement)
-      : context_(context), summaries_(summaries), agreement_(agreement), reminders_(context.cluster.seats()) {}
+      : context_(context),
+        summaries_(summaries),
+        agreement_(agreement),
+        reminders_(context.cluster.seats()) {}
 
   // The block is the one that its certificate dictates, so a faulty leader chooses neither tips nor time.
   bool is_justified(const Proposal& proposal) const;

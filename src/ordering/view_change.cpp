@@ -8,7 +8,8 @@ namespace keelhold {
 namespace {
 
 bool is_valid(const Context& context, const Lock& lock) {
-  if (lock.block.epoch != context.terms.epoch || lock.prepares.size() != context.cluster.quorum()) return false;
+  if (lock.block.epoch != context.terms.epoch || lock.prepares.size() != context.cluster.quorum())
+    return false;
   const Digest subject = digest_of(ballot_of(lock.view, lock.block));
   std::size_t lowest_unused = 0;
   for (const Endorsement& prepare : lock.prepares) {
@@ -30,8 +31,9 @@ bool is_valid(const Context& context, const SignedViewChange& signed_change) {
   return change.epoch == context.terms.epoch && change.locks.size() <= limits::pipeline_depth &&
          context.terms.has_member(signed_change.endorsement.lease) &&
          context.verifier.is_genuine(signed_change.endorsement, digest_of(change)) &&
-         std::ranges::all_of(change.locks,
-                             [&](const Lock& lock) { return lock.view <= change.view && is_valid(context, lock); });
+         std::ranges::all_of(change.locks, [&](const Lock& lock) {
+           return lock.view <= change.view && is_valid(context, lock);
+         });
 }
 
 bool is_valid(const Context& context, const NewView& new_view) {

@@ -87,7 +87,8 @@ void Views::try_new_view() {
   if (static_cast<std::size_t>(std::ranges::count_if(members_, is_for_this_view)) < quorum) return;
   NewView new_view{context_.terms.epoch, view_};
   for (const Member& member : members_) {
-    if (is_for_this_view(member) && new_view.changes.size() < quorum) new_view.changes.push_back(*member.change);
+    if (is_for_this_view(member) && new_view.changes.size() < quorum)
+      new_view.changes.push_back(*member.change);
   }
   context_.broadcast(new_view);
   start(new_view);

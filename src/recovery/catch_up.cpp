@@ -29,8 +29,8 @@ void CatchUp::on_claim(const Lease& from, const Block& block) {
   claims[from.terms.seat] = {digest, from.terms.expires};
   // Only live leases count, or an attacker could gather f + 1 claims by taking one seat after another.
   const Time now = process_.now();
-  const auto agreeing =
-      std::ranges::count_if(claims, [&](const Claim& claim) { return claim.block == digest && now < claim.expires; });
+  const auto agreeing = std::ranges::count_if(
+      claims, [&](const Claim& claim) { return claim.block == digest && now < claim.expires; });
   if (static_cast<std::size_t>(agreeing) >= process_.cluster.weak_quorum()) on_decided(block);
 }
 

@@ -50,7 +50,8 @@ Expected<CheckpointFile> CheckpointFile::open(Files& files, Height height) {
   KEELHOLD_TRY(length);
   if (*length > index_end || *length > largest_index_bytes) return failure("its index is damaged");
   auto index = (*file)->read(index_end - *length, *length).and_then(decode<Index>);
-  if (!index || index->manifest.height != height || index->manifest.pieces.size() != index->piece_ends.size()) {
+  if (!index || index->manifest.height != height ||
+      index->manifest.pieces.size() != index->piece_ends.size()) {
     return failure("its index is damaged");
   }
   return CheckpointFile(std::move(*file), std::move(*index));

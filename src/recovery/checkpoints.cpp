@@ -49,7 +49,8 @@ void Checkpoints::install(Height height, Snapshot pages, std::function<void(Stat
   using Installed = std::pair<StateMachine, CheckpointFile>;
   runtime_.run(
       Queue::bulk_write,
-      [&cluster = cluster_, &files = files_, height, pages = std::move(pages)]() mutable -> Expected<Installed> {
+      [&cluster = cluster_, &files = files_, height,
+       pages = std::move(pages)]() mutable -> Expected<Installed> {
         const Snapshot taken = std::exchange(pages, {});
         auto state = StateMachine::restore(cluster, taken);
         KEELHOLD_TRY(state);

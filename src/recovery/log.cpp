@@ -121,7 +121,8 @@ Time Log::poll() {
 void Log::write_next() {
   writing_ = true;
   runtime_.run(
-      Queue::log, [&files = files_, write = writes_.front()] { return write_frame(files, *write->handle, write->frame); },
+      Queue::log,
+      [&files = files_, write = writes_.front()] { return write_frame(files, *write->handle, write->frame); },
       [this, started = runtime_.now()](const Expected<>& written) {
         // After a failed sync nobody can say what the disk holds, so there is no second try.
         if (!written) return runtime_.halt({"cannot write the log: " + written.error().message});

@@ -41,7 +41,8 @@ bool was_followed(File& file, u64 salt, u64 bad_offset, u64 file_size) {
     const auto last = bytes->end() - sizeof(u64);
     for (auto found = bytes->begin(); (found = std::search(found, last, searcher)) != last; ++found) {
       const auto index = static_cast<std::size_t>(found - bytes->begin());
-      if (*decode<u64>(ByteView(*bytes).subspan(index + sizeof(u64), sizeof(u64))) == start + index) return true;
+      if (*decode<u64>(ByteView(*bytes).subspan(index + sizeof(u64), sizeof(u64))) == start + index)
+        return true;
     }
   }
   return false;

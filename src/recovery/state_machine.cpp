@@ -16,14 +16,18 @@ bool is_sound(const Cluster& cluster, const EpochTerms& terms) {
 }
 
 bool is_sound(const Cluster& cluster, const Chain& chain) {
-  const auto is_date = [](Time time) { return static_cast<u64>(time.time_since_epoch().count()) < largest_count; };
-  return is_sound(cluster, chain.terms) && (!chain.previous_terms || is_sound(cluster, *chain.previous_terms)) &&
+  const auto is_date = [](Time time) {
+    return static_cast<u64>(time.time_since_epoch().count()) < largest_count;
+  };
+  return is_sound(cluster, chain.terms) &&
+         (!chain.previous_terms || is_sound(cluster, *chain.previous_terms)) &&
          chain.header.roster == chain.terms.roster && chain.header.epoch == chain.terms.epoch &&
          chain.header.height.value < largest_count && chain.terms.start <= chain.header.height &&
          chain.last_checkpoint == chain.header.height && chain.tips.size() == cluster.seats() &&
-         std::ranges::all_of(chain.tips, [](const Tip& tip) { return tip.number < largest_count; }) &&
-         chain.handed_over_at.size() == cluster.seats() && std::ranges::all_of(chain.handed_over_at, is_date) &&
-         is_date(chain.header.time);
+         std::ranges::all_of(
+             chain.tips, [](const Tip& tip) { return tip.number < largest_count; }) &&
+         chain.handed_over_at.size() == cluster.seats() &&
+         std::ranges::all_of(chain.handed_over_at, is_date) && is_date(chain.header.time);
 }
 
 Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
@@ -61,7 +65,8 @@ Snapshot StateMachine::snapshot() {
   return snapshot_of(chain_, ledger_);
 }
 
-std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block, const BatchFinder& find) const {
+std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
+                                                             const BatchFinder& find) const {
   const bool is_next = block.epoch == chain_.terms.epoch && block.height == height() + 1;
   if (!is_next || block.tips.size() > cluster_->seats()) return std::nullopt;
   std::vector<SharedBatch> batches;
@@ -90,7 +95,8 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   Execution execution;
   for (const SharedBatch& batch : batches) {
     for (const Request& request : batch->requests) {
-      const Result& result = execution.results.emplace_back(Result{request_digest(request), execute(request)});
+      const Result& result =
+          execution.results.emplace_back(Result{request_digest(request), execute(request)});
       execution.tree.append(digest_of(result));
       execution.operations += result.operations.size();
     }
@@ -116,14 +122,15 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
 
 std::vector<OperationResult> StateMachine::execute(const Request& request) {
   const Time time = chain_.header.time;
-  return std::visit(Overloaded{
-                        [&](const GatewayRequest& kind) { return ledger_.execute(kind.order, time); },
-                        [&](const OperatorRequest& kind) { return std::vector{ledger_.execute(kind.order, time)}; },
-                        [&](const HandoverRequest& kind) {
-                          return std::vector{OperationResult{hand_over(kind.order), ledger_.journal().size()}};
-                        },
-                    },
-                    request);
+  return std::visit(
+      Overloaded{
+          [&](const GatewayRequest& kind) { return ledger_.execute(kind.order, time); },
+          [&](const OperatorRequest& kind) { return std::vector{ledger_.execute(kind.order, time)}; },
+          [&](const HandoverRequest& kind) {
+            return std::vector{OperationResult{hand_over(kind.order), ledger_.journal().size()}};
+          },
+      },
+      request);
 }
 
 Outcome StateMachine::hand_over(const HandoverOrder& order) {
@@ -154,8 +161,9 @@ bool StateMachine::is_checkpoint_due() const {
   const u64 blocks = height().value - chain_.last_checkpoint.value;
   const Genesis& genesis = cluster_->genesis();
   // Honest replicas in a stalled cluster may be a pipeline apart, and must still have a checkpoint in common.
-  return blocks >= limits::pipeline_depth && (blocks >= genesis.checkpoint_blocks ||
-                                              chain_.operations_since_checkpoint >= genesis.checkpoint_operations);
+  return blocks >= limits::pipeline_depth &&
+         (blocks >= genesis.checkpoint_blocks ||
+          chain_.operations_since_checkpoint >= genesis.checkpoint_operations);
 }
 
 }  // namespace keelhold

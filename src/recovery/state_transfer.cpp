@@ -26,7 +26,8 @@ void StateTransfer::aim_at(const CheckpointName& target) {
 }
 
 void StateTransfer::on_manifest(const Manifest& manifest) {
-  if (has_manifest_ || manifest.pieces.size() > most_pieces || digest_of(manifest) != target_.manifest) return;
+  if (has_manifest_ || manifest.pieces.size() > most_pieces || digest_of(manifest) != target_.manifest)
+    return;
   has_manifest_ = true;
   progress_at_ = process_.now();
   pieces_.resize(manifest.pieces.size());
@@ -85,7 +86,8 @@ Time StateTransfer::poll() {
 
 void StateTransfer::ask(PeerId id, Source& source) {
   const Time now = process_.now();
-  std::erase_if(source.asked, [&](const auto& ask) { return ask.second + patiences_until_lost * patience() < now; });
+  std::erase_if(source.asked,
+                [&](const auto& ask) { return ask.second + patiences_until_lost * patience() < now; });
   while (source.asked.size() < requests_per_source && source.rests_until <= now) {
     // The missing piece that was asked for longest ago, or never.
     std::optional<u32> best;

@@ -48,7 +48,8 @@ bool Supplier::may_serve(const Customer& customer) const {
 
 void Supplier::charge(Customer& customer, std::size_t bytes) const {
   Time& paid_until = customer.paid_until;
-  paid_until = std::max(paid_until, process_.now()) + cost_of_any_reply + Duration(bytes / bytes_per_microsecond);
+  paid_until =
+      std::max(paid_until, process_.now()) + cost_of_any_reply + Duration(bytes / bytes_per_microsecond);
 }
 
 void Supplier::note_use(Customer& customer, Height height) {
@@ -136,12 +137,14 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchPiece& fetch) {
   });
 }
 
-void Supplier::read_and_send(PeerId peer, Customer& customer, std::function<std::vector<PeerMessage>()> read) {
+void Supplier::read_and_send(PeerId peer, Customer& customer,
+                             std::function<std::vector<PeerMessage>()> read) {
   ++customer.reading;
-  process_.runtime.run(Queue::bulk_read, std::move(read), [this, peer, &customer](const std::vector<PeerMessage>& reply) {
-    --customer.reading;
-    for (const PeerMessage& message : reply) peers_.send(peer, message);
-  });
+  process_.runtime.run(Queue::bulk_read, std::move(read),
+                       [this, peer, &customer](const std::vector<PeerMessage>& reply) {
+                         --customer.reading;
+                         for (const PeerMessage& message : reply) peers_.send(peer, message);
+                       });
 }
 
 }  // namespace keelhold

@@ -7,7 +7,8 @@
 namespace keelhold {
 
 // Serves checkpoints and executed blocks to replicas that are behind, from the disk, at a bounded rate for
-// each process, so that a faulty one cannot starve its own successor. What a peer is working from is kept for it, so that it can finish while checkpoints move on.
+// each process, so that a faulty one cannot starve its own successor. What a peer is working from is kept for
+// it, so that it can finish while checkpoints move on.
 class Supplier {
  public:
   using Fetch = std::variant<FetchBlocks, FetchContents, FetchManifest, FetchPiece>;

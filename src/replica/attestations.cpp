@@ -63,8 +63,8 @@ std::optional<AttestedHeader> Attestations::attested(Height height) {
   }
   if (agreeing.size() < process_.cluster.f()) return std::nullopt;
   // The longest leases first, for the sake of a gateway whose clock runs ahead.
-  std::ranges::stable_sort(agreeing, std::greater{},
-                           [](const auto* seen) { return (*seen)->endorsement.lease.terms.expires; });
+  std::ranges::sort(agreeing, std::greater{},
+                    [](const auto* seen) { return (*seen)->endorsement.lease.terms.expires; });
 
   AttestedHeader attested{own->header, {endorsement_of(*own)}};
   for (std::optional<Seen>* seen : agreeing) {

@@ -14,7 +14,9 @@ constexpr Duration longest_drain = 5min;
 }  // namespace
 
 Door::Door(const Process& process, CallerLinks& links)
-    : process_(process), links_(links), intake_(process, [this](const Digest& request) { on_forged(request); }) {}
+    : process_(process),
+      links_(links),
+      intake_(process, [this](const Digest& request) { on_forged(request); }) {}
 
 void Door::on_caller_up(CallerId caller, const PublicKey& key) {
   callers_[caller] = Caller{key, draining_};
@@ -36,7 +38,8 @@ bool Door::has_key(CallerId caller, const PublicKey& key) const {
   return found != callers_.end() && found->second.key == key;
 }
 
-std::optional<InstitutionId> Door::institution_of(CallerId caller, GatewayId gateway, const Ledger& ledger) const {
+std::optional<InstitutionId> Door::institution_of(CallerId caller, GatewayId gateway,
+                                                  const Ledger& ledger) const {
   const auto admitted = ledger.gateway(gateway);
   if (!admitted || !has_key(caller, admitted->key)) return std::nullopt;
   return admitted->institution;
@@ -47,7 +50,8 @@ bool Door::is_operator(CallerId caller) const {
                              [&](const PublicKey& key) { return has_key(caller, key); });
 }
 
-std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& request, const Ledger& ledger) const {
+std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& request,
+                                              const Ledger& ledger) const {
   using Sender = std::optional<Intake::Sender>;
   return std::visit(Overloaded{
                         [&](const GatewayRequest& kind) {
@@ -123,7 +127,8 @@ void Door::on_executed(Height height, Execution& execution) {
     Result& result = execution.results[index];
     const auto pending = pending_.extract(result.request);
     if (!pending) continue;
-    unattested_[height].emplace_back(pending.mapped(), Answer{std::move(result), index, execution.tree.path(index)});
+    unattested_[height].emplace_back(pending.mapped(),
+                                     Answer{std::move(result), index, execution.tree.path(index)});
   }
 }
 

@@ -51,7 +51,8 @@ class Door {
   using Answers = std::vector<std::pair<CallerId, Answer>>;
 
   bool try_answer(Height height, Answers& answers, Attestations& attestations);
-  std::optional<Intake::Sender> sender_of(CallerId caller, const Request& request, const Ledger& ledger) const;
+  std::optional<Intake::Sender> sender_of(CallerId caller, const Request& request,
+                                          const Ledger& ledger) const;
   bool has_key(CallerId caller, const PublicKey& key) const;
   void on_forged(const Digest& request);
   void greet(CallerId caller);

@@ -11,7 +11,8 @@ constexpr std::size_t early_senders_per_seat = 3;
 
 }  // namespace
 
-std::unique_ptr<Ordering> Epochs::begin(const EpochTerms& terms, Height executed, const std::vector<Tip>& tips) {
+std::unique_ptr<Ordering> Epochs::begin(const EpochTerms& terms, Height executed,
+                                        const std::vector<Tip>& tips) {
   auto ordering = std::make_unique<Ordering>(process_, outlet_, terms, executed, tips);
   if (may_vote_ && is_member(*ordering)) ordering->start_voting();
   return ordering;
@@ -80,7 +81,8 @@ void Epochs::on_message(const Lease& from, const OrderingMessage& message) {
 void Epochs::keep_for_later(const Lease& from, const OrderingMessage& message) {
   const Seat seat = from.terms.seat;
   const std::pair sender(seat, from.terms.incarnation);
-  const auto of_seat = std::ranges::count_if(early_, [&](const auto& entry) { return entry.first.first == seat; });
+  const auto of_seat =
+      std::ranges::count_if(early_, [&](const auto& entry) { return entry.first.first == seat; });
   if (!early_.contains(sender) && static_cast<std::size_t>(of_seat) >= early_senders_per_seat) return;
   Early& early = early_[sender];
   if (early.messages.size() >= early_messages_per_sender || early.bytes >= early_bytes_per_sender) return;

@@ -7,9 +7,9 @@ namespace keelhold {
 
 // Carries ordering across handovers.
 //
-// Replicas do not all reach the end of an epoch at once. One that is ahead keeps voting in the old epoch until
-// the new one has decided a block, since those behind may need its votes to reach the end at all. One that is
-// behind holds on to the new epoch's first messages, so that a handover costs no retransmission.
+// Replicas do not all reach the end of an epoch at once. One that is ahead keeps voting in the old epoch
+// until the new one has decided a block, since those behind may need its votes to reach the end at all. One
+// that is behind holds on to the new epoch's first messages, so that a handover costs no retransmission.
 class Epochs {
  public:
   Epochs(const Process& process, Outlet& outlet) : process_(process), outlet_(outlet) {}
@@ -44,7 +44,9 @@ class Epochs {
     std::size_t bytes = 0;
   };
 
-  bool is_member(const Ordering& ordering) const { return ordering.terms().has_member(process_.identity.lease); }
+  bool is_member(const Ordering& ordering) const {
+    return ordering.terms().has_member(process_.identity.lease);
+  }
   std::unique_ptr<Ordering> begin(const EpochTerms& terms, Height executed, const std::vector<Tip>& tips);
   void keep_for_later(const Lease& from, const OrderingMessage& message);
 

@@ -33,7 +33,8 @@ bool Intake::admit(Sender sender, Request request, const Digest& digest) {
     const std::size_t share = door_share / (waiting_.flow_count() + 1);
     const std::size_t own = institution->cost_of(sender.gateway);
     const bool is_full = waiting_.cost() >= 2 * door_share || institution->cost() >= 2 * share;
-    const bool takes_more_than_its_part = institution->cost() >= share && own >= share / institution->flow_count();
+    const bool takes_more_than_its_part =
+        institution->cost() >= share && own >= share / institution->flow_count();
     if (is_full || takes_more_than_its_part || own >= gateway_share) return false;
   }
   waiting_.push({std::move(request), digest, cost}, sender.institution, sender.gateway);

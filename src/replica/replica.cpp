@@ -41,7 +41,8 @@ Time Replica::poll() {
     consider_voting();
     wake = order_and_execute();
     wake = std::min(wake, catch_up_.poll());
-    if (const auto overdue = door_.send_answers(attestations_)) peers_.send_to_all(FetchAttestations{*overdue});
+    if (const auto overdue = door_.send_answers(attestations_))
+      peers_.send_to_all(FetchAttestations{*overdue});
     wake = std::min(wake, log_.poll());
   }
   if (beat_at_ <= process_.now()) on_beat();
@@ -116,7 +117,8 @@ std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
 // What happens to a block alike when it is new and when it is replayed from the log.
 Execution Replica::apply(const Block& block, const std::vector<SharedBatch>& batches) {
   Execution execution = state_->execute(block, batches);
-  for (SealedSegment& segment : state_->ledger().journal().take_sealed()) archive_.on_sealed(std::move(segment));
+  for (SealedSegment& segment : state_->ledger().journal().take_sealed())
+    archive_.on_sealed(std::move(segment));
   if (execution.is_checkpoint) checkpoints_.save(block.height, state_->snapshot());
   return execution;
 }
@@ -174,7 +176,8 @@ ReplicaPhase Replica::phase() const {
 DoorState Replica::door_state() const {
   const ReplicaPhase now = phase();
   if (now == ReplicaPhase::retired || now == ReplicaPhase::unfit) return DoorState::closed;
-  const bool serves = now == ReplicaPhase::voting && peers_.executed() <= state_->height() + serves_within_blocks;
+  const bool serves =
+      now == ReplicaPhase::voting && peers_.executed() <= state_->height() + serves_within_blocks;
   return serves ? DoorState::open : DoorState::joining;
 }
 

@@ -1,21 +1,21 @@
 #pragma once
 
 #include "protocol/control_messages.hpp"
+#include "protocol/evidence.hpp"
 #include "recovery/catch_up.hpp"
 #include "recovery/state_transfer.hpp"
 #include "recovery/supplier.hpp"
 #include "replica/archive.hpp"
 #include "replica/door.hpp"
 #include "replica/epochs.hpp"
-#include "replica/evidence.hpp"
 
 namespace keelhold {
 
 // All that one replica is, without any I/O. The real process and the simulator both run this.
 //
 // It only connects its parts, in three files: replica.cpp takes a block from decision to answer,
-// replica_joining.cpp leads from a disk in any condition to the first vote, and replica_messages.cpp hands each
-// message to the part that it concerns.
+// replica_joining.cpp leads from a disk in any condition to the first vote, and replica_messages.cpp hands
+// each message to the part that it concerns.
 class Replica final : public PeerLogic, public CallerLogic, private Outlet {
  public:
   // Reads the disk, as untrusted input. Everything passed by reference outlives the replica.

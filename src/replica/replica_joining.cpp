@@ -99,7 +99,8 @@ void Replica::on_recalled_vote(const Peer& peer, const RecalledVote& recalled) {
 }
 
 void Replica::consider_voting() {
-  if (!caught_up_ && memory_ == Memory::whole && log_.is_synced(state_logged_) && !transfer_ && !installing_) {
+  if (!caught_up_ && memory_ == Memory::whole && log_.is_synced(state_logged_) && !transfer_ &&
+      !installing_) {
     const bool is_near = peers_.executed() <= state_->height() + caught_up_within_blocks;
     caught_up_ = is_near || catch_up_.stuck_for() > longest_wait_to_catch_up;
     if (caught_up_) epochs_.start_voting();
@@ -117,8 +118,10 @@ void Replica::consider_voting() {
 // Blocks are cheaper than a checkpoint, so a replica that has state turns to this only when they do not come.
 Time Replica::transfer_state() {
   if (installing_) return never;
-  const bool needs_state = !state_ || catch_up_.stuck_for() > least_wait_before_transfer + 10 * gauge_.delay();
-  if (transfer_ && state_ && (!needs_state || transfer_->target().height <= state_->height())) transfer_.reset();
+  const bool needs_state =
+      !state_ || catch_up_.stuck_for() > least_wait_before_transfer + 10 * gauge_.delay();
+  if (transfer_ && state_ && (!needs_state || transfer_->target().height <= state_->height()))
+    transfer_.reset();
   if (needs_state && (!transfer_ || transfer_->is_stalled())) {
     const auto newest = peers_.newest_checkpoint();
     if (newest && (!state_ || newest->height > state_->height())) {

@@ -15,21 +15,6 @@ constexpr Duration lately = 750ms;
 constexpr std::size_t learned_doors_per_seat = 8;
 constexpr std::size_t leases_per_standing = 4 * limits::seats;
 
-const LeaseTerms& accused(const Equivocation& evidence) {
-  return evidence.first.endorsement.lease.terms;
-}
-
-bool is_proof(Verifier& verifier, const Equivocation& evidence) {
-  const auto& [first, second] = evidence;
-  const LeaseTerms& other = second.endorsement.lease.terms;
-  Ballot same_place = second.ballot;
-  same_place.block = first.ballot.block;
-  return first.ballot == same_place && first.ballot.block != second.ballot.block &&
-         accused(evidence).seat == other.seat && accused(evidence).incarnation == other.incarnation &&
-         verifier.is_genuine(first.endorsement, digest_of(first.ballot)) &&
-         verifier.is_genuine(second.endorsement, digest_of(second.ballot));
-}
-
 }  // namespace
 
 RosterWatch::RosterWatch(const Cluster& cluster, Seat seat, Runtime& runtime, WardenLinks& links)
@@ -102,11 +87,8 @@ void RosterWatch::learn_door(const Lease& lease) {
 }
 
 void RosterWatch::learn_evidence(const Equivocation& evidence) {
-  const LeaseTerms& terms = accused(evidence);
-  if (terms.seat >= cluster_.seats()) return;
-  std::optional<Equivocation>& held = seats_[terms.seat].evidence;
-  if ((held && accused(*held).incarnation >= terms.incarnation) || !is_proof(verifier_, evidence)) return;
-  held = evidence;
+  if (!evidence_.add(verifier_, evidence)) return;
+  const LeaseTerms& terms = evidence.first.endorsement.lease.terms;
   runtime_.warn("incarnation {} of seat {} is proved to have voted twice", terms.incarnation, terms.seat);
 }
 
@@ -159,16 +141,11 @@ bool RosterWatch::others_can_commit() const {
 }
 
 bool RosterWatch::has_evidence_against(Incarnation incarnation) const {
-  const std::optional<Equivocation>& held = seats_[seat_].evidence;
-  return held && accused(*held).incarnation == incarnation;
+  return evidence_.accuses(seat_, incarnation);
 }
 
 std::vector<Equivocation> RosterWatch::evidence() const {
-  std::vector<Equivocation> all;
-  for (const SeatNews& news : seats_) {
-    if (news.evidence) all.push_back(*news.evidence);
-  }
-  return all;
+  return evidence_.all();
 }
 
 }  // namespace keelhold

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/runtime.hpp"
-#include "protocol/verifier.hpp"
+#include "protocol/evidence.hpp"
 #include "warden/links.hpp"
 
 namespace keelhold {
@@ -49,7 +49,6 @@ class RosterWatch {
     Time attested;
     Incarnation synced;  // who fills this warden's seat, on that seat's disk
     Time synced_until;
-    std::optional<Equivocation> evidence;
   };
 
   void learn_attested(const AttestedHeader& attested, Seat from);
@@ -62,6 +61,7 @@ class RosterWatch {
   Runtime& runtime_;
   WardenLinks& links_;
   Verifier verifier_;
+  Evidence evidence_;
   std::map<Address, Door> doors_;
   std::vector<SeatNews> seats_;
   std::optional<BlockHeader> header_;

@@ -1,4 +1,4 @@
-#include "replica/evidence.hpp"
+#include "protocol/evidence.hpp"
 
 namespace keelhold {
 namespace {
@@ -7,13 +7,24 @@ Incarnation accused_by(const Equivocation& proof) {
   return proof.first.endorsement.lease.terms.incarnation;
 }
 
+bool holds(Verifier& verifier, const Equivocation& proof) {
+  const auto& [first, second] = proof;
+  Ballot same_place = second.ballot;
+  same_place.block = first.ballot.block;
+  return first.ballot == same_place && first.ballot.block != second.ballot.block &&
+         first.endorsement.seat() == second.endorsement.seat() &&
+         accused_by(proof) == second.endorsement.lease.terms.incarnation &&
+         verifier.is_genuine(first.endorsement, digest_of(first.ballot)) &&
+         verifier.is_genuine(second.endorsement, digest_of(second.ballot));
+}
+
 }  // namespace
 
 bool Evidence::add(Verifier& verifier, const Equivocation& proof) {
   const Seat seat = proof.first.endorsement.seat();
   const auto known = by_seat_.find(seat);
   if (known != by_seat_.end() && accused_by(known->second) >= accused_by(proof)) return false;
-  if (!verifier.proves(proof)) return false;
+  if (!holds(verifier, proof)) return false;
   by_seat_.insert_or_assign(seat, proof);
   return true;
 }
