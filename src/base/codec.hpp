@@ -76,6 +76,8 @@ class Reader {
   explicit Reader(ByteView input) : rest_(input), memory_left_(input.size() * memory_per_byte + 4 * kib) {}
 
   bool at_end() const { return rest_.empty(); }
+  // Falls by what the values read so far have allocated.
+  std::size_t memory_left() const { return memory_left_; }
 
   template <class T>
   bool read(T& value) {

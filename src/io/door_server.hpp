@@ -12,6 +12,7 @@ struct DoorLimits {
 };
 
 // The network side of a door. Reading, decoding, encoding and writing happen on its own threads.
+// When it is full, the oldest caller that has never been sent an Answer makes room for a new one.
 class DoorServer final : public CallerLinks {
  public:
   // `loop` outlives the server.
@@ -30,9 +31,9 @@ class DoorServer final : public CallerLinks {
 
  private:
   struct State;
-  explicit DoorServer(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  explicit DoorServer(std::unique_ptr<State> state);
 
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace keelhold

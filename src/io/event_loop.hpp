@@ -25,7 +25,7 @@ class EventLoop {
   // Runs `task` at the end of this turn. That is how many sends become one write.
   void defer(std::function<void()> task);
 
-  // Any thread may call these.
+  // Any thread may call these. Posted tasks run in order.
   Time now();
   void post(std::function<void()> task);
   void stop();

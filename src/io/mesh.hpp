@@ -20,9 +20,9 @@ class Mesh final : public PeerLinks {
 
  private:
   struct State;
-  explicit Mesh(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  explicit Mesh(std::unique_ptr<State> state);
 
-  std::shared_ptr<State> state_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace keelhold

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "io/descriptor.hpp"
 #include "protocol/genesis.hpp"
 
@@ -13,6 +15,8 @@ struct Credentials {
 
   SigningKey key;
   Bytes hello;  // travels with the proof of the key
+  // If given, only a peer that passes gets a session. Called on a handshake thread.
+  std::function<bool(const PublicKey& peer_key, ByteView peer_hello)> accepts;
 };
 
 // A TLS 1.3 connection whose other end has proved a key. It may move between threads until it is made into

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -16,6 +17,17 @@ enum class Priority : u8 { normal, background };
 
 // That this process may run on.
 std::size_t available_cores();
+
+// Threads that are started while this exists block all signals.
+class SignalsBlocked {
+ public:
+  SignalsBlocked();
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  ~SignalsBlocked();
+
+ private:
+  sigset_t before_{};
+};
 
 // `name` shows in profilers. The thread blocks all signals, so they go to the main thread.
 std::thread start_thread(std::string name, Priority priority, std::function<void()> body);

@@ -1,0 +1,277 @@
+#pragma once
+
+#include "base/codec.hpp"
+#include "io/connection.hpp"
+#include "io/fair_inbox.hpp"
+
+namespace keelhold {
+
+enum class WhenFull : u8 { drop_message, close };
+
+struct CarrierRules {
+  FrameLimits frames;
+  WhenFull when_send_queue_is_full = WhenFull::close;
+  InboxLimits inbox;
+  // Of all connections together. Above it, those that hold the most are closed.
+  std::size_t buffered_bytes = 0;
+  // If given, empty frames keep an idle connection alive, and one that stays silent this long is closed.
+  std::optional<Duration> silence_limit;
+};
+
+// A thread that carries connections for a logic thread. It reads, decodes and writes, and encodes too unless
+// `Outgoing` is SharedBytes. Its public part belongs to the logic thread, where the handlers run as well.
+template <class Incoming, class Outgoing>
+class Carrier {
+ public:
+  using Id = u64;  // of a connection, chosen by the caller
+
+  // They may still be called for a connection after close().
+  struct Handlers {
+    std::function<void(Id, Incoming)> on_message;
+    std::function<void(Id, const Error&)> on_closed;
+  };
+
+  Carrier(std::string name, EventLoop& logic, const CarrierRules& rules, Handlers handlers)
+      : logic_(logic),
+        rules_(rules),
+        handlers_(std::move(handlers)),
+        inbox_(rules.inbox),
+        thread_(std::move(name), Priority::normal) {
+    loop().post([this] {
+      sweep_timer_.emplace(loop(), [this] { sweep(); });
+      sweep();
+    });
+  }
+
+  ~Carrier() { thread_.join(); }
+
+  void attach(Id id, Session session) {
+    loop().post([this, id, held = std::make_shared<Session>(std::move(session))] {
+      FrameHandlers handlers{[this, id](ByteView frame) { on_frame(id, frame); },
+                             [this, id](const Error& reason) { end(id, reason); }};
+      lines_.try_emplace(id, loop(), std::move(*held), rules_.frames, std::move(handlers));
+    });
+  }
+
+  // What the logic sends in one turn crosses to the carrier's thread together.
+  void send(Id id, Outgoing message) { enqueue({id, std::move(message)}); }
+  void close(Id id) { enqueue({id, std::nullopt}); }
+
+ private:
+  static constexpr Duration sweep_period = 250ms;
+  // The logic's poll, and its other sources of events, get their turn at least this often.
+  static constexpr Duration delivery_slice = 500us;
+  static constexpr std::size_t items_per_round = 64;
+  // A longer frame could take milliseconds to decode, so it is not done where other connections would wait.
+  static constexpr std::size_t quick_frame_bytes = 64 * kib;
+  static constexpr std::size_t decoder_threads = 4;
+
+  using Event = Expected<Incoming>;  // an error ends the connection
+
+  struct Decoded {
+    Event event;
+    std::size_t cost = 0;
+  };
+
+  struct Order {
+    Id id = 0;
+    std::optional<Outgoing> message;  // nothing means "close"
+  };
+
+  struct Line {
+    Line(EventLoop& loop, Session session, FrameLimits limits, FrameHandlers handlers)
+        : connection(loop, std::move(session), limits, std::move(handlers)) {}
+
+    bool is_reading() const { return !held && undecoded.empty(); }
+    void update_reading() { connection.set_reading(is_reading()); }
+
+    Connection connection;
+    std::list<SharedBytes> undecoded;  // the first is with a decoder, and the rest keep their place behind it
+    bool held = false;                 // by the inbox
+    bool sent_since_sweep = false;
+    Duration silence{};  // counted in sweeps, so that a pause of this process is not held against the peer
+  };
+
+  // On the logic's thread.
+
+  // A task that does nothing if the carrier has gone by then.
+  std::function<void()> while_alive(void (Carrier::*method)()) {
+    return [this, method, alive = std::weak_ptr(alive_)] {
+      if (!alive.expired()) (this->*method)();
+    };
+  }
+
+  void enqueue(Order order) {
+    if (outbox_.empty()) logic_.defer(while_alive(&Carrier::hand_over));
+    outbox_.push_back(std::move(order));
+  }
+
+  void hand_over() {
+    loop().post([this, orders = std::exchange(outbox_, {})] {
+      for (const Order& order : orders) carry_out(order);
+    });
+  }
+
+  void deliver() {
+    const Time slice_end = logic_.now() + delivery_slice;
+    do {
+      std::unique_lock lock(inbox_mutex_);
+      auto round = inbox_.take_round(items_per_round);
+      const bool more = delivery_due_ = !inbox_.empty();
+      lock.unlock();
+      for (const Id id : round.released) loop().post([this, id] { release(id); });
+      for (auto& [id, event] : round.items) {
+        event ? handlers_.on_message(id, std::move(*event)) : handlers_.on_closed(id, event.error());
+      }
+      if (!more) return;
+    } while (logic_.now() < slice_end);
+    logic_.post(while_alive(&Carrier::deliver));
+  }
+
+  // On the carrier's thread.
+
+  EventLoop& loop() { return thread_.loop(); }
+
+  Line* find(Id id) {
+    const auto found = lines_.find(id);
+    return found == lines_.end() ? nullptr : &found->second;
+  }
+
+  void carry_out(const Order& order) {
+    Line* line = find(order.id);
+    if (line == nullptr) return;
+    if (!order.message) return void(lines_.erase(order.id));
+    line->sent_since_sweep = true;
+    if (line->connection.send(frame_of(*order.message))) return;
+    if (rules_.when_send_queue_is_full == WhenFull::close)
+      end(order.id, {"it does not read what it is sent"});
+  }
+
+  ByteView frame_of(const Outgoing& message) {
+    if constexpr (std::is_same_v<Outgoing, SharedBytes>) {
+      return *message;
+    } else {
+      encoded_.clear();
+      append_encoded(encoded_, message);
+      return encoded_;
+    }
+  }
+
+  static Decoded decode_frame(ByteView frame) {
+    Incoming message;
+    codec::Reader reader(frame);
+    const std::size_t allowance = reader.memory_left();
+    if (!reader.read(message) || !reader.at_end()) return {failure("it sent a malformed message")};
+    return {std::move(message), sizeof(Event) + allowance - reader.memory_left()};
+  }
+
+  void on_frame(Id id, ByteView frame) {
+    Line& line = *find(id);
+    line.silence = {};
+    if (frame.empty() && rules_.silence_limit) return;
+    if (line.undecoded.empty() && frame.size() <= quick_frame_bytes) return accept(id, decode_frame(frame));
+    line.undecoded.push_back(std::make_shared<const Bytes>(frame.begin(), frame.end()));
+    line.update_reading();
+    if (line.undecoded.size() == 1) decode_elsewhere(id, line.undecoded.front());
+  }
+
+  void decode_elsewhere(Id id, SharedBytes frame) {
+    decoders_.submit([this, id, frame = std::move(frame)] {
+      loop().post(
+          [this, id, decoded = decode_frame(*frame)]() mutable { on_decoded(id, std::move(decoded)); });
+    });
+  }
+
+  void on_decoded(Id id, Decoded decoded) {
+    while (find(id) != nullptr) {
+      accept(id, std::move(decoded));
+      Line* line = find(id);
+      if (line == nullptr) return;
+      line->undecoded.pop_front();
+      if (line->undecoded.empty()) return line->update_reading();
+      const SharedBytes& next = line->undecoded.front();
+      if (next->size() > quick_frame_bytes) return decode_elsewhere(id, next);
+      decoded = decode_frame(*next);
+    }
+  }
+
+  void accept(Id id, Decoded decoded) {
+    if (!decoded.event) return end(id, decoded.event.error());
+    if (push(id, std::move(decoded))) return;
+    Line& line = *find(id);
+    line.held = true;
+    line.update_reading();
+  }
+
+  void end(Id id, const Error& reason) {
+    push(id, {tl::unexpected(reason)});
+    lines_.erase(id);
+  }
+
+  // False if the connection must be held back.
+  bool push(Id id, Decoded decoded) {
+    std::unique_lock lock(inbox_mutex_);
+    if (decoded.event && !inbox_.has_room(id, decoded.cost)) return true;
+    const bool may_go_on = inbox_.push(id, std::move(decoded.event), decoded.cost);
+    const bool logic_knows = std::exchange(delivery_due_, true);
+    lock.unlock();
+    if (!logic_knows) logic_.post(while_alive(&Carrier::deliver));
+    return may_go_on;
+  }
+
+  void release(Id id) {
+    if (Line* line = find(id)) {
+      line->held = false;
+      line->update_reading();
+    }
+  }
+
+  void sweep() {
+    if (rules_.silence_limit) keep_alive();
+    shed_buffers();
+    sweep_timer_->set(loop().now() + sweep_period);
+  }
+
+  void keep_alive() {
+    std::vector<Id> silent;
+    for (auto& [id, line] : lines_) {
+      if (!std::exchange(line.sent_since_sweep, false)) line.connection.send({});
+      if (line.is_reading()) line.silence += sweep_period;
+      if (line.silence > *rules_.silence_limit) silent.push_back(id);
+    }
+    for (const Id id : silent) end(id, {"it fell silent"});
+  }
+
+  void shed_buffers() {
+    std::vector<std::pair<std::size_t, Id>> holders;
+    std::size_t total = 0;
+    for (const auto& [id, line] : lines_) {
+      const std::size_t bytes = line.connection.buffered_bytes();
+      if (bytes > 0) holders.emplace_back(bytes, id);
+      total += bytes;
+    }
+    std::ranges::sort(holders);
+    for (; total > rules_.buffered_bytes; holders.pop_back()) {
+      total -= holders.back().first;
+      end(holders.back().second, {"it held the most memory when memory ran short"});
+    }
+  }
+
+  EventLoop& logic_;
+  const CarrierRules rules_;
+  const Handlers handlers_;
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::vector<Order> outbox_;
+
+  std::mutex inbox_mutex_;
+  FairInbox<Event> inbox_;
+  bool delivery_due_ = false;
+
+  LoopThread thread_;
+  std::unordered_map<Id, Line> lines_;
+  Bytes encoded_;
+  std::optional<Timer> sweep_timer_;
+  WorkerPool decoders_{"decode", Priority::normal, decoder_threads};
+};
+
+}  // namespace keelhold

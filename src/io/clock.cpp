@@ -1,0 +1,30 @@
+#include "io/clock.hpp"
+
+#include <ctime>
+
+namespace keelhold {
+namespace {
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
+
+}  // namespace
+
+Time Clock::now() {
+  // In this order, a pause between the two readings cannot push the time ahead.
+  const Time wall{read_clock(CLOCK_REALTIME)};
+  return advance(wall, read_clock(CLOCK_BOOTTIME));
+}
+
+Time Clock::advance(Time wall, Duration since_boot) {
+  const Duration boot_time = wall.time_since_epoch() - since_boot;
+  Duration latest = latest_boot_time_.load(std::memory_order_relaxed);
+  while (latest < boot_time && !latest_boot_time_.compare_exchange_weak(latest, boot_time)) {
+  }
+  return Time{std::max(latest, boot_time) + since_boot};
+}
+
+}  // namespace keelhold

@@ -1,0 +1,149 @@
+#include "io/connection.hpp"
+
+#include "io/sockets.hpp"
+#include "io/tls.hpp"
+
+namespace keelhold {
+namespace {
+
+// One connection's share of a turn.
+constexpr std::size_t read_bytes = 64 * kib;
+
+// Shared by a thread's connections, so that an idle one holds no buffer.
+struct Scratch {
+  Bytes ciphertext = Bytes(read_bytes);
+  Bytes plaintext = Bytes(Tls::record_bytes);
+};
+
+Scratch& scratch() {
+  thread_local Scratch buffers;
+  return buffers;
+}
+
+}  // namespace
+
+struct Connection::State : std::enable_shared_from_this<State> {
+  State(EventLoop& event_loop, Session proved, FrameLimits frame_limits, FrameHandlers frame_handlers)
+      : loop(event_loop),
+        session(std::move(proved)),
+        limits(frame_limits),
+        handlers(std::move(frame_handlers)),
+        reader(limits.frame_bytes) {
+    watch.emplace(loop, session.socket.get(), [this] { on_readable(); }, [this] { flush(); });
+  }
+
+  bool is_open() const { return watch.has_value(); }
+
+  void on_readable() {
+    const auto alive = shared_from_this();
+    if (const auto received = receive(); !received) end(received.error());
+  }
+
+  Expected<> receive() {
+    KEELHOLD_TRY(deliver(std::exchange(session.early_input, {})));
+    if (!is_open()) return {};
+    auto& [ciphertext, plaintext] = scratch();
+    const auto received = receive_some(session.socket, ciphertext);
+    KEELHOLD_TRY(received);
+    session.tls->feed({ciphertext.data(), *received});
+    while (is_open()) {
+      const auto size = session.tls->decrypt(plaintext);
+      KEELHOLD_TRY(size);
+      if (*size == 0) break;
+      KEELHOLD_TRY(deliver({plaintext.data(), *size}));
+    }
+    return {};
+  }
+
+  Expected<> deliver(ByteView input) {
+    while (is_open()) {
+      const auto frame = reader.next(input);
+      KEELHOLD_TRY(frame);
+      if (!*frame) break;
+      handlers.on_frame(**frame);
+    }
+    return {};
+  }
+
+  bool send(ByteView frame) {
+    if (!is_open() || write_failed) return false;
+    if (queued.size() + session.tls->output().size() - written >= limits.send_queue_bytes) return false;
+    append_frame(queued, frame);
+    if (!std::exchange(flush_due, true)) loop.defer([self = shared_from_this()] { self->flush(); });
+    return true;
+  }
+
+  void flush() {
+    if (!is_open()) return;
+    const auto wrote = write();
+    if (!wrote) {
+      write_failed = true;
+      // In a turn of its own, so that poll follows it.
+      return loop.post([self = shared_from_this(), reason = wrote.error()] { self->end(reason); });
+    }
+    flush_due = !queued.empty() || !session.tls->output().empty();
+    if (flush_due) watch->await_writable();
+  }
+
+  Expected<> write() {
+    Bytes& output = session.tls->output();
+    if (written == 0 && !queued.empty()) KEELHOLD_TRY(session.tls->encrypt(std::exchange(queued, {})));
+    if (output.empty()) return {};
+    const auto sent = send_some(session.socket, ByteView(output).subspan(written));
+    KEELHOLD_TRY(sent);
+    written += *sent;
+    if (written == output.size()) {
+      output = Bytes();
+      written = 0;
+    }
+    return {};
+  }
+
+  void hang_up() {
+    watch.reset();
+    session.socket = {};
+  }
+
+  void end(const Error& reason) {
+    if (!is_open()) return;
+    hang_up();
+    if (handlers.on_closed) handlers.on_closed(reason);
+  }
+
+  EventLoop& loop;
+  Session session;
+  FrameLimits limits;
+  FrameHandlers handlers;
+  FrameReader reader;
+  std::optional<Watch> watch;
+  Bytes queued;             // frames that are not yet encrypted
+  std::size_t written = 0;  // of the session's output
+  bool flush_due = false;   // deferred, or awaiting the socket
+  bool write_failed = false;
+};
+
+Connection::Connection(EventLoop& loop, Session session, FrameLimits limits, FrameHandlers handlers)
+    : state_(std::make_shared<State>(loop, std::move(session), limits, std::move(handlers))) {
+  if (state_->session.early_input.empty()) return;
+  loop.post([state = state_] { state->on_readable(); });
+}
+
+Connection::~Connection() {
+  if (state_->is_open() && !state_->write_failed) std::ignore = state_->write();
+  state_->hang_up();
+}
+
+bool Connection::send(ByteView frame) {
+  return state_->send(frame);
+}
+
+void Connection::set_reading(bool reading) {
+  if (state_->is_open()) state_->watch->set_reading(reading);
+}
+
+std::size_t Connection::buffered_bytes() const {
+  return state_->reader.buffered_bytes() + state_->queued.capacity() +
+         state_->session.tls->output().capacity();
+}
+
+}  // namespace keelhold

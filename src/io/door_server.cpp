@@ -1,0 +1,143 @@
+#include "io/door_server.hpp"
+
+#include <map>
+#include <set>
+
+#include "io/carrier.hpp"
+#include "io/handshaker.hpp"
+#include "io/sockets.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// For each thread.
+constexpr CarrierRules caller_rules{
+    .frames = {.frame_bytes = limits::to_door_bytes, .send_queue_bytes = 2 * limits::from_door_bytes},
+    .when_send_queue_is_full = WhenFull::close,
+    .inbox = {.source_cost = 64 * kib, .total_cost = 16 * mib},
+    .buffered_bytes = 32 * mib};
+constexpr std::size_t kernel_buffer_bytes = 128 * kib;
+
+// For files, peers, and handshakes under way.
+constexpr std::size_t reserved_descriptors = 3000;
+
+}  // namespace
+
+struct DoorServer::State {
+  using CallerCarrier = Carrier<ToDoor, FromDoor>;
+
+  struct Caller {
+    PublicKey key{};
+    bool answered = false;
+  };
+
+  State(LogicLoop& logic_loop, DoorLimits door_limits)
+      : loop(logic_loop), limits(door_limits), handshaker(limits.threads) {
+    const std::size_t descriptors = raise_open_file_limit();
+    limits.connections =
+        std::min(limits.connections, descriptors - std::min(reserved_descriptors, descriptors / 2));
+    const CallerCarrier::Handlers handlers{
+        [this](CallerId caller, ToDoor message) {
+          if (callers.contains(caller)) logic->on_caller_message(caller, std::move(message));
+        },
+        [this](CallerId caller, const Error& /*reason*/) { drop(caller); }};
+    do {
+      carriers.push_back(std::make_unique<CallerCarrier>("door", loop, caller_rules, handlers));
+    } while (carriers.size() < limits.threads);
+  }
+
+  CallerCarrier& carrier_of(CallerId caller) { return *carriers[caller % carriers.size()]; }
+
+  void admit(Session session) {
+    const PublicKey key = session.peer_key;
+    if (logic == nullptr || !make_room_for(key)) return;
+    const CallerId caller = next_caller++;
+    callers[caller] = {key};
+    by_key.emplace(key, caller);
+    unanswered.insert(caller);
+    limit_kernel_buffers(session.socket, kernel_buffer_bytes);
+    carrier_of(caller).attach(caller, std::move(session));
+    logic->on_caller_up(caller, key);
+  }
+
+  // A key's newest connections win, since its oldest may be dead without this end knowing.
+  bool make_room_for(const PublicKey& key) {
+    const auto oldest = by_key.lower_bound({key, 0});
+    const auto count = std::distance(oldest, by_key.lower_bound({key, next_caller}));
+    if (static_cast<std::size_t>(count) >= limits.connections_per_key) drop(oldest->second);
+    if (callers.size() >= limits.connections && !unanswered.empty()) drop(*unanswered.begin());
+    return callers.size() < limits.connections;
+  }
+
+  bool forget(CallerId caller) {
+    const auto gone = callers.extract(caller);
+    if (gone.empty()) return false;
+    by_key.erase({gone.mapped().key, caller});
+    unanswered.erase(caller);
+    carrier_of(caller).close(caller);
+    return true;
+  }
+
+  void drop(CallerId caller) {
+    if (forget(caller)) logic->on_caller_down(caller);
+  }
+
+  LogicLoop& loop;
+  DoorLimits limits;
+  CallerLogic* logic = nullptr;
+
+  CallerId next_caller = 1;
+  std::unordered_map<CallerId, Caller> callers;
+  std::set<std::pair<PublicKey, CallerId>> by_key;
+  std::set<CallerId> unanswered;
+
+  std::vector<std::unique_ptr<CallerCarrier>> carriers;
+  Handshaker handshaker;
+  std::unique_ptr<Listener> listener;
+
+  // The logic hears of a caller that it closed in a later turn, not inside its own call.
+  std::vector<CallerId> closed;
+  Timer closed_timer{loop, [this] {
+                       for (const CallerId caller : std::exchange(closed, {})) logic->on_caller_down(caller);
+                     }};
+};
+
+Expected<std::unique_ptr<DoorServer>> DoorServer::open(LogicLoop& loop, const Address& address,
+                                                       const SigningKey& key, DoorLimits limits) {
+  auto state = std::make_unique<State>(loop, limits);
+  auto listener = Listener::open(loop, state->handshaker, address, Credentials{key},
+                                 [door = state.get()](Session session) { door->admit(std::move(session)); });
+  KEELHOLD_TRY(listener);
+  state->listener = std::move(*listener);
+  return std::unique_ptr<DoorServer>(new DoorServer(std::move(state)));
+}
+
+DoorServer::DoorServer(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+DoorServer::~DoorServer() = default;
+
+void DoorServer::start(CallerLogic& logic) {
+  state_->logic = &logic;
+}
+
+const Address& DoorServer::address() const {
+  return state_->listener->address();
+}
+
+void DoorServer::send(CallerId caller, FromDoor message) {
+  const auto found = state_->callers.find(caller);
+  if (found == state_->callers.end()) return;
+  if (std::holds_alternative<Answer>(message) && !std::exchange(found->second.answered, true)) {
+    state_->unanswered.erase(caller);
+  }
+  state_->carrier_of(caller).send(caller, std::move(message));
+}
+
+void DoorServer::close(CallerId caller) {
+  if (!state_->forget(caller)) return;
+  state_->closed.push_back(caller);
+  state_->closed_timer.set(state_->loop.now());
+}
+
+}  // namespace keelhold

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <unordered_map>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace keelhold {
+
+// An item's cost is the memory that it holds.
+struct InboxLimits {
+  std::size_t source_cost = 0;  // a source with this much waiting is held back
+  std::size_t total_cost = 0;   // with this much waiting in all, only a small item of an idle source gets in
+};
+
+// Items that wait for the logic, in one queue for each source. Sources take turns, so one that floods delays
+// each of the others by one item at a time.
+template <class Item>
+class FairInbox {
+ public:
+  using Source = u64;
+
+  struct Round {
+    std::vector<std::pair<Source, Item>> items;
+    std::vector<Source> released;  // were held back, and may go on
+  };
+
+  static constexpr std::size_t small_cost = 2 * kib;
+
+  explicit FairInbox(InboxLimits limits) : limits_(limits) {}
+
+  bool empty() const { return turns_.empty(); }
+
+  bool has_room(Source source, std::size_t cost) const {
+    return total_cost_ < limits_.total_cost || (cost <= small_cost && !queues_.contains(source));
+  }
+
+  // False if the source must now be held back until a round releases it.
+  bool push(Source source, Item item, std::size_t cost) {
+    Waiting& queue = queues_[source];
+    if (queue.items.empty()) turns_.push_back(source);
+    queue.items.emplace_back(std::move(item), cost);
+    queue.cost += cost;
+    total_cost_ += cost;
+    queue.held = queue.held || queue.cost >= limits_.source_cost;
+    return !queue.held;
+  }
+
+  // One item each from the next sources in turn.
+  Round take_round(std::size_t max_items) {
+    Round round;
+    for (std::size_t left = std::min(max_items, turns_.size()); left > 0; --left) {
+      const Source source = turns_.front();
+      turns_.pop_front();
+      Waiting& queue = queues_[source];
+      auto& [item, cost] = queue.items.front();
+      round.items.emplace_back(source, std::move(item));
+      queue.cost -= cost;
+      total_cost_ -= cost;
+      queue.items.pop_front();
+      if (queue.held && queue.cost <= limits_.source_cost / 2) {
+        queue.held = false;
+        round.released.push_back(source);
+      }
+      if (queue.items.empty()) {
+        queues_.erase(source);
+      } else {
+        turns_.push_back(source);
+      }
+    }
+    return round;
+  }
+
+ private:
+  struct Waiting {
+    std::list<std::pair<Item, std::size_t>> items;
+    std::size_t cost = 0;
+    bool held = false;
+  };
+
+  InboxLimits limits_;
+  std::unordered_map<Source, Waiting> queues_;
+  std::deque<Source> turns_;
+  std::size_t total_cost_ = 0;
+};
+
+}  // namespace keelhold

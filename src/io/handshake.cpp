@@ -1,0 +1,75 @@
+#include "io/handshake.hpp"
+
+namespace keelhold {
+
+Bytes proof_subject(Side signer, const Digest& binding) {
+  const ByteView label = bytes_of(signer == Side::dialler ? "keelhold/dialler" : "keelhold/listener");
+  Bytes subject(label.begin(), label.end());
+  append_encoded(subject, binding);
+  return subject;
+}
+
+Handshake::Handshake(std::shared_ptr<const TlsContext> context, Side side,
+                     std::shared_ptr<const Credentials> credentials)
+    : side_(side), credentials_(std::move(credentials)) {
+  session_.tls = std::make_unique<Tls>(std::move(context), side);
+}
+
+Expected<bool> Handshake::advance(ByteView input) {
+  if (input_bytes_ > max_input_bytes) return failure("the handshake is too long");
+  input_bytes_ += input.size();
+  session_.tls->feed(input);
+  if (!binding_) {
+    auto complete = session_.tls->handshake();
+    if (!complete || !*complete) return complete;
+    const auto binding = session_.tls->binding();
+    KEELHOLD_TRY(binding);
+    binding_ = *binding;
+    if (side_ == Side::dialler) KEELHOLD_TRY(send_proof());
+  }
+  auto proved = receive_proof();
+  if (proved && *proved && side_ == Side::listener) KEELHOLD_TRY(send_proof());
+  return proved;
+}
+
+Expected<> Handshake::send_proof() {
+  const SigningKey& key = credentials_->key;
+  Bytes frame;
+  append_frame(frame, encode(KeyProof{key.public_key(), key.sign(proof_subject(side_, *binding_)),
+                                      credentials_->hello}));
+  return session_.tls->encrypt(frame);
+}
+
+Expected<bool> Handshake::receive_proof() {
+  Bytes plaintext;
+  std::array<u8, 1 * kib> chunk{};
+  while (true) {
+    const auto size = session_.tls->decrypt(chunk);
+    KEELHOLD_TRY(size);
+    if (*size == 0) break;
+    plaintext.insert(plaintext.end(), chunk.data(), chunk.data() + *size);
+  }
+  ByteView rest = plaintext;
+  const auto frame = reader_.next(rest);
+  KEELHOLD_TRY(frame);
+  if (!*frame) return false;
+  KEELHOLD_TRY(check_proof(**frame));
+  session_.early_input.assign(rest.begin(), rest.end());
+  return true;
+}
+
+Expected<> Handshake::check_proof(ByteView frame) {
+  auto proof = decode<KeyProof>(frame);
+  const Side other = side_ == Side::dialler ? Side::listener : Side::dialler;
+  if (!proof || !verify_signature(proof->key, proof_subject(other, *binding_), proof->signature)) {
+    return failure("the other end did not prove its key");
+  }
+  if (credentials_->accepts && !credentials_->accepts(proof->key, proof->hello)) {
+    return failure("the other end's key is not accepted");
+  }
+  session_.peer_key = proof->key;
+  session_.peer_hello = std::move(proof->hello);
+  return {};
+}
+
+}  // namespace keelhold

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "io/event_loop.hpp"
+#include "io/handshake.hpp"
+
+namespace keelhold {
+
+// One of a Handshaker's threads. Any thread may call it; the callbacks run on its own.
+class HandshakeThread {
+ public:
+  using Id = u64;  // of a dial or a listener, chosen by the caller
+  using OnDone = std::function<void(Expected<Session>)>;
+
+  explicit HandshakeThread(std::shared_ptr<const TlsContext> context);
+  ~HandshakeThread();
+
+  void dial(Id id, Address address, std::shared_ptr<const Credentials> credentials, OnDone on_done);
+  // Several threads may listen on one socket. Each keeps at most `max_unproved` connections of it.
+  void listen(Id id, std::shared_ptr<const Descriptor> socket, std::size_t max_unproved,
+              std::shared_ptr<const Credentials> credentials, OnDone on_done);
+  void cancel(Id id);
+
+ private:
+  class Attempt;
+  class Acceptor;
+
+  // More at once would finish no sooner, and would push each other out at the listener.
+  static constexpr std::size_t dials_per_address = 64;
+
+  struct Destination {
+    std::size_t active = 0;
+    std::map<Id, Attempt*> waiting;
+  };
+
+  void start_waiting_dials(Address address);
+  void end_dial(Id id);
+
+  std::shared_ptr<const TlsContext> context_;
+  LoopThread thread_{"handshake", Priority::background};
+  std::map<Id, std::unique_ptr<Attempt>> dials_;
+  std::map<Address, Destination> destinations_;
+  std::map<Id, std::unique_ptr<Acceptor>> acceptors_;
+};
+
+}  // namespace keelhold

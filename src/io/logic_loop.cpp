@@ -1,0 +1,36 @@
+#include "io/logic_loop.hpp"
+
+#include "io/random.hpp"
+
+namespace keelhold {
+
+LogicLoop::LogicLoop(const std::string& name, std::size_t compute_threads)
+    : log_(name), compute_("compute", Priority::normal, compute_threads) {}
+
+u64 LogicLoop::random() {
+  if (random_words_left_ == 0) {
+    fill_random({reinterpret_cast<u8*>(random_words_.data()), sizeof random_words_});
+    random_words_left_ = random_words_.size();
+  }
+  return random_words_[--random_words_left_];
+}
+
+void LogicLoop::submit(Queue queue, std::function<void()> work, std::function<void()> done) {
+  pool_of(queue).submit([this, work = std::move(work), done = std::move(done)]() mutable {
+    work();
+    work = nullptr;  // what it captured is freed here, and before `done` can look
+    if (done) post(std::move(done));
+  });
+}
+
+void LogicLoop::halt(const Error& reason) {
+  log_.exit(1, "halted: " + reason.message);
+}
+
+WorkerPool& LogicLoop::pool_of(Queue queue) {
+  if (queue == Queue::compute) return compute_;
+  if (queue == Queue::log) return log_writer_;
+  return queue == Queue::bulk_write ? bulk_writer_ : bulk_readers_;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,190 @@
+#include "io/mesh.hpp"
+
+#include <set>
+
+#include "io/carrier.hpp"
+#include "io/handshaker.hpp"
+#include "io/mesh_directory.hpp"
+#include "protocol/limits.hpp"
+#include "protocol/verifier.hpp"
+
+namespace keelhold {
+namespace {
+
+// Sent once on each new link: where else there are processes to dial.
+struct News {
+  std::vector<Lease> leases;
+};
+
+using MeshFrame = std::variant<PeerMessage, News>;
+using PeerCarrier = Carrier<MeshFrame, SharedBytes>;
+
+constexpr std::size_t max_news = 512;
+constexpr std::size_t max_frame_bytes = limits::peer_message_bytes + 1;
+
+// For each thread.
+constexpr CarrierRules peer_rules{.frames = {.frame_bytes = max_frame_bytes, .send_queue_bytes = 16 * mib},
+                                  .when_send_queue_is_full = WhenFull::drop_message,
+                                  .inbox = {.source_cost = 1 * mib, .total_cost = 128 * mib},
+                                  .buffered_bytes = 192 * mib,
+                                  .silence_limit = 3s};
+
+// The encoding of MeshFrame{message}, without a copy of the message.
+SharedBytes frame_of(const PeerMessage& message) {
+  auto frame = std::make_shared<Bytes>(1, u8{0});
+  append_encoded(*frame, message);
+  return frame;
+}
+
+// The hello is the lease. Checking it during the handshake keeps strangers from the logic's thread.
+Credentials credentials_of(const Cluster& cluster, const Identity& identity, EventLoop& loop) {
+  return {identity.key, encode(identity.lease), [&cluster, &loop](const PublicKey& key, ByteView hello) {
+            const auto lease = decode<Lease>(hello);
+            return lease && lease->terms.key == key && is_live(cluster, *lease, loop.now()) &&
+                   Verifier(cluster).is_genuine(*lease);
+          }};
+}
+
+}  // namespace
+
+struct Mesh::State {
+  State(LogicLoop& logic_loop, const Cluster& cluster, const Identity& identity)
+      : loop(logic_loop),
+        verifier(cluster),
+        own_role(identity.lease.terms.role),
+        credentials(credentials_of(cluster, identity, loop)),
+        directory(cluster, identity.lease) {
+    const PeerCarrier::Handlers handlers{
+        [this](PeerId peer, MeshFrame frame) { on_frame(peer, std::move(frame)); },
+        [this](PeerId peer, const Error& reason) {
+          drop(peer, reason.message);
+          timer.set(directory.next_due());
+        }};
+    carriers.push_back(std::make_unique<PeerCarrier>("mesh-history", loop, peer_rules, handlers));
+    for (std::size_t count = 0; own_role == Role::replica && count < cluster.f(); ++count) {
+      carriers.push_back(std::make_unique<PeerCarrier>("mesh", loop, peer_rules, handlers));
+    }
+  }
+
+  // Links with vaults share the first carrier, so that history is never in the way of votes. A peer's id
+  // tells its carrier.
+  PeerId new_peer_id(const Lease& lease) {
+    const bool votes = own_role == Role::replica && lease.terms.role == Role::replica;
+    return ++links_made * carriers.size() + (votes ? 1 + lease.terms.seat % (carriers.size() - 1) : 0);
+  }
+
+  PeerCarrier& carrier_of(PeerId peer) { return *carriers[peer % carriers.size()]; }
+
+  void tend() {
+    const Time now = loop.now();
+    for (const PeerId peer : directory.ending_peers(now)) drop(peer, "its lease ends");
+    for (const MeshDirectory::Host& host : directory.take_due_dials(now)) {
+      dials.try_emplace(host, loop, handshaker, host.second, credentials,
+                        [this, host](Expected<Session> session) { on_dial_ended(host, std::move(session)); });
+    }
+    timer.set(directory.next_due());
+  }
+
+  void on_dial_ended(MeshDirectory::Host host, Expected<Session> session) {
+    dials.erase(host);
+    directory.on_dial_ended(host, loop.now());
+    // A faulty warden can send this process to any address. That must not displace the link to who is there.
+    if (session && lease_of(*session).terms.seat == host.first) admit(std::move(*session), true);
+    timer.set(directory.next_due());
+  }
+
+  static Lease lease_of(const Session& session) { return decode<Lease>(session.peer_hello).value(); }
+
+  void admit(Session session, bool dialled_here) {
+    if (logic == nullptr) return;
+    const Lease lease = lease_of(session);
+    const auto [admitted, displaced] = directory.consider(lease, dialled_here, loop.now());
+    if (!admitted) return;
+    if (displaced) drop(*displaced, "a newer link takes its place");
+    const PeerId peer = new_peer_id(lease);
+    carrier_of(peer).attach(peer, std::move(session));
+    if (News news{directory.news()}; !news.leases.empty()) {
+      carrier_of(peer).send(peer, std::make_shared<const Bytes>(encode(MeshFrame{std::move(news)})));
+    }
+    directory.on_up(peer, lease, dialled_here, loop.now());
+    timer.set(directory.next_due());
+    logic->on_peer_up(peer, lease);
+  }
+
+  void drop(PeerId peer, std::string_view reason) {
+    const auto found = directory.peers().find(peer);
+    if (found == directory.peers().end()) return;
+    const LeaseTerms& terms = found->second.lease.terms;
+    loop.log(Severity::debug, fmt::format("link to seat {} at {} is down: {}", terms.seat,
+                                          to_string(terms.addresses.peers), reason));
+    directory.on_down(peer, loop.now());
+    gave_news.erase(peer);
+    carrier_of(peer).close(peer);
+    logic->on_peer_down(peer);
+  }
+
+  void on_frame(PeerId peer, MeshFrame frame) {
+    const auto found = directory.peers().find(peer);
+    if (found == directory.peers().end()) return;
+    // The timer may be late, after a pause of this process.
+    if (loop.now() >= found->second.lease.terms.expires) return tend();
+    if (auto* message = std::get_if<PeerMessage>(&frame))
+      return logic->on_peer_message(peer, std::move(*message));
+    if (gave_news.insert(peer).second) on_news(std::get<News>(frame));
+  }
+
+  void on_news(const News& news) {
+    for (const Lease& lease : std::span(news.leases).first(std::min(news.leases.size(), max_news))) {
+      if (!is_live(verifier.cluster(), lease, loop.now())) continue;
+      if (!verifier.is_genuine(lease)) break;
+      directory.learn(lease);
+    }
+    timer.set(directory.next_due());
+  }
+
+  LogicLoop& loop;
+  Verifier verifier;
+  Role own_role;
+  Credentials credentials;
+  MeshDirectory directory;
+  PeerLogic* logic = nullptr;
+  u64 links_made = 0;
+  std::set<PeerId> gave_news;
+
+  std::vector<std::unique_ptr<PeerCarrier>> carriers;
+  Handshaker handshaker;
+  std::unique_ptr<Listener> listener;
+  std::map<MeshDirectory::Host, Dial> dials;
+  Timer timer{loop, [this] { tend(); }};
+};
+
+Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& cluster,
+                                           const Identity& identity) {
+  auto state = std::make_unique<State>(loop, cluster, identity);
+  auto listener =
+      Listener::open(loop, state->handshaker, identity.lease.terms.addresses.peers, state->credentials,
+                     [mesh = state.get()](Session session) { mesh->admit(std::move(session), false); });
+  KEELHOLD_TRY(listener);
+  state->listener = std::move(*listener);
+  return std::unique_ptr<Mesh>(new Mesh(std::move(state)));
+}
+
+Mesh::Mesh(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Mesh::~Mesh() = default;
+
+void Mesh::start(PeerLogic& logic) {
+  state_->logic = &logic;
+  state_->tend();
+}
+
+void Mesh::send(std::span<const PeerId> peers, const PeerMessage& message) {
+  if (peers.empty()) return;
+  const SharedBytes frame = frame_of(message);
+  if (frame->size() > max_frame_bytes) {
+    return state_->loop.warn("not sending a message of {} bytes, which is over the limit", frame->size());
+  }
+  for (const PeerId peer : peers) state_->carrier_of(peer).send(peer, frame);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,142 @@
+#include "io/mesh_directory.hpp"
+
+namespace keelhold {
+namespace {
+
+// A link that lasted this long was good, and its loss starts the backoff afresh.
+constexpr Duration settled_after = 1s;
+
+Time link_end(const Lease& lease) {
+  return lease.terms.expires - MeshDirectory::lease_margin;
+}
+
+bool is_older(const Lease& one, const Lease& other) {
+  return std::tie(one.terms.incarnation, one.terms.expires) <
+         std::tie(other.terms.incarnation, other.terms.expires);
+}
+
+}  // namespace
+
+MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own) : own_(own), churn_(cluster.seats()) {
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    const SeatCharter& charter = cluster.genesis().seats[seat];
+    for (const HostAddresses& host : charter.replica_hosts) targets_[{seat, host.peers}].in_genesis = true;
+    for (const Address& host : charter.vault_hosts) targets_[{seat, host}].in_genesis = true;
+  }
+  targets_.erase(host_of(own));
+}
+
+bool MeshDirectory::is_dialled_by_lower_key(const Lease& lease, bool dialled_here) const {
+  return dialled_here == (own_.terms.key < lease.terms.key);
+}
+
+MeshDirectory::Admission MeshDirectory::consider(const Lease& lease, bool dialled_here, Time now) {
+  if (lease.terms.key == own_.terms.key || now >= link_end(lease)) return {};
+  Churn& churn = churn_[lease.terms.seat];
+  if (now >= churn.second_ends) churn = {now + 1s};
+  if (++churn.links > links_per_seat_per_second) return {};
+  return find_place(lease, dialled_here);
+}
+
+MeshDirectory::Admission MeshDirectory::find_place(const Lease& lease, bool dialled_here) const {
+  std::size_t alike = 0;
+  std::optional<PeerId> oldest;
+  for (const auto& [id, peer] : peers_) {
+    const LeaseTerms& terms = peer.lease.terms;
+    if (terms.seat != lease.terms.seat || terms.role != lease.terms.role) continue;
+    if (terms.key == lease.terms.key) {
+      const bool keep_old = peer.dialled_by_lower_key && !is_dialled_by_lower_key(lease, dialled_here);
+      return keep_old ? Admission{} : Admission{true, id};
+    }
+    ++alike;
+    if (!oldest || is_older(peer.lease, peers_.at(*oldest).lease)) oldest = id;
+  }
+  const std::size_t limit = lease.terms.role == Role::replica ? replica_links_per_seat : vault_links_per_seat;
+  if (alike < limit) return {true};
+  // Stolen leases are older than those of the processes that replace them.
+  return is_older(peers_.at(*oldest).lease, lease) ? Admission{true, oldest} : Admission{};
+}
+
+void MeshDirectory::on_up(PeerId peer, const Lease& lease, bool dialled_here, Time now) {
+  peers_[peer] = {lease, is_dialled_by_lower_key(lease, dialled_here), now};
+  learn(lease);
+  if (const auto target = targets_.find(host_of(lease)); target != targets_.end()) ++target->second.links;
+}
+
+void MeshDirectory::on_down(PeerId peer, Time now) {
+  const Peer gone = peers_.extract(peer).mapped();
+  const auto found = targets_.find(host_of(gone.lease));
+  if (found == targets_.end() || found->second.links == 0) return;
+  Target& target = found->second;
+  --target.links;
+  if (now - gone.since >= settled_after) target.backoff = first_redial;
+  target.put_off(now);
+}
+
+void MeshDirectory::learn(const Lease& lease) {
+  const Host host = host_of(lease);
+  if (host == host_of(own_)) return;
+  if (!targets_.contains(host)) {
+    const auto learned = std::ranges::count_if(targets_, [&](const auto& other) {
+      return other.first.first == host.first && !other.second.in_genesis;
+    });
+    if (static_cast<std::size_t>(learned) >= learned_hosts_per_seat) return;
+  }
+  Target& target = targets_[host];
+  if (lease.terms.expires <= target.leased_until) return;
+  target.leased_until = lease.terms.expires;
+  target.backoff = first_redial;
+}
+
+std::vector<Lease> MeshDirectory::news() const {
+  std::vector<Lease> leases;
+  for (const auto& [id, peer] : peers_) {
+    const auto target = targets_.find(host_of(peer.lease));
+    if (target != targets_.end() && !target->second.in_genesis) leases.push_back(peer.lease);
+  }
+  return leases;
+}
+
+std::vector<MeshDirectory::Host> MeshDirectory::take_due_dials(Time now) {
+  std::erase_if(targets_, [&](const auto& entry) {
+    return !entry.second.in_genesis && entry.second.is_idle() && entry.second.leased_until <= now;
+  });
+  std::vector<Host> due;
+  for (auto& [host, target] : targets_) {
+    if (!target.is_idle() || now < target.next_dial) continue;
+    target.dialling = true;
+    due.push_back(host);
+  }
+  return due;
+}
+
+void MeshDirectory::on_dial_ended(const Host& host, Time now) {
+  Target& target = targets_.at(host);
+  target.dialling = false;
+  target.put_off(now);
+}
+
+void MeshDirectory::Target::put_off(Time now) {
+  backoff = std::min(backoff, now < leased_until ? longest_redial : longest_redial_of_empty_host);
+  next_dial = now + backoff;
+  backoff *= 2;
+}
+
+std::vector<PeerId> MeshDirectory::ending_peers(Time now) const {
+  std::vector<PeerId> ending;
+  for (const auto& [id, peer] : peers_) {
+    if (now >= link_end(peer.lease)) ending.push_back(id);
+  }
+  return ending;
+}
+
+Time MeshDirectory::next_due() const {
+  Time due = never;
+  for (const auto& [id, peer] : peers_) due = std::min(due, link_end(peer.lease));
+  for (const auto& [host, target] : targets_) {
+    if (target.is_idle()) due = std::min(due, target.next_dial);
+  }
+  return due;
+}
+
+}  // namespace keelhold

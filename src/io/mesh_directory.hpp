@@ -1,0 +1,87 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/links.hpp"
+
+namespace keelhold {
+
+// Whom a mesh links to, and when it dials. No I/O.
+class MeshDirectory {
+ public:
+  // An address under one seat's name, so that no seat's lease can keep another's host from being dialled.
+  using Host = std::pair<Seat, Address>;
+
+  struct Peer {
+    Lease lease;
+    bool dialled_by_lower_key = false;
+    Time since;
+  };
+
+  // A predecessor, a successor, a restart of either, and one to spare.
+  static constexpr std::size_t replica_links_per_seat = 4;
+  static constexpr std::size_t vault_links_per_seat = 64;
+  static constexpr std::size_t links_per_seat_per_second = 200;
+  static constexpr std::size_t learned_hosts_per_seat = 128;
+  // A link goes down this long before its lease ends.
+  static constexpr Duration lease_margin = 20ms;
+  static constexpr Duration first_redial = 5ms;
+  static constexpr Duration longest_redial = 250ms;
+  // Where no process is known to be. One that starts there dials first, so this matters only after a
+  // partition.
+  static constexpr Duration longest_redial_of_empty_host = 2s;
+
+  MeshDirectory(const Cluster& cluster, const Lease& own);
+
+  const std::map<PeerId, Peer>& peers() const { return peers_; }
+
+  struct Admission {
+    bool admitted = false;
+    std::optional<PeerId> displaced;  // must go down first
+  };
+  // Both ends of two links between the same processes come to keep the same one.
+  Admission consider(const Lease& lease, bool dialled_here, Time now);
+  void on_up(PeerId peer, const Lease& lease, bool dialled_here, Time now);
+  void on_down(PeerId peer, Time now);
+
+  // Takes note of where a genuine, live lease says that its process is.
+  void learn(const Lease& lease);
+  // Linked peers' leases that the genesis file alone would not lead to.
+  std::vector<Lease> news() const;
+
+  // Each is due again only after on_dial_ended().
+  std::vector<Host> take_due_dials(Time now);
+  void on_dial_ended(const Host& host, Time now);
+
+  std::vector<PeerId> ending_peers(Time now) const;
+  Time next_due() const;
+
+ private:
+  struct Target {
+    bool in_genesis = false;
+    Time leased_until;
+    Time next_dial;
+    Duration backoff = first_redial;
+    bool dialling = false;
+    std::size_t links = 0;
+
+    bool is_idle() const { return !dialling && links == 0; }
+    void put_off(Time now);
+  };
+
+  struct Churn {
+    Time second_ends;
+    std::size_t links = 0;
+  };
+
+  static Host host_of(const Lease& lease) { return {lease.terms.seat, lease.terms.addresses.peers}; }
+  bool is_dialled_by_lower_key(const Lease& lease, bool dialled_here) const;
+  Admission find_place(const Lease& lease, bool dialled_here) const;
+
+  Lease own_;
+  std::map<PeerId, Peer> peers_;
+  std::map<Host, Target> targets_;
+  std::vector<Churn> churn_;  // by seat
+};
+
+}  // namespace keelhold

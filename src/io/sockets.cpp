@@ -1,0 +1,120 @@
+#include "io/sockets.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+namespace keelhold {
+namespace {
+
+constexpr int listen_backlog = 8192;
+
+// The kernel ends a connection whose other machine has vanished, after about half a minute.
+constexpr int idle_seconds_before_probes = 20;
+constexpr int seconds_between_probes = 5;
+constexpr int unacknowledged_limit_ms = 30'000;
+
+sockaddr_in to_native(const Address& address) {
+  return {.sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.ip)}};
+}
+
+Address from_native(const sockaddr_in& native) {
+  return {ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
+}
+
+void set_option(const Descriptor& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+// Accepted sockets inherit these options from their listener.
+Expected<Descriptor> make_socket() {
+  Descriptor made(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!made) return system_failure("cannot make a socket");
+  // On a dialler too, or the port that it happens to get would be closed to listeners.
+  set_option(made, SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(made, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(made, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(made, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds_before_probes);
+  set_option(made, IPPROTO_TCP, TCP_KEEPINTVL, seconds_between_probes);
+  set_option(made, IPPROTO_TCP, TCP_USER_TIMEOUT, unacknowledged_limit_ms);
+  return made;
+}
+
+bool should_wait() {
+  return errno == EAGAIN || errno == EINTR;
+}
+
+}  // namespace
+
+Expected<Descriptor> listen_on(const Address& address) {
+  const std::string name = to_string(address);
+  auto socket = make_socket();
+  KEELHOLD_TRY(socket);
+  const sockaddr_in native = to_native(address);
+  if (bind(socket->get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0 ||
+      listen(socket->get(), listen_backlog) != 0) {
+    return system_failure("cannot listen on", name);
+  }
+  return socket;
+}
+
+Address local_address(const Descriptor& socket) {
+  sockaddr_in native{};
+  socklen_t size = sizeof native;
+  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&native), &size);
+  return from_native(native);
+}
+
+// No bind() first: connect() may then use one local port towards many destinations, so ports don't run out.
+Expected<Descriptor> start_connecting(const Address& address) {
+  auto socket = make_socket();
+  KEELHOLD_TRY(socket);
+  const sockaddr_in native = to_native(address);
+  if (connect(socket->get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0 &&
+      errno != EINPROGRESS) {
+    return system_failure("cannot connect");
+  }
+  return socket;
+}
+
+Expected<> connect_result(const Descriptor& socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error == 0) return {};
+  errno = error;
+  return system_failure("cannot connect");
+}
+
+Expected<std::optional<Descriptor>> accept_from(const Descriptor& listener, Address& peer) {
+  sockaddr_in native{};
+  socklen_t size = sizeof native;
+  Descriptor socket(
+      accept4(listener.get(), reinterpret_cast<sockaddr*>(&native), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket && (should_wait() || errno == ECONNABORTED)) return std::nullopt;
+  if (!socket) return system_failure("cannot accept a connection");
+  peer = from_native(native);
+  return std::optional(std::move(socket));
+}
+
+void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes) {
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, static_cast<int>(bytes));
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(bytes));
+}
+
+Expected<std::size_t> receive_some(const Descriptor& socket, std::span<u8> buffer) {
+  const ssize_t got = recv(socket.get(), buffer.data(), buffer.size(), 0);
+  if (got > 0) return static_cast<std::size_t>(got);
+  if (got == 0) return failure("the other end hung up");
+  if (should_wait()) return 0;
+  return system_failure("cannot receive");
+}
+
+Expected<std::size_t> send_some(const Descriptor& socket, ByteView bytes) {
+  const ssize_t put = send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (put >= 0) return static_cast<std::size_t>(put);
+  if (should_wait()) return 0;
+  return system_failure("cannot send");
+}
+
+}  // namespace keelhold
