@@ -1,0 +1,173 @@
+#include "io/mesh.hpp"
+
+#include <map>
+
+#include "fakes/test_cluster.hpp"
+#include "io/connection.hpp"
+#include "io/handshaker.hpp"
+#include "loop_helpers.hpp"
+
+namespace keelhold {
+namespace {
+
+using fakes::TestCluster;
+
+// Records what a mesh tells its logic, and checks the promises of PeerLogic on the way.
+struct Process final : PeerLogic {
+  void on_peer_up(PeerId peer, const Lease& lease) override {
+    for (const auto& [other, held] : peers) EXPECT_NE(held.terms.key, lease.terms.key);
+    EXPECT_TRUE(peers.emplace(peer, lease).second);
+    ++ups;
+  }
+  void on_peer_down(PeerId peer) override { EXPECT_EQ(peers.erase(peer), 1U); }
+  void on_peer_message(PeerId peer, PeerMessage message) override {
+    EXPECT_TRUE(peers.contains(peer));
+    pieces.push_back(std::get<Piece>(std::get<RecoveryMessage>(message)).index);
+  }
+  Time poll() override { return never; }
+
+  void broadcast(u32 index, std::size_t bytes) {
+    std::vector<PeerId> all;
+    for (const auto& [peer, lease] : peers) all.push_back(peer);
+    mesh->send(all, RecoveryMessage{Piece{.index = index, .bytes = Bytes(bytes)}});
+  }
+
+  std::unique_ptr<Mesh> mesh;
+  std::map<PeerId, Lease> peers;
+  std::vector<u32> pieces;
+  std::size_t ups = 0;
+};
+
+class Meshes : public testing::Test {
+ protected:
+  static constexpr u16 listed_port = 7000;
+
+  Cluster make_cluster() const {
+    Genesis genesis = TestCluster().cluster().genesis();
+    for (Seat seat = 0; seat < genesis.seats.size(); ++seat) {
+      genesis.seats[seat].replica_hosts = {{.peers = {ip + seat, listed_port}}};
+      genesis.seats[seat].vault_hosts = {};
+    }
+    return Cluster::from(genesis).value();
+  }
+
+  Identity identity(Seat seat, u16 port = listed_port, Role role = Role::replica, Duration life = 10min) {
+    const SigningKey key = fresh_key();
+    const LeaseTerms terms{seat, role, {1}, key.public_key(), {}, {{ip + seat, port}}, loop.now() + life};
+    return {key, grant_lease(cluster, TestCluster::warden_key(seat), terms)};
+  }
+
+  std::unique_ptr<Process> start(const Identity& who) {
+    auto process = std::make_unique<Process>();
+    process->mesh = Mesh::open(loop, cluster, who).value();
+    process->mesh->start(*process);
+    return process;
+  }
+
+  // Dials seat 0 by hand.
+  Expected<Session> knock(const SigningKey& key, const Lease& lease) {
+    std::optional<Expected<Session>> result;
+    const Dial dial(loop, handshaker, {ip, listed_port}, {key, encode(lease)},
+                    [&](Expected<Session> session) { result = std::move(session); });
+    EXPECT_TRUE(run_until(loop, [&] { return result.has_value(); }));
+    return std::move(result).value();
+  }
+
+  u32 ip = private_loopback_ip();
+  Cluster cluster = make_cluster();
+  LogicLoop loop{"test"};
+  Handshaker handshaker;
+};
+
+TEST_F(Meshes, ProcessesThatStartTogetherSettleOnOneLinkForEachPair) {
+  std::vector<std::unique_ptr<Process>> all;
+  for (Seat seat = 0; seat < 4; ++seat) all.push_back(start(identity(seat)));
+  ASSERT_TRUE(run_until(loop, [&] {
+    for (auto& one : all) one->broadcast(0, 0);
+    return std::ranges::all_of(all,
+                               [](auto& one) { return one->peers.size() == 3 && one->pieces.size() > 300; });
+  }));
+  const auto settled = all[0]->peers;
+  run_for(loop, 4s);  // longer than a link may be silent
+  EXPECT_EQ(all[0]->peers, settled);
+}
+
+TEST_F(Meshes, SmallAndLargeMessagesKeepTheirOrder) {
+  const auto first = start(identity(0));
+  const auto second = start(identity(1, listed_port + 1));  // so that only it dials
+  ASSERT_TRUE(run_until(loop, [&] { return !second->peers.empty(); }));
+  std::vector<u32> sent;
+  for (u32 index = 0; index < 3000; ++index) {
+    second->broadcast(index, index % 400 < 2 ? 500 * kib : 1 * kib);
+    sent.push_back(index);
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return first->pieces.size() == sent.size(); }));
+  EXPECT_EQ(first->pieces, sent);
+}
+
+TEST_F(Meshes, HostsOutsideTheGenesisFindEachOtherThroughAPeer) {
+  const auto listed = start(identity(0));
+  const auto replica = start(identity(1, listed_port + 1));
+  const auto vault = start(identity(2, listed_port + 1, Role::vault));
+  EXPECT_TRUE(run_until(loop, [&] { return replica->peers.size() == 2 && vault->peers.size() == 2; }));
+}
+
+TEST_F(Meshes, AProcessThatGoesIsMissedAndItsSuccessorIsLinked) {
+  const auto stays = start(identity(0));
+  auto goes = start(identity(1));
+  ASSERT_TRUE(run_until(loop, [&] { return !stays->peers.empty(); }));
+  goes.reset();
+  ASSERT_TRUE(run_until(loop, [&] { return stays->peers.empty(); }));
+  const Identity successor = identity(1);
+  goes = start(successor);
+  EXPECT_TRUE(run_until(
+      loop, [&] { return !stays->peers.empty() && stays->peers.begin()->second == successor.lease; }));
+}
+
+TEST_F(Meshes, ALinkEndsWithItsLeaseThoughThePeerGoesOn) {
+  const auto stays = start(identity(0));
+  const Identity brief = identity(1, listed_port, Role::replica, 3s);
+  const auto overstays = start(brief);
+  ASSERT_TRUE(run_until(loop, [&] { return !stays->peers.empty(); }));
+  ASSERT_TRUE(run_until(loop, [&] { return loop.now() > brief.lease.terms.expires; }));
+  run_for(loop, 10ms);
+  EXPECT_TRUE(stays->peers.empty());
+  EXPECT_FALSE(knock(brief.key, brief.lease));
+}
+
+TEST_F(Meshes, OnlyTheHolderOfAGenuineLiveLeaseGetsIn) {
+  const auto process = start(identity(0));
+  const Identity honest = identity(1);
+  EXPECT_FALSE(knock(fresh_key(), honest.lease));
+  EXPECT_FALSE(knock(honest.key, grant_lease(cluster, TestCluster::warden_key(2), honest.lease.terms)));
+  const Identity ended = identity(1, listed_port, Role::replica, -1s);
+  EXPECT_FALSE(knock(ended.key, ended.lease));
+  EXPECT_EQ(process->ups, 0U);
+  EXPECT_TRUE(knock(honest.key, honest.lease));
+}
+
+TEST_F(Meshes, ASilentPeerIsDropped) {
+  const auto process = start(identity(0));
+  const Identity peer = identity(1);
+  const Expected<Session> silent = knock(peer.key, peer.lease);
+  EXPECT_TRUE(run_until(loop, [&] { return process->ups == 1 && process->peers.empty(); }));
+}
+
+TEST_F(Meshes, APeerThatSendsGarbageIsDroppedThoughItKeepsTalking) {
+  const auto process = start(identity(0));
+  const Identity peer = identity(1);
+  for (const std::size_t size : {10UL, 1 * mib}) {
+    bool closed = false;
+    Connection connection(loop, knock(peer.key, peer.lease).value(), {1 * mib, 4 * mib},
+                          {[](ByteView /*frame*/) {}, [&](const Error& /*reason*/) { closed = true; }});
+    connection.send(Bytes(size, 0xff));
+    EXPECT_TRUE(run_until(loop, [&] {
+      connection.send({});
+      return closed;
+    }));
+  }
+  EXPECT_TRUE(process->pieces.empty());
+}
+
+}  // namespace
+}  // namespace keelhold
