@@ -1,0 +1,1 @@
+keelhold_layer(client_core USES keelhold_protocol)

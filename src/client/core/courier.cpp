@@ -1,0 +1,246 @@
+#include "client/core/courier.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace keelhold {
+namespace {
+
+// A door that keeps refusing first yields to the second, then to another seat.
+constexpr u32 setbacks_to_step_aside = 2;
+constexpr u32 setbacks_per_rotation = 8;
+
+}  // namespace
+
+Courier::Courier(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key,
+                 std::function<Request()> make_sample)
+    : trust_(trust),
+      runtime_(runtime),
+      links_(links),
+      make_sample_(std::move(make_sample)),
+      doors_(trust, runtime, links, own_key),
+      race_(trust.cluster(), runtime, doors_, patience_),
+      window_(runtime),
+      queries_(runtime, links, doors_) {}
+
+void Courier::submit(Request request, OnAnswer done) {
+  const Digest digest = request_digest(request);
+  const std::size_t operations = operation_count(request);
+  waiting_.push_back({Submit{std::move(request)}, digest, operations, std::move(done)});
+  const bool is_new = errands_.emplace(digest, std::prev(waiting_.end())).second;
+  KEELHOLD_ASSERT(is_new);
+  ++counts_.requests;
+  send_waiting();
+}
+
+void Courier::fetch_header(std::function<void(const AttestedHeader&)> done) {
+  auto examine = [this, done = std::move(done)](const FromDoor& reply) {
+    const auto* standing = std::get_if<DoorStanding>(&reply);
+    if (standing == nullptr) return Query::Finding::lie;
+    if (!standing->attested || !trust_.believes(*standing->attested, runtime_.now())) {
+      return Query::Finding::not_here;
+    }
+    done(*standing->attested);
+    return Query::Finding::answered;
+  };
+  ask({Probe{}, std::move(examine), [] { return true; }});
+}
+
+std::string_view Courier::trouble() const {
+  if (!doors_.first()) return "no open door was found";
+  if (last_refusal_ == RefusalReason::not_admitted) return "doors say that the key is not admitted";
+  if (last_refusal_ == RefusalReason::busy) return "doors say that they are busy";
+  return "the cluster did not answer in time";
+}
+
+void Courier::on_door_message(DoorId door, FromDoor message) {
+  if (!std::holds_alternative<Greeting>(message) && !doors_.is_greeted(door)) return;
+  std::visit(Overloaded{
+                 [&](const Greeting& greeting) { doors_.on_greeting(door, greeting); },
+                 [&](const Answer& answer) { on_answer(door, answer); },
+                 [&](const Refusal& refusal) { on_refusal(door, refusal); },
+                 [&](const DoorStanding& standing) {
+                   queries_.on_reply(door, standing.query, message);
+                   on_standing(door, standing);
+                 },
+                 [&](const Entries& entries) { queries_.on_reply(door, entries.query, message); },
+                 [&](const JournalRun& run) { queries_.on_reply(door, run.query, message); },
+             },
+             message);
+  take_back_lost();
+}
+
+void Courier::on_answer(DoorId door, const Answer& answer) {
+  const auto found = errands_.find(answer.result.request);
+  const bool is_sample = race_.is_sample(door, answer.result.request);
+  if (found == errands_.end() && !is_sample) return;
+  const std::size_t operations = is_sample ? 1 : found->second->operations;
+  if (answer.result.operations.size() != operations || !trust_.believes(answer, runtime_.now())) {
+    ++counts_.false_answers;
+    return doors_.dismiss(door);
+  }
+  if (is_sample) return race_.on_sample_answered();
+  finish(found->second, door, answer);
+}
+
+void Courier::finish(Errands::iterator errand, DoorId door, const Answer& answer) {
+  const Time now = runtime_.now();
+  const Errand finished = std::move(*errand);
+  errands_.erase(finished.digest);
+  (finished.door ? in_flight_ : waiting_).erase(errand);
+  if (finished.door) doors_.count_awaited(*finished.door, -1);
+  window_.on_answer();
+  last_refusal_.reset();
+  race_.on_answered(finished.digest);
+
+  const bool was_watched = inquiry_ && inquiry_->request == finished.digest;
+  if (finished.door == door) {
+    if (!was_watched) doors_.credit(door);
+    patience_.observe(now - finished.last_sent);
+  } else if (was_watched && inquiry_->watch.is_prompt_for_scout()) {
+    blame(*finished.door);
+  } else if (finished.first_sent) {
+    patience_.observe(now - *finished.first_sent);
+  }
+  if (was_watched) inquiry_.reset();
+  finished.done(answer);
+}
+
+void Courier::on_refusal(DoorId door, const Refusal& refusal) {
+  if (race_.is_sample(door, refusal.request)) race_.cancel();
+  const auto found = errands_.find(refusal.request);
+  if (found == errands_.end() || found->second->door != door) return;
+  ++counts_.refusals;
+  last_refusal_ = refusal.reason;
+  if (refusal.reason == RefusalReason::not_open) return doors_.on_not_open(door);
+  const bool is_new_setback = window_.on_refusal(in_flight_.size(), patience());
+  take_back(found->second);
+  if (!is_new_setback) return;
+  if (window_.setbacks() >= setbacks_to_step_aside) doors_.step_aside(door);
+  if (window_.setbacks() % setbacks_per_rotation == 0) doors_.rotate(door);
+}
+
+void Courier::on_standing(DoorId door, const DoorStanding& standing) {
+  doors_.on_standing(door, standing);
+  if (!inquiry_ || inquiry_->probe == 0 || standing.query != inquiry_->probe) return;
+  inquiry_->probe = 0;
+  if (!standing.attested || !trust_.believes(*standing.attested, runtime_.now())) return;
+  if (inquiry_->watch.on_height(standing.attested->header.height)) blame(*in_flight_.front().door);
+}
+
+void Courier::blame(DoorId door) {
+  ++counts_.doors_blamed;
+  doors_.shun(door);
+  // It stays on as the second door only if it is alive.
+  doors_.probe(door, 0);
+  for (Errand& errand : in_flight_) {
+    if (errand.door == door) ++errand.times_late;
+  }
+  take_back_all(door);
+}
+
+void Courier::take_back(Errands::iterator errand) {
+  if (inquiry_ && inquiry_->request == errand->digest) inquiry_.reset();
+  doors_.count_awaited(*std::exchange(errand->door, std::nullopt), -1);
+  // The oldest go out again first: the floor waits for them.
+  const auto younger = std::ranges::find_if(waiting_, [&](const Errand& other) {
+    return !other.first_sent || other.first_sent > errand->first_sent;
+  });
+  waiting_.splice(younger, in_flight_, errand);
+}
+
+void Courier::take_back_all(DoorId door) {
+  race_.cancel();
+  for (auto next = in_flight_.begin(); next != in_flight_.end();) {
+    const auto errand = next++;
+    if (errand->door == door) take_back(errand);
+  }
+}
+
+void Courier::take_back_lost() {
+  for (const DoorId door : doors_.take_lost()) {
+    take_back_all(door);
+    queries_.on_lost(door);
+  }
+}
+
+void Courier::send_waiting() {
+  take_back_lost();
+  while (!waiting_.empty() && doors_.first() && window_.allows(in_flight_.size())) {
+    in_flight_.splice(in_flight_.end(), waiting_, waiting_.begin());
+    Errand& errand = in_flight_.back();
+    errand.door = doors_.first();
+    errand.last_sent = runtime_.now();
+    doors_.count_awaited(*errand.door, +1);
+    send(errand, *errand.door);
+    if (errand.first_sent) continue;
+    errand.first_sent = errand.last_sent;
+    if (make_sample_ && race_.wants_sample(patience())) start_race(errand);
+  }
+}
+
+void Courier::send(const Errand& errand, DoorId door) {
+  counts_.operations_sent += errand.operations;
+  links_.send(door, errand.submit);
+}
+
+void Courier::start_race(const Errand& errand) {
+  const auto second = doors_.second();
+  if (!second) return;
+  Request sample = make_sample_();
+  race_.start(*errand.door, errand.digest, errand.operations, *second, request_digest(sample));
+  ++counts_.requests;
+  ++counts_.samples;
+  ++counts_.operations_sent;
+  links_.send(*second, Submit{std::move(sample)});
+}
+
+void Courier::watch_oldest(WakeTime& wake) {
+  if (in_flight_.empty()) return;
+  const Errand& oldest = in_flight_.front();
+  if (!inquiry_) {
+    // A request that was late at one door after another is meeting overload, and moving it adds to that.
+    const Duration bound =
+        doubled(patience(), oldest.times_late, Patience::most) + Patience::allowance(oldest.operations);
+    if (runtime_.now() < oldest.last_sent + bound) return wake.offer(oldest.last_sent + bound);
+    inquiry_.emplace(Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound)});
+  }
+  DoorWatch& watch = inquiry_->watch;
+  for (auto step = watch.next_step(); step != DoorWatch::Step::wait; step = watch.next_step()) {
+    inquire(oldest, step);
+  }
+  wake.offer(watch.next_step_at());
+}
+
+void Courier::inquire(const Errand& late, DoorWatch::Step step) {
+  const auto witness = doors_.other_than(*late.door);
+  if (step == DoorWatch::Step::send_scout) {
+    doors_.hurry();
+    send(late, witness.value_or(*late.door));
+  } else if (step == DoorWatch::Step::change_witness) {
+    // Also finds out whether the door's connection has died without a word.
+    doors_.probe(*late.door, 0);
+    if (witness) doors_.rotate(*witness);
+  } else if (witness) {
+    ++counts_.probes;
+    // An earlier probe's answer is as good, so a slow way to the witness cannot starve the inquiry.
+    if (inquiry_->probe == 0) inquiry_->probe = queries_.next_number();
+    doors_.probe(*witness, inquiry_->probe);
+  }
+}
+
+Time Courier::poll() {
+  WakeTime wake(runtime_.now());
+  // Each step may give work to another, and the doors' own step is free when it has none.
+  race_.poll(wake);
+  doors_.poll(wake);
+  send_waiting();
+  watch_oldest(wake);
+  queries_.poll(patience(), wake);
+  doors_.poll(wake);
+  send_waiting();
+  watch_oldest(wake);
+  wake.offer(window_.paused_until());
+  return wake.earliest();
+}
+
+}  // namespace keelhold

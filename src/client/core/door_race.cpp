@@ -1,0 +1,87 @@
+#include "client/core/door_race.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr u64 requests_per_race = 40;
+constexpr Duration least_race_gap = 1s;
+constexpr Duration least_margin = 4ms;
+constexpr Duration least_sample_timeout = 1s;
+// A lost race adds two and any other takes one away, so a door cannot hide by being slow only half the time.
+constexpr u32 suspicion_per_loss = 2;
+constexpr u32 suspicion_to_shun = 6;
+constexpr u32 races_per_second_door = 12;
+
+bool is_clearly_slower(Duration took, Duration other_took) {
+  return took > other_took + std::max(least_margin, other_took / 2);
+}
+
+}  // namespace
+
+DoorRace::DoorRace(const Cluster& cluster, Runtime& runtime, Doors& doors, Patience& patience)
+    : runtime_(runtime),
+      doors_(doors),
+      patience_(patience),
+      doors_may_collude_(cluster.f() > 1),
+      requests_until_next_(runtime.random() % requests_per_race) {}
+
+bool DoorRace::wants_sample(Duration patience) {
+  if (requests_until_next_ > 0) --requests_until_next_;
+  if (race_) return false;
+  // A door that creeps up on the bound stretches it, so each stretch must be borne out by the other door.
+  const bool stretched = patience_at_last_ && patience > *patience_at_last_ * 3 / 2;
+  const bool is_due = requests_until_next_ == 0 && runtime_.now() >= earliest_next_;
+  const bool wanted = suspicion_ > 0 || stretched || is_due;
+  patience_at_last_ = wanted ? patience : std::min(patience, patience_at_last_.value_or(patience));
+  return wanted;
+}
+
+void DoorRace::start(DoorId first, const Digest& request, std::size_t operations, DoorId second,
+                     const Digest& sample) {
+  const Time now = runtime_.now();
+  race_ = Race{now, Patience::allowance(operations), {first, request}, {second, sample}};
+  requests_until_next_ = requests_per_race / 2 + runtime_.random() % requests_per_race;
+  earliest_next_ = now + least_race_gap;
+}
+
+bool DoorRace::is_sample(DoorId door, const Digest& digest) const {
+  return race_ && !race_->second.took && race_->second.door == door && race_->second.request == digest;
+}
+
+void DoorRace::on_sample_answered() {
+  race_->second.took = runtime_.now() - race_->started;
+  if (race_->first.took) judge();
+}
+
+void DoorRace::on_answered(const Digest& request) {
+  if (!race_ || race_->first.request != request) return;
+  const Time now = runtime_.now();
+  race_->first.took = now - race_->started;
+  race_->sample_due = now + std::max(least_sample_timeout, 2 * *race_->first.took);
+  if (race_->second.took) judge();
+}
+
+void DoorRace::judge() {
+  const Race race = *std::exchange(race_, std::nullopt);
+  if (!is_clearly_slower(*race.second.took, *race.first.took)) doors_.on_passed_trial(race.second.door);
+  if (is_clearly_slower(*race.first.took - race.allowance, *race.second.took)) {
+    suspicion_ += suspicion_per_loss;
+  } else if (suspicion_ > 0) {
+    --suspicion_;
+  }
+  if (suspicion_ >= suspicion_to_shun) {
+    suspicion_ = 0;
+    doors_.shun(race.first.door);
+    patience_.restart(*race.second.took);
+  } else if (doors_may_collude_ && suspicion_ == 0 && ++races_ % races_per_second_door == 0) {
+    doors_.rotate(race.second.door);
+  }
+}
+
+void DoorRace::poll(WakeTime& wake) {
+  if (!race_) return;
+  wake.offer(race_->sample_due);
+  if (runtime_.now() >= race_->sample_due) doors_.dismiss(std::exchange(race_, std::nullopt)->second.door);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "base/hash.hpp"
+#include "client/core/doors.hpp"
+#include "client/core/patience.hpp"
+
+namespace keelhold {
+
+// Catches a door that is never late, only slower than the others. Now and then a small read, the sample, goes
+// through the second door in the same instant as a request goes through the first. Both meet the same
+// cluster, so any difference is the doors'. A sample also shows that the second door is fit to take over.
+class DoorRace {
+ public:
+  DoorRace(const Cluster& cluster, Runtime& runtime, Doors& doors, Patience& patience);
+
+  // Asked once for each new request.
+  bool wants_sample(Duration patience);
+  void start(DoorId first, const Digest& request, std::size_t operations, DoorId second,
+             const Digest& sample);
+
+  bool is_sample(DoorId door, const Digest& digest) const;
+  void on_sample_answered();
+  void on_answered(const Digest& request);
+  void cancel() { race_.reset(); }
+  void poll(WakeTime& wake);
+
+ private:
+  struct Runner {
+    DoorId door = 0;
+    Digest request{};
+    std::optional<Duration> took;
+  };
+  struct Race {
+    Time started;
+    Duration allowance{};
+    Runner first;
+    Runner second;
+    Time sample_due = never;
+  };
+
+  void judge();
+
+  Runtime& runtime_;
+  Doors& doors_;
+  Patience& patience_;
+  bool doors_may_collude_;
+  std::optional<Race> race_;
+  u64 requests_until_next_;
+  Time earliest_next_;
+  std::optional<Duration> patience_at_last_;
+  u32 suspicion_ = 0;
+  u32 races_ = 0;
+};
+
+}  // namespace keelhold

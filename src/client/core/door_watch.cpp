@@ -1,0 +1,49 @@
+#include "client/core/door_watch.hpp"
+
+namespace keelhold {
+namespace {
+
+// One advance is not enough: when a stall ends, the late answer is in the very block that the witness shows.
+constexpr u32 advances_to_blame = 2;
+constexpr Duration longest_probe_gap = 1s;
+constexpr Duration earliest_scout = 300ms;
+constexpr Duration longest_escalation_gap = 4s;
+
+}  // namespace
+
+DoorWatch::DoorWatch(Runtime& runtime, Time sent, Duration patience)
+    : runtime_(runtime),
+      sent_(sent),
+      patience_(patience),
+      probe_at_(runtime.now()),
+      escalate_at_(sent + std::max(earliest_scout, 4 * patience) + between(runtime, 0s, earliest_scout / 2)) {
+}
+
+DoorWatch::Step DoorWatch::next_step() {
+  const Time now = runtime_.now();
+  if (now >= escalate_at_) {
+    const Duration gap = std::max(std::min(waited(), longest_escalation_gap), 4 * patience_);
+    escalate_at_ = now + jittered(runtime_, gap);
+    if (++escalations_ % 2 == 0) return Step::change_witness;
+    scout_sent_ = now;
+    return Step::send_scout;
+  }
+  if (now < probe_at_) return Step::wait;
+  probe_at_ = now + jittered(runtime_, std::min(2 * waited(), longest_probe_gap));
+  return Step::probe;
+}
+
+bool DoorWatch::on_height(Height height) {
+  const bool is_first = !height_;
+  advances_ = !is_first && height > *height_ ? advances_ + 1 : 0;
+  height_ = std::max(height, height_.value_or(height));
+  // The longer the stall was, the longer an honest door may need for its backlog.
+  if (is_first || advances_ > 0) probe_at_ = std::min(probe_at_, runtime_.now() + waited() / 4);
+  return advances_ >= advances_to_blame;
+}
+
+bool DoorWatch::is_prompt_for_scout() const {
+  return scout_sent_ && runtime_.now() - *scout_sent_ <= patience_;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,324 @@
+#include "client/core/doors.hpp"
+
+#include <bitset>
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t doors_wanted = 2;
+constexpr Duration first_greeting_timeout = 2s;
+constexpr Duration longest_greeting_timeout = 8s;
+// A dial that takes longer is left to run, and another seat is tried beside it.
+constexpr Duration slow_dial = 600ms;
+constexpr Duration probe_timeout = 2s;
+// A door's death reaches all its gateways in the same instant. They replace it over this long.
+constexpr Duration redial_spread = 1500ms;
+// Gateways move to a better door over this long.
+constexpr Duration drift_spread = 1s;
+constexpr Duration successor_patience = 3s;
+constexpr Duration good_while = 5s;
+constexpr Duration aside_time = 2s;
+constexpr Duration rotation_time = 30s;
+
+}  // namespace
+
+Doors::Doors(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key)
+    : trust_(trust), runtime_(runtime), links_(links), ranking_(trust.cluster(), runtime, own_key) {
+  for (const SeatCharter& charter : trust.cluster().genesis().seats) searches_.emplace_back(charter, runtime);
+}
+
+Doors::Door* Doors::find(DoorId id) {
+  const auto found = std::ranges::find(doors_, id, &Door::id);
+  return found == doors_.end() ? nullptr : &*found;
+}
+
+const Doors::Door* Doors::find(DoorId id) const {
+  const auto found = std::ranges::find(doors_, id, &Door::id);
+  return found == doors_.end() ? nullptr : &*found;
+}
+
+const Doors::Door* Doors::find(Seat seat, std::optional<DoorState> state) const {
+  const auto found = std::ranges::find_if(
+      doors_, [&](const Door& door) { return door.seat == seat && door.state == state; });
+  return found == doors_.end() ? nullptr : &*found;
+}
+
+bool Doors::is_greeted(DoorId id) const {
+  const Door* door = find(id);
+  return door != nullptr && door->state;
+}
+
+std::size_t Doors::open_seats() const {
+  std::bitset<limits::seats> open;
+  for (const Door& door : doors_) {
+    if (door.state == DoorState::open) open.set(door.seat);
+  }
+  return open.count();
+}
+
+const Doors::Door* Doors::best(std::optional<Seat> excluded, Time now) const {
+  const auto faults = [&](const Door& door) {
+    const bool untried = ranking_.has_strikes(door.seat) && !door.passed_trial && door.id != first_;
+    return std::tuple(ranking_.shunned_since(door.seat, now), door.state == DoorState::leaving,
+                      std::max(door.aside_until, now), untried, ranking_.rank(door.seat));
+  };
+  const Door* chosen = nullptr;
+  for (const Door& door : doors_) {
+    if (!door.serves() || door.seat == excluded) continue;
+    if (chosen == nullptr || faults(door) < faults(*chosen)) chosen = &door;
+  }
+  return chosen;
+}
+
+std::optional<DoorId> Doors::other_than(DoorId id) const {
+  const Door* door = find(id);
+  const Door* other = best(door != nullptr ? std::optional(door->seat) : std::nullopt, runtime_.now());
+  return other != nullptr ? std::optional(other->id) : std::nullopt;
+}
+
+void Doors::choose_first() {
+  const Door* door = best(std::nullopt, runtime_.now());
+  first_ = door != nullptr ? std::optional(door->id) : std::nullopt;
+  arrange_at_ = {};
+}
+
+void Doors::on_up(DoorId id, const PublicKey& key) {
+  if (Door* door = find(id)) door->key = key;
+}
+
+void Doors::on_down(DoorId id) {
+  const Door* door = find(id);
+  if (door == nullptr) return;
+  if (door->serves()) {
+    const Time now = runtime_.now();
+    if (now - door->dialled > good_while) searches_[door->seat].forgive();
+    searches_[door->seat].rest();
+    dial_after_ = now + between(runtime_, 0s, redial_spread);
+  }
+  drop(id);
+}
+
+void Doors::on_greeting(DoorId id, const Greeting& greeting) {
+  Door* door = find(id);
+  if (door == nullptr) return;
+  const Time now = runtime_.now();
+  const LeaseTerms& terms = greeting.lease.terms;
+  if (door->key != terms.key || terms.seat != door->seat || !trust_.believes(greeting.lease, now)) {
+    return on_down(id);
+  }
+  if (!door->state) quickest_greeting_ = std::min(quickest_greeting_, now - door->dialled);
+  door->ends = terms.expires;
+  searches_[door->seat].learn(terms);
+  set_state(*door, greeting.state);
+}
+
+void Doors::on_standing(DoorId id, const DoorStanding& standing) {
+  Door* door = find(id);
+  if (door == nullptr || door->probe_due == never) return;
+  door->probe_due = never;
+  // Addresses matter only while a seat is being searched for, and a false lease costs a signature check.
+  const std::size_t most_leases = 2 * searches_.size();
+  for (const Lease& lease :
+       std::span(standing.replicas).first(std::min(standing.replicas.size(), most_leases))) {
+    if (lease.terms.seat >= searches_.size() || searches_[lease.terms.seat].failures() == 0) continue;
+    if (trust_.believes(lease, runtime_.now())) searches_[lease.terms.seat].learn(lease.terms);
+  }
+  set_state(*door, standing.state);
+}
+
+void Doors::on_not_open(DoorId id) {
+  // If it was only catching up, it will greet again.
+  if (Door* door = find(id); door != nullptr && door->serves()) set_state(*door, DoorState::joining);
+}
+
+void Doors::set_state(Door& door, DoorState state) {
+  if (door.state == state) return;
+  if (state == DoorState::closed) return on_down(door.id);
+  const Time now = runtime_.now();
+  if (state == DoorState::joining && door.serves()) {
+    lost_.push_back(door.id);
+    dial_after_ = now + between(runtime_, 0s, redial_spread);
+  }
+  if (state == DoorState::leaving && now - door.dialled > good_while) searches_[door.seat].forgive();
+  if (state == DoorState::open) {
+    searches_[door.seat].found();
+    if (first_) door.aside_until = now + between(runtime_, 0s, drift_spread);
+  }
+  door.state = state;
+  choose_first();
+}
+
+void Doors::drop(DoorId id) {
+  const Door door = *find(id);
+  if (door.serves()) lost_.push_back(id);
+  std::erase_if(doors_, [&](const Door& one) { return one.id == id; });
+  links_.close(id);
+  for (Door& successor : doors_) {
+    if (door.state != DoorState::leaving || successor.seat != door.seat) continue;
+    successor.successor_due = runtime_.now() + jittered(runtime_, successor_patience);
+  }
+  choose_first();
+}
+
+void Doors::probe(DoorId id, u64 query) {
+  Door* door = find(id);
+  if (door == nullptr) return;
+  door->probe_due = std::min(door->probe_due, runtime_.now() + probe_timeout);
+  arrange_at_ = std::min(arrange_at_, door->probe_due);
+  links_.send(id, Probe{query});
+}
+
+void Doors::count_awaited(DoorId id, int change) {
+  Door* door = find(id);
+  if (door == nullptr) return;
+  door->awaited += change;
+  if (door->awaited == 0 && has_surplus_) arrange_at_ = {};
+}
+
+void Doors::credit(DoorId id) {
+  if (const Door* door = find(id)) ranking_.credit(door->seat);
+}
+
+void Doors::shun(DoorId id) {
+  Door* door = find(id);
+  if (door == nullptr) return;
+  door->passed_trial = false;
+  ranking_.shun(door->seat);
+  choose_first();
+}
+
+void Doors::dismiss(DoorId id) {
+  if (find(id) == nullptr) return;
+  shun(id);
+  rotate(id);
+  on_down(id);
+}
+
+void Doors::step_aside(DoorId id) {
+  Door* door = find(id);
+  if (door == nullptr) return;
+  door->aside_until = runtime_.now() + aside_time;
+  choose_first();
+}
+
+void Doors::rotate(DoorId id) {
+  if (const Door* door = find(id)) ranking_.demote(door->seat, rotation_time + between(runtime_, 0s, 1s));
+  arrange_at_ = {};
+}
+
+void Doors::on_passed_trial(DoorId id) {
+  if (Door* door = find(id)) door->passed_trial = true;
+  choose_first();
+}
+
+void Doors::hurry() {
+  dial_after_ = {};
+  arrange_at_ = {};
+}
+
+void Doors::poll(WakeTime& wake) {
+  const Time now = runtime_.now();
+  if (now >= arrange_at_) {
+    drop_overdue(now);
+    choose_first();
+    arrange(now);
+    arrange_at_ = next_change(now);
+  }
+  wake.offer(arrange_at_);
+}
+
+void Doors::drop_overdue(Time now) {
+  for (const Door& door : std::vector(doors_)) {
+    if (now >= door.ends) {
+      on_down(door.id);
+    } else if (now >= door.probe_due) {
+      dismiss(door.id);
+    }
+  }
+}
+
+void Doors::arrange(Time now) {
+  std::vector<Seat> chosen;
+  for (const Seat seat : ranking_.in_order(now)) {
+    if (chosen.size() < doors_wanted && cover(seat, now)) chosen.push_back(seat);
+  }
+  close_surplus(chosen);
+}
+
+// Whether the seat has an open door, or is likely to have one soon.
+bool Doors::cover(Seat seat, Time now) {
+  if (find(seat, DoorState::open) != nullptr) return true;
+  if (const Door* joining = find(seat, DoorState::joining)) {
+    if (now < joining->successor_due || find(seat, DoorState::leaving) != nullptr) return true;
+  }
+  if (const Door* dialling = find(seat, std::nullopt)) return now < dialling->dialled + slow_dial;
+  if (now < searches_[seat].rests_until(open_seats() < doors_wanted)) return false;
+  if (first_ && now < dial_after_) return true;
+  return make_room(seat) && dial(seat, now);
+}
+
+bool Doors::dial(Seat seat, Time now) {
+  HostSearch& search = searches_[seat];
+  while (const auto address = search.next()) {
+    if (std::ranges::find(doors_, *address, &Door::address) != doors_.end()) continue;
+    const Duration timeout = doubled(first_greeting_timeout, search.failures(), longest_greeting_timeout);
+    doors_.push_back({.id = links_.dial(*address),
+                      .seat = seat,
+                      .address = *address,
+                      .dialled = now,
+                      .ends = now + timeout});
+    return true;
+  }
+  search.rest();
+  // The seat may have moved to a host that the genesis file does not name.
+  if (first_) probe(*first_, 0);
+  return false;
+}
+
+// Gives up a greeted connection that is neither the first nor the second door, if there is no other way.
+bool Doors::make_room(Seat seat) {
+  if (doors_.size() < most_connections) return true;
+  const auto warm = second();
+  const auto spare = std::ranges::find_if(doors_, [&](const Door& door) {
+    return door.state && door.id != first_ && door.id != warm && (door.awaited == 0 || !door.serves());
+  });
+  has_surplus_ = true;
+  if (spare == doors_.end()) return false;
+  // Or two seats that are both joining would take the place from each other without pause.
+  if (spare->seat != seat && !spare->serves()) searches_[spare->seat].rest();
+  drop(spare->id);
+  return true;
+}
+
+void Doors::close_surplus(const std::vector<Seat>& chosen) {
+  const auto is_open = [&](Seat seat) { return find(seat, DoorState::open) != nullptr; };
+  if (chosen.size() < doors_wanted || !std::ranges::all_of(chosen, is_open)) return;
+  for (const Door& door : std::vector(doors_)) {
+    const bool wanted =
+        std::ranges::count(chosen, door.seat) > 0 && find(door.seat, DoorState::open)->id == door.id;
+    if (wanted || !door.state) continue;
+    if (door.awaited == 0) {
+      drop(door.id);
+    } else if (door.id == first_) {
+      step_aside(door.id);
+    }
+  }
+  has_surplus_ = doors_.size() > doors_wanted;
+}
+
+Time Doors::next_change(Time now) const {
+  WakeTime wake(now);
+  wake.offer(dial_after_);
+  ranking_.offer_changes(wake);
+  for (const HostSearch& search : searches_) wake.offer(search.rests_until(open_seats() < doors_wanted));
+  for (const Door& door : doors_) {
+    for (const Time time : {door.ends, door.probe_due, door.aside_until, door.successor_due})
+      wake.offer(time);
+    if (!door.state) wake.offer(door.dialled + slow_dial);
+  }
+  return wake.earliest();
+}
+
+}  // namespace keelhold

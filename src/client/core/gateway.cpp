@@ -1,0 +1,318 @@
+#include "client/core/gateway.hpp"
+
+#include "client/core/statement_walk.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// After the ledger has turned an order away, as it does a revoked key's.
+constexpr Duration hold_time = 1s;
+
+bool is_verdict(Outcome outcome) {
+  return outcome <= Outcome::insufficient_funds;
+}
+
+bool always() {
+  return true;
+}
+
+TransferReply last_word_in(const ProvenEntry& proven, TransferId id) {
+  const JournalEntry& entry = proven.entry;
+  if (entry.kind == EntryKind::void_ids)
+    return {{.id = id}, Fate::void_id, Outcome::invalid, proven.position};
+  return {{id, entry.debit, entry.credit, entry.amount, entry.reference},
+          Fate::decided,
+          entry.outcome,
+          proven.position};
+}
+
+// What the last word on an id means for one who asked with these contents.
+TransferReply reply_to(const Transfer& asked, const TransferReply& last_word) {
+  if (last_word.fate == Fate::decided && last_word.transfer != asked) {
+    return {asked, Fate::id_conflict, Outcome::invalid, last_word.position};
+  }
+  return {asked, last_word.fate, last_word.outcome, last_word.position};
+}
+
+}  // namespace
+
+Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, DoorLinks& links,
+                 Outbox& outbox)
+    : id_(id),
+      key_(std::move(key)),
+      cluster_(trust.cluster()),
+      runtime_(runtime),
+      outbox_(outbox),
+      courier_(trust, runtime, links, key_.public_key(), [this] { return sign({ReadNextId{}}); }) {}
+
+void Gateway::start(Time deadline, OnHeader done, OnTransfer late) {
+  late_ = std::move(late);
+  const OutboxContents contents = outbox_.recover();
+  for (const Transfer& transfer : contents.transfers) {
+    unsettled_.emplace(transfer.id, Unsettled{transfer});
+    unsent_.push_back(transfer.id);
+  }
+  ask_next_id(Waiter<std::optional<AttestedHeader>>::make(deadlines_, deadline, {}, std::move(done)),
+              contents.next_id);
+}
+
+void Gateway::ask_next_id(std::shared_ptr<Waiter<std::optional<AttestedHeader>>> waiter, TransferId least) {
+  auto on_result = [=, this](const OperationResult& result, const Attested& attested) {
+    if (result.outcome != Outcome::ok) {
+      hold_back();
+      return ask_next_id(waiter, least);
+    }
+    next_id_ = saved_below_ = std::max({least, result.value, TransferId{1}});
+    waiter->tell(*attested);
+  };
+  ask({ReadNextId{}, std::move(on_result), always});
+}
+
+Expected<> Gateway::transfer(std::span<const Payment> payments, Time deadline, OnTransfers done,
+                             OnSaved saved) {
+  if (!is_started()) return failure("gateway {} has not heard from the cluster yet", id_);
+  if (payments.empty()) return failure("a batch needs at least one payment");
+  if (unsettled_.size() >= most_waiting) return failure("gateway {} has too many transfers waiting", id_);
+  if (payments.size() + limits::id_window > ~*next_id_) return failure("gateway {} has run out of ids", id_);
+
+  auto batch = std::make_shared<Batch>(Batch{.undecided = payments.size(), .done = std::move(done)});
+  std::vector<Transfer> transfers;
+  transfers.reserve(payments.size());
+  batch->replies.reserve(payments.size());
+  for (const Payment& payment : payments) {
+    const Transfer transfer{(*next_id_)++, payment.debit, payment.credit, payment.amount, payment.reference};
+    transfers.push_back(transfer);
+    batch->replies.push_back({transfer});
+    unsettled_.emplace_hint(unsettled_.end(), transfer.id, Unsettled{transfer, batch});
+  }
+  outbox_.save(transfers,
+               [this, batch, deadline, saved = std::move(saved)] { on_saved(batch, deadline, saved); });
+  return {};
+}
+
+void Gateway::on_saved(const std::shared_ptr<Batch>& batch, Time deadline, const OnSaved& saved) {
+  for (const TransferReply& reply : batch->replies) unsent_.push_back(reply.transfer.id);
+  saved_below_ = unsent_.back() + 1;
+  // Not sooner: "unknown" names the ids, and a crash must not give them to other payments.
+  batch->deadline = deadlines_.add(deadline, [this, batch] { tell(*batch); });
+  if (saved) saved(batch->replies.front().transfer.id);
+  send_orders();
+}
+
+void Gateway::tell(Batch& batch) {
+  deadlines_.cancel(batch.deadline);
+  std::exchange(batch.done, nullptr)(batch.replies);
+  for (const TransferReply& reply : batch.replies) {
+    if (reply.fate != Fate::unknown) outbox_.forget(reply.transfer.id);
+  }
+}
+
+void Gateway::on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested) {
+  if (is_verdict(result.outcome)) {
+    settle(id, {unsettled_.at(id).transfer, Fate::decided, result.outcome, result.position});
+  } else if (result.outcome == Outcome::decided_earlier) {
+    find_verdict(id, attested, [this, id](TransferReply last_word) { settle(id, last_word); }, always);
+  } else {
+    hold_back();
+    unsent_.insert(std::ranges::lower_bound(unsent_, id), id);
+  }
+}
+
+void Gateway::settle(TransferId id, const TransferReply& last_word) {
+  const Unsettled settled = std::move(unsettled_.extract(id).mapped());
+  const TransferReply reply = reply_to(settled.transfer, last_word);
+  if (Batch* batch = settled.batch.get(); batch != nullptr && batch->done) {
+    batch->replies[id - batch->replies.front().transfer.id] = reply;
+    if (--batch->undecided == 0) tell(*batch);
+  } else {
+    if (late_) late_(reply);
+    outbox_.forget(id);
+  }
+  for (const OnTransfer& asker : settled.askers) asker(last_word);
+}
+
+Expected<> Gateway::ask_again(const Transfer& transfer, Time deadline, OnTransfer done) {
+  return inquire(transfer.id, transfer, deadline, std::move(done));
+}
+
+Expected<> Gateway::look_up(TransferId id, Time deadline, OnTransfer done) {
+  return inquire(id, std::nullopt, deadline, std::move(done));
+}
+
+Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& contents, Time deadline,
+                            OnTransfer done) {
+  if (!is_started()) return failure("gateway {} has not heard from the cluster yet", id_);
+  if (id == 0 || id >= saved_below_) return failure("gateway {} has never given out id {}", id_, id);
+  KEELHOLD_TRY(check_room_to_ask());
+  const TransferReply unknown{contents.value_or(Transfer{.id = id})};
+  auto waiter = Waiter<TransferReply>::make(deadlines_, deadline, unknown, std::move(done));
+  OnTransfer found = [waiter, contents](TransferReply last_word) {
+    waiter->tell(contents ? reply_to(*contents, last_word) : last_word);
+  };
+  // Sending these contents now could let them win the id from the transfer that it was given to.
+  if (const auto pending = unsettled_.find(id); pending != unsettled_.end()) {
+    pending->second.askers.push_back(std::move(found));
+  } else {
+    ask_about(id, contents, std::move(found), [waiter] { return waiter->is_waiting(); });
+  }
+  return {};
+}
+
+void Gateway::ask_about(TransferId id, const std::optional<Transfer>& contents, OnTransfer found,
+                        std::function<bool()> is_wanted) {
+  auto on_result = [=, this](const OperationResult& result, const Attested& attested) {
+    if (contents && is_verdict(result.outcome)) {
+      return found({*contents, Fate::decided, result.outcome, result.position});
+    }
+    if (result.outcome == (contents ? Outcome::decided_earlier : Outcome::ok)) {
+      return find_verdict(id, attested, found, is_wanted);
+    }
+    hold_back();
+    ask_about(id, contents, found, is_wanted);
+  };
+  ask({contents ? Operation(*contents) : ReadNextId{}, std::move(on_result), is_wanted});
+}
+
+void Gateway::find_verdict(TransferId id, Attested attested, OnTransfer found,
+                           std::function<bool()> is_wanted) {
+  const FindVerdict question{.gateway = id_, .id = id, .journal_size = attested->header.journal_size};
+  auto examine = [this, id, attested = std::move(attested), found = std::move(found)](const FromDoor& reply) {
+    const auto* page = std::get_if<Entries>(&reply);
+    if (page == nullptr) return Query::Finding::lie;
+    if (page->entries.empty()) return Query::Finding::not_here;
+    const ProvenEntry& proven = page->entries.front();
+    if (!proven.entry.decides(id_, id) || !is_included(proven, attested->header)) return Query::Finding::lie;
+    found(last_word_in(proven, id));
+    return Query::Finding::answered;
+  };
+  courier_.ask({question, std::move(examine), std::move(is_wanted)});
+}
+
+Expected<> Gateway::balance(AccountId account, Time deadline, OnAccount done) {
+  return statement(account, 0, deadline, std::move(done));
+}
+
+Expected<> Gateway::statement(AccountId account, std::size_t lines, Time deadline, OnAccount done) {
+  KEELHOLD_TRY(check_room_to_ask());
+  auto waiter = Waiter<std::optional<AccountReply>>::make(deadlines_, deadline, {}, std::move(done));
+  auto on_result = [=, this](const OperationResult& result, const Attested& attested) {
+    continue_walk(account, std::make_shared<StatementWalk>(account, result, attested->header, lines), waiter);
+  };
+  ask({ReadAccount{account}, std::move(on_result), [waiter] { return waiter->is_waiting(); }});
+  return {};
+}
+
+void Gateway::continue_walk(AccountId account, std::shared_ptr<StatementWalk> walk,
+                            std::shared_ptr<Waiter<std::optional<AccountReply>>> waiter) {
+  if (walk->is_finished()) return waiter->tell(walk->finish());
+  const WalkAccount question{.gateway = id_,
+                             .account = account,
+                             .start = walk->next(),
+                             .count = walk->page_size(),
+                             .journal_size = walk->journal_size()};
+  auto examine = [=, this](const FromDoor& reply) {
+    const auto* page = std::get_if<Entries>(&reply);
+    if (page == nullptr || !walk->take(page->entries)) return Query::Finding::lie;
+    if (page->entries.empty()) return Query::Finding::not_here;
+    continue_walk(account, walk, waiter);
+    return Query::Finding::answered;
+  };
+  courier_.ask({question, std::move(examine), [waiter] { return waiter->is_waiting(); }});
+}
+
+Expected<> Gateway::fresh_header(Time deadline, OnHeader done) {
+  KEELHOLD_TRY(check_room_to_ask());
+  auto waiter = Waiter<std::optional<AttestedHeader>>::make(deadlines_, deadline, {}, std::move(done));
+  auto on_result = [waiter](const OperationResult& /*result*/, const Attested& attested) {
+    waiter->tell(*attested);
+  };
+  ask({ReadNextId{}, std::move(on_result), [waiter] { return waiter->is_waiting(); }});
+  return {};
+}
+
+Expected<> Gateway::check_room_to_ask() {
+  while (!asks_.empty() && !asks_.front().is_wanted()) asks_.pop_front();
+  if (asks_.size() >= most_waiting) return failure("gateway {} has too many reads waiting", id_);
+  return {};
+}
+
+void Gateway::ask(Ask ask) {
+  asks_.push_back(std::move(ask));
+  send_orders();
+}
+
+void Gateway::hold_back() {
+  held_until_ = runtime_.now() + jittered(runtime_, hold_time);
+}
+
+// Before it has started, a gateway does not know what else is under way in its name, and voids nothing.
+TransferId Gateway::floor() const {
+  return unsettled_.empty() ? next_id_.value_or(0) : unsettled_.begin()->first;
+}
+
+// A call goes out at once if the courier has room. Otherwise calls wait here, and share a signature later.
+void Gateway::send_orders() {
+  while (!(asks_.empty() && unsent_.empty()) && courier_.has_room() && runtime_.now() >= held_until_) {
+    if (!send_order()) return;
+  }
+}
+
+bool Gateway::send_order() {
+  std::vector<Operation> operations;
+  std::vector<OnResult> ask_handlers;
+  for (; !asks_.empty() && operations.size() < limits::operations_per_request; asks_.pop_front()) {
+    if (!asks_.front().is_wanted()) continue;
+    operations.push_back(asks_.front().operation);
+    ask_handlers.push_back(std::move(asks_.front().done));
+  }
+  std::vector<TransferId> ids = take_unsent(limits::operations_per_request - operations.size());
+  for (const TransferId id : ids) operations.emplace_back(unsettled_.at(id).transfer);
+  if (operations.empty()) return false;
+
+  auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids)](const Answer& answer) {
+    auto result = answer.result.operations.begin();
+    for (const OnResult& handler : handlers) handler(*result++, answer.attested);
+    for (const TransferId id : ids) on_transfer_result(id, *result++, answer.attested);
+  };
+  courier_.submit(sign(std::move(operations)), std::move(on_answer));
+  return true;
+}
+
+// Up to `most` that are within the window, leaving behind the start of a batch that would fit whole into the
+// next request.
+std::vector<TransferId> Gateway::take_unsent(std::size_t most) {
+  const auto beyond_window = std::ranges::lower_bound(unsent_, floor() + limits::id_window);
+  std::size_t count = std::min(most, static_cast<std::size_t>(beyond_window - unsent_.begin()));
+  if (count < unsent_.size()) {
+    const auto& cut = unsettled_.at(unsent_[count]).batch;
+    const bool stays_whole = cut && cut->replies.size() <= limits::operations_per_request;
+    while (stays_whole && count > 0 && unsettled_.at(unsent_[count - 1]).batch == cut) --count;
+  }
+  const auto end = unsent_.begin() + static_cast<std::ptrdiff_t>(count);
+  std::vector<TransferId> ids(unsent_.begin(), end);
+  unsent_.erase(unsent_.begin(), end);
+  return ids;
+}
+
+Request Gateway::sign(std::vector<Operation> operations) {
+  GatewayOrder order{
+      .gateway = id_, .key = key_.public_key(), .floor = floor(), .operations = std::move(operations)};
+  const std::array<u64, 2> random{runtime_.random(), runtime_.random()};
+  order.nonce = std::bit_cast<Nonce>(random);
+  const Signature signature = cluster_.sign(key_, digest_of(order));
+  return GatewayRequest{std::move(order), signature};
+}
+
+Time Gateway::poll() {
+  deadlines_.expire_until(runtime_.now());
+  WakeTime wake(runtime_.now());
+  Time courier_wake = courier_.poll();
+  const u64 requests_before = courier_.counts().requests;
+  send_orders();
+  if (courier_.counts().requests != requests_before) courier_wake = courier_.poll();
+  wake.offer(held_until_);
+  return std::min({wake.earliest(), courier_wake, deadlines_.next()});
+}
+
+}  // namespace keelhold

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <deque>
+
+#include "client/core/courier.hpp"
+#include "client/core/deadlines.hpp"
+#include "client/core/outbox.hpp"
+#include "client/core/replies.hpp"
+
+namespace keelhold {
+
+class StatementWalk;
+
+// One gateway, without any I/O: the real library and the simulator both run this. Each call's `done` runs
+// exactly once, later, on the gateway's thread, and may call the gateway again. It gets nothing that f + 1
+// seats have not attested. A call that returns an error has done nothing, and its `done` never runs.
+class Gateway final : public DoorLogic {
+ public:
+  using OnTransfer = std::function<void(TransferReply)>;
+  using OnTransfers = std::function<void(std::span<const TransferReply>)>;
+  using OnSaved = std::function<void(TransferId first_id)>;
+  // Nothing if the deadline passed.
+  using OnAccount = std::function<void(std::optional<AccountReply>)>;
+  using OnHeader = std::function<void(std::optional<AttestedHeader>)>;
+
+  // Once this many transfers, or as many reads, are waiting, further calls are refused.
+  static constexpr std::size_t most_waiting = 4'000'000;
+
+  // Everything passed by reference outlives the gateway.
+  Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, DoorLinks& links, Outbox& outbox);
+
+  // Needed once before transfers, but not for reads. Takes up what the outbox holds, and asks the cluster
+  // which ids are used; it keeps asking after the deadline. `done` gets the header of that answer.
+  //
+  // The gateway never gives up on a transfer, or the ids after it would run out of window. `late` gets the
+  // last word on each one that was reported unknown, or was cut short by a crash, at least once.
+  void start(Time deadline, OnHeader done, OnTransfer late = {});
+  bool is_started() const { return next_id_.has_value(); }
+
+  // Gives the payments consecutive ids, and tells `saved` the first once they are in the outbox. Any number
+  // may be given. Each request's worth executes in order, and `done` gets one reply for each, in order.
+  Expected<> transfer(std::span<const Payment> payments, Time deadline, OnTransfers done, OnSaved saved = {});
+  // Sends a transfer again, under an id of any age that this gateway has given out.
+  Expected<> ask_again(const Transfer& transfer, Time deadline, OnTransfer done);
+  // The same, for a caller that has only the id.
+  Expected<> look_up(TransferId id, Time deadline, OnTransfer done);
+
+  Expected<> balance(AccountId account, Time deadline, OnAccount done);
+  // The balance, and the newest `lines` transfers that led to it.
+  Expected<> statement(AccountId account, std::size_t lines, Time deadline, OnAccount done);
+  // A header no older than this call.
+  Expected<> fresh_header(Time deadline, OnHeader done);
+
+  // Transfers without a last word yet, whether or not anybody still waits for them.
+  std::size_t unsettled() const { return unsettled_.size(); }
+  // Once started.
+  TransferId next_id() const { return *next_id_; }
+  const Courier& courier() const { return courier_; }
+
+  void on_door_up(DoorId door, const PublicKey& key) override { courier_.on_door_up(door, key); }
+  void on_door_down(DoorId door) override { courier_.on_door_down(door); }
+  void on_door_message(DoorId door, FromDoor message) override {
+    courier_.on_door_message(door, std::move(message));
+  }
+  Time poll() override;
+
+ private:
+  using Attested = std::shared_ptr<const AttestedHeader>;
+  using OnResult = std::function<void(const OperationResult&, const Attested&)>;
+
+  // One call of transfer().
+  struct Batch {
+    std::vector<TransferReply> replies;
+    std::size_t undecided = 0;
+    OnTransfers done;  // empty once told
+    Deadlines::Handle deadline;
+  };
+
+  struct Unsettled {
+    Transfer transfer;
+    std::shared_ptr<Batch> batch;  // none if recovered
+    std::vector<OnTransfer> askers;
+  };
+
+  // Any operation but an unsettled transfer.
+  struct Ask {
+    Operation operation;
+    OnResult done;
+    std::function<bool()> is_wanted;
+  };
+
+  void ask_next_id(std::shared_ptr<Waiter<std::optional<AttestedHeader>>> waiter, TransferId least);
+  void on_saved(const std::shared_ptr<Batch>& batch, Time deadline, const OnSaved& saved);
+  void tell(Batch& batch);
+  void on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested);
+  void settle(TransferId id, const TransferReply& last_word);
+  Expected<> inquire(TransferId id, const std::optional<Transfer>& contents, Time deadline, OnTransfer done);
+  void ask_about(TransferId id, const std::optional<Transfer>& contents, OnTransfer found,
+                 std::function<bool()> is_wanted);
+  void find_verdict(TransferId id, Attested attested, OnTransfer found, std::function<bool()> is_wanted);
+  void continue_walk(AccountId account, std::shared_ptr<StatementWalk> walk,
+                     std::shared_ptr<Waiter<std::optional<AccountReply>>> waiter);
+
+  Expected<> check_room_to_ask();
+  void ask(Ask ask);
+  void hold_back();
+  TransferId floor() const;
+  void send_orders();
+  bool send_order();
+  std::vector<TransferId> take_unsent(std::size_t most);
+  Request sign(std::vector<Operation> operations);
+
+  GatewayId id_;
+  SigningKey key_;
+  const Cluster& cluster_;
+  Runtime& runtime_;
+  Outbox& outbox_;
+  Courier courier_;
+  Deadlines deadlines_;
+  OnTransfer late_;
+  std::optional<TransferId> next_id_;
+  TransferId saved_below_ = 0;
+  std::map<TransferId, Unsettled> unsettled_;
+  std::deque<TransferId> unsent_;  // saved, by increasing id
+  std::deque<Ask> asks_;
+  Time held_until_;
+};
+
+}  // namespace keelhold

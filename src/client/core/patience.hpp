@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/bytes.hpp"
+#include "base/time.hpp"
+
+namespace keelhold {
+
+// How long an answer may take before it counts as late: TCP's estimator (RFC 6298) over this gateway's own
+// answers. Being late only starts a probe, so the bound can be tight.
+class Patience {
+ public:
+  static constexpr Duration least = 20ms;
+  static constexpr Duration most = 5s;
+
+  // What a large request takes beyond a small one.
+  static constexpr Duration allowance(std::size_t operations) { return 40us * operations; }
+
+  // Until the first answer, a guess from how long connecting took.
+  Duration bound(Duration quickest_greeting) const {
+    if (!usual_) return std::clamp(3 * std::min(quickest_greeting, most), least, most);
+    return measured_bound();
+  }
+
+  void observe(Duration took) {
+    if (!usual_) return restart(took);
+    // One stall of the whole cluster says little about the next answer.
+    took = std::min(took, 2 * measured_bound());
+    deviation_ += (std::chrono::abs(took - *usual_) - deviation_) / 4;
+    *usual_ += (took - *usual_) / 8;
+  }
+
+  void restart(Duration took) {
+    usual_ = took;
+    deviation_ = took / 4;
+  }
+
+ private:
+  Duration measured_bound() const {
+    return std::clamp(*usual_ + std::max(4 * deviation_, *usual_ / 2), least, most);
+  }
+
+  std::optional<Duration> usual_;
+  Duration deviation_{};
+};
+
+}  // namespace keelhold

@@ -1,0 +1,75 @@
+#include "client/core/queries.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t most_in_flight = 16;
+constexpr Duration longest_timeout = 4s;
+constexpr Duration first_pause = 2ms;
+constexpr Duration longest_pause = 1s;
+constexpr u32 failures_per_rotation = 8;
+
+}  // namespace
+
+void Queries::ask(Query query) {
+  const u64 number = next_number();
+  std::visit([&](auto& question) { question.query = number; }, query.question);
+  asking_.emplace(number, Asking{std::move(query)});
+}
+
+void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
+  const auto found = asking_.find(number);
+  if (found == asking_.end()) return;
+  Asking& asking = found->second;
+  // A door that was given up on may still be the first with a good answer.
+  const Query::Finding finding = asking.query.examine(reply);
+  if (finding == Query::Finding::answered) {
+    if (asking.door) doors_.count_awaited(*asking.door, -1);
+    asking_.erase(found);
+    return;
+  }
+  if (asking.door == door) on_failed(asking);
+  if (finding == Query::Finding::lie) doors_.dismiss(door);
+}
+
+void Queries::on_lost(DoorId door) {
+  for (auto& [number, asking] : asking_) {
+    if (asking.door == door) on_failed(asking);
+  }
+}
+
+void Queries::on_failed(Asking& asking) {
+  last_to_fail_ = std::exchange(asking.door, std::nullopt);
+  doors_.count_awaited(*last_to_fail_, -1);
+  asking.next_try = runtime_.now() + jittered(runtime_, doubled(first_pause, asking.failures, longest_pause));
+  if (++asking.failures % failures_per_rotation != 0) return;
+  if (const auto second = doors_.second()) doors_.rotate(*second);
+}
+
+void Queries::send(u64 number, Asking& asking, Duration patience) {
+  asking.door = doors_.first();
+  if (!asking.door) return;
+  if (asking.door == last_to_fail_) asking.door = doors_.second().value_or(*asking.door);
+  asking.next_try = runtime_.now() + doubled(2 * patience, asking.failures, longest_timeout);
+  doors_.count_awaited(*asking.door, +1);
+  if (std::holds_alternative<Probe>(asking.query.question)) return doors_.probe(*asking.door, number);
+  std::visit([&](const auto& question) { links_.send(*asking.door, question); }, asking.query.question);
+}
+
+void Queries::poll(Duration patience, WakeTime& wake) {
+  std::size_t active = 0;
+  for (auto next = asking_.begin(); next != asking_.end() && active < most_in_flight;) {
+    auto& [number, asking] = *next;
+    if (asking.door && runtime_.now() >= asking.next_try) on_failed(asking);
+    if (!asking.door && !asking.query.is_wanted()) {
+      next = asking_.erase(next);
+      continue;
+    }
+    if (!asking.door && runtime_.now() >= asking.next_try) send(number, asking, patience);
+    wake.offer(asking.next_try);
+    ++active;
+    ++next;
+  }
+}
+
+}  // namespace keelhold

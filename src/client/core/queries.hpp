@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "client/core/doors.hpp"
+
+namespace keelhold {
+
+// A question that is answered outside execution. Its own `query` number is filled in when it is sent.
+struct Query {
+  enum class Finding : u8 { answered, not_here, lie };
+
+  std::variant<Probe, WalkAccount, FindVerdict, ReadJournal> question;
+  // Checks a reply, which may be of any kind, and acts on it if it is good.
+  std::function<Finding(const FromDoor& reply)> examine;
+  // False once nobody waits for the answer.
+  std::function<bool()> is_wanted;
+};
+
+// Puts each query to one door after another until one answers it well.
+class Queries {
+ public:
+  Queries(Runtime& runtime, DoorLinks& links, Doors& doors)
+      : runtime_(runtime), links_(links), doors_(doors) {}
+
+  // Numbers are shared with the probes that others send.
+  u64 next_number() { return ++last_number_; }
+
+  void ask(Query query);
+  void on_reply(DoorId door, u64 number, const FromDoor& reply);
+  void on_lost(DoorId door);
+  void poll(Duration patience, WakeTime& wake);
+
+ private:
+  struct Asking {
+    Query query;
+    std::optional<DoorId> door;  // while an answer is due from it
+    Time next_try;
+    u32 failures = 0;
+  };
+
+  void send(u64 number, Asking& asking, Duration patience);
+  void on_failed(Asking& asking);
+
+  Runtime& runtime_;
+  DoorLinks& links_;
+  Doors& doors_;
+  u64 last_number_ = 0;
+  std::map<u64, Asking> asking_;
+  std::optional<DoorId> last_to_fail_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,47 @@
+#pragma once
+
+// What a gateway is asked, and what it tells its caller.
+
+#include "protocol/journal_entry.hpp"
+
+namespace keelhold {
+
+// A transfer before it has an id.
+struct Payment {
+  AccountId debit = 0;
+  AccountId credit = 0;
+  Amount amount = 0;
+  Reference reference{};
+};
+
+enum class Fate : u8 {
+  unknown,      // the deadline passed. It may have been executed, or yet be: ask again with this id
+  decided,      // `outcome` is the id's one verdict, and `position` its journal entry
+  id_conflict,  // the id was decided for other contents, at `position`; these moved nothing
+  void_id,      // the id never had a verdict and never will; nothing moved
+};
+
+std::string_view to_string(Fate fate);
+
+struct TransferReply {
+  Transfer transfer;  // as asked; for a look-up, as decided
+  Fate fate = Fate::unknown;
+  Outcome outcome = Outcome::invalid;  // only if decided
+  Position position = no_position;
+};
+
+struct StatementLine {
+  Position position = 0;
+  JournalEntry entry;
+};
+
+// One account, as it was when the journal had exactly `position` entries.
+struct AccountReply {
+  Outcome outcome = Outcome::ok;  // or invalid, forbidden, not_admitted
+  Position position = 0;
+  Amount balance = 0;
+  std::vector<StatementLine> lines;  // a statement's settled transfers, newest first
+  bool has_older = false;            // the account has entries before the last line
+};
+
+}  // namespace keelhold

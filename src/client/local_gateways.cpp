@@ -1,0 +1,106 @@
+#include "client/local_gateways.hpp"
+
+#include <fcntl.h>
+
+#include <thread>
+
+#include "io/cluster_files.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr const char* free_id_file = "lowest-free-id";
+// Byte 0 of the lock file stands for that file, and byte g + 1 for gateway g.
+constexpr const char* lock_file = "locks";
+constexpr Duration free_id_patience = 30s;
+
+}  // namespace
+
+Expected<LocalGateways> LocalGateways::open(const std::filesystem::path& cluster_directory) {
+  auto cluster = load_cluster(cluster_directory / "genesis");
+  KEELHOLD_TRY(cluster);
+  auto seeds = load_key_seeds(cluster_directory / "keys" / "gateways");
+  KEELHOLD_TRY(seeds);
+  const std::filesystem::path state_directory = cluster_directory / "gateways";
+  std::error_code error;
+  std::filesystem::create_directories(state_directory, error);
+  if (error) return failure("cannot create {}: {}", state_directory.string(), error.message());
+  return LocalGateways(std::move(*cluster), std::move(*seeds), state_directory);
+}
+
+Expected<SigningKey> LocalGateways::key(GatewayId gateway) const {
+  if (gateway >= count())
+    return failure("there is no key for gateway {}: the directory has {}", gateway, count());
+  return SigningKey(seeds_[gateway]);
+}
+
+Expected<GatewayId> LocalGateways::default_for(AccountId account) const {
+  const Opening& opening = cluster_.genesis().opening;
+  const auto institution = static_cast<InstitutionId>(account % opening.institutions);
+  if (institution >= opening.gateways) return failure("institution {} has no gateway", institution);
+  return opening.gateways - 1 - (opening.gateways - 1 - institution) % opening.institutions;
+}
+
+std::filesystem::path LocalGateways::outbox_file(GatewayId gateway) const {
+  return state_directory_ / fmt::format("outbox-{}.sqlite", gateway);
+}
+
+// Holds no descriptor if another process has the lock all along.
+Expected<Descriptor> LocalGateways::lock(u64 first_byte, u64 bytes, Duration patience) const {
+  const std::filesystem::path path = state_directory_ / lock_file;
+  Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!file) return system_failure("cannot open", path.string());
+  const flock range{.l_type = F_WRLCK,
+                    .l_whence = SEEK_SET,
+                    .l_start = static_cast<off_t>(first_byte),
+                    .l_len = static_cast<off_t>(bytes)};
+  const auto give_up = std::chrono::steady_clock::now() + patience;
+  while (::fcntl(file.get(), F_OFD_SETLK, &range) != 0) {
+    if (errno != EAGAIN && errno != EACCES) return system_failure("cannot lock", path.string());
+    if (std::chrono::steady_clock::now() >= give_up) return Descriptor();
+    std::this_thread::sleep_for(5ms);
+  }
+  return file;
+}
+
+Expected<Descriptor> LocalGateways::claim(GatewayId first, std::size_t count, Duration patience) const {
+  auto held = lock(u64{first} + 1, count, patience);
+  if (!held || *held) return held;
+  return failure("another `bench` or `transfer` is acting as {}: wait for it to end",
+                 count == 1 ? fmt::format("gateway {}", first) : "one of these gateways");
+}
+
+Expected<TransferId> LocalGateways::lowest_free_id() const {
+  const std::filesystem::path path = state_directory_ / free_id_file;
+  if (!std::filesystem::exists(path)) return 1;
+  const auto bytes = load_file(path, sizeof(TransferId));
+  KEELHOLD_TRY(bytes);
+  const auto id = decode<TransferId>(*bytes);
+  if (!id) return failure("{} is damaged", path.string());
+  return *id;
+}
+
+Expected<TransferId> LocalGateways::raise_lowest_free_id(
+    const std::function<TransferId(TransferId)>& raise) const {
+  const auto held = lock(0, 1, free_id_patience);
+  KEELHOLD_TRY(held);
+  if (!*held) return failure("another process keeps {} locked", state_directory_.string());
+  const auto before = lowest_free_id();
+  KEELHOLD_TRY(before);
+  const TransferId after = std::max(*before, raise(*before));
+  if (after != *before)
+    KEELHOLD_TRY(store_file(state_directory_ / free_id_file, encode(after), Readers::owner));
+  return after;
+}
+
+Expected<TransferId> LocalGateways::reserve_block() const {
+  return raise_lowest_free_id([](TransferId free) { return free + 2 * ids_per_block; })
+      .map([](TransferId free) { return free - ids_per_block; });
+}
+
+Expected<> LocalGateways::reserve_from(TransferId id) const {
+  KEELHOLD_TRY(raise_lowest_free_id([id](TransferId /*free*/) { return id + ids_per_block; }));
+  return {};
+}
+
+}  // namespace keelhold
