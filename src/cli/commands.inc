@@ -1,1 +1,5 @@
 // Every command, in the order of --help: KEELHOLD_COMMAND(name, "What it does")
+KEELHOLD_COMMAND(transfer, "Move money from one account to another")
+KEELHOLD_COMMAND(balance, "Read an account's balance")
+KEELHOLD_COMMAND(statement, "List an account's newest transfers")
+KEELHOLD_COMMAND(bench, "Offer load, check every answer and measure the waits")

@@ -1,0 +1,62 @@
+#include "bench/board.hpp"
+
+#include <sys/mman.h>
+
+#include "io/descriptor.hpp"
+
+namespace keelhold::bench {
+
+void raise_to(SharedCount& highest, u64 value) {
+  u64 seen = highest;
+  while (seen < value && !highest.compare_exchange_weak(seen, value)) {
+  }
+}
+
+Expected<std::shared_ptr<Board>> Board::create(std::size_t drivers) {
+  if (drivers > most_drivers) return failure("a run has at most {} threads", most_drivers);
+  void* memory = ::mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return system_failure("cannot map shared memory");
+  return std::shared_ptr<Board>(new (memory) Board(drivers),
+                                [](Board* board) { ::munmap(board, sizeof(Board)); });
+}
+
+u64 Board::sum(SharedCount Tally::* count) const {
+  u64 total = 0;
+  for (std::size_t driver = 0; driver < drivers_; ++driver) total += tallies_[driver].*count;
+  return total;
+}
+
+u64 Board::highest(SharedCount Tally::* count) const {
+  u64 most = 0;
+  for (std::size_t driver = 0; driver < drivers_; ++driver)
+    most = std::max<u64>(most, tallies_[driver].*count);
+  return most;
+}
+
+void Board::start_in(Duration delay) {
+  start_ = std::chrono::steady_clock::now() + delay;
+}
+
+std::int64_t Board::clock_us() const {
+  return std::chrono::floor<Duration>(std::chrono::steady_clock::now() - start_.load()).count();
+}
+
+void Board::on_answer(u64 now_us) {
+  u64 last_us = last_answer_us;
+  while (last_us < now_us && !last_answer_us.compare_exchange_weak(last_us, now_us)) {
+  }
+  measure_gap(last_us, now_us);
+}
+
+void Board::measure_gap(u64 last_us, u64 now_us) {
+  if (now_us <= last_us + longest_gap_us) return;
+  u64 oldest_us = now_us;
+  for (const Tally& tally : tallies()) oldest_us = std::min<u64>(oldest_us, tally.oldest_waiting_us);
+  raise_to(longest_gap_us, now_us - std::max(last_us, oldest_us));
+}
+
+void Board::fail(const Error& reason) {
+  if (!failed_.exchange(true)) reason.message.copy(reason_.data(), reason_.size() - 1);
+}
+
+}  // namespace keelhold::bench

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <set>
+
+#include "client/core/gateway.hpp"
+#include "client/door_sockets.hpp"
+#include "io/logic_loop.hpp"
+
+namespace keelhold::bench {
+
+// The gateways of one thread, each with its own key, connections, ids and opinion of the doors. They share
+// only the work of checking the cluster's signatures.
+class Fleet {
+ public:
+  Fleet(const Cluster& cluster, LogicLoop& loop, Handshaker& handshaker, std::shared_ptr<HeaderCache> headers)
+      : loop_(loop), handshaker_(handshaker), trust_(cluster, std::move(headers)) {}
+
+  // The new gateway has the next index.
+  Gateway& add(GatewayId id, const SigningKey& key, TransferId first_id);
+  std::size_t size() const { return members_.size(); }
+  const Gateway& operator[](std::size_t index) const { return members_[index].gateway; }
+  // For making a call: the gateway is polled afterwards.
+  Gateway& use(std::size_t index);
+
+  // Polls the gateways that are due or have had events.
+  Time poll();
+
+ private:
+  struct Member {
+    Member(Fleet& fleet, GatewayId id, const SigningKey& key, TransferId first_id)
+        : sockets(fleet.loop_, fleet.handshaker_, key),
+          outbox(first_id),
+          gateway(id, key, fleet.trust_, fleet.loop_, sockets, outbox) {}
+
+    DoorSockets sockets;
+    ForgetfulOutbox outbox;
+    Gateway gateway;
+    Time wake = never;
+    bool is_stirred = false;
+  };
+
+  LogicLoop& loop_;
+  Handshaker& handshaker_;
+  Trust trust_;
+  std::deque<Member> members_;
+  std::vector<std::size_t> stirred_;
+  std::set<std::pair<Time, std::size_t>> wakes_;
+};
+
+}  // namespace keelhold::bench

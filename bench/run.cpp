@@ -1,0 +1,92 @@
+#include "bench/run.hpp"
+
+#include <fcntl.h>
+
+#include "bench/crew.hpp"
+#include "bench/monitor.hpp"
+#include "bench/write_all.hpp"
+
+namespace keelhold::bench {
+namespace {
+
+// Lets the first rows reach their drivers before they are due.
+constexpr Duration head_start = 50ms;
+constexpr Duration claim_patience = 2s;
+
+Expected<Descriptor> create_output(const std::filesystem::path& path) {
+  if (path.empty()) return Descriptor();
+  Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0644));
+  if (!file) return system_failure("cannot create", path.string());
+  return file;
+}
+
+Summary summarise(Board& board) {
+  const Histogram waits = waits_between(std::vector<u64>(Histogram::buckets), count_waits(board));
+  const u64 max_us = board.highest(&Tally::longest_wait_us);
+  Summary summary{.offered = board.sum(&Tally::offered),
+                  .answered = board.sum(&Tally::answered),
+                  .unknown = board.sum(&Tally::unknown),
+                  .duration_us = std::max<u64>(board.last_answer_us, board.last_due_us),
+                  .p50_us = std::min(waits.percentile(0.5), max_us),
+                  .p99_us = std::min(waits.percentile(0.99), max_us),
+                  .p999_us = std::min(waits.percentile(0.999), max_us),
+                  .max_us = max_us,
+                  .longest_gap_us = board.longest_gap_us,
+                  .longest_lag_us = board.highest(&Tally::longest_lag_us)};
+  for (const Tally& tally : board.tallies()) {
+    summary.worst_gateway_p99_us =
+        std::max(summary.worst_gateway_p99_us, std::min(tally.worst_gateway_p99_us, max_us));
+    summary.counts += tally.counts;
+  }
+  return summary;
+}
+
+void offer(const Setting& setting, Crew::Shape shape, RowSource& source, Expected<std::vector<Row>> rows,
+           Descriptor timeline) {
+  Board& board = setting.board;
+  Crew crew(setting, shape);
+  crew.await_connections();
+  if (board.has_failed()) return;
+  if (setting.record) {
+    const std::string line =
+        fmt::format("{} first_position={}\n", source.first_line(), board.first_position.load());
+    if (const auto written = write_all(setting.record, bytes_of(line), "the record"); !written) {
+      return board.fail(written.error());
+    }
+  }
+  board.start_in(head_start);
+  const Monitor monitor(board, std::move(timeline));
+  for (; rows && !rows->empty() && !board.has_failed(); rows = source.next_chunk()) crew.deal(*rows);
+  if (!rows) board.fail(rows.error());
+  crew.join();
+}
+
+}  // namespace
+
+Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOptions& options) {
+  const GatewayId gateways = source.opening().gateways;
+  if (gateways > local.count())
+    return failure("the load needs {} gateways; the cluster has {}", gateways, local.count());
+  // Read first, so that a short trace with a flaw is refused before any of it is sent.
+  auto first_rows = source.next_chunk();
+  KEELHOLD_TRY(first_rows);
+  const auto claim = local.claim(0, gateways, claim_patience);
+  KEELHOLD_TRY(claim);
+  const auto first_id = local.reserve_block();
+  KEELHOLD_TRY(first_id);
+  const auto record = create_output(options.record);
+  KEELHOLD_TRY(record);
+  auto timeline = create_output(options.timeline);
+  KEELHOLD_TRY(timeline);
+  const Crew::Shape shape = Crew::Shape::for_run(gateways, options.threads);
+  const auto shared = Board::create(shape.drivers());
+  KEELHOLD_TRY(shared);
+  Board& board = **shared;
+
+  offer({local, gateways, *first_id, board, *record}, shape, source, std::move(first_rows),
+        std::move(*timeline));
+  if (board.has_failed()) return tl::unexpected(board.reason());
+  return summarise(board);
+}
+
+}  // namespace keelhold::bench

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "bench/rows.hpp"
+#include "client/core/courier.hpp"
+#include "client/local_gateways.hpp"
+
+namespace keelhold::bench {
+
+struct RunOptions {
+  std::filesystem::path record;  // each is left out if empty
+  std::filesystem::path timeline;
+  std::size_t threads = 0;  // zero: by the number of cores
+};
+
+struct Summary {
+  u64 offered = 0;
+  u64 answered = 0;
+  u64 unknown = 0;
+  u64 duration_us = 0;
+  u64 p50_us = 0;
+  u64 p99_us = 0;
+  u64 p999_us = 0;
+  u64 max_us = 0;
+  u64 worst_gateway_p99_us = 0;
+  u64 longest_gap_us = 0;
+  u64 longest_lag_us = 0;
+  CourierCounts counts;
+};
+
+// Offers the rows to the cluster, each when it is due, whatever became of earlier ones. A wrong answer ends
+// the run with an error. Forks, so the calling process must have no other threads.
+Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOptions& options);
+
+}  // namespace keelhold::bench

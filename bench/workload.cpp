@@ -1,0 +1,103 @@
+#include "bench/workload.hpp"
+
+#include <cmath>
+
+namespace keelhold::bench {
+namespace {
+
+// A tenth of each second's rows come in a twentieth of it.
+constexpr double burst_rows = 0.10;
+constexpr double burst_length = 0.05;
+
+constexpr u32 gateways_per_hot_one = 500;
+constexpr u64 hot_gateway_percent = 10;
+constexpr std::size_t hot_account_count = 16;
+constexpr u64 hot_account_percent = 20;
+constexpr u64 balance_percent = 6;
+constexpr u64 statement_percent = 1;
+constexpr u64 resend_percent = 1;
+constexpr u64 longest_statement = 20;
+
+}  // namespace
+
+Workload::Workload(const Opening& opening, const Load& load, u64 seed)
+    : opening_(opening),
+      load_(load),
+      random_(seed),
+      total_rows_(static_cast<u64>(std::llround(load.rate * load.seconds))),
+      hot_gateways_(opening.gateways / gateways_per_hot_one + 1),
+      hot_accounts_(hot_account_count),
+      transfers_(opening.gateways) {
+  for (GatewayId& gateway : hot_gateways_) gateway = static_cast<GatewayId>(below(opening.gateways));
+  for (AccountId& account : hot_accounts_) account = below(opening.accounts);
+}
+
+std::string Workload::first_line() const {
+  return fmt::format("# keelhold-trace v1 accounts={} gateways={} institutions={} opening_balance={}",
+                     opening_.accounts, opening_.gateways, opening_.institutions, opening_.balance);
+}
+
+// Spaces rows evenly but for a random shift, then squeezes one stretch of each second into the burst.
+u64 Workload::next_time_us() {
+  std::uniform_real_distribution<double> unit;
+  const double even = (static_cast<double>(rows_made_) + unit(random_)) / load_.rate;
+  const auto second = static_cast<u64>(even);
+  if (burst_second_ != second) burst_start_ = unit(random_) * (1 - burst_rows);
+  burst_second_ = second;
+  const double share = even - static_cast<double>(second);
+  const double in_burst = std::clamp(share - burst_start_, 0.0, burst_rows);
+  const double time = static_cast<double>(second) + in_burst * burst_length / burst_rows +
+                      (share - in_burst) * (1 - burst_length) / (1 - burst_rows);
+  return last_at_us_ = std::max(last_at_us_, static_cast<u64>(time * 1e6));
+}
+
+AccountId Workload::own_account(GatewayId gateway) {
+  const InstitutionId institution = gateway % opening_.institutions;
+  if (institution >= opening_.accounts) return institution;
+  const u64 owned = (opening_.accounts - institution - 1) / opening_.institutions + 1;
+  return institution + below(owned) * opening_.institutions;
+}
+
+Row Workload::transfer(u64 at_us, GatewayId gateway) {
+  Row row{at_us, gateway, Op::transfer, own_account(gateway)};
+  row.b =
+      percent(hot_account_percent) ? hot_accounts_[below(hot_accounts_.size())] : below(opening_.accounts);
+  row.amount = 1 + below(opening_.balance / 100 + 1);
+  // About three in a hundred are meant to be declined.
+  const u64 flaw = below(200);
+  if (flaw < 4) row.amount = opening_.accounts * opening_.balance + 1;
+  if (flaw == 4) row.a = below(opening_.accounts);
+  if (flaw == 5) row.amount = 0;
+  return row;
+}
+
+void Workload::add_arrival(std::vector<Row>& rows) {
+  const u64 at_us = next_time_us();
+  const GatewayId gateway = percent(hot_gateway_percent) ? hot_gateways_[below(hot_gateways_.size())]
+                                                         : static_cast<GatewayId>(below(opening_.gateways));
+  const u64 kind = below(100);
+  u64 count = 1;
+  if (kind < balance_percent) {
+    rows.push_back({at_us, gateway, Op::balance, own_account(gateway)});
+  } else if (kind < balance_percent + statement_percent) {
+    const AccountId hot = hot_accounts_[below(hot_accounts_.size())];
+    const bool owns_hot = hot % opening_.institutions == gateway % opening_.institutions;
+    rows.push_back(
+        {at_us, gateway, Op::statement, owns_hot ? hot : own_account(gateway), 1 + below(longest_statement)});
+  } else if (kind < balance_percent + statement_percent + resend_percent && transfers_[gateway] > 0) {
+    rows.push_back({at_us, gateway, Op::resend, percent(50) ? 1 : 1 + below(transfers_[gateway])});
+  } else {
+    count = std::min(load_.batch, total_rows_ - rows_made_);
+    for (u64 made = 0; made < count; ++made) rows.push_back(transfer(at_us, gateway));
+    transfers_[gateway] += count;
+  }
+  rows_made_ += count;
+}
+
+Expected<std::vector<Row>> Workload::next_chunk() {
+  std::vector<Row> rows;
+  while (rows_made_ < total_rows_ && rows.size() < chunk_rows) add_arrival(rows);
+  return rows;
+}
+
+}  // namespace keelhold::bench

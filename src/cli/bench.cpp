@@ -1,0 +1,96 @@
+#include "bench/run.hpp"
+#include "bench/trace.hpp"
+#include "bench/workload.hpp"
+#include "cli/gateway_options.hpp"
+#include "io/random.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+struct BenchOptions {
+  std::filesystem::path directory;
+  std::string trace;
+  bench::Load load;
+  std::optional<GatewayId> gateways;
+  bench::RunOptions run;
+};
+
+Expected<std::unique_ptr<bench::RowSource>> open_source(const BenchOptions& options, Opening opening) {
+  if (!options.trace.empty()) return bench::TraceReader::open(options.trace);
+  if (!(options.load.rate > 0 && options.load.seconds > 0))
+    return failure("give --trace, or --rate and --seconds");
+  opening.gateways = options.gateways.value_or(opening.gateways);
+  if (opening.accounts == 0 || opening.gateways == 0)
+    return failure("the load needs an account and a gateway");
+  return std::make_unique<bench::Workload>(opening, options.load, random_u64());
+}
+
+void report(const bench::Summary& summary, Output& output) {
+  const auto ms = [](u64 microseconds) { return static_cast<double>(microseconds) / 1e3; };
+  const double seconds = static_cast<double>(summary.duration_us) / 1e6;
+  const double per_second =
+      seconds > 0 ? std::round(10 * static_cast<double>(summary.answered) / seconds) / 10 : 0;
+  const CourierCounts& counts = summary.counts;
+  output.json = {{"offered", summary.offered},
+                 {"answered", summary.answered},
+                 {"unknown", summary.unknown},
+                 {"seconds", seconds},
+                 {"per_second", per_second},
+                 {"p50_ms", ms(summary.p50_us)},
+                 {"p99_ms", ms(summary.p99_us)},
+                 {"p999_ms", ms(summary.p999_us)},
+                 {"max_ms", ms(summary.max_us)},
+                 {"worst_gateway_p99_ms", ms(summary.worst_gateway_p99_us)},
+                 {"longest_gap_ms", ms(summary.longest_gap_us)},
+                 {"sends", counts.operations_sent},
+                 {"signed_requests", counts.requests},
+                 {"samples", counts.samples},
+                 {"probes", counts.probes},
+                 {"refusals", counts.refusals},
+                 {"doors_blamed", counts.doors_blamed},
+                 {"false_answers_caught", counts.false_answers},
+                 {"longest_lag_ms", ms(summary.longest_lag_us)}};
+  output.say("{} of {} answered and verified in {:.1f} s: {:.0f} a second, {} unknown.", summary.answered,
+             summary.offered, seconds, per_second, summary.unknown);
+  output.say("Wait: p50 {:.1f} ms, p99 {:.1f} ms, p99.9 {:.1f} ms, max {:.1f} ms.", ms(summary.p50_us),
+             ms(summary.p99_us), ms(summary.p999_us), ms(summary.max_us));
+  output.say("Longest time without an answer: {:.1f} ms. Sends, with retries: {}.",
+             ms(summary.longest_gap_us), counts.operations_sent);
+}
+
+Expected<> run(const BenchOptions& options, Output& output) {
+  const auto local = LocalGateways::open(options.directory);
+  KEELHOLD_TRY(local);
+  const auto source = open_source(options, local->cluster().genesis().opening);
+  KEELHOLD_TRY(source);
+  const auto summary = bench::run(*local, **source, options.run);
+  KEELHOLD_TRY(summary);
+  report(*summary, output);
+  return {};
+}
+
+}  // namespace
+
+Action bench_command(CLI::App& command) {
+  auto options = std::make_shared<BenchOptions>();
+  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  auto* trace = command.add_option("--trace", options->trace, "A trace to replay, or - for standard input");
+  const auto add_load = [&](const char* name, auto& value, const char* help, auto least, auto most) {
+    command.add_option(name, value, help)->check(CLI::Range(least, most))->excludes(trace);
+  };
+  add_load("--rate", options->load.rate, "Rows a second of the built-in workload", 0.001, 1e8);
+  add_load("--seconds", options->load.seconds, "How long to offer them", 0.001, 1e8);
+  add_load("--batch", options->load.batch, "Transfers that a gateway sends at once (default 1)", 1,
+           1'000'000);
+  add_load("--gateways", options->gateways, "Use only this many, and leave the rest to `transfer`", 1,
+           1'000'000);
+  command.add_option("--record", options->run.record, "Write every request and its answer to this file");
+  command.add_option("--timeline", options->run.timeline,
+                     "Write rate and waits for every 100 ms to this file");
+  command
+      .add_option("--threads", options->run.threads, "Threads that send (default: 3 in 8 cores, at most 12)")
+      ->check(CLI::Range(1, 128));
+  return [options](Output& output) { return run(*options, output); };
+}
+
+}  // namespace keelhold::cli

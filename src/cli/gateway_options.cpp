@@ -1,0 +1,67 @@
+#include "cli/gateway_options.hpp"
+
+#include <charconv>
+
+namespace keelhold::cli {
+
+CLI::Validator whole_number() {
+  const auto check = [](std::string& text) -> std::string {
+    u64 value = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+    if (error != std::errc() || end != text.data() + text.size())
+      return text + " is not a whole number of 64 bits";
+    text = std::to_string(value);
+    return {};
+  };
+  return {check, ""};
+}
+
+void GatewayOptions::add_to(CLI::App& command) {
+  command.add_option("--dir", directory, "The cluster's directory")->required();
+  command
+      .add_option("--gateway", gateway, "The gateway to act as (default: one of the account's institution)")
+      ->transform(whole_number());
+  command.add_option("--timeout", timeout_s, "Seconds to wait for the answer")
+      ->check(CLI::Range(0.001, 86400.0))
+      ->capture_default_str();
+}
+
+Duration GatewayOptions::timeout() const {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_s));
+}
+
+Expected<GatewayId> GatewayOptions::gateway_for(const LocalGateways& local, AccountId account) const {
+  return gateway ? *gateway : local.default_for(account);
+}
+
+Expected<AccountReply> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,
+                                    Output& output) {
+  const auto local = LocalGateways::open(options.directory);
+  KEELHOLD_TRY(local);
+  const auto id = options.gateway_for(*local, account);
+  KEELHOLD_TRY(id);
+  const auto key = local->key(*id);
+  KEELHOLD_TRY(key);
+
+  ClientLoop client(local->cluster(), *key);
+  ForgetfulOutbox outbox;
+  Gateway gateway(*id, *key, client.trust(), client.loop(), client.links(), outbox);
+  std::optional<AccountReply> reply;
+  KEELHOLD_TRY(gateway.statement(account, lines, never, [&](auto answered) { reply = std::move(answered); }));
+  client.run_until(gateway, [&] { return reply.has_value(); }, client.now() + options.timeout());
+
+  output.json["account"] = account;
+  output.json["outcome"] = reply ? to_string(reply->outcome) : "unknown";
+  if (!reply) return failure("no answer in {} s: {}", options.timeout_s, gateway.courier().trouble());
+  output.json["position"] = reply->position;
+  if (reply->outcome == Outcome::invalid) return failure("there is no account {}", account);
+  if (reply->outcome == Outcome::forbidden) {
+    return failure("account {} belongs to another institution than gateway {}", account, *id);
+  }
+  if (reply->outcome != Outcome::ok) return failure("gateway {} is not admitted with this key", *id);
+  output.json["balance"] = reply->balance;
+  output.say("Account {} holds {} (at journal position {}).", account, reply->balance, reply->position);
+  return std::move(*reply);
+}
+
+}  // namespace keelhold::cli

@@ -1,0 +1,120 @@
+#include "cli/gateway_options.hpp"
+#include "client/sqlite_outbox.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+struct TransferOptions : GatewayOptions {
+  Payment payment;
+  std::optional<TransferId> id;
+  std::string reference;
+};
+
+Expected<Reference> parse_reference(const std::string& text) {
+  Reference reference{};
+  if (text.size() <= reference.size()) {
+    std::ranges::copy(text, reference.begin());
+  } else if (!from_hex(text, reference)) {
+    return failure("--reference takes up to 16 bytes of text, or 32 hexadecimal digits");
+  }
+  return reference;
+}
+
+std::string_view outcome_of(const TransferReply& reply) {
+  return reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate);
+}
+
+Expected<TransferReply> send(const TransferOptions& options, const Payment& payment, ClientLoop& client,
+                             Gateway& gateway) {
+  const Time deadline = client.now() + options.timeout();
+  gateway.start(
+      never, [](const auto& /*header*/) {},
+      [&](const TransferReply& late) {
+        if (late.transfer.id == options.id) return;
+        fmt::print(stderr, "The earlier transfer with id {} ended as: {}\n", late.transfer.id,
+                   outcome_of(late));
+      });
+  const Transfer again{options.id.value_or(0), payment.debit, payment.credit, payment.amount,
+                       payment.reference};
+  if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
+    if (options.id) return TransferReply{again};
+    return failure("the transfer was not sent, and never will be: {}", gateway.courier().trouble());
+  }
+  std::optional<TransferReply> reply;
+  KEELHOLD_TRY(options.id
+                   ? gateway.ask_again(again, deadline, [&](TransferReply told) { reply = told; })
+                   : gateway.transfer({&payment, 1}, deadline, [&](auto told) { reply = told.front(); }));
+  client.run_until(gateway, [&] { return reply.has_value(); });
+  return *reply;
+}
+
+Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_view trouble, Output& output) {
+  const Transfer& transfer = reply.transfer;
+  output.json = {{"gateway", gateway},        {"id", transfer.id},         {"debit", transfer.debit},
+                 {"credit", transfer.credit}, {"amount", transfer.amount}, {"outcome", outcome_of(reply)}};
+  if (reply.fate == Fate::unknown) {
+    return failure("the outcome is unknown ({}); it may yet settle, so ask again with --gateway {} --id {}",
+                   trouble, gateway, transfer.id);
+  }
+  output.json["position"] = reply.position;
+  if (reply.fate == Fate::id_conflict) {
+    return failure("id {} belongs to another transfer, at journal position {}; nothing moved", transfer.id,
+                   reply.position);
+  }
+  if (reply.fate == Fate::void_id) {
+    return failure("id {} is void: it moved nothing and never will, so send the transfer without --id",
+                   transfer.id);
+  }
+  if (reply.outcome != Outcome::ok) {
+    return failure("declined: {} (id {}, journal position {})", outcome_of(reply), transfer.id,
+                   reply.position);
+  }
+  output.say("Moved {} from account {} to account {} (gateway {}, id {}, journal position {}).",
+             transfer.amount, transfer.debit, transfer.credit, gateway, transfer.id, reply.position);
+  return {};
+}
+
+Expected<> run(const TransferOptions& options, Output& output) {
+  const auto reference = parse_reference(options.reference);
+  KEELHOLD_TRY(reference);
+  Payment payment = options.payment;
+  payment.reference = *reference;
+  const auto local = LocalGateways::open(options.directory);
+  KEELHOLD_TRY(local);
+  const auto id = options.gateway_for(*local, payment.debit);
+  KEELHOLD_TRY(id);
+  const auto key = local->key(*id);
+  KEELHOLD_TRY(key);
+  const auto claim = local->claim(*id, 1, options.timeout());
+  KEELHOLD_TRY(claim);
+  const auto least_id = local->lowest_free_id();
+  KEELHOLD_TRY(least_id);
+
+  ClientLoop client(local->cluster(), *key);
+  const auto outbox =
+      SqliteOutbox::open(client.loop(), local->outbox_file(*id), local->cluster(), *id, *least_id);
+  KEELHOLD_TRY(outbox);
+  Gateway gateway(*id, *key, client.trust(), client.loop(), client.links(), **outbox);
+  const auto reply = send(options, payment, client, gateway);
+  KEELHOLD_TRY(reply);
+  return report(*reply, *id, gateway.courier().trouble(), output);
+}
+
+}  // namespace
+
+Action transfer_command(CLI::App& command) {
+  auto options = std::make_shared<TransferOptions>();
+  const auto add_number = [&](const char* name, auto& value, const char* help) {
+    return command.add_option(name, value, help)->transform(whole_number());
+  };
+  add_number("from,--from,--debit", options->payment.debit, "The account to debit")->required();
+  add_number("to,--to,--credit", options->payment.credit, "The account to credit")->required();
+  add_number("amount,--amount", options->payment.amount, "In minor units")->required();
+  command.add_option("--reference", options->reference, "Up to 16 bytes of text, or 32 hexadecimal digits");
+  add_number("--id", options->id,
+             "Ask again about an earlier transfer, with the same contents; never pays twice");
+  options->add_to(command);
+  return [options](Output& output) { return run(*options, output); };
+}
+
+}  // namespace keelhold::cli
