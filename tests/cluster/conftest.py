@@ -1,0 +1,46 @@
+"""Fixtures for tests of real processes. README.md beside this file says how to write one."""
+
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import Cluster  # noqa: E402
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    item.has_failed = getattr(item, "has_failed", False) or report.failed
+
+
+@pytest.fixture
+def scratch(request):
+    """A directory that is deleted if the test passes and kept, with every log in it, if it fails."""
+    directory = Path(tempfile.mkdtemp(prefix="keelhold-"))
+    print(f"logs and records, kept if the test fails: {directory}")
+    yield directory
+    if not request.node.has_failed:
+        shutil.rmtree(directory)
+
+
+@pytest.fixture
+def new_cluster(scratch, request):
+    """new_cluster(replicas=7, rebuild_period="20s", ...) starts a cluster; keywords are flags of `up`."""
+
+    def start(**flags):
+        cluster = Cluster(Path(tempfile.mkdtemp(prefix="c", dir=scratch)), **flags)
+        request.addfinalizer(cluster.destroy)
+        cluster.up()
+        return cluster
+
+    return start
+
+
+@pytest.fixture
+def cluster(new_cluster):
+    """Four replicas on the default schedule."""
+    return new_cluster()
