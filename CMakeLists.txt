@@ -8,13 +8,14 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
 enable_testing()
+include(cmake/Variants.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Layer.cmake)
 
 # In order of dependence: a folder uses only those before it.
 foreach(folder
     src/base src/protocol src/ledger src/ordering src/recovery src/io src/client
-    src/audit src/vault src/replica src/warden src/host attack bench src/cli tests)
+    src/audit src/vault src/replica src/replica/shell src/warden src/host attack bench src/cli tests)
   if(EXISTS ${CMAKE_SOURCE_DIR}/${folder}/CMakeLists.txt)
     add_subdirectory(${folder})
   endif()

@@ -1,9 +1,12 @@
-# All from Debian 12: see scripts/packages.txt.
+# All from Debian 12: see scripts/packages.txt. Whatever is not the C or C++ runtime is linked statically, so
+# that the programs run on a bare system, and an image's digest covers its cryptography.
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(Boost 1.81 REQUIRED)
-find_package(OpenSSL 3 REQUIRED)
-find_package(fmt REQUIRED)
-find_package(spdlog REQUIRED)
 find_package(nlohmann_json REQUIRED)
-pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+
+set(OPENSSL_USE_STATIC_LIBS ON)
+find_package(OpenSSL 3 REQUIRED)
+find_library(sodium_archive libsodium.a REQUIRED)
+
+add_library(static_fmt STATIC cmake/static_fmt.cpp)

@@ -1,1 +1,1 @@
-keelhold_layer(base USES Boost::headers fmt::fmt OpenSSL::Crypto PkgConfig::sodium)
+keelhold_layer(base USES Boost::headers static_fmt OpenSSL::Crypto ${sodium_archive})

@@ -1,0 +1,55 @@
+# make         installs missing Debian packages; builds build/bin/keelhold and every variant
+# make demo    the same, then runs a cluster for you to watch
+# make test    the same, then runs the tests
+# make soak    runs the simulator on many more seeds than the tests do
+# make lint    checks formatting and runs clang-tidy
+# make format  formats the sources
+
+CORES := $(shell nproc)
+# A compiler can take 1 GB.
+JOBS ?= $(shell awk '/MemTotal/ { n = int($$2 / 1e6); print n < 1 ? 1 : n < $(CORES) ? n : $(CORES) }' /proc/meminfo)
+# Each test of real processes runs a cluster of its own.
+CLUSTERS ?= $(shell echo $$((($(CORES) + 3) / 4)))
+SEEDS ?= 100000
+
+VARIANTS := gcc-jemalloc clang-tcmalloc
+SOURCES = $(shell find $(wildcard src tests bench attack cmake) -name '*.[ch]pp')
+
+.PHONY: all demo test soak lint format packages configure programs test-programs $(VARIANTS)
+
+all: programs $(VARIANTS)
+
+packages:
+	@scripts/install-packages $$(cat scripts/packages.txt)
+
+configure: packages
+	@cmake --preset default --log-level=WARNING >/dev/null
+
+programs: configure
+	cmake --build --preset default -j $(JOBS) --target keelhold image
+
+$(VARIANTS): packages
+	@cmake --preset $@ --log-level=WARNING >/dev/null
+	cmake --build --preset $@ -j $(JOBS)
+
+test-programs: programs
+	cmake --build --preset default -j $(JOBS)
+
+demo: all
+	build/bin/keelhold demo
+
+test: all test-programs
+	@scripts/run-tests $(CORES) $(CLUSTERS)
+
+soak: test-programs
+	build/bin/keelhold-sim --seeds $(SEEDS)
+
+lint: configure
+	@scripts/install-packages clang-format-19 clang-tidy-19
+	@clang-format-19 --dry-run --Werror $(SOURCES)
+	cmake --build --preset default -j $(JOBS) --target keelhold
+	run-clang-tidy-19 -quiet -p build -j $(JOBS) '^$(CURDIR)/(src|bench|attack)/'
+
+format:
+	@scripts/install-packages clang-format-19
+	@clang-format-19 -i $(SOURCES)

@@ -1,0 +1,47 @@
+# A successor never runs its predecessor's variant, so that an exploit made for one layout of code and memory
+# does not carry over. A build tree makes one variant: its preset names it, and chooses its compiler.
+set(KEELHOLD_VARIANT clang-glibc CACHE STRING "The variant that this tree builds")
+set(KEELHOLD_IMAGES ${CMAKE_BINARY_DIR}/images CACHE PATH "Holds a folder for each variant")
+
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+add_compile_options(-fstack-protector-strong -fstack-clash-protection)
+add_link_options(-pie LINKER:-z,relro,-z,now,-z,noexecstack)
+
+if(KEELHOLD_VARIANT STREQUAL "clang-glibc")
+  set(variant_cores_per_door_thread 16)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+elseif(KEELHOLD_VARIANT STREQUAL "gcc-jemalloc")
+  set(variant_cores_per_door_thread 10)
+  find_library(variant_allocator libjemalloc_pic.a REQUIRED)
+  add_compile_definitions(_FORTIFY_SOURCE=3)
+  add_compile_options(-fcf-protection=full -ffunction-sections)
+  add_link_options(LINKER:--sort-section=name)
+elseif(KEELHOLD_VARIANT STREQUAL "clang-tcmalloc")
+  set(variant_cores_per_door_thread 12)
+  find_library(variant_allocator libtcmalloc_minimal.a REQUIRED)
+  set(guarded_control_flow -flto=thin -fvisibility=hidden -fsanitize=cfi-vcall,safe-stack)
+  add_compile_definitions(_FORTIFY_SOURCE=2)
+  add_compile_options(${guarded_control_flow} -ftrivial-auto-var-init=zero -ffunction-sections)
+  # A fixed seed, so that the same source gives the same digest.
+  add_link_options(${guarded_control_flow} LINKER:--shuffle-sections=.text*=7919)
+else()
+  message(FATAL_ERROR "There is no variant ${KEELHOLD_VARIANT}")
+endif()
+
+add_custom_target(image)
+
+# keelhold_image_program(name USES targets...): the program keelhold-<name> of this variant's image, made of
+# this folder's main.cpp.
+function(keelhold_image_program name)
+  cmake_parse_arguments(PARSE_ARGV 1 program "" "" "USES")
+  add_executable(keelhold-${name} main.cpp)
+  target_link_libraries(keelhold-${name} PRIVATE ${program_USES})
+  if(variant_allocator)
+    target_link_libraries(keelhold-${name} PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${variant_allocator}>")
+  endif()
+  target_compile_definitions(keelhold-${name} PRIVATE
+    KEELHOLD_CORES_PER_DOOR_THREAD=${variant_cores_per_door_thread})
+  set_target_properties(keelhold-${name} PROPERTIES
+    RUNTIME_OUTPUT_DIRECTORY ${KEELHOLD_IMAGES}/${KEELHOLD_VARIANT})
+  add_dependencies(image keelhold-${name})
+endfunction()

@@ -1,0 +1,34 @@
+#include "replica/shell/shell.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t max_door_threads = 4;
+
+}  // namespace
+
+ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thread)
+    : process_(LeasedProcess::start(Role::replica, argc, argv)) {
+  const Identity& identity = process_->identity();
+  const DoorLimits limits{
+      .threads = std::clamp<std::size_t>(available_cores() / cores_per_door_thread, 1, max_door_threads)};
+  auto door = DoorServer::open(process_->loop(), identity.lease.terms.addresses.door, identity.key, limits);
+  if (!door) process_->loop().halt(door.error());
+  door_ = std::move(*door);
+}
+
+void ReplicaShell::run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic) {
+  process_->mesh().start(peer_logic);
+  door_->start(caller_logic);
+  ReplicaPhase reported = replica.phase();
+  const auto poll = [&] {
+    const Time next = peer_logic.poll();
+    if (std::exchange(reported, replica.phase()) != replica.phase()) process_->report(replica.report());
+    return next;
+  };
+  process_->run({.poll = poll,
+                 .report = [&] { return replica.report(); },
+                 .on_drain = [&](const Drain& drain) { replica.on_drain(drain); }});
+}
+
+}  // namespace keelhold

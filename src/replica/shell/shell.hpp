@@ -1,0 +1,26 @@
+#pragma once
+
+#include "io/door_server.hpp"
+#include "io/leased_process.hpp"
+#include "replica/replica.hpp"
+
+namespace keelhold {
+
+// All the I/O around a Replica. The program makes the replica itself, out of the parts that this offers.
+class ReplicaShell {
+ public:
+  // Returns once the process has its lease and its ports. If it cannot get them, it says why and exits.
+  ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thread);
+
+  LeasedProcess& process() { return *process_; }
+  CallerLinks& callers() { return *door_; }
+
+  // Events go to `peer_logic` and `caller_logic`. Reports and drains are the business of `replica`.
+  [[noreturn]] void run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic);
+
+ private:
+  std::unique_ptr<LeasedProcess> process_;
+  std::unique_ptr<DoorServer> door_;
+};
+
+}  // namespace keelhold
