@@ -5,7 +5,7 @@
 namespace keelhold {
 
 LogicLoop::LogicLoop(const std::string& name, std::size_t compute_threads)
-    : log_(name), compute_("compute", Priority::normal, compute_threads) {}
+    : logger_(name), compute_("compute", Priority::normal, compute_threads) {}
 
 u64 LogicLoop::random() {
   if (random_words_left_ == 0) {
@@ -24,7 +24,7 @@ void LogicLoop::submit(Queue queue, std::function<void()> work, std::function<vo
 }
 
 void LogicLoop::halt(const Error& reason) {
-  log_.exit(1, "halted: " + reason.message);
+  logger_.exit(1, "halted: " + reason.message);
 }
 
 WorkerPool& LogicLoop::pool_of(Queue queue) {

@@ -2,7 +2,7 @@
 
 #include "base/runtime.hpp"
 #include "io/event_loop.hpp"
-#include "io/log.hpp"
+#include "io/logger.hpp"
 
 namespace keelhold {
 
@@ -18,10 +18,10 @@ class LogicLoop final : public EventLoop, public Runtime {
   u64 random() override;
   void submit(Queue queue, std::function<void()> work, std::function<void()> done) override;
   // Any thread may call these two.
-  void log(Severity severity, std::string_view line) override { log_.write(severity, line); }
+  void log(Severity severity, std::string_view line) override { logger_.write(severity, line); }
   [[noreturn]] void halt(const Error& reason) override;
 
-  [[noreturn]] void exit(int status, std::string_view reason) { log_.exit(status, reason); }
+  [[noreturn]] void exit(int status, std::string_view reason) { logger_.exit(status, reason); }
 
   using EventLoop::run;
   using Runtime::run;
@@ -31,7 +31,7 @@ class LogicLoop final : public EventLoop, public Runtime {
 
   WorkerPool& pool_of(Queue queue);
 
-  Log log_;
+  Logger logger_;
   std::array<u64, 32> random_words_{};
   std::size_t random_words_left_ = 0;
   WorkerPool compute_;

@@ -1,4 +1,4 @@
-#include "io/log.hpp"
+#include "io/logger.hpp"
 
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -20,12 +20,12 @@ spdlog::level::level_enum level_of(Severity severity) {
 
 }  // namespace
 
-struct Log::State {
+struct Logger::State {
   std::shared_ptr<spdlog::details::thread_pool> writer;
   std::shared_ptr<spdlog::async_logger> logger;
 };
 
-Log::Log(const std::string& name) : state_(std::make_unique<State>()) {
+Logger::Logger(const std::string& name) : state_(std::make_unique<State>()) {
   const SignalsBlocked blocked;
   state_->writer = std::make_shared<spdlog::details::thread_pool>(
       queued_lines, 1, [] { pthread_setname_np(pthread_self(), "stderr"); });
@@ -36,13 +36,13 @@ Log::Log(const std::string& name) : state_(std::make_unique<State>()) {
   if (std::getenv("KEELHOLD_DEBUG") != nullptr) state_->logger->set_level(spdlog::level::debug);
 }
 
-Log::~Log() = default;
+Logger::~Logger() = default;
 
-void Log::write(Severity severity, std::string_view line) {
+void Logger::write(Severity severity, std::string_view line) {
   state_->logger->log(level_of(severity), line);
 }
 
-void Log::exit(int status, std::string_view reason) {
+void Logger::exit(int status, std::string_view reason) {
   state_->logger->log(status == 0 ? spdlog::level::info : spdlog::level::err, reason);
   // The queue is empty only once the writer has taken the flush, and so has written the line before it.
   state_->logger->flush();

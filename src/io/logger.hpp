@@ -6,10 +6,10 @@ namespace keelhold {
 
 // Lines on standard error, written by a thread of their own: when that falls behind, lines are dropped and
 // nobody waits. Debug lines appear only if KEELHOLD_DEBUG is set. Any thread may use it.
-class Log {
+class Logger {
  public:
-  explicit Log(const std::string& name);
-  ~Log();
+  explicit Logger(const std::string& name);
+  ~Logger();
 
   void write(Severity severity, std::string_view line);
 
