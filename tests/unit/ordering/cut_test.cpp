@@ -1,0 +1,68 @@
+#include "ordering/cut.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/test_cluster.hpp"
+#include "ordering/delay_gauge.hpp"
+
+namespace keelhold {
+namespace {
+
+// A summary that lists, in lane 0, batches whose digests start with these bytes.
+SharedSummary listing(u64 first, const std::vector<u8>& names, Time time = {}) {
+  Summary summary{.time = time, .lanes = std::vector<Holding>(4)};
+  summary.lanes[0].first = first;
+  for (const u8 name : names) summary.lanes[0].digests.push_back(Digest{name});
+  return std::make_shared<const SignedSummary>(SignedSummary{summary});
+}
+
+class Cut : public testing::Test {
+ protected:
+  Tip tip_of(const Summaries& summaries) const { return certified_tips(keys.cluster(), summaries)[0]; }
+
+  fakes::TestCluster keys;
+};
+
+TEST_F(Cut, IsTheHighestBatchThatAQuorumLists) {
+  EXPECT_EQ(tip_of({listing(1, {1, 2, 3}), listing(1, {1, 2}), listing(2, {2, 3}), listing(1, {1})}),
+            (Tip{2, {2}}));
+}
+
+TEST_F(Cut, NeedsAQuorumForTheSameBatchNotJustTheSameNumber) {
+  EXPECT_EQ(tip_of({listing(1, {1, 2}), listing(1, {1, 2}), listing(1, {1, 9}), listing(1, {1, 9})}),
+            (Tip{1, {1}}));
+  EXPECT_EQ(tip_of({listing(1, {1}), listing(1, {1})}), Tip{});
+}
+
+TEST_F(Cut, IsNotHiddenByOneSeatsWildClaim) {
+  EXPECT_EQ(tip_of({listing(u64{1} << 60, {7}), listing(5, {5}), listing(5, {5}), listing(5, {5})}),
+            (Tip{5, {5}}));
+}
+
+TEST_F(Cut, TimeLiesBetweenHonestClocks) {
+  for (const Time lie : {Time::min(), Time::max()}) {
+    const Time time = agreed_time(
+        keys.cluster(), {listing(1, {}, Time{10s}), listing(1, {}, lie), listing(1, {}, Time{11s})});
+    EXPECT_GE(time, Time{10s});
+    EXPECT_LE(time, Time{11s});
+  }
+}
+
+TEST(DelayGauge, FollowsTheNetworkButNotALiar) {
+  const fakes::TestCluster keys;
+  DelayGauge gauge(keys.cluster(), 0);
+  const auto feed = [&](Duration honest, Duration liar) {
+    for (int round = 0; round < 32; ++round) {
+      gauge.on_sample(1, honest / 2);
+      gauge.on_sample(2, honest);
+      gauge.on_sample(3, liar);
+    }
+  };
+  feed(2ms, 1h);
+  EXPECT_EQ(gauge.delay(), 2ms);
+  feed(30ms, 0ms);
+  EXPECT_EQ(gauge.delay(), 15ms);
+}
+
+}  // namespace
+}  // namespace keelhold

@@ -1,0 +1,55 @@
+#include "ordering/lane.hpp"
+
+#include <gtest/gtest.h>
+
+namespace keelhold {
+namespace {
+
+HashedBatch batch_after(const Tip& parent, GatewayId mark) {
+  return HashedBatch::from(std::make_shared<const Batch>(
+      Batch{.number = parent.number + 1, .parent = parent.digest, .requests = {GatewayRequest{{mark}}}}));
+}
+
+Tip tip_of(const HashedBatch& batch) {
+  return {batch.batch->number, batch.digest};
+}
+
+TEST(Lane, KeepsTheOwnersFirstBatchForANumber) {
+  Lane lane({});
+  const HashedBatch first = batch_after({}, 1);
+  const HashedBatch rival = batch_after({}, 2);
+  lane.offer(rival, false, {});
+  lane.offer(first, true, {});
+  lane.offer(rival, true, {});
+  EXPECT_NE(lane.find(tip_of(first)), nullptr);
+  EXPECT_EQ(lane.find(tip_of(rival)), nullptr);
+}
+
+TEST(Lane, TakesADecidedRivalFromAnyoneTopDown) {
+  Lane lane({});
+  lane.offer(batch_after({}, 1), true, {});
+  const HashedBatch lower = batch_after({}, 2);
+  const HashedBatch upper = batch_after(tip_of(lower), 2);
+  lane.on_decided(tip_of(upper), {});
+  lane.offer(batch_after(tip_of(lower), 3), false, {});
+  ASSERT_TRUE(lane.gaps().contains(2));
+  lane.offer(upper, false, {});
+  ASSERT_TRUE(lane.gaps().contains(1));
+  lane.offer(lower, false, {});
+  EXPECT_TRUE(lane.gaps().empty());
+  EXPECT_NE(lane.find(tip_of(lower)), nullptr);
+}
+
+TEST(Lane, HoldsABoundedAmountFromAnOwnerThatNeverStops) {
+  Lane lane({});
+  Tip end;
+  for (int count = 0; count < 1000; ++count) {
+    const HashedBatch batch = batch_after(end, 1);
+    lane.offer(batch, true, {});
+    end = tip_of(batch);
+  }
+  EXPECT_LE(lane.held().size(), 64U);
+}
+
+}  // namespace
+}  // namespace keelhold

@@ -1,0 +1,97 @@
+#include "recovery/log.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/fake_runtime.hpp"
+#include "fakes/memory_files.hpp"
+
+namespace keelhold {
+namespace {
+
+class LogTest : public testing::Test {
+ protected:
+  LogTest() {
+    runtime.drive([this] { return log.poll(); });
+    log.start_file({}, {});
+  }
+
+  LogMark vote(u64 height) {
+    const LogMark mark = log.append(Ballot{.height = {height}});
+    runtime.wake();
+    return mark;
+  }
+
+  void vote_and_sync(u64 height) {
+    const LogMark mark = vote(height);
+    ASSERT_TRUE(scheduler.run_until([&] { return log.is_synced(mark); }, 1s));
+  }
+
+  Expected<Log::Votes> read_again() { return Log(runtime, files).read(); }
+  Bytes newest_file() const { return *files.peek(files.names().back()); }
+  void replace_newest_file(Bytes bytes) { files.put(files.names().back(), std::move(bytes)); }
+
+  fakes::Scheduler scheduler;
+  fakes::FakeRuntime runtime{scheduler};
+  fakes::MemoryFiles files;
+  Log log{runtime, files};
+};
+
+TEST_F(LogTest, WhatIsSyncedSurvivesAPowerCut) {
+  vote_and_sync(1);
+  vote_and_sync(2);
+  files.cut_power();
+  EXPECT_EQ(read_again().value().records.size(), 2U);
+}
+
+TEST_F(LogTest, ATornLastWriteIsDroppedWhereverItTore) {
+  vote_and_sync(1);
+  const std::size_t before = newest_file().size();
+  vote_and_sync(2);
+  const Bytes whole = newest_file();
+  for (std::size_t size = before; size < whole.size(); ++size) {
+    replace_newest_file({whole.begin(), whole.begin() + static_cast<std::ptrdiff_t>(size)});
+    const auto votes = read_again();
+    ASSERT_TRUE(votes) << size;
+    EXPECT_EQ(votes->records.size(), 1U);
+  }
+}
+
+TEST_F(LogTest, DamageToAnySyncedVoteIsNotTakenForATornWrite) {
+  vote_and_sync(1);
+  vote_and_sync(2);
+  const std::size_t votes_end = newest_file().size();
+  scheduler.run_for(100ms);
+  const Bytes whole = newest_file();
+  for (std::size_t index = 0; index < votes_end; ++index) {
+    Bytes damaged = whole;
+    damaged[index] ^= 0x10;
+    replace_newest_file(damaged);
+    const auto votes = read_again();
+    EXPECT_TRUE(!votes || votes->records.size() == 2) << index;
+  }
+}
+
+TEST_F(LogTest, AFailedWriteHaltsAndIsNeverReportedAsSynced) {
+  vote_and_sync(1);
+  files.fail_after(1);
+  const LogMark mark = vote(2);
+  scheduler.run_for(1s);
+  EXPECT_FALSE(log.is_synced(mark));
+  EXPECT_TRUE(runtime.halted());
+}
+
+TEST_F(LogTest, OldFilesGoOnceNoBlockInThemIsNeeded) {
+  for (u64 height = 1; height <= 4; ++height) {
+    log.append(ExecutedBlock{{.height = {height}}});
+    if (height % 2 == 0) log.start_file({.executed = {height}}, {});
+  }
+  vote_and_sync(5);
+  log.drop_through(Height{3});
+  scheduler.run_for(1s);
+  EXPECT_EQ(files.names().size(), 2U);
+  EXPECT_EQ(log.find(Height{3}), nullptr);
+  EXPECT_EQ(log.find(Height{4})->read().value().block.height, Height{4});
+}
+
+}  // namespace
+}  // namespace keelhold

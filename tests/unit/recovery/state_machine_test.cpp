@@ -1,0 +1,88 @@
+#include "recovery/state_machine.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/memory_files.hpp"
+#include "fakes/test_cluster.hpp"
+#include "recovery/checkpoint_file.hpp"
+
+namespace keelhold {
+namespace {
+
+class StateMachineTest : public testing::Test {
+ protected:
+  StateMachine first_state() const {
+    Ledger ledger = Ledger::open(keys.cluster(), keys.gateway_keys());
+    return StateMachine::restore(keys.cluster(), StateMachine::first_snapshot(keys.cluster(), ledger))
+        .value();
+  }
+
+  // As a block led by seat 1, with seat 2 as its deputy.
+  Execution execute(const Request& request, Duration at) {
+    const Block block{state.chain().terms.epoch, state.height() + 1, fakes::start_of_time + at, 1, 2};
+    return state.execute(block, {std::make_shared<const Batch>(Batch{.requests = {request}})});
+  }
+
+  Outcome hand_over(Seat seat, u64 from, u64 to, Duration at) {
+    return execute(keys.request(HandoverOrder{seat, {from}, {to}}), at).results[0].operations[0].outcome;
+  }
+
+  fakes::TestCluster keys;
+  StateMachine state = first_state();
+};
+
+TEST_F(StateMachineTest, AHandoverEndsTheEpochWithACheckpoint) {
+  const Execution execution = execute(keys.request(HandoverOrder{3, {1}, {2}}), 0s);
+  EXPECT_TRUE(execution.ends_epoch && execution.is_checkpoint);
+  EXPECT_EQ(state.chain().header.epoch, Epoch{1});
+  EXPECT_EQ(state.chain().header.roster[3], Incarnation{2});
+  EXPECT_EQ(state.chain().terms.first_leader, 1);
+}
+
+TEST_F(StateMachineTest, TheDeputyLeadsWhenTheLeaderIsHandedOver) {
+  hand_over(1, 1, 2, 0s);
+  EXPECT_EQ(state.chain().terms.first_leader, 2);
+}
+
+TEST_F(StateMachineTest, AHandoverDoesNothingUnlessItNamesTheIncumbent) {
+  EXPECT_EQ(hand_over(0, 1, 3, 0s), Outcome::ok);
+  EXPECT_EQ(hand_over(0, 1, 2, 10s), Outcome::decided_earlier);
+  EXPECT_EQ(hand_over(0, 3, 1, 20s), Outcome::invalid);
+  EXPECT_EQ(state.chain().header.epoch, Epoch{1});
+}
+
+TEST_F(StateMachineTest, AWardenCannotEndEpochsWithoutPause) {
+  EXPECT_EQ(hand_over(0, 1, 2, 0s), Outcome::ok);
+  EXPECT_EQ(hand_over(0, 2, 3, 900ms), Outcome::too_early);
+  EXPECT_EQ(hand_over(1, 1, 2, 900ms), Outcome::ok);
+  EXPECT_EQ(hand_over(0, 2, 3, 1s), Outcome::ok);
+}
+
+TEST_F(StateMachineTest, TimeNeverGoesBack) {
+  execute(keys.request(0, {ReadNextId{}}), 5s);
+  execute(keys.request(0, {ReadNextId{}}), 1s);
+  EXPECT_EQ(state.chain().header.time, fakes::start_of_time + 5s);
+}
+
+TEST_F(StateMachineTest, ACheckpointComesBackWholeOrNotAtAll) {
+  hand_over(0, 1, 2, 0s);
+  fakes::MemoryFiles files;
+  ASSERT_TRUE(CheckpointFile::write(files, state.height(), state.snapshot()));
+  const auto read = [&] {
+    return CheckpointFile::open(files, state.height()).and_then(&CheckpointFile::read_pages);
+  };
+  EXPECT_EQ(StateMachine::restore(keys.cluster(), read().value()).value().chain().header,
+            state.chain().header);
+
+  const std::string name = files.names()[0];
+  const Bytes whole = *files.peek(name);
+  for (std::size_t index = 0; index < whole.size(); index += 7) {
+    Bytes damaged = whole;
+    damaged[index] ^= 1;
+    files.put(name, damaged);
+    EXPECT_FALSE(read()) << index;
+  }
+}
+
+}  // namespace
+}  // namespace keelhold
