@@ -61,6 +61,13 @@ void FakeRuntime::resume() {
   }
 }
 
+void FakeRuntime::pause_for(Duration duration) {
+  pause();
+  scheduler_.after(duration, [this, running = running_] {
+    if (*running) resume();
+  });
+}
+
 void FakeRuntime::schedule(Time when, std::function<void()> step) {
   scheduler_.at(when, [this, running = running_, step = std::move(step)]() mutable {
     if (!*running) return;

@@ -47,6 +47,7 @@ class FakeRuntime final : public Runtime {
 
   void pause() { paused_ = true; }
   void resume();
+  void pause_for(Duration duration);
   // May be called from inside a job or an event.
   void stop() { *running_ = false; }
 
