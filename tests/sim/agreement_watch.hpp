@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/links.hpp"
+
+namespace keelhold::sim {
+
+class Stage;
+
+// Reads every message between peers, and fails the run as soon as honest replicas contradict themselves or
+// each other.
+class AgreementWatch {
+ public:
+  explicit AgreementWatch(Stage& stage) : stage_(stage) {}
+
+  void on_send(const Lease& sender, const PeerMessage& message);
+
+  // Nothing that is signed with this process's key is held against anyone.
+  void note_stolen(const Lease& lease);
+  // The incarnation may have forgotten votes. What it attests must still be right.
+  void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
+  // Rule 3: from now on the incarnation must never fill its seat.
+  void note_wiped(Seat seat, Incarnation incarnation);
+
+  // The highest that an honest replica has attested.
+  const BlockHeader* newest() const { return headers_.empty() ? nullptr : &headers_.rbegin()->second; }
+  Incarnation seated(Seat seat) const;
+
+ private:
+  using Voter = std::pair<Seat, Incarnation>;
+  using Place = std::tuple<Voter, Epoch, View, Height>;
+
+  void on_attestation(const Lease& sender, const BlockHeader& header);
+  void on_prepare(const Lease& sender, const Ballot& ballot);
+  void on_view_change(const Lease& sender, const ViewChange& change);
+  void check_link(const BlockHeader& earlier, const BlockHeader& later);
+  void check_roster();
+
+  Stage& stage_;
+  std::set<PublicKey> stolen_;
+  std::set<Voter> forgetful_;
+  std::set<Voter> wiped_;
+  std::map<Height, BlockHeader> headers_;
+  std::map<Place, Digest> prepared_;
+  std::map<Voter, std::pair<Epoch, View>> moved_to_;
+  std::set<std::pair<Epoch, View>> views_;
+};
+
+}  // namespace keelhold::sim

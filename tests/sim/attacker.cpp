@@ -1,0 +1,209 @@
+#include "sim/attacker.hpp"
+
+#include "protocol/limits.hpp"
+#include "sim/mutation.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+constexpr Duration longest_delay = 1s;
+
+bool has_bit(u64 bits, std::size_t index) {
+  return ((bits >> (index % 64)) & 1) != 0;
+}
+
+std::size_t kind_of(const PeerMessage& message) {
+  constexpr std::size_t kinds_per_family = 20;
+  const auto inner = [](const auto& family) -> std::size_t {
+    if constexpr (codec::is_a<std::decay_t<decltype(family)>, std::variant>) return family.index();
+    return 0;
+  };
+  return message.index() * kinds_per_family + std::visit(inner, message);
+}
+
+}  // namespace
+
+bool Attacker::take(Seat seat) {
+  SeatMachines& machines = *world_.seats[seat];
+  if (!machines.is_voting()) return false;
+  const SeatMachines::Room incumbent = *machines.incumbent();
+  const Time lease_over = incumbent.process()->lease().terms.expires + limits::clock_skew;
+  if (!world_.admit_fault(seat, lease_over)) return false;
+
+  Tactics tactics = draw_tactics();
+  const bool twinned = stage_.random().percent(35);
+  if (twinned) tactics.shunned_seats = stage_.random().next();
+  stage_.note("the attacker takes {}{}", name_of(incumbent.process()->lease()),
+              twinned ? ", and twins it" : "");
+  stage_.count("replicas taken over");
+  stolen_.insert_or_assign(seat, incumbent.process()->identity());
+  incumbent.disk().spoiled = true;
+  seize(*incumbent.process(), tactics);
+  if (twinned) start_twin(incumbent, tactics);
+
+  for (const SeatMachines::Room& room : machines.rooms()) {
+    if (room.host->role() != Role::vault || room.process() == nullptr || stage_.random().percent(50))
+      continue;
+    room.disk().spoiled = true;
+    seize(*room.process(), draw_tactics());
+  }
+  return true;
+}
+
+void Attacker::withdraw() {
+  twins_.clear();
+}
+
+Attacker::Tactics Attacker::draw_tactics() {
+  Random& random = stage_.random();
+  if (random.percent(15)) return {.shunned_seats = ~u64{0}, .ignore_callers = random.one_of<u64>({0, 100})};
+  const auto sometimes = [&] { return random.percent(35) ? random.one_of<u64>({3, 20, 100}) : 0; };
+  return {.shunned_seats = random.percent(30) ? random.next() : 0,
+          .muted_kinds = random.percent(30) ? random.next() & random.next() : 0,
+          .mutate = sometimes() + sometimes(),
+          .delay = sometimes(),
+          .replay = sometimes() / 4,
+          .lie = sometimes(),
+          .ignore_callers = sometimes(),
+          .holds_handovers = random.percent(50)};
+}
+
+void Attacker::seize(Process& process, const Tactics& tactics) {
+  stage_.watch.note_stolen(process.lease());
+  process.hooks = {
+      .send_to_peer = [=, this, &process](
+                          PeerId peer, const PeerMessage& message) { send(process, tactics, peer, message); },
+      .send_to_caller = [=, this, &process](
+                            CallerId caller,
+                            FromDoor message) { answer(process, tactics, caller, std::move(message)); },
+      .from_peer = [this](PeerId /*peer*/, PeerMessage& message) { return overhear(message); },
+      .from_caller = [=, this](const ToDoor& message) { return overhear(tactics, message); }};
+}
+
+// Twins (Bano et al., 2021): two honest copies with one key, each heard by other seats, equivocate in ways
+// that make sense. The twin is the attacker's own, so no warden can kill it.
+void Attacker::start_twin(const SeatMachines::Room& room, Tactics tactics) {
+  const auto twin = twins_.emplace_back(std::make_shared<Twin>());
+  const Process& original = *room.process();
+  twin->disk.copy_from(room.disk().files);
+  Grant grant = original.grant();
+  grant.first_start = false;
+  twin->process = std::make_unique<Process>(stage_, original.identity().key, grant, twin->disk,
+                                            Process::Setting{room.host->site(), room.host->skew()});
+  tactics.shunned_seats = ~tactics.shunned_seats;
+  if (stage_.random().percent(50)) tactics.shunned_seats &= stage_.random().next();
+  seize(*twin->process, tactics);
+  stage_.count("twins");
+  stage_.scheduler.at(grant.lease.terms.expires + limits::clock_skew,
+                      [this, ended = std::weak_ptr(twin)] { std::erase(twins_, ended.lock()); });
+}
+
+void Attacker::send(Process& process, const Tactics& tactics, PeerId peer, PeerMessage message) {
+  Random& random = stage_.random();
+  const FakeNode* receiver = process.node().peer(peer);
+  if (receiver == nullptr) return;
+  if (has_bit(tactics.shunned_seats, receiver->lease().terms.seat) ||
+      has_bit(tactics.muted_kinds, kind_of(message))) {
+    return stage_.count("messages withheld");
+  }
+  if (random.percent(tactics.replay) && !messages_.items.empty()) {
+    PeerMessage old = random.pick(messages_.items);
+    if (random.percent(50)) sign_again(old, stage_.cluster(), process.identity());
+    process.node().send_to(peer, old);
+    stage_.count("messages replayed");
+  }
+  if (process.replica() != nullptr && random.per_mille(tactics.replay + (tactics.holds_handovers ? 3 : 0))) {
+    process.runtime().post(0us, [this, &process] { resubmit(process); });
+  }
+  if (random.percent(tactics.mutate)) {
+    if (random.percent(30)) process.node().send_to(peer, message);
+    mutate(message, random);
+    if (random.percent(90)) sign_again(message, stage_.cluster(), process.identity());
+    stage_.count("messages mutated");
+  }
+  if (!random.percent(tactics.delay)) return process.node().send_to(peer, message);
+  process.runtime().post(random.between(0us, longest_delay),
+                         [&process, peer, message] { process.node().send_to(peer, message); });
+}
+
+void Attacker::answer(Process& process, const Tactics& tactics, CallerId caller, FromDoor message) {
+  Random& random = stage_.random();
+  if (random.percent(tactics.ignore_callers)) return;
+  answers_.add(message);
+  if (random.percent(tactics.lie)) {
+    stage_.count("lies to callers");
+    if (auto* honest = std::get_if<Answer>(&message); honest != nullptr && random.percent(50)) {
+      forge(*honest);
+    } else if (auto* found = std::get_if<Entries>(&message);
+               found != nullptr && !found->entries.empty() && random.percent(50)) {
+      found->entries.erase(found->entries.begin());
+    } else if (random.percent(30)) {
+      message = random.pick(answers_.items);
+    } else {
+      mutate(message, random);
+    }
+  }
+  process.node().send(caller, std::move(message));
+}
+
+// A whole block made up to hold one false result, endorsed with every key ever stolen.
+void Attacker::forge(Answer& answer) {
+  Random& random = stage_.random();
+  OperationResult& result = random.pick(answer.result.operations);
+  ++(random.percent(50) ? result.value : result.position);
+  answer.index = 0;
+  answer.path.clear();
+  AttestedHeader forged{answer.attested->header};
+  forged.header.result_count = 1;
+  forged.header.results_root = digest_of(answer.result);
+  for (const auto& [seat, identity] : stolen_) {
+    forged.endorsements.push_back(identity.endorse(stage_.cluster(), digest_of(forged.header)));
+  }
+  if (forged.endorsements.size() > stage_.cluster().f()) stage_.count("forgeries with f + 1 stolen keys");
+  while (forged.endorsements.size() < stage_.cluster().weak_quorum()) {
+    forged.endorsements.push_back(random.percent(50) ? forged.endorsements.front()
+                                                     : random.pick(answer.attested->endorsements));
+  }
+  answer.attested = std::make_shared<const AttestedHeader>(std::move(forged));
+}
+
+bool Attacker::overhear(PeerMessage& message) {
+  messages_.add(message);
+  if (const auto* batch = as<SharedBatch>(message)) {
+    for (const Request& request : (*batch)->requests) {
+      (std::holds_alternative<HandoverRequest>(request) ? handovers_ : requests_).add(request);
+    }
+  }
+  // The honest logic would stop voting if it learned of its twin.
+  if (as<RecalledVote>(message) != nullptr) message = RecoveryMessage{RecalledVote{}};
+  return true;
+}
+
+bool Attacker::overhear(const Tactics& tactics, const ToDoor& message) {
+  const auto* submit = std::get_if<Submit>(&message);
+  if (submit == nullptr) return true;
+  const bool is_handover = std::holds_alternative<HandoverRequest>(submit->request);
+  (is_handover ? handovers_ : requests_).add(submit->request);
+  if (is_handover && tactics.holds_handovers) {
+    stage_.count("handovers held back");
+    return false;
+  }
+  return !stage_.random().percent(tactics.ignore_callers);
+}
+
+// Puts an old request, or a handover that its warden may have given up on, into the attacker's own lane.
+void Attacker::resubmit(Process& process) {
+  auto& memory = stage_.random().percent(50) ? handovers_ : requests_;
+  if (memory.items.empty()) return;
+  const Request request = stage_.random().pick(memory.items);
+  const auto* handover = std::get_if<HandoverRequest>(&request);
+  const PublicKey key = handover != nullptr ? stage_.cluster().genesis().seats[handover->order.seat].warden
+                                            : std::get<GatewayRequest>(request).order.key;
+  const CallerId caller = ++last_caller_;
+  process.replica()->on_caller_up(caller, key);
+  process.replica()->on_caller_message(caller, Submit{request});
+  process.runtime().post(longest_delay, [&process, caller] { process.replica()->on_caller_down(caller); });
+  stage_.count("requests resubmitted");
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "sim/world.hpp"
+
+namespace keelhold::sim {
+
+// The whole journal of the newest header, read through the doors as an auditor would and checked against
+// that header's root.
+Expected<std::vector<JournalEntry>> read_journal(Stage& stage, Duration limit);
+
+// Looks at the disks themselves: this seat's vault has every sealed segment of `journal`, synced and intact.
+bool holds_history(const Cluster& cluster, const SeatMachines& seat, std::span<const JournalEntry> journal);
+
+}  // namespace keelhold::sim

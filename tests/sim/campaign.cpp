@@ -1,0 +1,124 @@
+#include "sim/campaign.hpp"
+
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstring>
+
+namespace keelhold::sim {
+namespace {
+
+constexpr rlim_t cpu_seconds_per_seed = 300;
+
+// A child's last words. They fit in a pipe, so it can exit before they are read.
+struct Report {
+  struct Count {
+    std::string what;
+    u64 times = 0;
+  };
+
+  std::optional<std::string> failure;
+  std::vector<Count> counts;
+};
+
+struct Child {
+  u64 seed = 0;
+  int pipe = -1;
+};
+
+[[noreturn]] void run_child(u64 seed, int pipe) {
+  const rlimit cpu{cpu_seconds_per_seed, cpu_seconds_per_seed};
+  const rlimit no_core{0, 0};
+  setrlimit(RLIMIT_CPU, &cpu);
+  setrlimit(RLIMIT_CORE, &no_core);
+  const RunResult result = run_seed(seed, Verbosity::quiet);
+  Report report;
+  if (result.failure) report.failure = result.failure->substr(0, result.failure->find('\n'));
+  for (const auto& [what, times] : result.counts) report.counts.push_back({what, times});
+  const Bytes bytes = encode(report);
+  _exit(write(pipe, bytes.data(), bytes.size()) < 0 ? 1 : 0);
+}
+
+std::pair<pid_t, Child> start_child(u64 seed) {
+  std::array<int, 2> ends{};
+  KEELHOLD_ASSERT(pipe(ends.data()) == 0);
+  const pid_t pid = fork();
+  KEELHOLD_ASSERT(pid >= 0);
+  if (pid == 0) run_child(seed, ends[1]);
+  close(ends[1]);
+  return {pid, {seed, ends[0]}};
+}
+
+Report collect(const Child& child, int status) {
+  Bytes bytes(16 * kib);
+  bytes.resize(static_cast<std::size_t>(std::max<ssize_t>(read(child.pipe, bytes.data(), bytes.size()), 0)));
+  close(child.pipe);
+  if (WIFSIGNALED(status)) return {fmt::format("the simulator died: {}", strsignal(WTERMSIG(status)))};
+  return decode<Report>(bytes).value_or(Report{"the simulator ended without a result"});
+}
+
+}  // namespace
+
+CampaignResult run_campaign(const Campaign& campaign) {
+  CampaignResult result;
+  std::map<pid_t, Child> children;
+  for (u64 seed = campaign.first_seed; seed <= campaign.last_seed || !children.empty();) {
+    if (seed <= campaign.last_seed && children.size() < campaign.jobs) {
+      children.insert(start_child(seed++));
+      continue;
+    }
+    int status = 0;
+    const auto ended = children.extract(wait(&status));
+    if (ended.empty()) continue;
+    const Report report = collect(ended.mapped(), status);
+    for (const auto& [what, times] : report.counts) result.counts[what] += times;
+    if (!report.failure) continue;
+    result.failures[ended.mapped().seed] = *report.failure;
+    fmt::print("seed {}: {}\n", ended.mapped().seed, *report.failure);
+    std::fflush(stdout);
+  }
+  return result;
+}
+
+std::vector<std::string_view> never_exercised(const Counts& counts) {
+  std::vector<std::string_view> missing{"view changes",
+                                        "handovers",
+                                        "pieces of state served",
+                                        "old blocks served",
+                                        "slices of history served",
+                                        "segments sealed",
+                                        "replicas resumed",
+                                        "replica disks wiped",
+                                        "vault disks wiped",
+                                        "verdicts",
+                                        "old verdicts",
+                                        "statements",
+                                        "partitions",
+                                        "pauses",
+                                        "power cuts",
+                                        "crashes while writing",
+                                        "blackouts longer than a lease",
+                                        "failed writes",
+                                        "disks damaged",
+                                        "disks emptied",
+                                        "disks rolled back",
+                                        "warden crashes",
+                                        "agent crashes",
+                                        "gateway crashes",
+                                        "ambushes",
+                                        "twins",
+                                        "messages mutated",
+                                        "messages withheld",
+                                        "lies to callers",
+                                        "handovers held back",
+                                        "requests resubmitted"};
+  std::erase_if(missing, [&](std::string_view what) {
+    const auto found = counts.find(what);
+    return found != counts.end() && found->second > 0;
+  });
+  return missing;
+}
+
+}  // namespace keelhold::sim

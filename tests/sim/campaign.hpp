@@ -1,0 +1,24 @@
+#pragma once
+
+#include "sim/run.hpp"
+
+namespace keelhold::sim {
+
+struct Campaign {
+  u64 first_seed = 0;
+  u64 last_seed = 0;
+  unsigned jobs = 1;
+};
+
+struct CampaignResult {
+  std::map<u64, std::string> failures;  // by seed
+  Counts counts;
+};
+
+// Each seed runs in a process of its own, so that a crash or an endless loop is one more failure.
+CampaignResult run_campaign(const Campaign& campaign);
+
+// What a campaign of a few hundred seeds must have brought about, and this one has not.
+std::vector<std::string_view> never_exercised(const Counts& counts);
+
+}  // namespace keelhold::sim

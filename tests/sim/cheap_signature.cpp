@@ -1,0 +1,38 @@
+// Stands in for base/signature.cpp, in the simulator and the scenario tests alone. Anyone could forge these
+// signatures. They do tell a changed message or another key, which is all that a simulated attacker tests.
+
+#include "base/hash.hpp"
+#include "base/signature.hpp"
+
+namespace keelhold {
+namespace {
+
+Signature mark(const PublicKey& key, ByteView message) {
+  constexpr u64 odd = 0x9e3779b97f4a7c15;
+  u64 sum = message.size();
+  for (const ByteView part : {ByteView(key), message}) {
+    for (std::size_t at = 0; at < part.size(); at += sizeof sum) {
+      u64 word = 0;
+      std::memcpy(&word, part.data() + at, std::min(sizeof word, part.size() - at));
+      sum = std::rotl((sum ^ word) * odd, 29) * odd;
+    }
+  }
+  Signature signature{};
+  std::memcpy(signature.data(), &sum, sizeof sum);
+  return signature;
+}
+
+}  // namespace
+
+SigningKey::SigningKey(const KeySeed& seed) : seed_(seed), public_key_(sha256({seed})) {}
+
+Signature SigningKey::sign(ByteView message) const {
+  static_cast<void>(expanded_);
+  return mark(public_key_, message);
+}
+
+bool verify_signature(const PublicKey& key, ByteView message, const Signature& signature) {
+  return signature == mark(key, message);
+}
+
+}  // namespace keelhold

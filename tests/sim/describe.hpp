@@ -1,0 +1,14 @@
+#pragma once
+
+// Messages and reports as one line each, for reading a replay.
+
+#include "protocol/control_messages.hpp"
+#include "protocol/links.hpp"
+
+namespace keelhold::sim {
+
+std::string describe(const PeerMessage& message);
+std::string describe(const FromDoor& message);
+std::string describe(const ReplicaReport& report);
+
+}  // namespace keelhold::sim

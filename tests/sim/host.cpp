@@ -1,0 +1,130 @@
+#include "sim/host.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+constexpr Duration pipe_delay = 50us;
+constexpr Duration longest_start = 50ms;
+constexpr Duration longest_wipe = 50ms;
+
+}  // namespace
+
+Host::Host(Stage& stage, Site site, const PoolHost& description, Duration skew,
+           std::function<void(const AgentReport&)> to_warden)
+    : stage_(stage),
+      site_(site),
+      role_(description.role),
+      skew_(skew),
+      name_(description.name),
+      to_warden_(std::move(to_warden)),
+      slots_(description.bays) {}
+
+void Host::boot() {
+  if (is_up()) return;
+  runtime_ = std::make_unique<FakeRuntime>(stage_.scheduler, stage_.runtime_options(name_, skew_));
+  agent_ = std::make_unique<Agent>(bays(), *runtime_, static_cast<Machine&>(*this));
+  runtime_->drive([this] { return agent_->poll(); });
+}
+
+void Host::stop() {
+  for (Slot& slot : slots_) {
+    slot.process.reset();
+    slot.key.reset();
+  }
+  agent_.reset();
+  runtime_.reset();
+}
+
+void Host::cut_power() {
+  stop();
+  for (Slot& slot : slots_) {
+    slot.disk.files.repair();
+    slot.disk.files.cut_power(stage_.random());
+  }
+}
+
+void Host::freeze() {
+  if (runtime_) runtime_->stop();
+  for (Slot& slot : slots_) {
+    if (slot.process) slot.process->runtime().stop();
+  }
+}
+
+void Host::deliver(const ToAgent& message, Duration delay) {
+  if (!is_up()) return;
+  runtime_->post(delay, [this, copy = over_the_wire(message)] { agent_->on_warden_message(copy); });
+}
+
+void Host::crash(Bay bay, std::string reason) {
+  Slot& slot = slots_[bay];
+  if (!slot.key) return;
+  slot.process.reset();
+  slot.key.reset();
+  runtime_->post(pipe_delay, [this, bay, reason = std::move(reason)] { agent_->on_exit(bay, reason); });
+}
+
+Expected<Digest> Host::start(Bay bay, const std::string& variant) {
+  Slot& slot = slots_[bay];
+  KEELHOLD_ASSERT(!slot.key);
+  slot.key.emplace(stage_.random().bytes<32>());
+  while_alive(bay, stage_.random().between(1ms, longest_start),
+              [this, bay] { agent_->on_process_message(bay, Born{slots_[bay].key->public_key()}); });
+  return sha256({bytes_of(variant)});
+}
+
+void Host::tell(Bay bay, const ToProcess& message) {
+  while_alive(bay, pipe_delay, [this, bay, copy = over_the_wire(message)] {
+    if (const auto* grant = std::get_if<Grant>(&copy)) return launch(bay, *grant);
+    Process* running = process(bay);
+    running->runtime().post(0us, [running, copy] { running->replica()->on_drain(std::get<Drain>(copy)); });
+  });
+}
+
+void Host::wipe(Bay bay) {
+  runtime_->post(stage_.random().between(1ms, longest_wipe), [this, bay] {
+    BayDisk& wiped = disk(bay);
+    if (wiped.last_lease && role_ == Role::replica) {
+      stage_.watch.note_wiped(wiped.last_lease->terms.seat, wiped.last_lease->terms.incarnation);
+    }
+    if (wiped.last_lease) stage_.count(role_ == Role::replica ? "replica disks wiped" : "vault disks wiped");
+    wiped.files.wipe();
+    wiped.last_lease.reset();
+    wiped.spoiled = false;
+    agent_->on_wiped(bay, {});
+  });
+}
+
+void Host::while_alive(Bay bay, Duration delay, std::function<void()> event) {
+  if (!slots_[bay].key) return;
+  runtime_->post(delay, [this, bay, key = slots_[bay].key->public_key(), event = std::move(event)] {
+    if (slots_[bay].key && slots_[bay].key->public_key() == key) event();
+  });
+}
+
+void Host::launch(Bay bay, const Grant& grant) {
+  Slot& slot = slots_[bay];
+  if (slot.disk.last_lease && role_ == Role::replica) stage_.count("replicas resumed");
+  slot.disk.last_lease = grant.lease;
+  const auto on_report = [this, bay](const FromProcess& report) {
+    while_alive(bay, pipe_delay, [this, bay, report] { agent_->on_process_message(bay, report); });
+  };
+  slot.process =
+      std::make_unique<Process>(stage_, *slot.key, grant, slot.disk.files,
+                                Process::Setting{site_, skew_, on_report, [this, bay] { on_halt(bay); }});
+}
+
+void Host::on_halt(Bay bay) {
+  Process* halted = process(bay);
+  if (halted == nullptr || !halted->runtime().halted()) return;
+  const std::string reason = halted->runtime().halted()->message;
+  BayDisk& failed = disk(bay);
+  if (!failed.failing && !failed.spoiled) {
+    stage_.fail("{} halted on a sound disk: {}", name_of(halted->lease()), reason);
+  }
+  stage_.count("halts");
+  crash(bay, reason);
+  // A kernel that has failed a sync may drop the pages that it could not write.
+  failed.files.cut_power(stage_.random());
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "host/agent.hpp"
+#include "sim/process.hpp"
+#include "warden/settings.hpp"
+
+namespace keelhold::sim {
+
+// A bay's disk, and what the simulator knows of it.
+struct BayDisk {
+  MemoryFiles files;
+  std::optional<Lease> last_lease;  // since it was wiped
+  bool spoiled = false;             // damaged or in an attacker's hands, since it was wiped
+  bool failing = false;             // a process on it has reason to halt
+};
+
+// One machine of a seat's pool, run by the real Agent.
+class Host final : Machine {
+ public:
+  Host(Stage& stage, Site site, const PoolHost& description, Duration skew,
+       std::function<void(const AgentReport&)> to_warden);
+
+  void boot();
+  // The agent dies, and its processes with it.
+  void stop();
+  void cut_power();
+  // As stop(), from inside one of its processes.
+  void freeze();
+  bool is_up() const { return agent_ != nullptr; }
+
+  void deliver(const ToAgent& message, Duration delay);
+  void crash(Bay bay, std::string reason);
+
+  Site site() const { return site_; }
+  Role role() const { return role_; }
+  Duration skew() const { return skew_; }
+  Bay bays() const { return static_cast<Bay>(slots_.size()); }
+  BayDisk& disk(Bay bay) { return slots_[bay].disk; }
+  Process* process(Bay bay) { return slots_[bay].process.get(); }
+
+ private:
+  struct Slot {
+    BayDisk disk;
+    std::optional<SigningKey> key;  // from the start of a process, which is before its grant
+    std::unique_ptr<Process> process;
+  };
+
+  std::vector<std::string> approved_variants() override { return {"alder", "birch", "cedar"}; }
+  bool has_sandbox() override { return true; }
+  bool is_empty(Bay bay) override { return disk(bay).files.names().empty(); }
+  Expected<Digest> start(Bay bay, const std::string& variant) override;
+  u32 pid(Bay bay) override { return bay + 1U; }
+  void tell(Bay bay, const ToProcess& message) override;
+  void kill(Bay bay) override { crash(bay, "killed"); }
+  void wipe(Bay bay) override;
+  void report_to_warden(const AgentReport& report) override { to_warden_(report); }
+
+  // Runs `event` on the agent's thread, unless the bay's present process is gone by then.
+  void while_alive(Bay bay, Duration delay, std::function<void()> event);
+  void launch(Bay bay, const Grant& grant);
+  void on_halt(Bay bay);
+
+  Stage& stage_;
+  Site site_;
+  Role role_;
+  Duration skew_;
+  std::string name_;
+  std::function<void(const AgentReport&)> to_warden_;
+  std::vector<Slot> slots_;
+  std::unique_ptr<FakeRuntime> runtime_;
+  std::unique_ptr<Agent> agent_;
+};
+
+// As it arrives at the other end of a stream.
+template <class Message>
+Message over_the_wire(const Message& message) {
+  auto decoded = decode<Message>(encode(message));
+  KEELHOLD_ASSERT(decoded.has_value());
+  return std::move(*decoded);
+}
+
+}  // namespace keelhold::sim

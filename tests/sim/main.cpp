@@ -1,0 +1,74 @@
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <thread>
+
+#include "sim/campaign.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+// Fewer seeds than this may well miss a rare kind of event.
+constexpr u64 seeds_for_coverage = 100;
+
+void print_counts(const Counts& counts) {
+  for (const auto& [what, times] : counts) fmt::print("{:>14} {}\n", times, what);
+}
+
+int replay(u64 seed, Verbosity verbosity) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  const RunResult result = run_seed(seed, verbosity);
+  print_counts(result.counts);
+  fmt::print("seed {}, trace {:016x}: {}\n", seed, result.trace, result.failure.value_or("passed"));
+  return result.failure ? 1 : 0;
+}
+
+int run_many(const Campaign& campaign) {
+  const CampaignResult result = run_campaign(campaign);
+  const u64 seeds = campaign.last_seed - campaign.first_seed + 1;
+  print_counts(result.counts);
+  fmt::print("{} of {} seeds passed\n", seeds - result.failures.size(), seeds);
+  if (!result.failures.empty()) {
+    fmt::print("replay the first failure with: keelhold-sim --seed {}\n", result.failures.begin()->first);
+    return 1;
+  }
+  if (seeds < seeds_for_coverage) return 0;
+  const std::vector<std::string_view> missing = never_exercised(result.counts);
+  for (const std::string_view what : missing) fmt::print("failed: these seeds brought about no {}\n", what);
+  return missing.empty() ? 0 : 1;
+}
+
+bool parse_number(std::string_view text, u64& number) {
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  return error == std::errc{} && end == text.data() + text.size();
+}
+
+bool parse_range(std::string_view text, Campaign& campaign) {
+  const std::size_t dots = text.find("..");
+  return dots != std::string_view::npos && parse_number(text.substr(0, dots), campaign.first_seed) &&
+         parse_number(text.substr(dots + 2), campaign.last_seed) && campaign.first_seed <= campaign.last_seed;
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Runs whole Keelhold clusters under faults and attacks, each from one seed.");
+  u64 seed = 0;
+  std::string range;
+  bool messages = false;
+  Campaign campaign{.jobs = std::max(std::thread::hardware_concurrency(), 1U)};
+  CLI::App* what = app.add_option_group("what to run")->require_option(1);
+  CLI::Option* one = what->add_option("--seed", seed, "Replay one seed, with its log");
+  what->add_option("--seeds", range, "Run every seed of A..B");
+  app.add_flag("--messages", messages, "Log every message too")->needs(one);
+  app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+  if (*one) return replay(seed, messages ? Verbosity::messages : Verbosity::logs);
+  if (parse_range(range, campaign)) return run_many(campaign);
+  fmt::print(stderr, "--seeds takes a range such as 1..1000\n");
+  return 2;
+}
+
+}  // namespace
+}  // namespace keelhold::sim
+
+int main(int argc, char** argv) {
+  return keelhold::sim::run(argc, argv);
+}

@@ -1,0 +1,393 @@
+#include "sim/nemesis.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+template <class Kind>
+bool is(const PeerMessage& message) {
+  return as<Kind>(message) != nullptr;
+}
+
+bool attests_handover(const PeerMessage& message) {
+  const auto* attestation = as<Attestation>(message);
+  return attestation != nullptr && attestation->header.epoch != attestation->block.epoch;
+}
+
+bool carries_handover(const PeerMessage& message) {
+  const auto* batch = as<SharedBatch>(message);
+  return batch != nullptr && std::ranges::any_of((*batch)->requests, [](const Request& request) {
+           return std::holds_alternative<HandoverRequest>(request);
+         });
+}
+
+}  // namespace
+
+Nemesis::Nemesis(World& world)
+    : world_(world), stage_(world.stage), random_(stage_.random()), attacker_(world) {
+  stage_.on_send = [this](const FakeNode& from, const PeerMessage& message) {
+    if (ambush_ == nullptr || !ambush_(message) || ambush_countdown_-- > 0) return;
+    ambush_ = nullptr;
+    spring_ambush(from.site());
+  };
+  strike_later();
+}
+
+void Nemesis::calm() {
+  stage_.note("the faults end");
+  storming_ = false;
+  ambush_ = nullptr;
+  stage_.remove_cuts();
+  stage_.network.weather = world_.plan.weather;
+  for (const auto& seat : world_.seats) {
+    for (const auto& host : seat->hosts()) {
+      for (Bay bay = 0; bay < host->bays(); ++bay) host->disk(bay).files.repair();
+    }
+    seat->warden_disk().repair();
+    seat->boot();
+  }
+  for (const auto& member : world_.members) member->boot();
+}
+
+void Nemesis::end_attacks() {
+  attacking_ = false;
+  attacker_.withdraw();
+}
+
+void Nemesis::strike_later() {
+  in_storm(random_.between(0us, 2 * world_.plan.fault_gap), [this] {
+    if (stage_.now() >= dark_until_) strike(random_.pick(world_.plan.faults));
+    strike_later();
+  });
+}
+
+void Nemesis::strike(Fault fault) {
+  const std::optional<Room> room = any_room();
+  if (!room) return;
+  switch (fault) {
+    case Fault::bad_weather:
+      return bad_weather();
+    case Fault::reset_links:
+      return reset_links();
+    case Fault::partition:
+      return partition();
+    case Fault::pause:
+      return room->process() != nullptr ? pause(*room->process()) : void();
+    case Fault::crash_process:
+      return crash_process(*room);
+    case Fault::crash_host:
+      return crash_host(*room->host);
+    case Fault::crash_while_writing:
+      return crash_while_writing(*room);
+    case Fault::crash_seats:
+      return crash_seats(50, any_duration());
+    case Fault::blackout:
+      return crash_seats(100, any_duration());
+    case Fault::long_blackout:
+      return random_.percent(25) ? crash_seats(100, world_.plan.shape.max_lease + random_.between(0s, 8s))
+                                 : void();
+    case Fault::failing_disk:
+      return fail_disk(*room);
+    case Fault::spoil_disk:
+      return spoil(*room);
+    case Fault::crash_warden:
+      return crash_warden(any_seat());
+    case Fault::crash_gateway:
+      return crash_gateway(*random_.pick(world_.members));
+    case Fault::force_handover:
+      return force_handover(any_seat());
+    case Fault::ambush:
+      return lay_ambush();
+    case Fault::attack:
+      return attack();
+  }
+}
+
+void Nemesis::bad_weather() {
+  Weather& weather = stage_.network.weather;
+  weather.in_order = random_.percent(40);
+  weather.lost_per_mille = random_.one_of<u64>({0, 10, 100, 300});
+  weather.repeated_per_mille = random_.one_of<u64>({0, 20, 200});
+  weather.late_per_mille = random_.one_of<u64>({0, 10, 200});
+  weather.latest = random_.one_of<Duration>({20ms, 300ms, 3s});
+  stage_.note("bad weather: of 1000 messages {} are lost, {} repeated and {} late", weather.lost_per_mille,
+              weather.repeated_per_mille, weather.late_per_mille);
+  stage_.count("spells of bad weather");
+  in_storm(2 * any_duration(), [this] { stage_.network.weather = world_.plan.weather; });
+}
+
+void Nemesis::reset_links() {
+  const u64 percent = random_.one_of<u64>({10, 50, 100});
+  stage_.note("{}% of links are reset", percent);
+  stage_.count("link resets");
+  stage_.network.reset_links([&](const FakeNode&, const FakeNode&) { return random_.percent(percent); });
+}
+
+void Nemesis::partition() {
+  const u64 salt = random_.next();
+  const auto coin = [salt](u64 which) { return Random(salt + which).percent(50); };
+  const bool one_way = random_.percent(30);
+  switch (random_.below(4)) {
+    case 0:
+      return isolate(any_seat().seat(), one_way && coin(0), one_way && !coin(0));
+    case 1:
+      stage_.note("the seats are split in two{}", one_way ? ", one way" : "");
+      return cut_for_a_while([=](Site from, Site to) {
+        return coin(seat_of(from)) != coin(seat_of(to)) && (!one_way || coin(seat_of(from)));
+      });
+    case 2:
+      stage_.note("the machines are split in two{}", one_way ? ", one way" : "");
+      return cut_for_a_while(
+          [=](Site from, Site to) { return coin(from) != coin(to) && (!one_way || coin(from)); });
+    default:
+      stage_.note("random pairs of seats lose each other, one way");
+      return cut_for_a_while([=](Site from, Site to) {
+        const u64 pair = u64{seat_of(from)} * first_outside_site + seat_of(to);
+        return seat_of(from) != seat_of(to) && coin(2 * pair) && coin(2 * pair + 1);
+      });
+  }
+}
+
+void Nemesis::isolate(Seat seat, bool hears, bool is_heard) {
+  stage_.note("seat {} is cut off{}{}", seat, hears ? ", but hears" : "", is_heard ? ", but is heard" : "");
+  cut_for_a_while([=](Site from, Site to) {
+    return seat_of(from) != seat_of(to) &&
+           ((seat_of(from) == seat && !is_heard) || (seat_of(to) == seat && !hears));
+  });
+}
+
+void Nemesis::pause(Process& process) {
+  const Duration duration = any_duration();
+  stage_.note("{} pauses for {:.3f} s", name_of(process.lease()), in_seconds(duration));
+  stage_.count("pauses");
+  process.runtime().pause_for(duration);
+}
+
+void Nemesis::crash_process(const Room& room) {
+  if (room.process() == nullptr) return;
+  stage_.note("{} crashes", name_of(room.process()->lease()));
+  stage_.count("process crashes");
+  room.host->crash(room.bay, "it crashed");
+}
+
+void Nemesis::crash_host(Host& host) {
+  const bool loses_power = random_.percent(70);
+  stage_.note("host {}/{} loses its {}", seat_of(host.site()), host.site() % sites_per_seat,
+              loses_power ? "power" : "agent");
+  stage_.count(loses_power ? "power cuts" : "agent crashes");
+  loses_power ? host.cut_power() : host.stop();
+  boot_later(host, any_duration());
+}
+
+// Jobs are otherwise atomic. This ends one between any two of its calls to the disk.
+void Nemesis::crash_while_writing(const Room& room) {
+  room.disk().files.fail_after(random_.below(random_.one_of<u64>({4, 30, 200})), [this, room] {
+    room.host->freeze();
+    stage_.scheduler.after(0us, [this, room] {
+      stage_.count("crashes while writing");
+      room.disk().files.repair();
+      crash_host(*room.host);
+      if (random_.percent(30)) crash_seats(100, any_duration());
+    });
+  });
+}
+
+void Nemesis::crash_seats(u64 percent, Duration down_for) {
+  const bool outlasts_leases = down_for >= world_.plan.shape.max_lease;
+  stage_.count(outlasts_leases ? "blackouts longer than a lease" : "blackouts");
+  if (outlasts_leases) {
+    dark_until_ = stage_.now() + down_for;
+    world_.storm_ends += down_for;
+  }
+  for (const auto& seat : world_.seats) {
+    if (!random_.percent(percent)) continue;
+    stage_.note("seat {} loses power for {:.3f} s", seat->seat(), in_seconds(down_for));
+    seat->cut_power();
+    in_storm(down_for + random_.between(0ms, 300ms), [this, machines = seat.get()] {
+      if (stage_.now() >= dark_until_) machines->boot();
+    });
+  }
+}
+
+void Nemesis::fail_disk(const Room& room) {
+  stage_.note("the disk of {} begins to fail", name_of(*room.disk().last_lease));
+  room.disk().failing = true;
+  room.disk().files.fail_after(random_.below(20), [this] { stage_.count("failed writes"); });
+  in_storm(any_duration(), [room] { room.disk().files.repair(); });
+}
+
+void Nemesis::spoil(const Room& room) {
+  const LeaseTerms terms = room.disk().last_lease->terms;
+  if (!world_.admit_fault(terms.seat, stage_.now())) return;
+  room.disk().spoiled = true;
+  if (terms.role == Role::replica) stage_.watch.note_spoiled(terms.seat, terms.incarnation);
+  switch (random_.below(4)) {
+    case 0:
+      return roll_back_later(room);
+    case 1:
+      stage_.note("the disk of {} is emptied", name_of(*room.disk().last_lease));
+      stage_.count("disks emptied");
+      room.disk().files.wipe();
+      return restart_on_spoiled_disk(room);
+    default:
+      stage_.note("the disk of {} is damaged", name_of(*room.disk().last_lease));
+      stage_.count("disks damaged");
+      for (u64 times = random_.between(1, 4); times > 0; --times) damage(room.disk().files);
+      if (random_.percent(70)) restart_on_spoiled_disk(room);
+  }
+}
+
+void Nemesis::damage(MemoryFiles& files) {
+  const std::vector<std::string> names = files.names();
+  if (names.empty()) return;
+  const std::string& name = random_.pick(names);
+  Bytes bytes = *files.peek(name);
+  if (bytes.empty() || random_.percent(15)) return static_cast<void>(files.remove(name));
+  // Files may end in unused space, so the earlier bytes are hit more often.
+  const std::size_t at = random_.below(random_.between(1, bytes.size()));
+  if (random_.percent(25)) {
+    bytes.resize(at);
+  } else {
+    bytes[at] ^= static_cast<u8>(random_.between(1, 255));
+  }
+  files.put(name, std::move(bytes));
+}
+
+void Nemesis::roll_back_later(const Room& room) {
+  const auto old = std::make_shared<MemoryFiles>();
+  old->copy_from(room.disk().files);
+  in_storm(any_duration(), [this, room, old, incarnation = room.disk().last_lease->terms.incarnation] {
+    const std::optional<Lease>& lease = room.disk().last_lease;
+    if (!lease || lease->terms.incarnation != incarnation) return;
+    stage_.note("the disk of {} is rolled back", name_of(*lease));
+    stage_.count("disks rolled back");
+    room.disk().files.copy_from(*old);
+    restart_on_spoiled_disk(room);
+  });
+}
+
+// A lone crash ends in a handover, and the disk is never read. After a blackout it is.
+void Nemesis::restart_on_spoiled_disk(const Room& room) {
+  crash_process(room);
+  if (random_.percent(60)) crash_seats(100, any_duration());
+}
+
+void Nemesis::crash_warden(SeatMachines& seat) {
+  FakeRuntime* runtime = seat.warden_runtime();
+  if (runtime == nullptr) return;
+  if (random_.percent(20)) return runtime->pause_for(any_duration());
+  const auto crash = [this, &seat] {
+    stage_.note("warden {} crashes", seat.seat());
+    stage_.count("warden crashes");
+    seat.stop_warden();
+    if (random_.percent(50)) seat.warden_disk().cut_power(random_);
+    stage_.scheduler.after(any_duration(), [this, &seat] {
+      if (stage_.now() >= dark_until_) seat.boot_warden();
+    });
+  };
+  if (random_.percent(30)) return crash();
+  // Every step of a rebuild is a write, so this reaches them all.
+  seat.warden_disk().fail_after(random_.below(40), [this, &seat, crash] {
+    if (seat.warden_runtime() != nullptr) seat.warden_runtime()->stop();
+    stage_.scheduler.after(0us, crash);
+  });
+}
+
+void Nemesis::crash_gateway(Member& member) {
+  stage_.note("gateway {} crashes", member.id());
+  stage_.count("gateway crashes");
+  member.crash();
+  in_storm(any_duration(), [&member] { member.boot(); });
+}
+
+void Nemesis::force_handover(SeatMachines& seat) {
+  if (seat.warden() == nullptr) return;
+  stage_.count("forced rebuilds");
+  seat.warden_runtime()->post(0us, [&seat] { seat.warden()->rebuild_now(); });
+}
+
+// The moments that matter last a millisecond, and a fault at a random time seldom finds one.
+void Nemesis::lay_ambush() {
+  ambush_ = random_.one_of<Trigger>({is<Proposal>, is<Prepare>, is<Commit>, is<Commit>, is<SignedViewChange>,
+                                     is<NewView>, is<FetchPiece>, is<RecallVote>, attests_handover,
+                                     attests_handover, attests_handover, carries_handover});
+  ambush_countdown_ = random_.below(3);
+}
+
+void Nemesis::spring_ambush(Site site) {
+  stage_.count("ambushes");
+  const Seat seat = seat_of(site);
+  // This takes effect before the message leaves.
+  if (random_.percent(50)) isolate(seat, random_.percent(30), false);
+  if (random_.percent(30)) partition();
+  in_storm(random_.between(0us, world_.plan.weather.longest_delay), [this, seat, site] {
+    switch (random_.below(5)) {
+      case 0:
+        return crash_host(*world_.seats[seat]->hosts()[site % sites_per_seat]);
+      case 1:
+        return crash_seats(random_.one_of<u64>({50, 100}), any_duration());
+      case 2:
+        return isolate(world_.leader(), false, false);
+      case 3:
+        return lay_ambush();
+      default:
+        return;
+    }
+  });
+}
+
+void Nemesis::attack() {
+  const Seat seat = any_seat().seat();
+  if (attacker_.take(seat) && random_.percent(10)) keep_attacking(seat);
+}
+
+void Nemesis::keep_attacking(Seat seat) {
+  stage_.scheduler.after(random_.between(500ms, 3s), [this, seat] {
+    if (!attacking_) return;
+    const std::optional<Room> room = world_.seats[seat]->incumbent();
+    if (room && !room->disk().spoiled) attacker_.take(seat);
+    keep_attacking(seat);
+  });
+}
+
+SeatMachines& Nemesis::any_seat() {
+  return random_.percent(25) ? *world_.seats[world_.leader()] : *random_.pick(world_.seats);
+}
+
+std::optional<Nemesis::Room> Nemesis::any_room() {
+  std::vector<Room> rooms = any_seat().rooms();
+  const Role role = random_.percent(75) ? Role::replica : Role::vault;
+  std::erase_if(rooms, [&](const Room& room) { return room.host->role() != role; });
+  return rooms.empty() ? std::nullopt : std::optional(random_.pick(rooms));
+}
+
+Duration Nemesis::any_duration() {
+  return random_.between(1ms, random_.one_of<Duration>({50ms, 500ms, 500ms, 2s, 2s, 8s}));
+}
+
+void Nemesis::cut_for_a_while(Stage::Cut cut) {
+  stage_.count("partitions");
+  const u64 id = stage_.add_cut(std::move(cut));
+  if (random_.percent(30)) {
+    stage_.network.reset_links([&](const FakeNode& one, const FakeNode& other) {
+      return !stage_.reaches(one.site(), other.site());
+    });
+  }
+  in_storm(any_duration(), [this, id] {
+    stage_.note("a partition heals");
+    stage_.remove_cut(id);
+  });
+}
+
+void Nemesis::boot_later(Host& host, Duration delay) {
+  stage_.scheduler.after(delay, [this, &host] {
+    if (stage_.now() >= dark_until_) host.boot();
+  });
+}
+
+void Nemesis::in_storm(Duration delay, std::function<void()> event) {
+  stage_.scheduler.after(delay, [this, event = std::move(event)] {
+    if (storming_) event();
+  });
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,72 @@
+#include "sim/plan.hpp"
+
+#include "protocol/limits.hpp"
+#include "warden/schedule.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+using fakes::Random;
+
+fakes::ClusterShape draw_shape(Random& random) {
+  const u64 size = random.below(100);
+  return {.seats = static_cast<Seat>(size < 82   ? 4
+                                     : size < 98 ? 7
+                                                 : 10),
+          .replica_hosts = random.one_of<u16>({3, 3, 4}),
+          .vault_hosts = random.one_of<u16>({2, 3}),
+          .opening = {.accounts = random.one_of<u64>({4, 12, 12, 9000}),
+                      .gateways = static_cast<u32>(random.between(2, 4)),
+                      .institutions = 2,
+                      .balance = 100},
+          .min_handover_gap = random.one_of<Duration>({0s, 1s}),
+          .segment_bits = random.one_of<u8>({4, 4, 6}),
+          .checkpoint_blocks = random.one_of<u64>({2, 5, 16, 64, 4096}),
+          .checkpoint_operations = random.one_of<u64>({10, 100, 300'000})};
+}
+
+std::vector<Fault> draw_faults(Random& random) {
+  std::vector<Fault> faults;
+  const u64 share = random.one_of<u64>({20, 50, 80});
+  while (faults.empty()) {
+    for (u8 kind = 0; kind <= static_cast<u8>(highest(Fault{})); ++kind) {
+      if (random.percent(share)) faults.insert(faults.end(), random.between(1, 4), Fault{kind});
+    }
+  }
+  return faults;
+}
+
+}  // namespace
+
+Plan draw_plan(u64 seed) {
+  Random random(~seed);
+  Plan plan{.shape = draw_shape(random)};
+  plan.wardens = {.period = Schedule::shortest_turn * plan.shape.seats * random.one_of({1, 1, 2}),
+                  .origin = fakes::start_of_time,
+                  .kill_first = random.percent(10),
+                  .shard_segments = random.one_of<u64>({24, 1000, 1000}),
+                  .copy_bytes_per_second = random.one_of<u64>({0, 0, 20 * kib})};
+  plan.shape.max_lease = Schedule(plan.wardens, plan.shape.seats).lease();
+  plan.skew = random.one_of<Duration>({0s, 50ms, limits::clock_skew});
+  const auto delay = random.one_of<Duration>({200us, 2ms, 15ms});
+  plan.weather = {.shortest_delay = delay / random.one_of({2, 10}), .longest_delay = delay};
+  plan.job_times = {.longest_job = random.one_of<Duration>({100us, 1ms, 5ms}),
+                    .slow_jobs_per_mille = random.one_of<u64>({0, 0, 2, 10})};
+  plan.request_gap = random.one_of<Duration>({150ms, 400ms, 1500ms});
+  plan.burst = random.one_of<u64>({1, 2, 6});
+  plan.storm = random.between(3s, 20s);
+  plan.fault_gap = random.one_of<Duration>({150ms, 500ms, 1500ms});
+  plan.faults = draw_faults(random);
+  return plan;
+}
+
+std::string describe(const Plan& plan) {
+  return fmt::format(
+      "{} seats, rebuilt every {:g} s{}, leases of {:g} s, clocks off by {:g} s, delays to {:g} s, "
+      "a checkpoint every {} blocks or {} operations, faults for {:.1f} s",
+      plan.shape.seats, in_seconds(plan.wardens.period), plan.wardens.kill_first ? " (kill first)" : "",
+      in_seconds(plan.shape.max_lease), in_seconds(plan.skew), in_seconds(plan.weather.longest_delay),
+      plan.shape.checkpoint_blocks, plan.shape.checkpoint_operations, in_seconds(plan.storm));
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "fakes/fake_network.hpp"
+#include "fakes/test_cluster.hpp"
+#include "warden/settings.hpp"
+
+namespace keelhold::sim {
+
+enum class Fault : u8 {
+  bad_weather,
+  reset_links,
+  partition,
+  pause,
+  crash_process,
+  crash_host,
+  crash_while_writing,
+  crash_seats,
+  blackout,
+  long_blackout,
+  failing_disk,
+  spoil_disk,
+  crash_warden,
+  crash_gateway,
+  force_handover,
+  ambush,
+  attack,
+};
+constexpr Fault highest(Fault /*fault*/) {
+  return Fault::attack;
+}
+
+// All that a seed decides in advance. Each run leaves out a random part of the faults, as in swarm testing
+// (Groce et al., 2012), because one kind of fault can keep another from ever going deep.
+struct Plan {
+  fakes::ClusterShape shape;
+  WardenSettings wardens;
+  Duration skew{};
+  fakes::Weather weather;  // between faults
+  fakes::RuntimeOptions job_times;
+
+  Duration request_gap{};  // on average, between the bursts of one gateway
+  u64 burst = 1;
+
+  Duration storm{};      // how long faults go on
+  Duration fault_gap{};  // on average
+  std::vector<Fault> faults;
+};
+
+Plan draw_plan(u64 seed);
+std::string describe(const Plan& plan);
+
+}  // namespace keelhold::sim

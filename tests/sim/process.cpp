@@ -1,0 +1,63 @@
+#include "sim/process.hpp"
+
+#include "sim/describe.hpp"
+
+namespace keelhold::sim {
+
+Process::Process(Stage& stage, const SigningKey& key, const Grant& grant, MemoryFiles& disk, Setting setting)
+    : stage_(stage),
+      identity_{key, grant.lease},
+      grant_(grant),
+      disk_(disk),
+      on_report_(std::move(setting.on_report)),
+      runtime_(stage.scheduler, stage.runtime_options(name_of(grant.lease), setting.skew)),
+      node_(stage.network, runtime_, setting.site) {
+  runtime_.options().on_halt = std::move(setting.on_halt);
+  PeerLinks& peers = *this;
+  CallerLinks& callers = *this;
+  if (lease().terms.role == Role::replica) {
+    replica_ = std::make_unique<Replica>(stage.cluster(), identity_, grant.first_start, runtime_, disk, peers,
+                                         callers);
+    logic_ = replica_.get();
+    node_.open_door(*this);
+  } else {
+    vault_ = std::make_unique<Vault>(stage.cluster(), grant, runtime_, disk, peers);
+    logic_ = vault_.get();
+  }
+  node_.join_mesh(lease(), *this);
+  runtime_.drive([this] { return poll(); });
+}
+
+void Process::send(std::span<const PeerId> peers, const PeerMessage& message) {
+  if (!hooks.send_to_peer) return node_.send(peers, message);
+  for (const PeerId peer : peers) hooks.send_to_peer(peer, message);
+}
+
+void Process::send(CallerId caller, FromDoor message) {
+  if (!hooks.send_to_caller) return node_.send(caller, std::move(message));
+  hooks.send_to_caller(caller, std::move(message));
+}
+
+void Process::on_peer_message(PeerId peer, PeerMessage message) {
+  if (!hooks.from_peer || hooks.from_peer(peer, message)) logic_->on_peer_message(peer, std::move(message));
+}
+
+void Process::on_caller_message(CallerId caller, ToDoor message) {
+  if (!hooks.from_caller || hooks.from_caller(message))
+    replica_->on_caller_message(caller, std::move(message));
+}
+
+Time Process::poll() {
+  const Time wake = logic_->poll();
+  if (!runtime_.running()) return never;
+  const bool changed = replica_ && std::exchange(reported_phase_, replica_->phase()) != replica_->phase();
+  if (changed) stage_.note("{} is {}", name_of(lease()), describe(replica_->report()));
+  if (!on_report_) return wake;
+  if (changed || runtime_.now() >= next_report_) {
+    next_report_ = runtime_.now() + report_beat;
+    on_report_(replica_ ? FromProcess(replica_->report()) : FromProcess(vault_->report()));
+  }
+  return std::min(wake, next_report_);
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,109 @@
+#include "sim/seat_machines.hpp"
+
+#include "recovery/first_disk.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+constexpr Duration stream_delay = 200us;
+constexpr Bay vault_bays = 8;
+
+std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat) {
+  const SeatCharter& charter = cluster.genesis().seats[seat];
+  std::vector<PoolHost> pool;
+  const auto name = [&] { return fmt::format("host {}/{}", seat, pool.size()); };
+  for (const HostAddresses& host : charter.replica_hosts) pool.push_back({name(), Role::replica, host, 1});
+  for (const Address& host : charter.vault_hosts) pool.push_back({name(), Role::vault, {host}, vault_bays});
+  return pool;
+}
+
+}  // namespace
+
+SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew)
+    : stage_(stage),
+      settings_(std::move(settings)),
+      key_(TestCluster::warden_key(settings_.seat)),
+      warden_skew_(stage.draw_skew(skew)) {
+  settings_.hosts = pool_of(stage.cluster(), seat());
+  for (HostId host = 0; host < settings_.hosts.size(); ++host) {
+    hosts_.push_back(
+        std::make_unique<Host>(stage, site_of(seat(), host), settings_.hosts[host], stage.draw_skew(skew),
+                               [this, host](const AgentReport& report) { on_agent_report(host, report); }));
+  }
+  const Place first = settings_.first_replica_place();
+  format_first_disk(stage, seat(), hosts_[first.host]->disk(first.bay).files);
+  KEELHOLD_ASSERT(format_warden(settings_, 1, warden_disk_).has_value());
+}
+
+SeatMachines::Running::Running(SeatMachines& seat)
+    : runtime(seat.stage_.scheduler,
+              seat.stage_.runtime_options(fmt::format("warden {}", seat.seat()), seat.warden_skew_)),
+      doors(
+          seat.stage_, runtime, warden_site(seat.seat()), seat.key_.public_key(),
+          [this](const Address& door, const FromDoor& message) { warden->on_door_message(door, message); }) {}
+
+void SeatMachines::boot() {
+  for (const auto& host : hosts_) host->boot();
+  boot_warden();
+}
+
+void SeatMachines::boot_warden() {
+  if (running_) return;
+  warden_disk_.repair();
+  running_ = std::make_unique<Running>(*this);
+  auto warden = Warden::open(stage_.cluster(), settings_, key_, running_->runtime, warden_disk_, *this);
+  if (!warden) {
+    running_.reset();
+    return stage_.fail("warden {} cannot start: {}", seat(), warden.error().message);
+  }
+  running_->warden = std::move(*warden);
+  running_->runtime.drive([this] { return running_->warden->poll(); });
+}
+
+void SeatMachines::cut_power() {
+  for (const auto& host : hosts_) host->cut_power();
+  stop_warden();
+  warden_disk_.cut_power(stage_.random());
+}
+
+std::vector<SeatMachines::Room> SeatMachines::rooms() const {
+  std::vector<Room> leased;
+  for (const auto& host : hosts_) {
+    for (Bay bay = 0; bay < host->bays(); ++bay) {
+      if (host->disk(bay).last_lease) leased.push_back({host.get(), bay});
+    }
+  }
+  return leased;
+}
+
+std::optional<SeatMachines::Room> SeatMachines::incumbent() const {
+  for (const Room& room : rooms()) {
+    const LeaseTerms& terms = room.disk().last_lease->terms;
+    if (terms.role == Role::replica && terms.incarnation == stage_.watch.seated(seat())) return room;
+  }
+  return {};
+}
+
+bool SeatMachines::is_voting() const {
+  const std::optional<Room> room = incumbent();
+  return room && room->process() != nullptr && room->process()->is_voting();
+}
+
+void SeatMachines::send_to_agent(HostId host, const ToAgent& message) {
+  if (!running_->runtime.running() || !stage_.reaches(warden_site(seat()), hosts_[host]->site())) return;
+  hosts_[host]->deliver(message, stream_delay);
+}
+
+void SeatMachines::on_agent_report(HostId host, const AgentReport& report) {
+  if (!running_ || !stage_.reaches(hosts_[host]->site(), warden_site(seat()))) return;
+  running_->runtime.post(stream_delay, [this, host, copy = over_the_wire(report)]() mutable {
+    running_->warden->on_agent_report(host, std::move(copy));
+  });
+}
+
+void format_first_disk(const Stage& stage, Seat seat, Files& files) {
+  Ledger ledger = Ledger::open(stage.cluster(), stage.keys.gateway_keys());
+  KEELHOLD_ASSERT(keelhold::format_first_disk(stage.cluster(), seat, ledger, files).has_value());
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "sim/caller.hpp"
+#include "sim/host.hpp"
+#include "warden/warden.hpp"
+
+namespace keelhold::sim {
+
+// One seat: its pool of hosts, and the real Warden on a machine of its own.
+class SeatMachines final : WardenLinks {
+ public:
+  // Formats the first disks. `settings` needs no hosts. Each clock is off by up to `skew`.
+  SeatMachines(Stage& stage, WardenSettings settings, Duration skew);
+
+  // Starts whatever is down.
+  void boot();
+  void boot_warden();
+  void stop_warden() { running_.reset(); }
+  void cut_power();
+
+  Seat seat() const { return settings_.seat; }
+  const WardenSettings& settings() const { return settings_; }
+  const std::vector<std::unique_ptr<Host>>& hosts() const { return hosts_; }
+  MemoryFiles& warden_disk() { return warden_disk_; }
+  // Each is null while the warden is down.
+  Warden* warden() { return running_ ? running_->warden.get() : nullptr; }
+  FakeRuntime* warden_runtime() { return running_ ? &running_->runtime : nullptr; }
+
+  struct Room {
+    Host* host = nullptr;
+    Bay bay = 0;
+
+    BayDisk& disk() const { return host->disk(bay); }
+    Process* process() const { return host->process(bay); }
+  };
+
+  // The bays whose disks have been leased.
+  std::vector<Room> rooms() const;
+  // That of the incarnation in the newest roster.
+  std::optional<Room> incumbent() const;
+  bool is_voting() const;
+
+ private:
+  struct Running {
+    explicit Running(SeatMachines& seat);
+
+    FakeRuntime runtime;
+    Caller doors;
+    std::unique_ptr<Warden> warden;
+  };
+
+  void send_to_agent(HostId host, const ToAgent& message) override;
+  void send_to_door(const Address& door, const ToDoor& message) override {
+    running_->doors.send(door, message);
+  }
+  void on_agent_report(HostId host, const AgentReport& report);
+
+  Stage& stage_;
+  WardenSettings settings_;
+  SigningKey key_;
+  Duration warden_skew_;
+  MemoryFiles warden_disk_;
+  std::vector<std::unique_ptr<Host>> hosts_;
+  std::unique_ptr<Running> running_;
+};
+
+// The disk of a seat's first incarnation.
+void format_first_disk(const Stage& stage, Seat seat, Files& files);
+
+}  // namespace keelhold::sim

@@ -1,0 +1,64 @@
+#include "sim/stage.hpp"
+
+#include "sim/describe.hpp"
+
+namespace keelhold::sim {
+
+Stage::Stage(u64 seed, const ClusterShape& shape, Verbosity verbosity)
+    : scheduler(seed), keys(shape), network(scheduler, keys.cluster()), watch(*this), verbosity_(verbosity) {
+  network.can_reach = [this](const FakeNode& from, const FakeNode& to) {
+    return reaches(from.site(), to.site());
+  };
+  network.on_peer_send = [this](const FakeNode& from, const PeerMessage& message) {
+    if (verbosity_ == Verbosity::messages) print(name_of(from.lease()), "sends " + describe(message));
+    watch.on_send(from.lease(), message);
+    if (on_send) on_send(from, message);
+  };
+  network.on_door_send = [this](const FakeNode& door, const FromDoor& message) {
+    if (verbosity_ == Verbosity::messages) print(name_of(door.lease()), "answers " + describe(message));
+  };
+}
+
+RuntimeOptions Stage::runtime_options(std::string name, Duration skew) {
+  RuntimeOptions options = job_times;
+  options.skew = skew;
+  if (verbosity_ != Verbosity::quiet) {
+    options.log = [this, name = std::move(name)](Severity, std::string_view line) { print(name, line); };
+  }
+  return options;
+}
+
+u64 Stage::add_cut(Cut cut) {
+  cuts_[++last_cut_] = std::move(cut);
+  return last_cut_;
+}
+
+bool Stage::reaches(Site from, Site to) const {
+  return from == to || std::ranges::none_of(cuts_, [&](const auto& cut) { return cut.second(from, to); });
+}
+
+bool Stage::run_until(const std::function<bool()>& done, Duration limit) {
+  return scheduler.run_until([&] { return failure_ || done(); }, limit) && !failure_;
+}
+
+void Stage::run_for(Duration duration) {
+  scheduler.run_until([&] { return failure_.has_value(); }, duration);
+}
+
+void Stage::count(std::string_view what, u64 times) {
+  auto found = counts_.find(what);
+  if (found == counts_.end()) found = counts_.emplace(what, 0).first;
+  found->second += times;
+}
+
+void Stage::print(std::string_view who, std::string_view line) const {
+  fmt::print("{:11.6f} {:<13} {}\n", in_seconds(scheduler.elapsed()), who, line);
+}
+
+std::string name_of(const Lease& lease) {
+  const LeaseTerms& terms = lease.terms;
+  return fmt::format("{} {}.{}", terms.role == Role::replica ? "replica" : "vault", terms.seat,
+                     terms.incarnation);
+}
+
+}  // namespace keelhold::sim

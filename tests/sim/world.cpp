@@ -1,0 +1,69 @@
+#include "sim/world.hpp"
+
+#include "sim/describe.hpp"
+
+namespace keelhold::sim {
+
+World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
+    : plan(chosen), stage(seed, plan.shape, verbosity) {
+  stage.network.weather = plan.weather;
+  stage.job_times = plan.job_times;
+  for (Seat seat = 0; seat < plan.shape.seats; ++seat) {
+    WardenSettings settings = plan.wardens;
+    settings.seat = seat;
+    seats.emplace_back(std::make_unique<SeatMachines>(stage, settings, plan.skew))->boot();
+  }
+  for (GatewayId gateway = 0; gateway < plan.shape.opening.gateways; ++gateway) {
+    members.emplace_back(std::make_unique<Member>(stage, record, gateway, stage.draw_skew(plan.skew)))
+        ->boot();
+  }
+}
+
+bool World::is_faulty(Seat seat) {
+  const auto found = faulty_.find(seat);
+  if (found == faulty_.end()) return false;
+  const auto is_spoiled = [](const SeatMachines::Room& room) { return room.disk().spoiled; };
+  if (stage.now() <= found->second || std::ranges::any_of(seats[seat]->rooms(), is_spoiled) ||
+      !seats[seat]->is_voting()) {
+    return true;
+  }
+  faulty_.erase(found);
+  stage.count("faulty seats made whole");
+  return false;
+}
+
+bool World::admit_fault(Seat seat, Time until) {
+  std::size_t others = 0;
+  for (Seat other = 0; other < seats.size(); ++other) others += other != seat && is_faulty(other) ? 1 : 0;
+  if (others >= stage.cluster().f()) return false;
+  faulty_[seat] = std::max(faulty_[seat], until);
+  return true;
+}
+
+Seat World::leader() const {
+  ReplicaReport best;
+  for (const auto& seat : seats) {
+    if (!seat->is_voting()) continue;
+    const ReplicaReport report = seat->incumbent()->process()->replica()->report();
+    if (std::pair(report.epoch, report.view) >= std::pair(best.epoch, best.view)) best = report;
+  }
+  return best.leader;
+}
+
+std::string World::describe_seats() const {
+  std::string text;
+  for (const auto& seat : seats) {
+    for (const SeatMachines::Room& room : seat->rooms()) {
+      Process* process = room.process();
+      const std::string state = process == nullptr ? "down"
+                                : process->replica() != nullptr
+                                    ? describe(process->replica()->report())
+                                    : fmt::format("holds below {}", process->vault()->report().held_below);
+      text += fmt::format("\n  {}: {}{}", name_of(*room.disk().last_lease), state,
+                          room.disk().spoiled ? " (spoiled)" : "");
+    }
+  }
+  return text;
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "sim/member.hpp"
+#include "sim/plan.hpp"
+#include "sim/seat_machines.hpp"
+
+namespace keelhold::sim {
+
+// A whole cluster and its gateways, running by themselves.
+class World {
+ public:
+  World(u64 seed, const Plan& chosen, Verbosity verbosity);
+
+  const Plan plan;
+  Stage stage;
+  Record record;
+  std::vector<std::unique_ptr<SeatMachines>> seats;
+  std::vector<std::unique_ptr<Member>> members;
+  Time storm_ends = start_of_time + plan.storm;
+
+  // Rule 5. A seat is faulty from the moment a disk of its is spoiled or a key stolen, until that disk has
+  // been wiped, that lease has ended on every clock, and a successor votes.
+  bool is_faulty(Seat seat);
+  // Counts the seat as faulty until `until` at least. False if that would make more than f.
+  bool admit_fault(Seat seat, Time until);
+
+  // The leader, as the most advanced voting replica has it.
+  Seat leader() const;
+  std::string describe_seats() const;
+
+ private:
+  std::map<Seat, Time> faulty_;
+};
+
+}  // namespace keelhold::sim
