@@ -12,16 +12,7 @@ bool is_signed(const Cluster& cluster, const GatewayRequest& request) {
 }
 
 bool is_signed(const Cluster& cluster, const OperatorRequest& request) {
-  const Genesis& genesis = cluster.genesis();
-  if (request.signatures.size() < genesis.operator_threshold) return false;
-  const Digest subject = digest_of(request.order);
-  std::size_t lowest_unused = 0;
-  for (const auto& [index, signature] : request.signatures) {
-    if (index < lowest_unused || index >= genesis.operators.size()) return false;
-    if (!cluster.verify(genesis.operators[index], subject, signature)) return false;
-    lowest_unused = index + 1U;
-  }
-  return true;
+  return is_signed_by_operators(cluster, digest_of(request.order), request.signatures);
 }
 
 bool is_signed(const Cluster& cluster, const HandoverRequest& request) {
@@ -31,6 +22,19 @@ bool is_signed(const Cluster& cluster, const HandoverRequest& request) {
 }
 
 }  // namespace
+
+bool is_signed_by_operators(const Cluster& cluster, const Digest& subject,
+                            const std::vector<OperatorSignature>& signatures) {
+  const Genesis& genesis = cluster.genesis();
+  if (signatures.size() < genesis.operator_threshold) return false;
+  std::size_t lowest_unused = 0;
+  for (const auto& [index, signature] : signatures) {
+    if (index < lowest_unused || index >= genesis.operators.size()) return false;
+    if (!cluster.verify(genesis.operators[index], subject, signature)) return false;
+    lowest_unused = index + 1U;
+  }
+  return true;
+}
 
 Digest request_digest(const Request& request) {
   return std::visit([](const auto& kind) { return digest_of(kind.order); }, request);

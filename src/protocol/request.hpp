@@ -85,6 +85,10 @@ struct OperatorSignature {
   Signature signature{};
 };
 
+// Enough of them have signed `subject`, and nobody else.
+bool is_signed_by_operators(const Cluster& cluster, const Digest& subject,
+                            const std::vector<OperatorSignature>& signatures);
+
 struct OperatorRequest {
   OperatorOrder order;
   std::vector<OperatorSignature> signatures;  // by increasing index

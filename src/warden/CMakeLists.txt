@@ -1,1 +1,2 @@
 keelhold_layer(warden USES keelhold_protocol)
+add_subdirectory(shell)

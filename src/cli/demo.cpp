@@ -1,0 +1,165 @@
+#include <unistd.h>
+
+#include "cli/command.hpp"
+#include "cluster/deploy.hpp"
+#include "cluster/local.hpp"
+#include "io/clock.hpp"
+#include "io/units.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration period = 20s;
+constexpr Duration look_beat = 200ms;
+constexpr Duration tally_beat = 2s;
+
+struct DemoOptions {
+  unsigned rate = 500;
+  unsigned seconds = 40;
+};
+
+// Tells what has changed since it last looked.
+class Narrator {
+ public:
+  Narrator(Console console, const Output& output) : console_(std::move(console)), output_(output) {}
+
+  void look() {
+    const Survey survey = console_.survey(1s);
+    seen_.resize(survey.seats.size());
+    for (const SeatSurvey& seat : survey.seats) {
+      if (seat.answered) tell_of(seat, seen_[seat.status.seat]);
+    }
+    if (clock_.now() < next_tally_) return;
+    next_tally_ += tally_beat;
+    tell(fmt::format("{} transfers settled, {} of {} replicas voting", survey.journal_size(), survey.voting(),
+                     survey.seats.size()));
+  }
+
+  u64 rebuilds() const {
+    u64 total = 0;
+    for (const WardenStatus& status : seen_) total += status.rebuilds;
+    return total;
+  }
+
+ private:
+  void tell_of(const SeatSurvey& seat, WardenStatus& seen) {
+    const WardenStatus& status = seat.status;
+    const auto host_of = [&](const DiskStatus& disk) {
+      return seat.config.settings.hosts.at(disk.place.host).name;
+    };
+    if (const auto& next = status.successor;
+        next && (!seen.successor || seen.successor->incarnation != next->incarnation)) {
+      tell(fmt::format("  seat {}: a successor starts on the empty disk of {}, as variant {}", status.seat,
+                       host_of(*next), next->variant));
+    }
+    if (status.rebuilds > seen.rebuilds) {
+      tell(
+          fmt::format("  seat {}: handed over to incarnation {}", status.seat, status.incumbent.incarnation));
+    }
+    if (status.kept.empty() && (status.rebuilds > seen.rebuilds || !seen.kept.empty())) {
+      tell(fmt::format("  seat {}: the old replica is killed and its disk wiped", status.seat));
+    }
+    seen = status;
+  }
+
+  void tell(const std::string& line) {
+    output_.say("{:5.1f} s  {}", in_seconds(clock_.now() - start_), line);
+  }
+
+  Console console_;
+  const Output& output_;
+  Clock clock_;
+  Time start_ = clock_.now();
+  Time next_tally_ = start_ + tally_beat;
+  std::vector<WardenStatus> seen_;
+};
+
+// Runs one of this program's own commands, as a user would, and returns the JSON that it prints.
+Expected<nlohmann::ordered_json> run_command(std::vector<std::string> arguments,
+                                             const ClusterDirectory& directory, HeldSignals& interruptions,
+                                             const std::function<void()>& meanwhile) {
+  const std::string name = arguments.front();
+  arguments.insert(arguments.begin(), own_program());
+  arguments.insert(arguments.end(), {"--dir", directory.root(), "--json"});
+  auto pipe = Pipe::open();
+  KEELHOLD_TRY(pipe);
+  const auto child = spawn({arguments.front(), arguments, {-1, pipe->write.get(), -1}});
+  KEELHOLD_TRY(child);
+  pipe->write = {};
+  while (!child->wait(look_beat)) {
+    if (interruptions.take()) return failure("interrupted");
+    meanwhile();
+  }
+  std::string text(64 * kib, '\0');
+  text.resize(std::max<ssize_t>(::read(pipe->read.get(), text.data(), text.size()), 0));
+  const auto json = nlohmann::ordered_json::parse(text, nullptr, false);
+  const int status = child->reap();
+  if (status == 0 && json.is_object()) return json;
+  return failure("{} failed: {}", name,
+                 json.contains("error") ? json.value("error", "") : describe_exit(status));
+}
+
+Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, HeldSignals& interruptions,
+                Output& output) {
+  const ClusterPlan plan{
+      .seats = *loopback_seats(4), .segment_bits = 10, .one_machine = true, .rebuild_period = period};
+  output.say("Starting 4 replicas, each with its own warden, hosts and vault, in {}.",
+             directory.root().string());
+  KEELHOLD_TRY(create_local(plan, built_images(false), directory));
+  KEELHOLD_TRY(load_plan(directory.plan()).and_then([&](const ClusterPlan& made) {
+    return start_local(made, directory, false, interruptions);
+  }));
+  const auto console = Console::open(directory);
+  KEELHOLD_TRY(console);
+
+  output.say("{} gateways send {} requests a second. Each replica is wiped and rebuilt every {}.\n",
+             plan.opening.gateways, options.rate, format_duration(period));
+  Narrator narrator(*console, output);
+  const auto bench = run_command(
+      {"bench", "--rate", std::to_string(options.rate), "--seconds", std::to_string(options.seconds)},
+      directory, interruptions, [&] { narrator.look(); });
+  KEELHOLD_TRY(bench);
+  output.json = {{"rebuilds", narrator.rebuilds()}, {"bench", *bench}};
+  output.say(
+      "\n{} of {} requests were answered, through {} rebuilds. Half took under {:.1f} ms, and 99% under "
+      "{:.1f} ms.",
+      bench->value("answered", 0), bench->value("offered", 0), narrator.rebuilds(),
+      bench->value("p50_ms", 0.0), bench->value("p99_ms", 0.0));
+  if (bench->value("unknown", 0) != 0) return failure("some requests went unanswered");
+
+  const auto audit = run_command({"audit"}, directory, interruptions, [] {});
+  KEELHOLD_TRY(audit);
+  output.json["audit"] = *audit;
+  output.say("The audit replayed the whole journal: every hash is right, and no money was made or lost.");
+  return {};
+}
+
+Expected<> demo(const DemoOptions& options, Output& output) {
+  HeldSignals interruptions{SIGINT, SIGTERM, SIGHUP};
+  std::string root = fs::temp_directory_path() / "keelhold-demo-XXXXXX";
+  if (::mkdtemp(root.data()) == nullptr) return system_failure("cannot make", root);
+  const ClusterDirectory directory(root);
+  const Expected<> shown = show(options, directory, interruptions, output);
+  if (holds_cluster(directory)) KEELHOLD_TRY(stop_local(directory));
+  fs::remove_all(root);
+  KEELHOLD_TRY(shown);
+  output.say("The cluster is stopped and removed. `keelhold up --dir DIR` makes one that stays.");
+  return {};
+}
+
+}  // namespace
+
+Action demo_command(CLI::App& command) {
+  auto options = std::make_shared<DemoOptions>();
+  command.add_option("--rate", options->rate, "Requests a second")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--seconds", options->seconds, "How long to send them")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 3600));
+  return [options](Output& output) { return demo(*options, output); };
+}
+
+}  // namespace keelhold::cli

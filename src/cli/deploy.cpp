@@ -1,0 +1,39 @@
+#include "cluster/deploy.hpp"
+#include "cli/command.hpp"
+
+namespace keelhold::cli {
+
+Action deploy_command(CLI::App& command) {
+  auto directory = std::make_shared<std::filesystem::path>();
+  command.add_option("--dir", *directory, "The cluster's directory")->required();
+  auto plan_file = std::make_shared<std::filesystem::path>();
+  auto images = std::make_shared<std::optional<std::filesystem::path>>();
+  command.add_option("--plan", *plan_file, "A TOML file that names the machines: see deploy/cluster.toml")
+      ->required();
+  command.add_option("--images", *images, "Approve the variants in this directory (the build's)");
+  return [directory, plan_file, images](Output& output) -> Expected<> {
+    const ClusterDirectory cluster(*directory);
+    const auto plan = load_plan(*plan_file);
+    KEELHOLD_TRY(plan);
+    for (const std::filesystem::path& part : cluster.parts()) {
+      if (std::filesystem::exists(part)) return failure("{} is in the way of a new cluster", part.string());
+    }
+    KEELHOLD_TRY(deploy(*plan, images->value_or(built_images(plan->drill)), cluster));
+    const auto configs = cluster.load_warden_configs();
+    KEELHOLD_TRY(configs);
+    const auto list = [&](const std::filesystem::path& home, const Address& address) {
+      const std::string part = home.lexically_relative(cluster.root());
+      output.json["machines"][part] = to_string(address);
+      output.say("{:<24} goes to {}", part, to_string(address));
+    };
+    for (const WardenConfig& config : *configs) {
+      list(cluster.warden_home(config.settings.seat), config.listen);
+      for (std::size_t host = 0; host < config.agents.size(); ++host) {
+        list(cluster.host_home(config.settings.hosts[host].name), config.agents[host].address);
+      }
+    }
+    return {};
+  };
+}
+
+}  // namespace keelhold::cli

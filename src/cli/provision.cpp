@@ -1,0 +1,20 @@
+#include "cluster/provision.hpp"
+#include "cli/command.hpp"
+
+namespace keelhold::cli {
+
+Action provision_command(CLI::App& command) {
+  auto directory = std::make_shared<std::filesystem::path>();
+  command.add_option("--dir", *directory, "The cluster's directory")->required();
+  auto hosts = std::make_shared<std::vector<std::string>>();
+  command.add_option("--host", *hosts, "A host on this machine, such as seat0-vault1; repeat it")->required();
+  return [directory, hosts](Output& output) -> Expected<> {
+    const auto disks = provision(ClusterDirectory(*directory), *hosts);
+    KEELHOLD_TRY(disks);
+    output.json["disks"] = *disks;
+    output.say("Wrote {} first disks.", *disks);
+    return {};
+  };
+}
+
+}  // namespace keelhold::cli

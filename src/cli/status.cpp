@@ -1,0 +1,218 @@
+#include <csignal>
+
+#include "cli/command.hpp"
+#include "cluster/plan.hpp"
+#include "cluster/survey.hpp"
+#include "host/disks.hpp"
+#include "io/clock.hpp"
+#include "io/process_lock.hpp"
+#include "io/units.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Long enough for a warden that was killed to be back.
+constexpr Duration answer_limit = 1s;
+
+const char* name_of(ReplicaPhase phase) {
+  constexpr std::array names{"fetching", "catching_up", "ready", "voting", "retired", "unfit"};
+  static_assert(names.size() == static_cast<std::size_t>(highest(ReplicaPhase{})) + 1);
+  return names.at(static_cast<std::size_t>(phase));
+}
+
+template <class Value>
+Json or_null(const std::optional<Value>& value) {
+  return value ? Json(*value) : Json();
+}
+
+// Turns what the wardens say into JSON, which the table is then made from.
+class Describer {
+ public:
+  Describer(const ClusterDirectory& directory, bool one_machine)
+      : directory_(directory),
+        one_machine_(one_machine),
+        supervisor_(process_lock_holder(directory.supervisor_lock())) {}
+
+  bool is_down() const { return one_machine_ && !supervisor_; }
+
+  Json cluster(const Survey& survey) const {
+    Json all{{"epoch", survey.epoch().value},
+             {"leader", or_null(survey.leader())},
+             {"journal_size", survey.journal_size()},
+             {"rebuild_period_s", in_seconds(survey.seats[0].config.settings.period)},
+             {"supervisor_pid", or_null(supervisor_)}};
+    std::map<Seat, Json> evidence;
+    for (const SeatSurvey& one : survey.seats) {
+      all["seats"].push_back(seat(one));
+      for (const Equivocation& proof : one.status.evidence) {
+        const LeaseTerms& accused = proof.first.endorsement.lease.terms;
+        evidence[accused.seat] = {{"seat", accused.seat},
+                                  {"incarnation", accused.incarnation.value},
+                                  {"height", proof.first.ballot.height.value},
+                                  {"proof", to_hex(encode(proof))}};
+      }
+    }
+    all["evidence"] = Json::array();
+    for (const auto& [accused, proof] : evidence) all["evidence"].push_back(proof);
+    return all;
+  }
+
+ private:
+  Json seat(const SeatSurvey& seat) const {
+    const WardenStatus& status = seat.status;
+    Json all{{"seat", status.seat}};
+    all.update(disk(seat, status.incumbent));
+    all.update({{"voting", seat.is_voting()},
+                {"rebuilds", status.rebuilds},
+                {"last_rebuild_s", status.last_rebuild ? Json(in_seconds(*status.last_rebuild)) : Json()},
+                {"history_bytes", status.history_bytes},
+                {"history_complete", status.history_complete},
+                {"resumes", status.resumes},
+                {"shard_rebuilds", status.shard_rebuilds},
+                {"next_rebuild_s",
+                 seat.answered ? Json(std::max(0.0, in_seconds(status.next_turn - now_))) : Json()},
+                {"window_of_vulnerability_s",
+                 seat.answered ? Json(in_seconds(status.window_of_vulnerability)) : Json()},
+                {"rebuild", rebuild(seat)},
+                {"warden_pid", or_null(process_lock_holder(directory_.warden_home(status.seat) / "lock"))}});
+    for (const char* list : {"kept", "shards", "hosts", "alarms"}) all[list] = Json::array();
+    for (const DiskStatus& kept : status.kept) all["kept"].push_back(disk(seat, kept));
+    for (const DiskStatus& copy : status.shards) all["shards"].push_back(shard(seat, copy));
+    for (const PoolHost& host : seat.config.settings.hosts) {
+      all["hosts"].push_back({{"host", host.name},
+                              {"role", host.role == Role::replica ? "replica" : "vault"},
+                              {"agent_pid", agent_pid(host)}});
+    }
+    for (const Alarm& alarm : status.alarms)
+      all["alarms"].push_back({{"name", alarm.name}, {"detail", alarm.detail}});
+    return all;
+  }
+
+  Json rebuild(const SeatSurvey& seat) const {
+    const WardenStatus& status = seat.status;
+    if (status.rebuild_reason.empty()) return {};
+    return {{"reason", status.rebuild_reason},
+            {"step", status.rebuild_step},
+            {"successor", status.successor ? disk(seat, *status.successor) : Json()}};
+  }
+
+  Json shard(const SeatSurvey& seat, const DiskStatus& copy) const {
+    const SegmentRange range = seat.config.settings.range_of(copy.shard);
+    Json all{{"shard", copy.shard}, {"first_segment", range.first}, {"end_segment", range.end}};
+    all.update(disk(seat, copy));
+    const VaultReport report = copy.vault.value_or(VaultReport{});
+    all.update({{"held_below", report.held_below}, {"bytes", report.bytes}, {"repaired", report.repaired}});
+    return all;
+  }
+
+  Json disk(const SeatSurvey& seat, const DiskStatus& disk) const {
+    const std::vector<PoolHost>& hosts = seat.config.settings.hosts;
+    // The warden's own configuration may name hosts that this copy of it does not.
+    const PoolHost host =
+        disk.place.host < hosts.size() ? hosts[disk.place.host] : PoolHost{.name = "unknown"};
+    Json all{{"incarnation", disk.incarnation.value},
+             {"pid", is_alive(disk.pid) ? Json(disk.pid) : Json()},
+             {"variant", disk.variant},
+             {"host", host.name},
+             {"address", to_string(host.addresses_of(disk.place.bay).peers)},
+             {"data_dir", HostDisks(directory_.host_home(host.name)).path(disk.place.bay)},
+             {"age_s", disk.created == Time{} ? 0 : in_seconds(now_ - disk.created)},
+             {"lease_left_s", disk.lease_ends ? Json(in_seconds(*disk.lease_ends - now_)) : Json()},
+             {"agent_pid", agent_pid(host)}};
+    if (host.role == Role::replica) all["phase"] = disk.replica ? Json(name_of(disk.replica->phase)) : Json();
+    if (const auto& report = disk.replica) {
+      all.update({{"view", report->view.value},
+                  {"executed", report->executed.value},
+                  {"pieces_fetched", report->pieces_fetched},
+                  {"pieces_total", report->pieces_total},
+                  {"callers", report->callers},
+                  {"view_changes", report->view_changes},
+                  {"leader_bound_ms", 1000 * in_seconds(report->leader_bound)}});
+    }
+    return all;
+  }
+
+  Json agent_pid(const PoolHost& host) const {
+    return or_null(process_lock_holder(directory_.host_home(host.name) / "lock"));
+  }
+
+  bool is_alive(u32 pid) const {
+    return pid != 0 && !is_down() && (!one_machine_ || ::kill(static_cast<pid_t>(pid), 0) == 0);
+  }
+
+  const ClusterDirectory& directory_;
+  bool one_machine_;
+  std::optional<pid_t> supervisor_;
+  Time now_ = Clock().now();
+};
+
+std::string text_of(const Json& value) {
+  if (value.is_number_float()) return fmt::format("{:.0f}s", value.get<double>());
+  return value.is_null() ? "-" : value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string next_step(const Json& seat) {
+  const Json& rebuild = seat["rebuild"];
+  if (rebuild.is_null()) return "in " + text_of(seat["next_rebuild_s"]);
+  const Json& successor = rebuild["successor"];
+  const bool has_pieces = rebuild["step"] == "fetching" && successor.contains("pieces_total");
+  return fmt::format("{}{} ({})", text_of(rebuild["step"]),
+                     has_pieces ? fmt::format(" {}/{}", text_of(successor["pieces_fetched"]),
+                                              text_of(successor["pieces_total"]))
+                                : "",
+                     text_of(rebuild["reason"]));
+}
+
+void print_table(const Json& cluster, const Output& output) {
+  output.say("epoch {}, leader {}, {} journal entries, window of vulnerability {}\n",
+             text_of(cluster["epoch"]), text_of(cluster["leader"]), text_of(cluster["journal_size"]),
+             text_of(std::ranges::max(cluster["seats"].get<std::vector<Json>>(), {}, [](const Json& seat) {
+               return seat["window_of_vulnerability_s"];
+             })["window_of_vulnerability_s"]));
+  static constexpr auto row = "{:<4} {:<11} {:<11} {:<8} {:<18} {:<16} {:>6} {:>8}  {:<20} {}";
+  output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "HOST", "AGE", "REBUILDS", "HISTORY",
+             "NEXT REBUILD");
+  for (const Json& seat : cluster["seats"]) {
+    const std::string history =
+        format_size(seat["history_bytes"]) + (seat["history_complete"] ? ", complete" : ", incomplete");
+    output.say(row, text_of(seat["seat"]), text_of(seat["incarnation"]), text_of(seat.value("phase", Json())),
+               text_of(seat["pid"]), text_of(seat["variant"]), text_of(seat["host"]), text_of(seat["age_s"]),
+               text_of(seat["rebuilds"]), history, next_step(seat));
+  }
+  for (const Json& seat : cluster["seats"]) {
+    for (const Json& alarm : seat["alarms"]) {
+      output.say("ALARM seat {}: {}: {}", text_of(seat["seat"]), text_of(alarm["name"]),
+                 text_of(alarm["detail"]));
+    }
+  }
+  for (const Json& proof : cluster["evidence"]) {
+    output.say("EVIDENCE seat {}: incarnation {} voted for two blocks at height {}", text_of(proof["seat"]),
+               text_of(proof["incarnation"]), text_of(proof["height"]));
+  }
+}
+
+Expected<> status(const ClusterDirectory& directory, Output& output) {
+  const auto console = Console::open(directory);
+  KEELHOLD_TRY(console);
+  const auto plan = load_plan(directory.plan());
+  KEELHOLD_TRY(plan);
+  const bool is_down = Describer(directory, plan->one_machine).is_down();
+  const Survey survey = console->survey(is_down ? 0s : answer_limit);
+  output.json = Describer(directory, plan->one_machine).cluster(survey);
+  if (is_down)
+    return failure("the cluster in {} is not running: `keelhold up` starts it", directory.root().string());
+  print_table(output.json, output);
+  return {};
+}
+
+}  // namespace
+
+Action status_command(CLI::App& command) {
+  auto directory = std::make_shared<std::filesystem::path>();
+  command.add_option("--dir", *directory, "The cluster's directory")->required();
+  return [directory](Output& output) { return status(ClusterDirectory(*directory), output); };
+}
+
+}  // namespace keelhold::cli

@@ -1,0 +1,178 @@
+#include "cli/command.hpp"
+#include "cluster/deploy.hpp"
+#include "cluster/local.hpp"
+#include "io/units.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+struct UpOptions {
+  std::filesystem::path directory;
+  std::optional<std::filesystem::path> images;
+  std::optional<std::size_t> replicas;
+  std::optional<u64> accounts;
+  std::optional<u32> gateways;
+  std::optional<u32> institutions;
+  std::optional<Amount> opening_balance;
+  std::optional<unsigned> segment_bits;
+  std::optional<std::string> history;
+  std::optional<std::string> shard_size;
+  std::optional<std::string> rebuild_period;
+  std::optional<std::string> copy_rate;
+  std::optional<bool> kill_first;
+  bool drill = false;
+  bool detach = false;
+};
+
+template <class Value>
+Expected<> parse_flag(const char* flag, const std::optional<std::string>& text,
+                      Expected<Value> (*parse)(std::string_view), Value& value) {
+  if (!text) return {};
+  const Expected<Value> parsed = parse(*text);
+  if (!parsed) return failure("{}: {}", flag, parsed.error().message);
+  value = *parsed;
+  return {};
+}
+
+Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
+  if (const std::size_t seats = options.replicas.value_or(4);
+      plan.seats.empty() || (options.replicas && seats != plan.seats.size())) {
+    auto drawn = loopback_seats(seats);
+    KEELHOLD_TRY(drawn);
+    plan.seats = std::move(*drawn);
+  }
+  Opening& opening = plan.opening;
+  opening = {options.accounts.value_or(opening.accounts), options.gateways.value_or(opening.gateways),
+             options.institutions.value_or(opening.institutions),
+             options.opening_balance.value_or(opening.balance)};
+  plan.segment_bits = options.segment_bits.value_or(plan.segment_bits);
+  plan.kill_first = options.kill_first.value_or(plan.kill_first);
+  plan.drill = plan.drill || options.drill;
+  KEELHOLD_TRY(parse_flag("--history", options.history, parse_size, plan.history_bytes));
+  KEELHOLD_TRY(parse_flag("--shard-size", options.shard_size, parse_size, plan.shard_bytes));
+  KEELHOLD_TRY(parse_flag("--copy-rate", options.copy_rate, parse_size, plan.copy_bytes_per_second));
+  KEELHOLD_TRY(parse_flag("--rebuild-period", options.rebuild_period, parse_duration, plan.rebuild_period));
+  KEELHOLD_TRY(check_period(plan.rebuild_period, plan.seats.size()));
+  return plan;
+}
+
+Expected<> check_unchanged(const ClusterPlan& made, const ClusterPlan& asked) {
+  const std::tuple<const char*, u64, u64> fixed[] = {
+      {"--replicas", made.seats.size(), asked.seats.size()},
+      {"--accounts", made.opening.accounts, asked.opening.accounts},
+      {"--gateways", made.opening.gateways, asked.opening.gateways},
+      {"--institutions", made.opening.institutions, asked.opening.institutions},
+      {"--opening-balance", made.opening.balance, asked.opening.balance},
+      {"--segment-bits", made.segment_bits, asked.segment_bits},
+      {"--history", made.history_bytes, asked.history_bytes},
+      {"--shard-size", made.shard_bytes, asked.shard_bytes}};
+  for (const auto& [flag, was, is] : fixed) {
+    if (was == is) continue;
+    return failure("this cluster was made with {} {}, not {}: leave the flag out, or use another --dir", flag,
+                   was, is);
+  }
+  if (asked.drill != made.drill) return failure("this cluster was made without --drill: use another --dir");
+  return {};
+}
+
+Expected<ClusterPlan> reopen(const UpOptions& options, const ClusterDirectory& directory) {
+  const auto made = load_plan(directory.plan());
+  KEELHOLD_TRY(made);
+  if (!made->one_machine) return failure("this cluster is deployed on many machines: see docs/operating.md");
+  auto plan = apply(options, *made);
+  KEELHOLD_TRY(plan);
+  KEELHOLD_TRY(check_unchanged(*made, *plan));
+  KEELHOLD_TRY(stop_local(directory));
+  if (options.images) KEELHOLD_TRY(approve(*options.images, {}, directory));
+  return plan;
+}
+
+Expected<ClusterPlan> create(const UpOptions& options, const ClusterDirectory& directory,
+                             const Output& output) {
+  const auto plan = apply(options, {.one_machine = true});
+  KEELHOLD_TRY(plan);
+  if (plan->history_bytes > 0)
+    output.say("Writing {} of history for each seat...", format_size(plan->history_bytes));
+  KEELHOLD_TRY(create_local(*plan, options.images.value_or(built_images(plan->drill)), directory));
+  return load_plan(directory.plan());
+}
+
+Expected<> warn_of_missing_sandbox(const ClusterDirectory& directory) {
+  const auto console = Console::open(directory);
+  KEELHOLD_TRY(console);
+  for (const SeatSurvey& seat : console->survey(1s).seats) {
+    if (std::ranges::count(seat.status.alarms, "no_sandbox", &Alarm::name) == 0) continue;
+    std::fputs(
+        "WARNING: NO SANDBOX. A replica that is broken into can read every key of this cluster. The logs say "
+        "why.\n",
+        stderr);
+    break;
+  }
+  return {};
+}
+
+Expected<> up(const UpOptions& options, Output& output) {
+  const ClusterDirectory directory(options.directory);
+  // Bad flags are refused before anything is made.
+  if (!holds_cluster(directory)) KEELHOLD_TRY(apply(options, {}));
+  auto reservation = reserve_local(directory);
+  KEELHOLD_TRY(reservation);
+  const auto plan =
+      holds_cluster(directory) ? reopen(options, directory) : create(options, directory, output);
+  KEELHOLD_TRY(plan);
+  HeldSignals interruptions{SIGINT, SIGTERM};
+  const auto supervisor = start_local(*plan, directory, options.detach, interruptions);
+  KEELHOLD_TRY(supervisor);
+  *reservation = {};
+  KEELHOLD_TRY(warn_of_missing_sandbox(directory));
+
+  output.json = {
+      {"dir", directory.root()}, {"replicas", plan->seats.size()}, {"supervisor_pid", supervisor->pid()}};
+  output.say("{} replicas serve in {}, and each is rebuilt every {}. {} stops them.", plan->seats.size(),
+             directory.root().string(), format_duration(plan->rebuild_period),
+             options.detach ? "`keelhold down`" : "Ctrl-C");
+  if (options.detach) return {};
+  while (!supervisor->wait(0s)) {
+    if (interruptions.take(100ms)) KEELHOLD_TRY(stop_local(directory));
+  }
+  if (const int status = supervisor->reap(); status != 0)
+    return failure("the supervisor ended: {}", describe_exit(status));
+  return {};
+}
+
+}  // namespace
+
+Action up_command(CLI::App& command) {
+  auto options = std::make_shared<UpOptions>();
+  const CLI::Validator whole(
+      [](const std::string& text) {
+        return text.find_first_not_of("0123456789") == std::string::npos && text.size() < 20
+                   ? ""
+                   : "must be a whole number";
+      },
+      "");
+  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  command.add_option("--replicas", options->replicas, "3f+1: 4 (the default), 7, 10, ...")->check(whole);
+  command.add_option("--accounts", options->accounts, "Accounts to open (10000)")->check(whole);
+  command.add_option("--gateways", options->gateways, "Gateways to admit (100)")->check(whole);
+  command.add_option("--institutions", options->institutions, "Institutions that share them (4)")
+      ->check(whole);
+  command
+      .add_option("--opening-balance", options->opening_balance, "Of each account, in minor units (1000000)")
+      ->check(whole);
+  command.add_option("--rebuild-period", options->rebuild_period, "How often each seat is rebuilt (16m)");
+  command.add_option("--history", options->history, "Real journal to preload, such as 2GB");
+  command.add_option("--shard-size", options->shard_size, "Journal that one vault shard keeps (2GB)");
+  command.add_option("--copy-rate", options->copy_rate,
+                     "Bytes a second that a vault shard copies (100MB); 0 is no limit");
+  command.add_option("--segment-bits", options->segment_bits, "A segment has 2^this entries (16)")
+      ->check(CLI::Range(4, 18));
+  command.add_flag("--kill-first,!--successor-first", options->kill_first,
+                   "Kill a replica before its successor starts, for comparison");
+  command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");
+  command.add_flag("--drill", options->drill, "Use images that `attack` can take over");
+  command.add_flag("--detach", options->detach, "Return once the cluster serves, and leave it running");
+  return [options](Output& output) { return up(*options, output); };
+}
+
+}  // namespace keelhold::cli

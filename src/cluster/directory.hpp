@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+
+#include "warden/shell/config.hpp"
+
+namespace keelhold {
+
+// Where everything is in a cluster's directory. On many machines each has its own part of one, under the
+// same names.
+class ClusterDirectory {
+ public:
+  using Path = std::filesystem::path;
+
+  explicit ClusterDirectory(const Path& root)
+      : root_(std::filesystem::weakly_canonical(std::filesystem::absolute(root))) {}
+
+  const Path& root() const { return root_; }
+
+  // Public.
+  Path plan() const { return root_ / "cluster.toml"; }
+  Path genesis() const { return root_ / "genesis"; }
+  Path gateway_public_keys() const { return root_ / "gateway-public-keys"; }
+  Path images() const { return root_ / "images"; }
+
+  // Secret.
+  Path keys() const { return root_ / "keys"; }
+  Path gateway_keys() const { return keys() / "gateways"; }
+  Path operator_key(std::size_t index) const { return keys() / fmt::format("operator-{}", index); }
+  Path console_key() const { return keys() / "console"; }
+
+  // One machine's each. Both kinds of home hold a `key` and a `lock`.
+  Path wardens() const { return root_ / "wardens"; }
+  Path warden_home(Seat seat) const { return wardens() / fmt::format("seat{}", seat); }
+  Path warden_config(Seat seat) const { return warden_home(seat) / "warden.toml"; }
+  Path hosts() const { return root_ / "hosts"; }
+  Path host_home(const std::string& name) const { return hosts() / name; }
+  Path agent_config(const std::string& name) const { return host_home(name) / "agent.toml"; }
+
+  // Only when all of the cluster is on one machine.
+  Path logs() const { return root_ / "logs"; }
+  Path supervisor_lock() const { return root_ / "supervisor.lock"; }
+  Path up_lock() const { return root_ / "up.lock"; }
+  Path unfinished_mark() const { return root_ / "unfinished"; }
+
+  // What making a cluster writes.
+  std::vector<Path> parts() const {
+    return {plan(), genesis(), gateway_public_keys(), images(), keys(), wardens(), hosts()};
+  }
+
+  // By seat.
+  Expected<std::vector<WardenConfig>> load_warden_configs() const;
+
+ private:
+  Path root_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,147 @@
+#include "cluster/local.hpp"
+
+#include <fcntl.h>
+
+#include "cluster/deploy.hpp"
+#include "cluster/provision.hpp"
+#include "io/clock.hpp"
+#include "io/cluster_files.hpp"
+#include "io/process_lock.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration start_limit = 120s;
+constexpr Duration survey_limit = 500ms;
+constexpr Duration survey_beat = 20ms;
+// A quorum serves. The other seats get this long to join it before the caller is told.
+constexpr Duration straggler_limit = 3s;
+constexpr Duration stop_limit = 20s;
+constexpr Duration dying_limit = 300ms;
+
+void remove_parts(const ClusterDirectory& directory) {
+  for (const fs::path& part : directory.parts()) fs::remove_all(part);
+}
+
+std::optional<ProcessHandle> holder_of(const fs::path& lock) {
+  const std::optional<pid_t> pid = process_lock_holder(lock);
+  if (!pid) return {};
+  auto handle = ProcessHandle::open(*pid);
+  // Asked again, in case the pid went to another process in between.
+  if (!handle || process_lock_holder(lock) != pid) return {};
+  return std::move(*handle);
+}
+
+std::string first_trouble(const Survey& survey) {
+  for (const SeatSurvey& seat : survey.seats) {
+    if (seat.is_voting() || seat.status.alarms.empty()) continue;
+    return fmt::format(" (seat {}: {})", seat.status.seat, seat.status.alarms.front().detail);
+  }
+  return "";
+}
+
+Expected<> await_service(const ClusterDirectory& directory, const ProcessHandle& supervisor,
+                         HeldSignals& interruptions) {
+  const auto console = Console::open(directory);
+  KEELHOLD_TRY(console);
+  const std::string logs = directory.logs();
+  Clock clock;
+  const Time deadline = clock.now() + start_limit;
+  Time enough = never;
+  while (!interruptions.take(survey_beat)) {
+    if (supervisor.wait(0s)) return failure("the supervisor ended at once: see {}", logs);
+    const Survey survey = console->survey(survey_limit);
+    const std::size_t seats = survey.seats.size();
+    const bool serves = survey.voting() > 2 * seats / 3;
+    if (serves) enough = std::min(enough, clock.now() + straggler_limit);
+    if (survey.voting() == seats || (serves && clock.now() >= enough)) return {};
+    if (clock.now() < deadline) continue;
+    return failure("only {} of {} replicas came to vote{}: see {}", survey.voting(), seats,
+                   first_trouble(survey), logs);
+  }
+  return failure("interrupted");
+}
+
+Expected<> stop_supervisor(const ProcessHandle& supervisor) {
+  supervisor.signal(SIGTERM);
+  supervisor.signal(SIGCONT);
+  if (supervisor.wait(stop_limit)) return {};
+  supervisor.signal(SIGKILL);
+  return failure("some of the cluster's processes are still dying after {:g} s", in_seconds(stop_limit));
+}
+
+}  // namespace
+
+Expected<Descriptor> reserve_local(const ClusterDirectory& directory) {
+  const std::string root = directory.root();
+  std::error_code error;
+  fs::create_directories(root, error);
+  if (error) return failure("cannot make {}: {}", root, error.message());
+  // A supervisor that has just been killed may hold its lock for a moment.
+  if (const auto supervisor = holder_of(directory.supervisor_lock());
+      supervisor && !supervisor->wait(dying_limit)) {
+    return failure("the cluster in {} is already running: stop it with `keelhold down --dir {}`", root, root);
+  }
+  if (process_lock_holder(directory.up_lock())) return failure("another `up` is at work in {}", root);
+  return take_process_lock(directory.up_lock());
+}
+
+bool holds_cluster(const ClusterDirectory& directory) {
+  return fs::exists(directory.genesis()) && !fs::exists(directory.unfinished_mark());
+}
+
+Expected<> create_local(const ClusterPlan& plan, const fs::path& images, const ClusterDirectory& directory) {
+  if (fs::exists(directory.unfinished_mark())) remove_parts(directory);
+  for (const fs::path& part : directory.parts()) {
+    if (fs::exists(part)) return failure("{} is in the way of a new cluster", part.string());
+  }
+  KEELHOLD_TRY(store_file(directory.unfinished_mark(), {}, Readers::everyone));
+  Expected<> made = deploy(plan, images, directory).and_then([&] {
+    return provision(directory, {}).map([](std::size_t /*disks*/) {});
+  });
+  if (!made) remove_parts(directory);
+  // start_local() syncs this directory before anything runs, so the mark cannot come back over real data.
+  fs::remove(directory.unfinished_mark());
+  return made;
+}
+
+Expected<ProcessHandle> start_local(const ClusterPlan& plan, const ClusterDirectory& directory, bool detach,
+                                    HeldSignals& interruptions) {
+  KEELHOLD_TRY(reschedule(plan, directory));
+  fs::create_directories(directory.logs());
+  const fs::path log_path = directory.logs() / "supervisor.log";
+  const Descriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  const std::string program = own_program();
+  auto supervisor =
+      spawn({program, {program, "supervise", "--dir", directory.root()}, {-1, -1, log.get()}, detach});
+  KEELHOLD_TRY(supervisor);
+  const Expected<> serving = await_service(directory, *supervisor, interruptions);
+  if (serving) return supervisor;
+  KEELHOLD_TRY(stop_supervisor(*supervisor));
+  return tl::unexpected(serving.error());
+}
+
+Expected<bool> stop_local(const ClusterDirectory& directory) {
+  const auto configs = directory.load_warden_configs();
+  KEELHOLD_TRY(configs);
+  const auto supervisor = holder_of(directory.supervisor_lock());
+  if (supervisor) KEELHOLD_TRY(stop_supervisor(*supervisor));
+  // Those of a supervisor that was killed are dying already; any others were started by hand.
+  bool ran = supervisor.has_value();
+  for (const WardenConfig& config : *configs) {
+    std::vector<fs::path> homes{directory.warden_home(config.settings.seat)};
+    for (const PoolHost& host : config.settings.hosts) homes.push_back(directory.host_home(host.name));
+    for (const fs::path& home : homes) {
+      const auto process = holder_of(home / "lock");
+      if (!process) continue;
+      ran = true;
+      process->signal(SIGKILL);
+      if (!process->wait(stop_limit)) return failure("process {} is still dying", process->pid());
+    }
+  }
+  return ran;
+}
+
+}  // namespace keelhold

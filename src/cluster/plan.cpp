@@ -1,0 +1,107 @@
+#include "cluster/plan.hpp"
+
+#include <fmt/ranges.h>
+
+#include "io/cluster_files.hpp"
+#include "io/config_file.hpp"
+#include "io/random.hpp"
+#include "io/units.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// Few, because gateways and peers try them all when they look for the cluster.
+constexpr std::size_t loopback_replica_hosts = 4;
+constexpr std::size_t loopback_vault_hosts = 2;
+// Below the ports that the kernel gives to outgoing connections.
+constexpr u16 lowest_port = 10'000;
+constexpr u16 port_choices = 6'000;
+
+std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
+  std::vector<std::string> texts;
+  for (const Address& address : addresses) texts.push_back(to_string(address));
+  return texts;
+}
+
+}  // namespace
+
+Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
+  auto table = ConfigTable::load(file);
+  KEELHOLD_TRY(table);
+  ClusterPlan plan;
+  const auto read = [&]<class Number>(std::string_view key, Number& value) {
+    value = table->number<Number>(key, value);
+  };
+  read("accounts", plan.opening.accounts);
+  read("gateways", plan.opening.gateways);
+  read("institutions", plan.opening.institutions);
+  read("opening_balance", plan.opening.balance);
+  read("operators", plan.operators);
+  read("operator_threshold", plan.operator_threshold);
+  read("segment_bits", plan.segment_bits);
+  read("vault_bays", plan.vault_bays);
+  plan.shard_bytes = table->size("shard_size", plan.shard_bytes);
+  plan.history_bytes = table->size("history", 0);
+  plan.created = Time(std::chrono::seconds(table->number<u32>("created", 0)));
+  plan.one_machine = table->flag("one_machine", false);
+  plan.drill = table->flag("drill", false);
+  plan.rebuild_period = table->duration("rebuild_period", plan.rebuild_period);
+  plan.copy_bytes_per_second = table->size("copy_rate", plan.copy_bytes_per_second);
+  plan.kill_first = table->flag("kill_first", false);
+  for (ConfigTable& seat : table->tables("seat")) {
+    plan.seats.push_back(
+        {seat.address("warden"), seat.addresses("replica_hosts"), seat.addresses("vault_hosts")});
+  }
+  KEELHOLD_TRY(table->finish());
+  return plan;
+}
+
+Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file) {
+  std::string text = "# What this cluster was made from.\n";
+  const auto write = [&](std::string_view key, const auto& value) {
+    text += fmt::format("{} = {}\n", key, value);
+  };
+  write("accounts", plan.opening.accounts);
+  write("gateways", plan.opening.gateways);
+  write("institutions", plan.opening.institutions);
+  write("opening_balance", plan.opening.balance);
+  write("operators", plan.operators);
+  write("operator_threshold", plan.operator_threshold);
+  write("segment_bits", plan.segment_bits);
+  write("vault_bays", plan.vault_bays);
+  write("shard_size", plan.shard_bytes);
+  write("history", plan.history_bytes);
+  write("created", plan.created.time_since_epoch() / 1s);
+  write("one_machine", plan.one_machine);
+  write("drill", plan.drill);
+  write("rebuild_period", fmt::format("\"{}\"", format_duration(plan.rebuild_period)));
+  write("copy_rate", plan.copy_bytes_per_second);
+  write("kill_first", plan.kill_first);
+  for (const SeatPlan& seat : plan.seats) {
+    text += fmt::format("\n[[seat]]\nwarden = \"{}\"\n", to_string(seat.warden));
+    write("replica_hosts", texts_of(seat.replica_hosts));
+    write("vault_hosts", texts_of(seat.vault_hosts));
+  }
+  return store_file(file, bytes_of(text), Readers::everyone);
+}
+
+Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats) {
+  static_assert(limits::seats * (1 + loopback_replica_hosts + loopback_vault_hosts) < 255);
+  if (seats < 4 || seats % 3 != 1 || seats > limits::seats) {
+    return failure("a cluster has 3f+1 replicas (4, 7, 10, ... {}), not {}", limits::seats, seats);
+  }
+  // 127.x.y.0, keeping clear of 127.0.*, where other services listen.
+  const auto block = static_cast<u32>(0x100 + random_u64() % 0xfe00);
+  Address last{(127U << 24) | (block << 8), static_cast<u16>(lowest_port + random_u64() % port_choices)};
+  const auto next = [&] { return Address{++last.ip, last.port}; };
+  std::vector<SeatPlan> all(seats);
+  for (SeatPlan& seat : all) {
+    seat.warden = next();
+    std::generate_n(std::back_inserter(seat.replica_hosts), loopback_replica_hosts, next);
+    std::generate_n(std::back_inserter(seat.vault_hosts), loopback_vault_hosts, next);
+  }
+  return all;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/agent_messages.hpp"
+
+namespace keelhold {
+
+// Where a seat's warden and its hosts' agents listen.
+struct SeatPlan {
+  Address warden;
+  std::vector<Address> replica_hosts;
+  std::vector<Address> vault_hosts;
+};
+
+// All that has to be decided to make a cluster. It holds no secret.
+struct ClusterPlan {
+  std::vector<SeatPlan> seats;
+  Opening opening{.accounts = 10'000, .gateways = 100, .institutions = 4, .balance = 1'000'000};
+  u16 operators = 3;
+  u16 operator_threshold = 2;
+  u8 segment_bits = 16;
+  u64 shard_bytes = 2'000'000'000;
+  Bay vault_bays = 128;  // of each vault host
+  u64 history_bytes = 0;
+  Time created;  // whole seconds; the preloaded history ends here
+
+  bool one_machine = false;  // so `up` may run all of it
+  bool drill = false;
+
+  // These may change in a cluster's life.
+  Duration rebuild_period = 16min;
+  u64 copy_bytes_per_second = 100'000'000;
+  bool kill_first = false;
+};
+
+Expected<ClusterPlan> load_plan(const std::filesystem::path& file);
+Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file);
+
+// Gives every host its own loopback address, in a block and on a port that are drawn at random.
+Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats);
+
+}  // namespace keelhold

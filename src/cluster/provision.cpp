@@ -1,0 +1,157 @@
+#include "cluster/provision.hpp"
+
+#include <deque>
+#include <future>
+#include <map>
+
+#include "cluster/plan.hpp"
+#include "host/disks.hpp"
+#include "io/cluster_files.hpp"
+#include "io/disk_files.hpp"
+#include "io/threads.hpp"
+#include "io/units.hpp"
+#include "ledger/preload.hpp"
+#include "recovery/first_disk.hpp"
+#include "vault/segment_file.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t most_threads = 12;
+constexpr std::size_t max_key_file_bytes = 64 * mib;
+constexpr const char* done_mark = "provisioned";
+
+using OpenDisks = std::vector<std::unique_ptr<Files>>;
+
+struct FirstDisks {
+  std::map<Seat, std::unique_ptr<Files>> replicas;
+  std::map<u32, OpenDisks> shards;
+  SegmentNumber shard_segments = 1;
+  u64 segment_files = 0;
+  std::size_t count = 0;
+};
+
+// Derives each segment once, on another thread, and writes it to every seat's copy of its shard.
+class SegmentWriter {
+ public:
+  SegmentWriter(const Cluster& cluster, const FirstDisks& disks, std::size_t threads)
+      : layout_(cluster), disks_(disks), threads_(threads) {}
+
+  Expected<> write(const SealedSegment& segment) {
+    const auto shard = disks_.shards.find(segment.number / disks_.shard_segments);
+    if (shard == disks_.shards.end()) return {};
+    writes_.push_back(std::async(std::launch::async, [this, segment, shard]() -> Expected<> {
+      const SegmentImage image = derive_segment(layout_, segment.entries);
+      for (const auto& disk : shard->second) KEELHOLD_TRY(write_segment(*disk, segment.number, image));
+      return {};
+    }));
+    return finish(threads_);
+  }
+
+  Expected<> finish(std::size_t but = 0) {
+    for (; writes_.size() > but; writes_.pop_front()) KEELHOLD_TRY(writes_.front().get());
+    return {};
+  }
+
+ private:
+  const SegmentLayout layout_;
+  const FirstDisks& disks_;
+  std::size_t threads_;
+  std::deque<std::future<Expected<>>> writes_;
+};
+
+// A disk that an interrupted run left half written is written over.
+Expected<std::unique_ptr<Files>> open_first_disk(const fs::path& home, Bay bay) {
+  const HostDisks disks(home);
+  KEELHOLD_TRY(disks.claim(bay));
+  return open_disk_files(disks.path(bay));
+}
+
+Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path& home, u64 segments,
+                    FirstDisks& disks) {
+  if (!fs::exists(home / "agent.toml")) return failure("{} is not on this machine", home.string());
+  if (fs::exists(home / done_mark) || fs::exists(home / "lock")) {
+    return failure("{} has already been provisioned, or its agent has run", settings.hosts[host].name);
+  }
+  if (settings.first_replica_place().host == host) {
+    auto disk = open_first_disk(home, settings.first_replica_place().bay);
+    KEELHOLD_TRY(disk);
+    disks.replicas[settings.seat] = std::move(*disk);
+    ++disks.count;
+  }
+  disks.shard_segments = settings.shard_segments;
+  for (u32 shard = 0; settings.range_of(shard).first < segments; ++shard) {
+    if (settings.first_shard_place(shard).host != host) continue;
+    auto disk = open_first_disk(home, settings.first_shard_place(shard).bay);
+    KEELHOLD_TRY(disk);
+    disks.shards[shard].push_back(std::move(*disk));
+    disks.segment_files += std::min(settings.range_of(shard).end, segments) - settings.range_of(shard).first;
+    ++disks.count;
+  }
+  return {};
+}
+
+Expected<> write_disks(const Cluster& cluster, const HistoryPlan& history, const ClusterDirectory& directory,
+                       const FirstDisks& disks) {
+  const auto threads = static_cast<unsigned>(std::min(available_cores(), most_threads));
+  SegmentWriter writer(cluster, disks, threads);
+  const SegmentSink sink = [&](const SealedSegment& segment) { return writer.write(segment); };
+  if (disks.replicas.empty()) {
+    for (const auto& [shard, copies] : disks.shards) {
+      const SegmentRange range{shard * disks.shard_segments, (shard + 1) * disks.shard_segments};
+      KEELHOLD_TRY(preload_range(cluster, history, range, threads, sink));
+    }
+    return writer.finish();
+  }
+  const auto keys =
+      load_file(directory.gateway_public_keys(), max_key_file_bytes).and_then(decode<std::vector<PublicKey>>);
+  if (!keys || keys->size() != cluster.genesis().opening.gateways) {
+    return failure("{} is missing or damaged", directory.gateway_public_keys().string());
+  }
+  auto ledger = preload_history(cluster, *keys, history, threads, sink);
+  KEELHOLD_TRY(ledger);
+  for (const auto& [seat, disk] : disks.replicas)
+    KEELHOLD_TRY(format_first_disk(cluster, seat, *ledger, *disk));
+  return writer.finish();
+}
+
+}  // namespace
+
+Expected<std::size_t> provision(const ClusterDirectory& directory, const std::vector<std::string>& hosts) {
+  const auto configs = directory.load_warden_configs();
+  KEELHOLD_TRY(configs);
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  const auto plan = load_plan(directory.plan());
+  KEELHOLD_TRY(plan);
+  const HistoryPlan history{DigestHash()(cluster->id()), segments_for(*cluster, plan->history_bytes),
+                            plan->created};
+
+  FirstDisks disks;
+  std::vector<std::string> chosen;
+  for (const WardenConfig& config : *configs) {
+    for (HostId host = 0; host < config.settings.hosts.size(); ++host) {
+      const std::string& name = config.settings.hosts[host].name;
+      if (!hosts.empty() && std::ranges::count(hosts, name) == 0) continue;
+      KEELHOLD_TRY(add_host(config.settings, host, directory.host_home(name), history.segments, disks));
+      chosen.push_back(name);
+    }
+  }
+  for (const std::string& name : hosts) {
+    if (std::ranges::count(chosen, name) == 0) return failure("the cluster has no host named {}", name);
+  }
+  const u64 needed = disks.segment_files * SegmentLayout(*cluster).file_bytes;
+  if (const u64 free = fs::space(directory.hosts()).available; needed > free) {
+    return failure("this history needs {} of disk here, and {} is free", format_size(needed),
+                   format_size(free));
+  }
+  KEELHOLD_TRY(write_disks(*cluster, history, directory, disks));
+  for (const std::string& name : chosen) {
+    KEELHOLD_TRY(store_file(directory.host_home(name) / done_mark, {}, Readers::everyone));
+  }
+  return disks.count;
+}
+
+}  // namespace keelhold

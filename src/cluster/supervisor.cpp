@@ -1,0 +1,111 @@
+#include "cluster/supervisor.hpp"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <deque>
+
+#include "cluster/bounded_log.hpp"
+#include "cluster/signals.hpp"
+#include "io/process_lock.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration restart_delay = 100ms;  // systemd's
+constexpr Duration shortest_restart_gap = 500ms;
+
+struct Service {
+  std::string command;
+  std::filesystem::path config;
+  BoundedLog& log;
+  pid_t pid = 0;
+  Time next_start;
+};
+
+class Supervisor {
+ public:
+  Expected<> add_seat(const ClusterDirectory& directory, const WardenSettings& settings) {
+    auto pipe = Pipe::open();
+    KEELHOLD_TRY(pipe);
+    BoundedLog& log = logs_.emplace_back(loop_, directory.logs() / fmt::format("seat{}.log", settings.seat),
+                                         std::move(*pipe));
+    for (const PoolHost& host : settings.hosts)
+      services_.push_back({"agent", directory.agent_config(host.name), log});
+    services_.push_back({"warden", directory.warden_config(settings.seat), log});
+    return {};
+  }
+
+  void run() {
+    // What an agent leaves behind when it dies becomes this process's to kill and to wait for.
+    ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+    const Watch signalled(loop_, signals_.descriptor(), [this] { on_signal(); });
+    loop_.run([this] { return start_services(); });
+  }
+
+ private:
+  Time start_services() {
+    Time wake = never;
+    for (Service& service : services_) {
+      if (service.pid == 0 && !stopping_ && loop_.now() >= service.next_start) start(service);
+      if (service.pid == 0 && !stopping_) wake = std::min(wake, service.next_start);
+    }
+    return wake;
+  }
+
+  void start(Service& service) {
+    service.next_start = loop_.now() + shortest_restart_gap;
+    const auto started = spawn(
+        {program_, {program_, service.command, "--config", service.config}, {-1, -1, service.log.input()}});
+    if (!started) return service.log.append(started.error().message + '\n');
+    service.pid = started->pid();
+  }
+
+  void on_signal() {
+    while (const auto number = signals_.take()) stopping_ = stopping_ || *number != SIGCHLD;
+    int status = 0;
+    for (pid_t ended = 0; (ended = ::waitpid(-1, &status, WNOHANG)) > 0;) on_exit(ended, status);
+    // Killing is the only way that anything here stops, so it is also the best tested.
+    const std::vector<pid_t> children = children_of(::getpid());
+    for (const pid_t child : children) {
+      if (stopping_ || std::ranges::count(services_, child, &Service::pid) == 0) ::kill(child, SIGKILL);
+    }
+    if (stopping_ && children.empty()) loop_.stop();
+  }
+
+  void on_exit(pid_t pid, int status) {
+    const auto service = std::ranges::find(services_, pid, &Service::pid);
+    if (service == services_.end()) return;
+    service->pid = 0;
+    service->next_start = std::max(service->next_start, loop_.now() + restart_delay);
+    if (stopping_) return;
+    service->log.append(fmt::format("supervisor: the {} of {} ended ({} {}), and will be started again\n",
+                                    service->command, service->config.parent_path().filename().string(),
+                                    WIFEXITED(status) ? "exit status" : "signal",
+                                    WIFEXITED(status) ? WEXITSTATUS(status) : WTERMSIG(status)));
+  }
+
+  const std::string program_ = own_program();
+  HeldSignals signals_{SIGCHLD, SIGTERM, SIGINT};
+  EventLoop loop_;
+  std::deque<BoundedLog> logs_;
+  std::vector<Service> services_;
+  bool stopping_ = false;
+};
+
+}  // namespace
+
+Expected<> supervise(const ClusterDirectory& directory) {
+  const auto configs = directory.load_warden_configs();
+  KEELHOLD_TRY(configs);
+  const auto lock = take_process_lock(directory.supervisor_lock());
+  KEELHOLD_TRY(lock);
+  std::filesystem::create_directories(directory.logs());
+  Supervisor supervisor;
+  for (const WardenConfig& config : *configs) KEELHOLD_TRY(supervisor.add_seat(directory, config.settings));
+  supervisor.run();
+  return {};
+}
+
+}  // namespace keelhold

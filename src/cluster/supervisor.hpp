@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cluster/directory.hpp"
+
+namespace keelhold {
+
+// Does on one machine what systemd does on many: runs every warden and agent, starts again any that ends,
+// and keeps their logs. On SIGTERM or SIGINT it returns once they and all that they started are gone. If it
+// is killed, they die with it.
+Expected<> supervise(const ClusterDirectory& directory);
+
+}  // namespace keelhold

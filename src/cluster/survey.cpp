@@ -1,0 +1,83 @@
+#include "cluster/survey.hpp"
+
+#include "io/cluster_files.hpp"
+#include "io/disk_files.hpp"
+
+namespace keelhold {
+
+bool SeatSurvey::is_voting() const {
+  return status.incumbent.replica && status.incumbent.replica->phase == ReplicaPhase::voting;
+}
+
+std::size_t Survey::voting() const {
+  return std::ranges::count_if(seats, &SeatSurvey::is_voting);
+}
+
+Epoch Survey::epoch() const {
+  Epoch latest;
+  for (const SeatSurvey& seat : seats) latest = std::max(latest, seat.status.epoch);
+  return latest;
+}
+
+u64 Survey::journal_size() const {
+  u64 largest = 0;
+  for (const SeatSurvey& seat : seats) largest = std::max(largest, seat.status.journal_size);
+  return largest;
+}
+
+std::optional<Seat> Survey::leader() const {
+  std::vector<std::tuple<Epoch, View, Seat>> claims;
+  for (const SeatSurvey& seat : seats) {
+    const auto& report = seat.status.incumbent.replica;
+    if (seat.is_voting() && report->leader < seats.size())
+      claims.emplace_back(report->epoch, report->view, report->leader);
+  }
+  if (claims.empty()) return {};
+  std::ranges::sort(claims, std::greater{});
+  return std::get<Seat>(claims[std::min((seats.size() - 1) / 3, claims.size() - 1)]);
+}
+
+Expected<Console> Console::open(const ClusterDirectory& directory) {
+  auto configs = directory.load_warden_configs();
+  KEELHOLD_TRY(configs);
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  const auto key = load_key(directory.console_key());
+  KEELHOLD_TRY(key);
+  std::vector<WardenContact> wardens;
+  for (Seat seat = 0; seat < cluster->seats(); ++seat) {
+    wardens.push_back({(*configs)[seat].listen, cluster->genesis().seats[seat].warden});
+  }
+  return Console(directory, std::move(*configs), std::move(wardens), *key);
+}
+
+Survey Console::survey(Duration limit) const {
+  auto answers = ask_wardens(wardens_, key_, AskStatus{}, limit);
+  Survey survey;
+  for (Seat seat = 0; seat < configs_.size(); ++seat) {
+    auto& answer = answers[seat];
+    survey.seats.push_back(
+        {configs_[seat], answer.has_value(), answer ? std::move(*answer) : last_saved(seat)});
+  }
+  return survey;
+}
+
+WardenStatus Console::last_saved(Seat seat) const {
+  WardenStatus status =
+      open_disk_files(directory_.warden_home(seat))
+          .and_then([&](const auto& files) { return saved_status(configs_[seat].settings, *files); })
+          .value_or(WardenStatus{.seat = seat});
+  status.alarms.push_back(
+      {"warden_silent", "the warden does not answer, so this is only what it last saved"});
+  return status;
+}
+
+Expected<WardenStatus> Console::ask_rebuild(Seat seat, Duration limit) const {
+  if (seat >= wardens_.size())
+    return failure("there is no seat {}: they are 0 to {}", seat, wardens_.size() - 1);
+  auto answers = ask_wardens({wardens_[seat]}, key_, AskRebuild{}, limit);
+  if (!answers[0]) return failure("the warden of seat {} does not answer", seat);
+  return std::move(*answers[0]);
+}
+
+}  // namespace keelhold

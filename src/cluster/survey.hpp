@@ -1,0 +1,51 @@
+#pragma once
+
+#include "cluster/directory.hpp"
+#include "warden/shell/console.hpp"
+
+namespace keelhold {
+
+struct SeatSurvey {
+  WardenConfig config;
+  bool answered = false;  // if not, the status is what the warden last saved, where that is at hand
+  WardenStatus status;
+
+  bool is_voting() const;
+};
+
+// What the wardens say of a cluster. It is for people and tests: nothing in it is proved.
+struct Survey {
+  std::vector<SeatSurvey> seats;
+
+  std::size_t voting() const;
+  Epoch epoch() const;
+  u64 journal_size() const;
+  // As the voting replicas see it, leaving out the f that claim the latest view.
+  std::optional<Seat> leader() const;
+};
+
+class Console {
+ public:
+  static Expected<Console> open(const ClusterDirectory& directory);
+
+  Survey survey(Duration limit) const;
+  // The status at the moment when the warden had saved the request.
+  Expected<WardenStatus> ask_rebuild(Seat seat, Duration limit) const;
+
+ private:
+  Console(ClusterDirectory directory, std::vector<WardenConfig> configs, std::vector<WardenContact> wardens,
+          SigningKey key)
+      : directory_(std::move(directory)),
+        configs_(std::move(configs)),
+        wardens_(std::move(wardens)),
+        key_(key) {}
+
+  WardenStatus last_saved(Seat seat) const;
+
+  ClusterDirectory directory_;
+  std::vector<WardenConfig> configs_;
+  std::vector<WardenContact> wardens_;
+  SigningKey key_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/agent_messages.hpp"
+
+namespace keelhold {
+
+// An agent's configuration file. Its key and the host's disks are in the same directory.
+struct AgentConfig {
+  std::string name;
+  Seat seat = 0;  // it obeys this seat's warden, and nobody else
+  Role role = Role::replica;
+  Bay bays = 1;
+  Address listen;
+  std::filesystem::path genesis;
+  std::filesystem::path images;
+};
+
+Expected<AgentConfig> load_agent_config(const std::filesystem::path& file);
+std::string to_toml(const AgentConfig& config);
+
+}  // namespace keelhold

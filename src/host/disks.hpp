@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+
+#include "io/descriptor.hpp"
+#include "protocol/agent_messages.hpp"
+
+namespace keelhold {
+
+// The disks of one host: a directory for each bay. Any thread may use it.
+class HostDisks {
+ public:
+  explicit HostDisks(std::filesystem::path home) : home_(std::move(home)) {}
+
+  std::filesystem::path path(Bay bay) const { return home_ / "disks" / std::to_string(bay); }
+  bool is_empty(Bay bay) const;
+
+  // Makes the disk if need be, and keeps it for whoever holds the descriptor or a copy of it. It waits a
+  // little for the process of an agent that has just died.
+  Expected<Descriptor> claim(Bay bay) const;
+
+  // Takes its time, so as not to hold up other syncs on the same device. What the disk holds is hostile.
+  Expected<> wipe(Bay bay) const;
+
+ private:
+  std::filesystem::path home_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,128 @@
+#include "host/images.hpp"
+
+#include <future>
+#include <set>
+
+#include "io/cluster_files.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* approval_name = "approved";
+constexpr std::size_t max_approval_bytes = 64 * kib;
+constexpr std::size_t max_program_bytes = 512 * mib;
+constexpr std::size_t shelf_name_length = 16;
+
+const char* program_name(Role role) {
+  return role == Role::replica ? "keelhold-replica" : "keelhold-vault";
+}
+
+fs::path shelf_of(const fs::path& store, const Digest& digest) {
+  return store / to_hex(digest).substr(0, shelf_name_length);
+}
+
+Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u64 above_version = 0) {
+  const auto bytes = load_file(file, max_approval_bytes);
+  KEELHOLD_TRY(bytes);
+  auto approval = decode<Approval>(*bytes);
+  if (approval && approval->list.version <= above_version) return Approval{};
+  if (!approval || !is_signed_by_operators(cluster, digest_of(approval->list), approval->signatures)) {
+    return failure("{} is not signed by this cluster's operators", file.string());
+  }
+  return approval;
+}
+
+Expected<Digest> file_program(const fs::path& variant, Role role, const fs::path& store) {
+  const auto program = load_file(variant / program_name(role), max_program_bytes);
+  KEELHOLD_TRY(program);
+  const Digest digest = sha256({*program});
+  KEELHOLD_TRY(store_file(shelf_of(store, digest) / program_name(role), *program, Readers::everyone));
+  return digest;
+}
+
+Expected<std::vector<Variant>> file_variants(const fs::path& source, const fs::path& store) {
+  std::set<fs::path> folders;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(source, error)) {
+    if (entry.is_directory()) folders.insert(entry.path());
+  }
+  if (folders.empty()) return failure("there are no images in {}: run make first", source.string());
+  std::vector<Variant> variants;
+  for (const fs::path& folder : folders) {
+    auto filing_vault = std::async(std::launch::async, file_program, folder, Role::vault, store);
+    const auto replica = file_program(folder, Role::replica, store);
+    const auto vault = filing_vault.get();
+    KEELHOLD_TRY(replica);
+    KEELHOLD_TRY(vault);
+    variants.push_back({folder.filename(), *replica, *vault});
+  }
+  return variants;
+}
+
+void remove_unlisted(const ImageList& list, const fs::path& store) {
+  std::set<fs::path> listed;
+  for (const Variant& variant : list.variants) {
+    listed.insert({shelf_of(store, variant.replica), shelf_of(store, variant.vault)});
+  }
+  for (const auto& entry : fs::directory_iterator(store)) {
+    std::array<u8, shelf_name_length / 2> prefix{};
+    const bool is_shelf = from_hex(entry.path().filename().string(), prefix);
+    if (is_shelf && !listed.contains(entry.path())) fs::remove_all(entry.path());
+  }
+}
+
+}  // namespace
+
+Expected<ImageList> approve_images(const Cluster& cluster, std::span<const SigningKey> operators,
+                                   const fs::path& source, const fs::path& store) {
+  const auto variants = file_variants(source, store);
+  KEELHOLD_TRY(variants);
+  Approval approval{{1, *variants}};
+  if (fs::exists(store / approval_name)) {
+    const auto last = load_approval(cluster, store / approval_name);
+    KEELHOLD_TRY(last);
+    approval.list.version = last->list.version + 1;
+  }
+  const Digest subject = digest_of(approval.list);
+  const std::vector<PublicKey>& named = cluster.genesis().operators;
+  for (u16 index = 0; index < named.size(); ++index) {
+    const auto key = std::ranges::find(operators, named[index], &SigningKey::public_key);
+    if (key != operators.end()) approval.signatures.push_back({index, cluster.sign(*key, subject)});
+  }
+  if (!is_signed_by_operators(cluster, subject, approval.signatures)) {
+    return failure("approving images takes the keys of {} operators, not {}",
+                   cluster.genesis().operator_threshold, approval.signatures.size());
+  }
+  KEELHOLD_TRY(store_file(store / approval_name, encode(approval), Readers::everyone));
+  remove_unlisted(approval.list, store);
+  return approval.list;
+}
+
+ApprovedImages::ApprovedImages(const Cluster& cluster, fs::path store, fs::path memory)
+    : cluster_(cluster), store_(std::move(store)), memory_(std::move(memory)) {
+  if (const auto remembered = load_approval(cluster_, memory_)) list_ = remembered->list;
+}
+
+Expected<> ApprovedImages::refresh() {
+  const auto approval = load_approval(cluster_, store_ / approval_name, list_.version);
+  KEELHOLD_TRY(approval);
+  if (approval->list.version <= list_.version) return {};
+  KEELHOLD_TRY(store_file(memory_, encode(*approval), Readers::everyone));
+  list_ = approval->list;
+  return {};
+}
+
+Expected<Image> ApprovedImages::load(const std::string& variant, Role role) const {
+  const auto listed = std::ranges::find(list_.variants, variant, &Variant::name);
+  if (listed == list_.variants.end()) return failure("the operators do not approve the variant {}", variant);
+  const Digest& digest = role == Role::replica ? listed->replica : listed->vault;
+  const fs::path path = shelf_of(store_, digest) / program_name(role);
+  auto program = load_file(path, max_program_bytes);
+  KEELHOLD_TRY(program);
+  if (sha256({*program}) != digest) return failure("{} is not the image that was approved", path.string());
+  return Image{path, digest, std::move(*program)};
+}
+
+}  // namespace keelhold

@@ -1,0 +1,61 @@
+#pragma once
+
+// An image store is a directory of programs filed by digest, and the operators' signed list of those that
+// may run. Nothing in it is trusted: it may be copied to a host by any means.
+
+#include <filesystem>
+
+#include "protocol/lease.hpp"
+#include "protocol/request.hpp"
+
+namespace keelhold {
+
+struct Variant {
+  std::string name;
+  Digest replica{};
+  Digest vault{};
+};
+
+struct ImageList {
+  static constexpr std::string_view domain = "keelhold/image-list";
+
+  u64 version = 0;  // a host never goes back to a lower one
+  std::vector<Variant> variants;
+};
+
+struct Approval {
+  ImageList list;
+  std::vector<OperatorSignature> signatures;
+};
+
+// Files `source`/<variant>/keelhold-{replica,vault} in the store, and approves those and no others.
+Expected<ImageList> approve_images(const Cluster& cluster, std::span<const SigningKey> operators,
+                                   const std::filesystem::path& source, const std::filesystem::path& store);
+
+// The bytes that were checked are the bytes that run, whatever happens to the file afterwards.
+struct Image {
+  std::filesystem::path path;
+  Digest digest{};
+  Bytes program;
+};
+
+// One host's view of a store.
+class ApprovedImages {
+ public:
+  // The newest approval that the host has seen is kept in the file `memory`.
+  ApprovedImages(const Cluster& cluster, std::filesystem::path store, std::filesystem::path memory);
+
+  // Adopts the store's list if it is newer. On failure the last good one stays in force.
+  Expected<> refresh();
+
+  const ImageList& list() const { return list_; }
+  Expected<Image> load(const std::string& variant, Role role) const;
+
+ private:
+  const Cluster& cluster_;
+  std::filesystem::path store_;
+  std::filesystem::path memory_;
+  ImageList list_;
+};
+
+}  // namespace keelhold

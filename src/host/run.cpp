@@ -1,0 +1,173 @@
+#include "host/run.hpp"
+
+#include <sys/prctl.h>
+
+#include "host/agent.hpp"
+#include "host/config.hpp"
+#include "host/disks.hpp"
+#include "host/sandbox.hpp"
+#include "io/cluster_files.hpp"
+#include "io/link.hpp"
+#include "io/logic_loop.hpp"
+#include "io/pipe_channel.hpp"
+#include "io/process_lock.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration approval_beat = 1s;
+constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 1 * mib};
+
+// The real host under an Agent.
+class Host final : public Machine {
+ public:
+  Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, LogicLoop& loop)
+      : config_(config),
+        warden_key_(cluster.genesis().seats[config.seat].warden),
+        loop_(loop),
+        disks_(home),
+        images_(cluster, config.images, home / "approved"),
+        agent_(config.bays, loop, *this) {
+    if (const auto& missing = sandbox_.missing()) {
+      loop_.warn("NO SANDBOX: a replica that is broken into can read and change all that this agent can. {}",
+                 missing->message);
+    }
+  }
+
+  void accept(Session session) {
+    if (session.peer_key != warden_key_) return;
+    warden_.emplace(
+        loop_, std::move(session), warden_limits,
+        WardenLink::Handlers{.on_message = [this](const ToAgent& order) { agent_.on_warden_message(order); },
+                             .on_down = [this](const Error& /*reason*/) { warden_.reset(); }});
+    agent_.on_warden_up();
+  }
+
+  Time poll() {
+    if (loop_.now() >= next_refresh_) refresh_approval();
+    return agent_.poll();
+  }
+
+  std::vector<std::string> approved_variants() override {
+    std::vector<std::string> names;
+    for (const Variant& variant : images_.list().variants) names.push_back(variant.name);
+    return names;
+  }
+
+  bool has_sandbox() override { return !sandbox_.missing(); }
+  bool is_empty(Bay bay) override { return disks_.is_empty(bay); }
+
+  Expected<Digest> start(Bay bay, const std::string& variant) override {
+    refresh_approval();
+    const auto image = images_.load(variant, config_.role);
+    KEELHOLD_TRY(image);
+    const auto lock = disks_.claim(bay);
+    KEELHOLD_TRY(lock);
+    auto input = Pipe::open();
+    KEELHOLD_TRY(input);
+    auto output = Pipe::open();
+    KEELHOLD_TRY(output);
+    const Cell cell{config_.genesis, disks_.path(bay), input->read.get(), output->write.get(), lock->get()};
+    auto inmate = sandbox_.start(*image, {"--genesis", cell.genesis, "--dir", cell.disk}, cell);
+    KEELHOLD_TRY(inmate);
+
+    Process& process = processes_.try_emplace(bay, std::move(*inmate)).first->second;
+    process.ending.emplace(loop_, process.inmate.child.descriptor(), [this, bay] { on_child_ended(bay); });
+    // A process that closes its end says nothing more, so the warden takes it for hung.
+    process.channel.emplace(
+        loop_, std::move(output->read), std::move(input->write),
+        [this, bay](FromProcess message) { agent_.on_process_message(bay, std::move(message)); },
+        [](const Error& /*reason*/) {});
+    return image->digest;
+  }
+
+  u32 pid(Bay bay) override { return processes_.at(bay).inmate.pid(); }
+  void tell(Bay bay, const ToProcess& message) override { processes_.at(bay).channel->send(message); }
+  void kill(Bay bay) override { processes_.at(bay).inmate.kill(); }
+
+  void wipe(Bay bay) override {
+    loop_.run(
+        Queue::bulk_write, [this, bay] { return disks_.wipe(bay); },
+        [this, bay](const Expected<>& outcome) { agent_.on_wiped(bay, outcome); });
+  }
+
+  void report_to_warden(const AgentReport& report) override {
+    if (warden_) warden_->send(report);
+  }
+
+ private:
+  using WardenLink = Link<ToAgent, AgentReport>;
+
+  struct Process {
+    explicit Process(Inmate started) : inmate(std::move(started)) {}
+
+    Inmate inmate;
+    std::optional<ChannelToProcess> channel;
+    std::optional<Watch> ending;
+  };
+
+  void refresh_approval() {
+    next_refresh_ = loop_.now() + approval_beat;
+    const u64 version = images_.list().version;
+    const Expected<> refreshed = images_.refresh();
+    if (!refreshed && !approval_failed_) loop_.warn("{}", refreshed.error().message);
+    approval_failed_ = !refreshed;
+    if (images_.list().version != version) loop_.info("image list {} is in force", images_.list().version);
+  }
+
+  // The bay is free only once everything in the cell is gone.
+  void on_child_ended(Bay bay) {
+    Process& process = processes_.at(bay);
+    const int status = process.inmate.child.reap();
+    if (!process.inmate.init) return on_cell_empty(bay, status);
+    process.inmate.kill();
+    process.ending.emplace(loop_, process.inmate.init->descriptor(),
+                           [this, bay, status] { on_cell_empty(bay, status); });
+  }
+
+  void on_cell_empty(Bay bay, int status) {
+    if (const auto& init = processes_.at(bay).inmate.init) init->reap();
+    processes_.erase(bay);
+    agent_.on_exit(bay, describe_exit(status));
+  }
+
+  const AgentConfig& config_;
+  const PublicKey warden_key_;
+  LogicLoop& loop_;
+  const HostDisks disks_;
+  const Sandbox sandbox_;
+  ApprovedImages images_;
+  Time next_refresh_;
+  bool approval_failed_ = false;
+  std::map<Bay, Process> processes_;
+  std::optional<WardenLink> warden_;
+  Agent agent_;
+};
+
+}  // namespace
+
+Expected<> run_agent(const std::filesystem::path& config_file) {
+  const auto config = load_agent_config(config_file);
+  KEELHOLD_TRY(config);
+  const std::filesystem::path home = std::filesystem::canonical(config_file).parent_path();
+  const auto lock = take_process_lock(home / "lock");
+  KEELHOLD_TRY(lock);
+  const auto cluster = load_cluster(config->genesis);
+  KEELHOLD_TRY(cluster);
+  if (config->seat >= cluster->seats()) return failure("the cluster has no seat {}", config->seat);
+  const auto key = load_key(home / "key");
+  KEELHOLD_TRY(key);
+
+  // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  LogicLoop loop(config->name, 1);
+  Handshaker handshaker;
+  Host host(*config, home, *cluster, loop);
+  const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
+                                       [&](Session session) { host.accept(std::move(session)); });
+  KEELHOLD_TRY(listener);
+  loop.run([&] { return host.poll(); });
+  return {};
+}
+
+}  // namespace keelhold

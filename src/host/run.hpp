@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/error.hpp"
+
+namespace keelhold {
+
+// Returns only if the agent cannot start. There is no orderly stop: it may be killed at any time, and its
+// processes die with it.
+Expected<> run_agent(const std::filesystem::path& config_file);
+
+}  // namespace keelhold

@@ -1,0 +1,145 @@
+#include "host/sandbox.hpp"
+
+#include <poll.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "host/system_call_filter.hpp"
+#include "io/cluster_files.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* bubblewrap = "/usr/bin/bwrap";
+constexpr Duration setup_limit = 10s;
+
+// The descriptors after the standard three, by number.
+constexpr const char* program_descriptor = "3";
+constexpr const char* lock_descriptor = "4";
+constexpr const char* filter_descriptor = "5";
+constexpr const char* info_descriptor = "6";
+
+// A file that has no name, so nobody else can change it.
+Expected<Descriptor> private_file(ByteView contents) {
+  Descriptor file(::memfd_create("keelhold", MFD_CLOEXEC));
+  if (!file || ::pwrite(file.get(), contents.data(), contents.size(), 0) != std::ssize(contents)) {
+    return system_failure("cannot make a file in memory");
+  }
+  return file;
+}
+
+std::vector<std::string> bubblewrap_arguments(const Image& image, const Cell& cell) {
+  std::vector<std::string> all{"bwrap"};
+  const auto add = [&](std::initializer_list<std::string> more) { all.insert(all.end(), more); };
+  add({"--unshare-user", "--unshare-pid", "--unshare-ipc", "--unshare-uts", "--unshare-cgroup-try"});
+  add({"--cap-drop", "ALL", "--die-with-parent", "--chdir", "/"});
+  for (const char* path :
+       {"/usr/lib", "/usr/lib64", "/lib", "/lib64", "/etc/ld.so.cache", "/sys/devices/system/cpu"}) {
+    add({"--ro-bind-try", path, path});
+  }
+  for (const char* device : {"/dev/null", "/dev/urandom"}) add({"--dev-bind", device, device});
+  // Under the same names as outside, so that logs, `ps` and profilers make sense.
+  if (!cell.genesis.empty()) add({"--ro-bind", cell.genesis, cell.genesis});
+  if (!cell.disk.empty()) add({"--bind", cell.disk, cell.disk});
+  add({"--perms", "0555", "--ro-bind-data", program_descriptor, image.path, "--remount-ro", "/"});
+  add({"--sync-fd", lock_descriptor, "--seccomp", filter_descriptor, "--info-fd", info_descriptor,
+       image.path});
+  return all;
+}
+
+// Bubblewrap writes {"child-pid": N, ...} as soon as it has made the namespaces, and closes the pipe.
+Expected<ProcessHandle> find_init(const Descriptor& info) {
+  std::string text;
+  std::array<char, 512> buffer{};
+  pollfd readable{info.get(), POLLIN, 0};
+  while (text.find('}') == std::string::npos && ::poll(&readable, 1, setup_limit / 1ms) == 1) {
+    const ssize_t count = ::read(info.get(), buffer.data(), buffer.size());
+    if (count <= 0) break;
+    text.append(buffer.data(), count);
+  }
+  constexpr std::string_view label = "\"child-pid\":";
+  const std::size_t at = text.find(label);
+  if (at == std::string::npos) return failure("{} is missing, or may not make namespaces", bubblewrap);
+  return ProcessHandle::open(std::atoi(text.c_str() + at + label.size()));
+}
+
+Expected<Inmate> start_confined(const Image& image, const std::vector<std::string>& arguments,
+                                const Cell& cell) {
+  const auto program = private_file(image.program);
+  KEELHOLD_TRY(program);
+  const auto filter = private_file({});
+  KEELHOLD_TRY(filter);
+  KEELHOLD_TRY(write_system_call_filter(*filter));
+  ::lseek(filter->get(), 0, SEEK_SET);
+  auto info = Pipe::open();
+  KEELHOLD_TRY(info);
+
+  Launch launch{
+      bubblewrap,
+      bubblewrap_arguments(image, cell),
+      {cell.input, cell.output, STDERR_FILENO, program->get(), cell.lock, filter->get(), info->write.get()}};
+  launch.arguments.insert(launch.arguments.end(), arguments.begin(), arguments.end());
+  auto child = spawn(launch);
+  KEELHOLD_TRY(child);
+  info->write = {};
+  auto init = find_init(info->read);
+  if (init) return Inmate{std::move(*child), std::move(*init)};
+  child->signal(SIGKILL);
+  child->wait(setup_limit);
+  child->reap();
+  return tl::unexpected(init.error());
+}
+
+Expected<Inmate> start_bare(const Image& image, const std::vector<std::string>& arguments, const Cell& cell) {
+  const auto program = private_file(image.program);
+  KEELHOLD_TRY(program);
+  Launch launch{fmt::format("/proc/self/fd/{}", program_descriptor),
+                {image.path},
+                {cell.input, cell.output, STDERR_FILENO, program->get(), cell.lock}};
+  launch.arguments.insert(launch.arguments.end(), arguments.begin(), arguments.end());
+  auto child = spawn(launch);
+  KEELHOLD_TRY(child);
+  return Inmate{std::move(*child), {}};
+}
+
+Expected<> try_sandbox() {
+  auto program = load_file("/bin/true", 16 * mib);
+  KEELHOLD_TRY(program);
+  const auto inmate = start_confined({"/true", {}, std::move(*program)}, {}, {});
+  KEELHOLD_TRY(inmate);
+  if (!inmate->child.wait(setup_limit)) inmate->kill();
+  inmate->child.wait(setup_limit);
+  const int status = inmate->child.reap();
+  inmate->init->wait(setup_limit);
+  inmate->init->reap();
+  if (status != 0) return failure("{} failed: {}", bubblewrap, describe_exit(status));
+  return {};
+}
+
+}  // namespace
+
+void Inmate::kill() const {
+  if (init) init->signal(SIGKILL);
+  child.signal(SIGKILL);
+}
+
+pid_t Inmate::pid() const {
+  if (!init) return child.pid();
+  const std::vector<pid_t> children = children_of(init->pid());
+  return children.empty() ? 0 : children.front();
+}
+
+Sandbox::Sandbox() {
+  if (const Expected<> tried = try_sandbox(); !tried) missing_ = tried.error();
+}
+
+Expected<Inmate> Sandbox::start(const Image& image, const std::vector<std::string>& arguments,
+                                const Cell& cell) const {
+  return missing_ ? start_bare(image, arguments, cell) : start_confined(image, arguments, cell);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+#include <limits>
+
+#include "protocol/genesis.hpp"
+
+namespace keelhold {
+
+// One table of a TOML file. Reading never fails on the spot: the first problem is kept for finish(), which
+// also refuses keys that nobody read, since those are misspelt. A key without a default must be there.
+class ConfigTable {
+ public:
+  static Expected<ConfigTable> load(const std::filesystem::path& file);
+
+  std::string text(std::string_view key);
+  bool flag(std::string_view key, bool otherwise);
+  Duration duration(std::string_view key, Duration otherwise);
+  u64 size(std::string_view key, u64 otherwise);
+  Address address(std::string_view key);
+  std::vector<Address> addresses(std::string_view key);
+  PublicKey public_key(std::string_view key);
+  // Relative to the file's own directory.
+  std::filesystem::path path(std::string_view key);
+  std::vector<ConfigTable> tables(std::string_view key);
+
+  template <class Number>
+  Number number(std::string_view key, std::optional<Number> otherwise = {}) {
+    return static_cast<Number>(bounded_number(key, std::numeric_limits<Number>::max(), otherwise));
+  }
+
+  void reject(std::string_view key, std::string_view why);
+  Expected<> finish();
+
+ private:
+  struct Document;
+  struct Table;
+
+  ConfigTable(std::shared_ptr<Document> document, Table& table)
+      : document_(std::move(document)), table_(&table) {}
+
+  u64 bounded_number(std::string_view key, u64 most, std::optional<u64> otherwise);
+  template <class Value>
+  Value accept(std::string_view key, Expected<Value> parsed);
+
+  std::shared_ptr<Document> document_;
+  Table* table_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,67 @@
+#include "warden/shell/config.hpp"
+
+#include "io/config_file.hpp"
+#include "io/units.hpp"
+
+namespace keelhold {
+
+PoolHost pool_host(std::string name, Role role, const Address& agent, Bay bays) {
+  const Address peers{agent.ip, static_cast<u16>(agent.port + 1)};
+  const Address door{agent.ip, static_cast<u16>(peers.port + bays)};
+  return {std::move(name), role, {peers, role == Role::replica ? door : Address{}}, bays};
+}
+
+Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
+  auto table = ConfigTable::load(file);
+  KEELHOLD_TRY(table);
+  WardenConfig config{table->path("genesis"), table->address("listen"), table->public_key("console_key")};
+  WardenSettings& settings = config.settings;
+  settings.seat = table->number<Seat>("seat");
+  settings.period = table->duration("rebuild_period", settings.period);
+  settings.origin = Time(std::chrono::seconds(table->number<u32>("schedule_origin")));
+  settings.kill_first = table->flag("kill_first", false);
+  settings.shard_segments = table->number<u32>("shard_segments");
+  settings.copy_bytes_per_second = table->size("copy_rate", 0);
+  for (ConfigTable& host : table->tables("host")) {
+    const std::string role = host.text("role");
+    if (role != "replica" && role != "vault") host.reject("role", R"(must be "replica" or "vault")");
+    config.agents.push_back({host.address("agent"), host.public_key("key")});
+    settings.hosts.push_back(pool_host(host.text("name"), role == "vault" ? Role::vault : Role::replica,
+                                       config.agents.back().address, host.number<Bay>("bays", 1)));
+  }
+  KEELHOLD_TRY(table->finish());
+  return config;
+}
+
+std::string to_toml(const WardenConfig& config) {
+  const WardenSettings& settings = config.settings;
+  std::string text = fmt::format(
+      R"(# keelhold warden --config FILE. The warden's key and its state are beside this file.
+seat = {}
+genesis = "{}"
+listen = "{}"
+console_key = "{}"  # may ask for the status, or a rebuild
+
+# The same for every warden of the cluster. Turns are counted from the origin, in Unix time.
+rebuild_period = "{}"
+schedule_origin = {}
+
+kill_first = {}
+shard_segments = {}  # cannot be changed
+copy_rate = {}  # bytes a second for each shard; 0 is no limit
+
+# Add hosts at the end. Never remove or reorder them.
+)",
+      settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console),
+      format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.kill_first,
+      settings.shard_segments, settings.copy_bytes_per_second);
+  for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
+    const PoolHost& host = settings.hosts[index];
+    text += fmt::format("\n[[host]]\nname = \"{}\"\nrole = \"{}\"\nagent = \"{}\"\nkey = \"{}\"\nbays = {}\n",
+                        host.name, host.role == Role::vault ? "vault" : "replica",
+                        to_string(config.agents[index].address), to_hex(config.agents[index].key), host.bays);
+  }
+  return text;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+
+#include "warden/settings.hpp"
+
+namespace keelhold {
+
+struct AgentContact {
+  Address address;
+  PublicKey key{};
+};
+
+// A warden's configuration file. Its key and its state are in the same directory.
+struct WardenConfig {
+  std::filesystem::path genesis;
+  Address listen;       // for `status` and `rebuild`
+  PublicKey console{};  // the key that may ask for those
+  WardenSettings settings;
+  std::vector<AgentContact> agents;  // one for each of the settings' hosts
+};
+
+Expected<WardenConfig> load_warden_config(const std::filesystem::path& file);
+std::string to_toml(const WardenConfig& config);
+
+// A host is named by its agent's address. What the agent starts listens on the ports after it.
+PoolHost pool_host(std::string name, Role role, const Address& agent, Bay bays);
+
+}  // namespace keelhold

@@ -1,0 +1,69 @@
+#include "warden/shell/console.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t most_callers = 64;
+constexpr Duration redial_beat = 25ms;
+constexpr FrameLimits warden_limits{.frame_bytes = 1 * kib, .send_queue_bytes = 4 * mib};
+constexpr FrameLimits caller_limits{.frame_bytes = 4 * mib, .send_queue_bytes = 1 * kib};
+
+}  // namespace
+
+std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenContact>& wardens,
+                                                     const SigningKey& console_key, const ToWarden& question,
+                                                     Duration limit) {
+  using WardenLink = Link<WardenStatus, ToWarden>;
+  EventLoop loop;
+  Handshaker handshaker;
+  std::vector<std::optional<WardenStatus>> answers(wardens.size());
+  std::vector<std::optional<WardenLink>> links(wardens.size());
+  const auto dial = [&](std::size_t index) {
+    links[index].emplace(
+        loop, handshaker, wardens[index].address, console_key, caller_limits,
+        WardenLink::Handlers{[&, index](const PublicKey& key) {
+                               if (key == wardens[index].key) return void(links[index]->send(question));
+                               links[index].reset();
+                             },
+                             [&, index](WardenStatus status) { answers[index] = std::move(status); },
+                             [&, index](const Error& /*reason*/) { links[index].reset(); }});
+  };
+  const Time deadline = loop.now() + limit;
+  Time next_dial{};
+  loop.run([&] {
+    const auto is_answered = [](const auto& answer) { return answer.has_value(); };
+    if (loop.now() >= deadline || std::ranges::all_of(answers, is_answered)) loop.stop();
+    if (loop.now() < next_dial) return next_dial;
+    for (std::size_t index = 0; index < wardens.size(); ++index) {
+      if (!answers[index] && !links[index]) dial(index);
+    }
+    return next_dial = loop.now() + redial_beat;
+  });
+  return answers;
+}
+
+void ConsoleServer::accept(Session session) {
+  if (session.peer_key != console_key_) return;
+  if (callers_.size() >= most_callers) callers_.erase(callers_.begin());
+  const u64 id = ++last_caller_;
+  using CallerLink = Link<ToWarden, WardenStatus>;
+  callers_[id].link = std::make_unique<CallerLink>(
+      loop_, std::move(session), warden_limits,
+      CallerLink::Handlers{.on_message =
+                               [this, id](ToWarden question) {
+                                 if (std::holds_alternative<AskRebuild>(question)) warden_.rebuild_now();
+                                 callers_.at(id).question = question;
+                               },
+                           .on_down = [this, id](const Error& /*reason*/) { callers_.erase(id); }});
+}
+
+void ConsoleServer::answer() {
+  for (auto& [id, caller] : callers_) {
+    if (!caller.question) continue;
+    if (std::holds_alternative<AskRebuild>(*caller.question) && !warden_.is_saved()) continue;
+    caller.link->send(warden_.status());
+    caller.question.reset();
+  }
+}
+
+}  // namespace keelhold

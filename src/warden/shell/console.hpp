@@ -1,0 +1,50 @@
+#pragma once
+
+// Between operators' tools and a warden. Both questions are answered with the warden's status.
+
+#include <map>
+
+#include "io/link.hpp"
+#include "warden/warden.hpp"
+
+namespace keelhold {
+
+struct AskStatus {};
+struct AskRebuild {};  // answered once the warden has saved it
+
+using ToWarden = std::variant<AskStatus, AskRebuild>;
+
+struct WardenContact {
+  Address address;
+  PublicKey key{};
+};
+
+// Asks all at once, dialling again until `limit`. Nothing for a warden that has not answered by then.
+std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenContact>& wardens,
+                                                     const SigningKey& console_key, const ToWarden& question,
+                                                     Duration limit);
+
+// A warden's end.
+class ConsoleServer {
+ public:
+  ConsoleServer(EventLoop& loop, Warden& warden, const PublicKey& console_key)
+      : loop_(loop), warden_(warden), console_key_(console_key) {}
+
+  void accept(Session session);
+  // After each of the warden's polls.
+  void answer();
+
+ private:
+  struct Caller {
+    std::unique_ptr<Link<ToWarden, WardenStatus>> link;
+    std::optional<ToWarden> question;
+  };
+
+  EventLoop& loop_;
+  Warden& warden_;
+  PublicKey console_key_;
+  std::map<u64, Caller> callers_;
+  u64 last_caller_ = 0;
+};
+
+}  // namespace keelhold

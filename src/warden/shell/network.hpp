@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "io/door_connection.hpp"
+#include "warden/shell/config.hpp"
+#include "warden/warden.hpp"
+
+namespace keelhold {
+
+// A warden's connections: one kept up to each of its agents, and one to each door that it has a use for.
+class WardenNetwork final : public WardenLinks {
+ public:
+  WardenNetwork(EventLoop& loop, Handshaker& handshaker, const SigningKey& key,
+                std::vector<AgentContact> agents);
+
+  // Before the first poll.
+  void deliver_to(Warden& warden) { warden_ = &warden; }
+
+  void send_to_agent(HostId host, const ToAgent& message) override;
+  void send_to_door(const Address& door, const ToDoor& message) override;
+
+  // Dials agents, and hangs up where the other end has fallen silent.
+  Time poll();
+
+ private:
+  using AgentLink = Link<AgentReport, ToAgent>;
+
+  struct AgentLine {
+    std::unique_ptr<AgentLink> link;
+    Time heard;
+  };
+
+  struct DoorLine {
+    std::unique_ptr<DoorConnection> link;
+    Time heard;
+    std::optional<ToDoor> waiting;  // the last that was sent while dialling
+  };
+
+  void dial_agent(HostId host);
+  void dial_door(const Address& door);
+
+  EventLoop& loop_;
+  Handshaker& handshaker_;
+  const SigningKey& key_;
+  std::vector<AgentContact> contacts_;
+  Warden* warden_ = nullptr;
+  std::vector<AgentLine> agents_;
+  std::map<Address, DoorLine> doors_;
+  Time next_round_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,45 @@
+#include "warden/shell/run.hpp"
+
+#include "io/cluster_files.hpp"
+#include "io/disk_files.hpp"
+#include "io/logic_loop.hpp"
+#include "io/process_lock.hpp"
+#include "warden/shell/console.hpp"
+#include "warden/shell/network.hpp"
+
+namespace keelhold {
+
+Expected<> run_warden(const std::filesystem::path& config_file) {
+  const auto config = load_warden_config(config_file);
+  KEELHOLD_TRY(config);
+  const std::filesystem::path home = std::filesystem::absolute(config_file).parent_path();
+  const auto lock = take_process_lock(home / "lock");
+  KEELHOLD_TRY(lock);
+  const auto cluster = load_cluster(config->genesis);
+  KEELHOLD_TRY(cluster);
+  const auto key = load_key(home / "key");
+  KEELHOLD_TRY(key);
+  const auto files = open_disk_files(home);
+  KEELHOLD_TRY(files);
+
+  LogicLoop loop(fmt::format("warden-{}", config->settings.seat), 1);
+  Handshaker handshaker;
+  WardenNetwork network(loop, handshaker, *key, config->agents);
+  const auto warden = Warden::open(*cluster, config->settings, *key, loop, **files, network);
+  KEELHOLD_TRY(warden);
+  network.deliver_to(**warden);
+  ConsoleServer console(loop, **warden, config->console);
+  const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
+                                       [&](Session session) { console.accept(std::move(session)); });
+  KEELHOLD_TRY(listener);
+
+  loop.info("keeping seat {}", config->settings.seat);
+  loop.run([&] {
+    const Time wake = std::min((*warden)->poll(), network.poll());
+    console.answer();
+    return wake;
+  });
+  return {};
+}
+
+}  // namespace keelhold
