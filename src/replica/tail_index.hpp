@@ -19,7 +19,7 @@ class TailIndex {
   std::optional<Position> find(const Journal& journal, GatewayId gateway, TransferId id) const;
 
  private:
-  static constexpr u64 entries_per_step = 256;
+  static constexpr u64 entries_per_step = 64;
   static constexpr u32 none = ~u32{0};
 
   std::size_t bucket(GatewayId gateway, TransferId id) const;
