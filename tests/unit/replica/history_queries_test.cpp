@@ -37,6 +37,19 @@ TEST_F(Queries, ASegmentIsServedFromTheMomentItIsSealed) {
   EXPECT_TRUE(replica_disks[0].names().empty());
 }
 
+TEST_F(Queries, AnAuditorsRunIsProvedAndEndsAtTheSizeThatItNames) {
+  settle(7 * segment_entries + 5);
+  for (const u64 size : {segment_entries + 3, 6 * segment_entries, entries.size() - 1}) {
+    for (Position start = 0; start < size; ++start) {
+      const auto run = ask<JournalRun>(0, ReadJournal{1, start, 100, size});
+      expect_proved({start, entries[start], run.path}, start, size);
+      EXPECT_EQ(run.entries.size() / JournalEntry::encoded_bytes,
+                std::min(size - start, segment_entries - start % segment_entries));
+    }
+    EXPECT_TRUE(ask<JournalRun>(0, ReadJournal{1, size, 100, size}).entries.empty());
+  }
+}
+
 TEST_F(Queries, AWalkSurvivesSealsWhileItRuns) {
   settle(40 * segment_entries + 9);
   const u64 journal_size = entries.size();
@@ -110,6 +123,43 @@ TEST_F(Queries, AVaultCannotSkipAnEntryOfAStatement) {
   };
   expect_statement(0, 1, entries.size());
   EXPECT_EQ(skipped, 1U);
+}
+
+TEST_F(Queries, ASeatThatGarblesEverythingHarmsNobody) {
+  u64 garbled = 0;
+  const auto garble = [&](HistoryMessage& message) {
+    fakes::Random& random = scheduler.random();
+    Bytes bytes = encode(message);
+    const u64 at = random.below(random.percent(70) ? std::min<u64>(bytes.size(), 40) : bytes.size());
+    const u8 filler = random.one_of<u8>({0, 1, 3, 255});
+    std::fill_n(&bytes[at], std::min(random.between(1, 8), bytes.size() - at), filler);
+    if (auto changed = decode<HistoryMessage>(bytes); changed && random.percent(50)) {
+      message = std::move(*changed);
+      ++garbled;
+    }
+    return Duration{};
+  };
+  start_vaults();
+  for (int round = 0; round < 20; ++round) {
+    replace_replica(0);
+    replace_replica(1);
+    destroy_vault(0);
+    start_vault(0);
+    replicas[0]->tamper = vaults[0]->tamper = garble;
+    grow_to(entries.size() + 50);
+    scheduler.run_for(3s);
+    expect_all_answers(1);
+    for (AccountId account = 0; account < 16; ++account) {
+      const std::vector<Position> own = statement_of(account, entries.size());
+      if (own.empty()) continue;
+      std::size_t rank = 0;
+      for (const ProvenEntry& proven : found(WalkAccount{1, 0, account, own[0], 100, entries.size()})) {
+        expect_proved(proven, own.at(rank++), entries.size());
+      }
+    }
+    for (Seat seat = 1; seat < seats; ++seat) expect_whole(vault_disks[seat], {0, sealed()});
+  }
+  EXPECT_GT(garbled, 500U);
 }
 
 TEST_F(Queries, ASilentVaultCostsOneShortWait) {
