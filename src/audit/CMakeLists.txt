@@ -1,1 +1,1 @@
-keelhold_layer(audit USES keelhold_protocol)
+keelhold_layer(audit USES keelhold_client)

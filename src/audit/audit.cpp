@@ -46,7 +46,7 @@ class Auditor {
     KEELHOLD_TRY(header);
     header_ = *header;
     if (header_.journal_size > replay_.position()) {
-      KEELHOLD_TRY(source_.read_journal(slice_roots_.size() * slice_entries_, header_.journal_size,
+      KEELHOLD_TRY(source_.read_journal(slice_roots_.size() * slice_entries_, header_,
                                         [this](const HashedSlice& slice) { return replay(slice); }));
     }
     KEELHOLD_TRY(compare_due_reads());
@@ -64,19 +64,15 @@ class Auditor {
   }
 
   Expected<> replay(const HashedSlice& slice) {
-    const Position start = slice_roots_.size() * slice_entries_;
-    const u64 count = std::min<u64>(slice.entries.size() / entry_bytes, header_.journal_size - start);
-    const ByteView wanted = ByteView(slice.entries).first(count * entry_bytes);
-    if (wanted.size() < open_slice_.size() ||
-        !std::ranges::equal(open_slice_, wanted.first(open_slice_.size()))) {
-      return failure("the journal from position {} on has been rewritten", start);
+    if (std::ranges::mismatch(open_slice_, slice.entries).in1 != open_slice_.end()) {
+      return failure("the journal has been rewritten before position {}", replay_.position());
     }
-    KEELHOLD_TRY(replay_entries(wanted.subspan(open_slice_.size())));
-    if (count == slice_entries_) {
+    KEELHOLD_TRY(replay_entries(ByteView(slice.entries).subspan(open_slice_.size())));
+    if (slice.entries.size() == slice_entries_ * entry_bytes) {
       slice_roots_.append(slice.root);
       open_slice_.clear();
     } else {
-      open_slice_.assign(wanted.begin(), wanted.end());
+      open_slice_ = slice.entries;
     }
     return {};
   }
@@ -159,19 +155,6 @@ class Auditor {
 };
 
 }  // namespace
-
-u64 slice_entries(const Cluster& cluster) {
-  return std::min(cluster.segment_entries(), limits::entries_per_slice);
-}
-
-Digest root_of_run(ByteView entries) {
-  static constexpr std::array<u8, 1> separator{0};
-  MerkleTree tree;
-  for (std::size_t offset = 0; offset + entry_bytes <= entries.size(); offset += entry_bytes) {
-    tree.append(sha256({bytes_of(JournalEntry::domain), separator, entries.subspan(offset, entry_bytes)}));
-  }
-  return tree.root();
-}
 
 Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const EntryObserver& observer) {
   return Auditor(cluster, source, observer).run();

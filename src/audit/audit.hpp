@@ -5,20 +5,9 @@
 #include <functional>
 
 #include "audit/replay.hpp"
+#include "audit/slices.hpp"
 
 namespace keelhold {
-
-// The journal travels in aligned slices of this many entries, each a whole subtree of its Merkle tree.
-u64 slice_entries(const Cluster& cluster);
-
-// A slice, or as much of the last one as there is so far.
-struct HashedSlice {
-  Bytes entries;  // their encodings, back to back
-  Digest root{};  // root_of_run(entries), worked out by the auditor's own process
-};
-
-// Of the Merkle tree over whole entries' encodings.
-Digest root_of_run(ByteView entries);
 
 // What an audit asks of the cluster. Calls block, and return only what f + 1 seats attest.
 class AuditSource {
@@ -30,8 +19,8 @@ class AuditSource {
   // No older than any result that read_accounts() has returned.
   virtual Expected<BlockHeader> newest_header() = 0;
 
-  // In order, the slices from the one that starts at `start` to the one that holds the entry before `end`.
-  virtual Expected<> read_journal(Position start, Position end, const TakeSlice& take) = 0;
+  // The slices of the journal as it was at `header`, in order, from the one that starts at `start`.
+  virtual Expected<> read_journal(Position start, const BlockHeader& header, const TakeSlice& take) = 0;
 
   struct Reads {
     GatewayId gateway = 0;

@@ -37,12 +37,13 @@ struct BusyCluster final : AuditSource {
                        .journal_root = attests_changes ? tree.root() : ledger.journal().root()};
   }
 
-  Expected<> read_journal(Position start, Position end, const TakeSlice& take) override {
+  Expected<> read_journal(Position start, const BlockHeader& header, const TakeSlice& take) override {
+    const Position end = header.journal_size;
     work(2);
     const u64 width = slice_entries(world.cluster());
     for (; start < end; start += width) {
       HashedSlice slice;
-      for (Position position = start; position < std::min<u64>(start + width, journal.size()); ++position) {
+      for (Position position = start; position < std::min<u64>(start + width, end); ++position) {
         append_encoded(slice.entries, journal[position]);
       }
       slice.root = root_of_run(slice.entries);

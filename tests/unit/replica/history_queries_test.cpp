@@ -28,6 +28,19 @@ TEST_F(Queries, EveryEntryIsProvedAgainstEveryEarlierSizeOfTheJournal) {
   }
 }
 
+TEST_F(Queries, EveryRunIsCutAndProvedAtEveryEarlierSizeOfTheJournal) {
+  settle(4 * segment_entries + 5);
+  for (u64 journal_size = 1; journal_size <= entries.size(); ++journal_size) {
+    for (Position start = 0; start < journal_size; start += segment_entries) {
+      const auto run = ask<JournalRun>(0, ReadJournal{1, start, 1000, journal_size});
+      EXPECT_EQ(run.entries.size() / JournalEntry::encoded_bytes,
+                std::min(segment_entries, journal_size - start));
+      expect_proved({start, entries[start], run.path}, start, journal_size);
+    }
+    EXPECT_TRUE(ask<JournalRun>(0, ReadJournal{1, journal_size, 1, journal_size}).entries.empty());
+  }
+}
+
 TEST_F(Queries, ASegmentIsServedFromTheMomentItIsSealed) {
   replicas[0]->runtime.options().shortest_job = replicas[0]->runtime.options().longest_job = 60s;
   grow_to(segment_entries + 3);

@@ -1,0 +1,116 @@
+#include "audit/door_source.hpp"
+
+#include "io/random.hpp"
+
+namespace keelhold {
+
+DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key)
+    : key(own_key),
+      sockets(source.loop_, source.handshaker_, key),
+      courier(source.trust_, source.loop_, sockets, key.public_key()) {
+  sockets.attach(courier);
+}
+
+DoorSource::DoorSource(const Cluster& cluster, const SigningKey& operator_key,
+                       std::vector<KeySeed> gateway_seeds, Duration patience)
+    : cluster_(cluster),
+      gateway_seeds_(std::move(gateway_seeds)),
+      patience_(patience),
+      trust_(cluster),
+      operator_(*this, operator_key) {}
+
+Expected<BlockHeader> DoorSource::newest_header() {
+  bool answered = false;
+  operator_.courier.fetch_header([&](const AttestedHeader& attested) {
+    note(attested.header);
+    answered = true;
+  });
+  if (!run_until([&] { return answered; })) {
+    return failure("could not get an attested header: {}", operator_.courier.trouble());
+  }
+  return newest_;
+}
+
+Expected<> DoorSource::read_journal(Position start, const BlockHeader& header, const TakeSlice& take) {
+  const u64 width = slice_entries(cluster_);
+  std::map<Position, HashedSlice> arrived;
+  Position unasked = start;
+  for (Position next = start; next < header.journal_size; next += width) {
+    for (; unasked < std::min(header.journal_size, next + slices_ahead * width); unasked += width) {
+      operator_.courier.ask(slice_query(cluster_, header, unasked, [&arrived, unasked](HashedSlice slice) {
+        arrived.emplace(unasked, std::move(slice));
+      }));
+    }
+    if (!run_until([&] { return arrived.contains(next); })) {
+      return failure("no door could prove the journal's entries from position {} on", next);
+    }
+    KEELHOLD_TRY(take(arrived.extract(next).mapped()));
+  }
+  return {};
+}
+
+Expected<std::vector<OperationResult>> DoorSource::read_accounts(const std::vector<Reads>& orders) {
+  std::vector<OperationResult> results;
+  for (std::span<const Reads> rest = orders; !rest.empty();) {
+    if (readers_.size() >= most_readers) readers_.clear();
+    const std::size_t count = std::min(rest.size(), orders_at_once);
+    KEELHOLD_TRY(read_together(rest.first(count), results));
+    rest = rest.subspan(count);
+  }
+  return results;
+}
+
+std::optional<PublicKey> DoorSource::key_of(GatewayId gateway) {
+  if (gateway >= gateway_seeds_.size()) return std::nullopt;
+  return SigningKey(gateway_seeds_[gateway]).public_key();
+}
+
+Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<OperationResult>& results) {
+  std::vector<std::optional<Result>> answers(orders.size());
+  for (std::size_t index = 0; index < orders.size(); ++index) {
+    Caller& caller = reader(orders[index].gateway);
+    GatewayOrder order{
+        .gateway = orders[index].gateway, .key = caller.key.public_key(), .nonce = random_bytes<Nonce>()};
+    for (const AccountId account : orders[index].accounts)
+      order.operations.emplace_back(ReadAccount{account});
+    const Signature signature = cluster_.sign(caller.key, digest_of(order));
+    caller.courier.submit(GatewayRequest{std::move(order), signature}, [&, index](const Answer& answer) {
+      note(answer.attested->header);
+      answers[index] = answer.result;
+    });
+  }
+  for (std::size_t index = 0; index < orders.size(); ++index) {
+    const GatewayId gateway = orders[index].gateway;
+    if (!run_until([&] { return answers[index].has_value(); })) {
+      return failure("could not read balances as gateway {}: {}", gateway, reader(gateway).courier.trouble());
+    }
+    const std::vector<OperationResult>& reads = answers[index]->operations;
+    if (reads.front().outcome == Outcome::not_admitted) {
+      return failure("could not read balances as gateway {}: its key is not admitted", gateway);
+    }
+    results.insert(results.end(), reads.begin(), reads.end());
+  }
+  return {};
+}
+
+DoorSource::Caller& DoorSource::reader(GatewayId gateway) {
+  if (const auto found = readers_.find(gateway); found != readers_.end()) return found->second;
+  return readers_.try_emplace(gateway, *this, SigningKey(gateway_seeds_.at(gateway))).first->second;
+}
+
+void DoorSource::note(const BlockHeader& header) {
+  if (header.height >= newest_.height) newest_ = header;
+}
+
+bool DoorSource::run_until(const std::function<bool()>& is_done) {
+  const Time deadline = loop_.now() + patience_;
+  loop_.run([&] {
+    Time wake = std::min(deadline, operator_.courier.poll());
+    for (auto& [gateway, caller] : readers_) wake = std::min(wake, caller.courier.poll());
+    if (is_done() || loop_.now() >= deadline) loop_.stop();
+    return wake;
+  });
+  return is_done();
+}
+
+}  // namespace keelhold

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "audit/audit.hpp"
+#include "client/core/courier.hpp"
+#include "client/door_sockets.hpp"
+#include "io/logic_loop.hpp"
+
+namespace keelhold {
+
+// A running cluster, reached through its doors. After a failure it is of no further use.
+class DoorSource final : public AuditSource {
+ public:
+  // Gateway g has gateway_seeds[g]. A call fails once nothing has arrived for `patience`.
+  DoorSource(const Cluster& cluster, const SigningKey& operator_key, std::vector<KeySeed> gateway_seeds,
+             Duration patience);
+
+  Expected<BlockHeader> newest_header() override;
+  Expected<> read_journal(Position start, const BlockHeader& header, const TakeSlice& take) override;
+  Expected<std::vector<OperationResult>> read_accounts(const std::vector<Reads>& orders) override;
+  std::optional<PublicKey> key_of(GatewayId gateway) override;
+
+ private:
+  static constexpr u64 slices_ahead = 8;
+  // Few enough to leave the lanes to the payments.
+  static constexpr std::size_t orders_at_once = 4;
+  static constexpr std::size_t most_readers = 256;
+
+  // One key's connections.
+  struct Caller {
+    Caller(DoorSource& source, const SigningKey& own_key);
+
+    SigningKey key;
+    DoorSockets sockets;
+    Courier courier;
+  };
+
+  Expected<> read_together(std::span<const Reads> orders, std::vector<OperationResult>& results);
+  Caller& reader(GatewayId gateway);
+  void note(const BlockHeader& header);
+  // False if patience ran out first.
+  bool run_until(const std::function<bool()>& is_done);
+
+  const Cluster& cluster_;
+  std::vector<KeySeed> gateway_seeds_;
+  Duration patience_;
+  LogicLoop loop_{"audit"};
+  Handshaker handshaker_;
+  Trust trust_;
+  Caller operator_;
+  std::map<GatewayId, Caller> readers_;
+  BlockHeader newest_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,50 @@
+#include "audit/slices.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t entry_bytes = JournalEntry::encoded_bytes;
+
+}  // namespace
+
+u64 slice_entries(const Cluster& cluster) {
+  return std::min(cluster.segment_entries(), limits::entries_per_slice);
+}
+
+Digest root_of_run(ByteView entries) {
+  static constexpr std::array<u8, 1> separator{0};
+  MerkleTree tree;
+  tree.reserve(entries.size() / entry_bytes);
+  for (std::size_t offset = 0; offset + entry_bytes <= entries.size(); offset += entry_bytes) {
+    tree.append(sha256({bytes_of(JournalEntry::domain), separator, entries.subspan(offset, entry_bytes)}));
+  }
+  return tree.root();
+}
+
+Query slice_query(const Cluster& cluster, const BlockHeader& header, Position start,
+                  std::function<void(HashedSlice)> done) {
+  const u64 width = slice_entries(cluster);
+  KEELHOLD_ASSERT(start % width == 0 && start < header.journal_size);
+  const u64 count = std::min(width, header.journal_size - start);
+  const u64 slices = (header.journal_size - 1) / width + 1;
+  auto examine = [=, journal_root = header.journal_root, done = std::move(done)](const FromDoor& reply) {
+    const auto* run = std::get_if<JournalRun>(&reply);
+    if (run != nullptr && run->entries.empty()) return Query::Finding::not_here;
+    // The path is the first entry's, so it starts with this many siblings inside the slice.
+    const auto inside = static_cast<std::ptrdiff_t>(std::bit_width(count - 1));
+    if (run == nullptr || run->entries.size() != count * entry_bytes || std::ssize(run->path) < inside) {
+      return Query::Finding::lie;
+    }
+    const Digest root = root_of_run(run->entries);
+    const MerklePath above(run->path.begin() + inside, run->path.end());
+    if (merkle_root_from(root, start / width, slices, above) != journal_root) return Query::Finding::lie;
+    done({run->entries, root});
+    return Query::Finding::answered;
+  };
+  return {ReadJournal{.start = start, .count = static_cast<u32>(count), .journal_size = header.journal_size},
+          std::move(examine), [] { return true; }};
+}
+
+}  // namespace keelhold

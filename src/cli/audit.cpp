@@ -1,0 +1,113 @@
+#include <fmt/compile.h>
+
+#include <fstream>
+
+#include "audit/door_source.hpp"
+#include "cli/command.hpp"
+#include "cli/operator_keys.hpp"
+#include "io/cluster_files.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path directory;
+  std::filesystem::path export_file;
+  std::vector<std::filesystem::path> key_files;
+  u32 timeout_s = 60;
+};
+
+// A row for each transfer's verdict. If the audit fails, the file ends before the entry that is wrong.
+class Export {
+ public:
+  explicit Export(const std::filesystem::path& path) : path_(path), file_(path, std::ios::binary) {}
+
+  void add(Position position, const JournalEntry& entry) {
+    if (entry.kind != EntryKind::transfer) return;
+    std::array<char, 160> row;  // six numbers of at most 20 digits, and an outcome
+    const char* end =
+        fmt::format_to(row.data(), FMT_COMPILE("{},{},{},{},{},{},{}\n"), position, entry.gateway, entry.id,
+                       entry.debit, entry.credit, entry.amount, to_string(entry.outcome));
+    file_.write(row.data(), end - row.data());
+  }
+
+  Expected<> flush() {
+    if (!file_.flush()) return failure("cannot write {}", path_.string());
+    return {};
+  }
+
+ private:
+  std::filesystem::path path_;
+  std::ofstream file_;
+};
+
+Expected<std::vector<KeySeed>> load_gateway_seeds(const std::filesystem::path& directory) {
+  const std::filesystem::path file = directory / "keys" / "gateways";
+  if (!std::filesystem::exists(file)) return {};
+  return load_key_seeds(file);
+}
+
+void print(const AuditReport& report, Output& output) {
+  const BlockHeader& header = report.header;
+  const ReplayTotals& totals = report.totals;
+  output.json = {{"ok", true},
+                 {"height", header.height.value},
+                 {"entries", header.journal_size},
+                 {"journal_root", to_hex(header.journal_root)},
+                 {"settled", totals.settled},
+                 {"declined", totals.declined},
+                 {"void_runs", totals.void_runs},
+                 {"operator_orders", totals.operator_orders},
+                 {"money", report.money},
+                 {"funded", totals.funded},
+                 {"accounts", report.accounts},
+                 {"accounts_compared", report.accounts_compared}};
+  output.say("The audit is clean.");
+  output.say("  journal   {} entries hash to the root attested at height {}: {}", header.journal_size,
+             header.height, to_hex(header.journal_root));
+  output.say("  verdicts  {} settled and {} declined, each as the rules say", totals.settled,
+             totals.declined);
+  output.say("  money     {} in all: the opening balances, and {} that operators funded", report.money,
+             totals.funded);
+  output.say("  balances  {} of {} accounts were read, and equal the replay", report.accounts_compared,
+             report.accounts);
+}
+
+Expected<> run_audit(const Options& options, Output& output) {
+  output.json["ok"] = false;
+  const auto cluster = load_cluster(options.directory / "genesis");
+  KEELHOLD_TRY(cluster);
+  const auto keys = load_operator_keys(*cluster, options.directory, options.key_files, 1);
+  KEELHOLD_TRY(keys);
+  auto seeds = load_gateway_seeds(options.directory);
+  KEELHOLD_TRY(seeds);
+  std::optional<Export> rows;
+  EntryObserver observer;
+  if (!options.export_file.empty()) {
+    KEELHOLD_TRY(rows.emplace(options.export_file).flush());
+    observer = [&](Position position, const JournalEntry& entry) { rows->add(position, entry); };
+  }
+  DoorSource source(*cluster, keys->begin()->second, std::move(*seeds),
+                    std::chrono::seconds(options.timeout_s));
+  const auto report = audit(*cluster, source, observer);
+  KEELHOLD_TRY(report);
+  if (rows) KEELHOLD_TRY(rows->flush());
+  print(*report, output);
+  return {};
+}
+
+}  // namespace
+
+Action audit_command(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  command.add_option("--export", options->export_file,
+                     "Write every verdict here, as position,gateway,id,debit,credit,amount,outcome");
+  command.add_option("--key", options->key_files,
+                     "An operator's key file, instead of those in the directory");
+  command.add_option("--timeout", options->timeout_s, "Give up after this many seconds without an answer")
+      ->capture_default_str();
+  return [options](Output& output) { return run_audit(*options, output); };
+}
+
+}  // namespace keelhold::cli

@@ -1,0 +1,97 @@
+#include "cli/operator_desk.hpp"
+
+#include "audit/slices.hpp"
+#include "base/overloaded.hpp"
+#include "io/random.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+bool records(const JournalEntry& entry, const OperatorAction& action) {
+  return std::visit(
+      Overloaded{[&](const OpenAccounts& open) {
+                   return entry.kind == EntryKind::opening && entry.debit == open.institution &&
+                          entry.amount == open.count;
+                 },
+                 [&](const FundAccount& fund) {
+                   return entry.kind == EntryKind::funding && entry.credit == fund.account &&
+                          entry.amount == fund.amount && entry.reference == fund.reference;
+                 },
+                 [&](const AdmitGateway& admit) {
+                   return entry.kind == EntryKind::admission && entry.gateway == admit.gateway &&
+                          entry.debit == admit.institution &&
+                          std::equal(entry.reference.begin(), entry.reference.end(), admit.key.begin());
+                 },
+                 [&](const RevokeGateway& revoke) {
+                   return entry.kind == EntryKind::revocation && entry.gateway == revoke.gateway;
+                 }},
+      action);
+}
+
+}  // namespace
+
+OperatorDesk::OperatorDesk(const Cluster& cluster, OperatorKeys keys, Duration patience)
+    : cluster_(cluster),
+      keys_(std::move(keys)),
+      patience_(patience),
+      client_(cluster, keys_.begin()->second),
+      courier_(client_.trust(), client_.loop(), client_.links(), keys_.begin()->second.public_key()) {}
+
+// Serial 0 is never due, so this order only asks. Its reference keeps an old answer from passing for a new
+// one.
+Expected<u64> OperatorDesk::next_serial() {
+  const auto answer = submit({.serial = 0, .action = FundAccount{.reference = random_bytes<Reference>()}});
+  KEELHOLD_TRY(answer);
+  return answer->result.operations.front().value;
+}
+
+Expected<OperationResult> OperatorDesk::execute(const OperatorOrder& order) {
+  const auto answer = submit(order);
+  KEELHOLD_TRY(answer);
+  const OperationResult& result = answer->result.operations.front();
+  if (result.outcome != Outcome::decided_earlier) return result;
+  const auto found = find_entry(order.serial, answer->attested->header);
+  KEELHOLD_TRY(found);
+  const auto& [position, entry] = *found;
+  if (!records(entry, order.action)) return result;
+  return OperationResult{entry.outcome, position, entry.kind == EntryKind::opening ? entry.credit : 0};
+}
+
+Expected<Answer> OperatorDesk::submit(const OperatorOrder& order) {
+  OperatorRequest request{order};
+  for (const auto& [index, key] : keys_) {
+    request.signatures.push_back({index, cluster_.sign(key, digest_of(order))});
+  }
+  std::optional<Answer> answer;
+  courier_.submit(std::move(request), [&](const Answer& attested) { answer = attested; });
+  KEELHOLD_TRY(wait_for([&] { return answer.has_value(); }));
+  return *answer;
+}
+
+// Backwards, since an order that is sent twice is nearly always a recent one.
+Expected<OperatorDesk::Found> OperatorDesk::find_entry(u64 serial, const BlockHeader& header) {
+  const u64 width = slice_entries(cluster_);
+  for (Position end = header.journal_size; end > 0;) {
+    const Position start = (end - 1) / width * width;
+    std::optional<HashedSlice> slice;
+    courier_.ask(
+        slice_query(cluster_, header, start, [&](HashedSlice proved) { slice = std::move(proved); }));
+    KEELHOLD_TRY(wait_for([&] { return slice.has_value(); }));
+    codec::Reader reader(slice->entries);
+    for (Found found{start}; reader.read(found.entry); ++found.position) {
+      const bool is_gateways =
+          found.entry.kind == EntryKind::transfer || found.entry.kind == EntryKind::void_ids;
+      if (!is_gateways && found.entry.id == serial) return found;
+    }
+    end = start;
+  }
+  return failure("the journal has no entry for serial {}", serial);
+}
+
+Expected<> OperatorDesk::wait_for(const std::function<bool()>& is_done) {
+  if (!client_.run_until(courier_, is_done, client_.now() + patience_))
+    return failure("{}", courier_.trouble());
+  return {};
+}
+
+}  // namespace keelhold::cli
