@@ -1,7 +1,7 @@
 # make         installs missing Debian packages; builds build/bin/keelhold and every variant
 # make demo    the same, then runs a cluster for you to watch
 # make test    the same, then runs the tests
-# make soak    runs the simulator on many more seeds than the tests do
+# make soak    runs the long tests of real processes, and the simulator on many more seeds
 # make lint    checks formatting and runs clang-tidy
 # make format  formats the sources
 
@@ -41,7 +41,8 @@ demo: all
 test: all test-programs
 	@scripts/run-tests $(CORES) $(CLUSTERS)
 
-soak: test-programs
+soak: all test-programs
+	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS)
 	build/bin/keelhold-sim --seeds $(SEEDS)
 
 lint: configure

@@ -1,5 +1,6 @@
 find_package(GTest REQUIRED)
 
+add_subdirectory(checker)
 add_subdirectory(fakes)
 add_subdirectory(sim)
 

@@ -1,0 +1,95 @@
+// The two text formats that the checker reads: bench's record and audit's journal export.
+#pragma once
+
+#include <cstdint>
+#include <fstream>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+namespace checker {
+
+// A file that cannot be read or is not in its format, so that nothing can be said about the cluster.
+struct BadInput : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+enum class Op : uint8_t { transfer, resend, balance, statement };
+enum class Outcome : uint8_t { ok, invalid, forbidden, insufficient_funds, unknown };
+std::string_view name(Outcome outcome);
+
+struct Shape {
+  uint64_t accounts, gateways, institutions, opening_balance;
+  bool operator==(const Shape&) const = default;
+};
+
+struct Transfer {
+  uint64_t gateway, id, debit, credit, amount;
+  bool operator==(const Transfer&) const = default;
+};
+
+struct Entry {
+  uint64_t position;
+  Transfer transfer;
+  Outcome outcome;
+};
+
+// Stands for a statement's list of positions, so that every row has the same size.
+struct ListDigest {
+  uint64_t length = 0;
+  uint64_t hash = 0;
+  void append(uint64_t position);
+  bool operator==(const ListDigest&) const = default;
+};
+
+struct Row {
+  uint64_t sent_us, done_us, position;
+  uint64_t gateway, a, b;
+  union {
+    struct {
+      uint64_t id, amount;
+    } write;
+    uint64_t balance;
+    ListDigest statement{};
+  };
+  uint32_t line;
+  uint16_t record;
+  Op op;
+  Outcome outcome;
+
+  bool is_read() const { return op == Op::balance || op == Op::statement; }
+  Transfer transfer() const { return {gateway, write.id, a, b, write.amount}; }
+};
+
+class LineReader {
+ public:
+  explicit LineReader(std::string path);
+  bool next_line();
+  // The text up to the next separator, or to the end of the line if there is none.
+  std::string_view field(char separator = ',');
+  uint64_t number(char separator = ',');
+  // Consumes the text if the line goes on with it.
+  bool skip(std::string_view text);
+  bool at_end_of_line() const { return rest_.empty(); }
+  uint64_t line_number() const { return line_number_; }
+  [[noreturn]] void fail(std::string_view why) const;
+
+ private:
+  std::string path_;
+  std::ifstream file_;
+  std::string line_;
+  std::string_view rest_;
+  uint64_t line_number_ = 0;
+};
+
+struct RecordHeader {
+  Shape shape;
+  uint64_t first_position;
+};
+
+RecordHeader read_header(LineReader& record);
+std::optional<Row> read_row(LineReader& record);
+std::optional<Entry> read_entry(LineReader& journal);
+
+}  // namespace checker

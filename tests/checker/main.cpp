@@ -1,0 +1,74 @@
+#include <fmt/core.h>
+
+#include <span>
+
+#include "check.hpp"
+
+namespace {
+
+constexpr size_t max_records = 1 << 16;
+
+constexpr std::string_view help =
+    R"(keelhold-check [--whole-journal] [--rows-in-memory N] --journal EXPORT RECORD...
+
+Checks the files of `keelhold bench --record` against `keelhold audit --export`, taken after them, and against
+a model of the test ledger that shares no code with Keelhold:
+  - the replay gives every verdict, so money is conserved, and no id is settled twice
+  - every answered transfer or resend is in the journal, at its position, with its contents and outcome
+  - every balance and statement equals the replay at its position
+  - within a record, positions respect real time, for reads too
+  - every entry was sent by a client; an unanswered transfer may or may not be there
+
+  --whole-journal     entries from before the earliest record need a sender too (not with `up --history`)
+  --rows-in-memory N  sort this many rows at a time (default 2097152); $TMPDIR needs 72 bytes for each row
+
+Give it every run's record. Operators' funding is not in the export, so a funded ledger fails.
+Exits with 0 if all is well, 1 at the first broken promise, and 2 if the input cannot be judged.
+)";
+
+checker::Options parse(std::span<char*> arguments) {
+  checker::Options options;
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    const std::string_view argument = arguments[i];
+    const bool has_value = i + 1 < arguments.size();
+    if (argument == "--whole-journal") {
+      options.whole_journal = true;
+    } else if (argument == "--journal" && has_value) {
+      options.journal = arguments[++i];
+    } else if (argument == "--rows-in-memory" && has_value) {
+      options.rows_in_memory = std::strtoull(arguments[++i], nullptr, 10);
+    } else if (argument.starts_with("-")) {
+      throw checker::BadInput(fmt::format("cannot understand {}; see --help", argument));
+    } else {
+      options.records.emplace_back(argument);
+    }
+  }
+  if (options.journal.empty() || options.records.empty() || options.records.size() > max_records) {
+    throw checker::BadInput(fmt::format("needs --journal and 1 to {} records; see --help", max_records));
+  }
+  if (options.rows_in_memory == 0) throw checker::BadInput("--rows-in-memory needs a positive number");
+  return options;
+}
+
+}  // namespace
+
+int main(int count, char** arguments) {
+  if (count == 2 && std::string_view(arguments[1]) == "--help") {
+    fmt::print("{}", help);
+    return 0;
+  }
+  try {
+    const auto totals = checker::check(parse({arguments + 1, arguments + count}));
+    fmt::print(
+        "ok: {} entries; answered {} transfers, {} resends, {} reads; {} unknown, of which {} settled\n",
+        totals.entries, totals.transfers, totals.resends, totals.reads, totals.unknown,
+        totals.unknown_but_settled);
+    return 0;
+  } catch (const checker::Violation& violation) {
+    fmt::print(stderr, "{}\n", violation.what());
+    return 1;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "keelhold-check: {}\n", error.what());
+    return 2;
+  }
+}
