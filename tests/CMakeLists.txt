@@ -17,3 +17,5 @@ endforeach()
 
 # The audit shares no code with the ledger, but its tests need a ledger to audit.
 target_link_libraries(unit_audit PRIVATE keelhold_ledger)
+# The gateway's tests put fake doors in front of a real ledger.
+target_link_libraries(unit_client PRIVATE keelhold_ledger)

@@ -34,7 +34,12 @@ class SqliteOutbox::Database {
  public:
   Database(std::string path, GatewayRecord record) : path_(std::move(path)), record_(record) {}
   Database(const Database&) = delete;
-  ~Database() { sqlite3_close(handle_); }
+  ~Database() { close(); }
+
+  void close() {
+    const std::scoped_lock lock(mutex_);
+    sqlite3_close(std::exchange(handle_, nullptr));
+  }
 
   Expected<OutboxContents> open() {
     if (sqlite3_open(path_.c_str(), &handle_) != SQLITE_OK) return last_error();
@@ -55,6 +60,7 @@ class SqliteOutbox::Database {
 
   Expected<> commit(const Changes& changes) {
     const std::scoped_lock lock(mutex_);
+    if (handle_ == nullptr) return failure("outbox {} is closed", path_);
     const Statement insert = prepare("INSERT INTO transfers VALUES (?1, ?2)");
     const Statement remove = prepare("DELETE FROM transfers WHERE id = ?1");
     const Statement update = prepare("REPLACE INTO gateway VALUES (?1, ?2)");
@@ -129,6 +135,8 @@ SqliteOutbox::~SqliteOutbox() {
   *is_alive_ = false;
   // If this fails, the caller is told those verdicts once more.
   if (!changes_.to_forget.empty()) (void)database_->commit({.to_forget = std::move(changes_.to_forget)});
+  // A job that has not run yet shares the database, and must not keep the file locked.
+  database_->close();
 }
 
 void SqliteOutbox::save(std::span<const Transfer> transfers, std::function<void()> saved) {

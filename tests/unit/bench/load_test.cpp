@@ -1,0 +1,97 @@
+#include <gtest/gtest.h>
+
+#include "bench/answers.hpp"
+#include "bench/board.hpp"
+#include "bench/sent_log.hpp"
+#include "bench/workload.hpp"
+
+namespace keelhold::bench {
+namespace {
+
+constexpr Opening opening{.accounts = 1000, .gateways = 100, .institutions = 4, .balance = 5000};
+
+TEST(Workload, OffersExactlyTheRateAsAValidUnevenTrace) {
+  for (const u64 batch : {1, 7}) {
+    Workload workload(opening, {.rate = 20'000, .seconds = 2, .batch = batch}, 1);
+    std::map<Op, u64> ops;
+    std::vector<u64> transfers(opening.gateways);
+    u64 rows = 0;
+    u64 last_us = 0;
+    for (auto chunk = *workload.next_chunk(); !chunk.empty(); chunk = *workload.next_chunk()) {
+      for (const Row& row : chunk) {
+        ASSERT_GE(row.at_us, std::exchange(last_us, row.at_us));
+        ASSERT_TRUE(row.op != Op::resend || (row.a >= 1 && row.a <= transfers[row.gateway]));
+        if (row.op == Op::transfer) ++transfers[row.gateway];
+        ++ops[row.op];
+        ++rows;
+      }
+    }
+    EXPECT_EQ(rows, 40'000U);
+    EXPECT_NEAR(last_us, 1'999'000, 1000);
+    EXPECT_EQ(ops.size(), op_names.size());
+    EXPECT_GT(std::ranges::max(transfers), 5 * rows / opening.gateways);
+  }
+}
+
+TEST(Histogram, APercentileIsNeverLowAndBarelyHigh) {
+  for (u64 value = 0; value < u64{1} << 39; value += value / 7 + 1) {
+    Histogram one;
+    one.add(value);
+    ASSERT_GE(one.percentile(0.5), value);
+    ASSERT_LE(one.percentile(0.5), value + value / 64);
+  }
+  Histogram hundred;
+  for (u64 value = 1; value <= 100; ++value) hundred.add(value);
+  EXPECT_EQ(hundred.percentile(0.5), 50U);
+  EXPECT_EQ(hundred.percentile(0.99), 99U);
+  EXPECT_EQ(Histogram::bucket_of(~u64{0}), Histogram::buckets - 1);
+}
+
+TEST(SentLog, FindsATransferOfAnyDepth) {
+  SentLog log = SentLog::create(testing::TempDir(), 3).value();
+  for (u64 sent = 0; sent < 3000; ++sent) ASSERT_TRUE(log.append(sent % 3, {.amount = sent}));
+  for (u64 sent = 0; sent < 3000; ++sent) ASSERT_EQ(log.at(sent % 3, sent / 3)->amount, sent);
+  EXPECT_EQ(log.size(2), 1000U);
+}
+
+TEST(Board, AGapCountsOnlyWhileSomeDriversRowWaits) {
+  const auto board = Board::create(2).value();
+  board->tallies()[0].oldest_waiting_us = 5000;
+  board->on_answer(5010);
+  EXPECT_EQ(board->longest_gap_us, 10U);
+  board->tallies()[0].oldest_waiting_us = 5900;
+  board->tallies()[1].oldest_waiting_us = 4000;
+  board->on_answer(6000);
+  EXPECT_EQ(board->longest_gap_us, 990U);
+}
+
+TEST(Answers, WhatCannotBeRightIsCaught) {
+  const TransferReply right{{1, 4, 5, 10}, Fate::decided, Outcome::ok, 7};
+  EXPECT_TRUE(check(opening, 0, {7, 7}, right));
+  EXPECT_FALSE(check(opening, 1, {}, right)) << "another institution's account";
+  EXPECT_FALSE(check(opening, 0, {.journal_at_least = 8}, right));
+  EXPECT_FALSE(check(opening, 0, {.first_verdict = 6}, right));
+  const Row read{.op = Op::balance, .a = 4};
+  EXPECT_TRUE(check(opening, read, {7}, AccountReply{.position = 7}));
+  EXPECT_FALSE(check(opening, read, {8}, AccountReply{.position = 7})) << "older than its own write";
+}
+
+TEST(Answers, AreRecordedInTheAgreedColumns) {
+  const AccountReply read{.balance = 42, .lines = {{9}, {3}}};
+  const AccountReply balance{.balance = 42};
+  fmt::memory_buffer record;
+  append_line(record, {{1, 2, Op::transfer, 3, 4, 5}, 6, 7, 8, Outcome::insufficient_funds, 9});
+  append_line(record, {{1, 2, Op::resend, 3, 4, 5}, 6, 7});
+  append_line(record, {{1, 2, Op::balance, 3}, 0, 7, 8, Outcome::ok, 10, &balance});
+  append_line(record, {{1, 2, Op::balance, 3}, 0, 7, 8, Outcome::forbidden, 10, &balance});
+  append_line(record, {{1, 2, Op::statement, 3, 2}, 0, 7, 8, Outcome::ok, 10, &read});
+  EXPECT_EQ(fmt::to_string(record),
+            "1,7,8,2,transfer,6,3,4,5,insufficient_funds,9,\n"
+            "1,7,,2,resend,6,3,4,5,unknown,,\n"
+            "1,7,8,2,balance,0,3,0,0,ok,10,42\n"
+            "1,7,8,2,balance,0,3,0,0,forbidden,10,\n"
+            "1,7,8,2,statement,0,3,2,0,ok,10,9;3\n");
+}
+
+}  // namespace
+}  // namespace keelhold::bench

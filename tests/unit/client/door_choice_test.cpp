@@ -1,0 +1,220 @@
+// All times here are simulated.
+
+#include <numeric>
+
+#include "unit/client/gateway_fixture.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+bool stays_silent(FromDoor& message) {
+  return std::holds_alternative<Greeting>(message);
+}
+
+TEST_F(OneGateway, ABrokenOrUnfitDoorIsLeftAtOnce) {
+  service.doors[first_seat()].reset();
+  EXPECT_LT(time_to_pay(), 10ms);
+  run_for(3s);
+  service.manners[first_seat()].refuses = RefusalReason::not_open;
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
+TEST_F(OneGateway, AWithholdingDoorIsLeftSoonWhileBlocksAdvance) {
+  service.manners[first_seat()].withholds = true;
+  EXPECT_LT(time_to_pay(), 50ms);
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
+TEST_F(OneGateway, AWithholdingDoorIsLeftOnAnIdleCluster) {
+  service.has_other_traffic = false;
+  service.manners[first_seat()].withholds = true;
+  EXPECT_LT(time_to_pay(), 500ms);
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
+TEST_F(OneGateway, ADoorThatOnlyRefusesIsLeft) {
+  service.manners[first_seat()].refuses = RefusalReason::busy;
+  EXPECT_LT(time_to_pay(), 50ms);
+}
+
+TEST_F(OneGateway, ADoorThatIsOnlySlowerIsLeft) {
+  const Seat slow = first_seat();
+  service.manners[slow].delay = 12ms;
+  for (int payments = 0; payments < 80; ++payments) time_to_pay();
+  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 0U) << "it was never late";
+  EXPECT_NE(first_seat(), slow);
+}
+
+TEST_F(OneGateway, ADoorCannotStretchThePatienceByCreeping) {
+  Duration& delay = service.manners[first_seat()].delay;
+  Duration worst{};
+  for (delay = 5ms; delay < 2s; delay = delay * 11 / 10) worst = std::max(worst, time_to_pay());
+  EXPECT_LT(worst, 50ms);
+}
+
+TEST_F(OneGateway, FarAwayItIsPatientAndStillLeavesABadDoor) {
+  service.network.weather = {.shortest_delay = 55ms, .longest_delay = 65ms};
+  service.block_time = 60ms;
+  restart();
+  for (int payments = 0; payments < 100; ++payments) time_to_pay();
+  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 0U);
+  EXPECT_LT(service.probes, 10U);
+  service.manners[first_seat()].withholds = true;
+  EXPECT_LT(time_to_pay(), 1500ms);
+}
+
+TEST_F(OneGateway, AfterSleepingThroughEveryRebuildItFindsTheCluster) {
+  gateway().runtime.pause();
+  service.block_time = 1s;
+  run_for(25min);
+  service.block_time = 4ms;
+  for (Seat seat = 0; seat < 4; ++seat) service.start_door(seat);
+  run_for(1s);
+  gateway().runtime.resume();
+  EXPECT_LT(time_to_pay(), 300ms);
+}
+
+class SevenSeats : public OneGateway {
+ protected:
+  SevenSeats() : OneGateway(7) {}
+
+  // The first and the second door, which are the two that get any request.
+  std::vector<Seat> both_seats() {
+    std::ranges::fill(service.submits, 0);
+    for (int payments = 0; payments < 70; ++payments) time_to_pay();
+    std::vector<Seat> seats;
+    for (Seat seat = 0; seat < 7; ++seat) {
+      if (service.submits[seat] > 0) seats.push_back(seat);
+    }
+    EXPECT_EQ(seats.size(), 2U);
+    return seats;
+  }
+};
+
+TEST_F(SevenSeats, TwoDoorsThatWithholdAndSayThatNothingAdvancesAreLeft) {
+  for (const Seat seat : both_seats()) {
+    service.manners[seat].withholds = true;
+    service.manners[seat].tamper = [frozen = *service.newest](FromDoor& message) {
+      if (auto* standing = std::get_if<DoorStanding>(&message)) standing->attested = frozen;
+      return true;
+    };
+  }
+  EXPECT_LT(time_to_pay(), 2s);
+  EXPECT_LT(time_to_pay(), 20ms);
+}
+
+TEST_F(SevenSeats, TwoDoorsThatAreEquallySlowAreLeft) {
+  for (const Seat seat : both_seats()) service.manners[seat].delay = 12ms;
+  for (int payments = 0; payments < 1000; ++payments) time_to_pay();
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
+// Gateways that each pay five times a second, whatever became of earlier payments.
+class ManyGateways : public testing::Test {
+ protected:
+  static constexpr u32 count = 120;
+
+  ManyGateways() {
+    for (GatewayId id = 0; id < count; ++id) gateways.emplace_back(service, trust, id);
+    service.scheduler.run_for(1500ms);
+    for (GatewayId id = 0; id < count; ++id) keep_paying(id);
+    measure(1s);
+  }
+
+  void keep_paying(GatewayId id) {
+    service.scheduler.after(service.scheduler.random().between(0ms, 400ms), [this, id] {
+      const Payment payment{id % 2, 2, 1};
+      const Time due = service.scheduler.now();
+      ++offered;
+      ++waiting;
+      EXPECT_TRUE(gateways[id]->transfer({&payment, 1}, never, [this, due](auto /*replies*/) {
+        --waiting;
+        waits.push_back(service.scheduler.now() - due);
+      }));
+      keep_paying(id);
+    });
+  }
+
+  void measure(Duration duration) {
+    offered = service.probes = service.connections = 0;
+    waits.clear();
+    std::ranges::fill(service.submits, 0);
+    service.scheduler.run_for(duration);
+    std::ranges::sort(waits);
+  }
+
+  u64 sends() const { return std::accumulate(service.submits.begin(), service.submits.end(), u64{0}); }
+  double sends_per_request() const { return static_cast<double>(sends()) / static_cast<double>(offered); }
+  Duration p99() const { return waits[waits.size() * 99 / 100]; }
+
+  void TearDown() override {
+    for (const TestGateway& gateway : gateways) EXPECT_LE(gateway.most_connections, Doors::most_connections);
+  }
+
+  FakeService service{4, count};
+  Trust trust{service.cluster()};
+  std::deque<TestGateway> gateways;
+  u64 offered = 0;
+  u64 waiting = 0;
+  std::vector<Duration> waits;
+};
+
+TEST_F(ManyGateways, AStallMakesNobodyMove) {
+  service.is_stalled = true;
+  service.scheduler.after(250ms, [&] { service.is_stalled = false; });
+  measure(2s);
+  EXPECT_LT(sends_per_request(), 1.2);
+  EXPECT_EQ(service.connections, 0U);
+  for (TestGateway& gateway : gateways) EXPECT_EQ(gateway->courier().counts().doors_blamed, 0U);
+}
+
+TEST_F(ManyGateways, APausedLeaderCostsLittleMoreThanItsViewChange) {
+  service.doors[0]->runtime().pause();
+  service.is_stalled = true;
+  service.scheduler.after(250ms, [&] { service.is_stalled = false; });
+  measure(10s);
+  EXPECT_LT(waits.back(), 1s);
+  EXPECT_LT(sends_per_request(), 1.2);
+}
+
+TEST_F(ManyGateways, ASeatThatIsAlwaysSilentHardlyShowsThroughRebuilds) {
+  service.manners[1] = {.withholds = true, .tamper = stays_silent};
+  for (Seat turn = 0; turn < 8; ++turn)
+    service.scheduler.after(turn * 5s, [this, turn] { service.rebuild(turn % 4); });
+  measure(40s);
+  EXPECT_LT(p99(), 10ms);
+  EXPECT_LT(waits.back(), 500ms);
+}
+
+TEST_F(ManyGateways, RebuildsCostOneConnectionEachAndLeaveTheLoadAsItWas) {
+  measure(4s);
+  const std::vector<u64> before = service.submits;
+  for (Seat seat = 0; seat < 4; ++seat)
+    service.scheduler.after(seat * 5s, [this, seat] { service.rebuild(seat); });
+  measure(20s);
+  EXPECT_LT(waits.back(), 10ms);
+  EXPECT_LE(service.connections, 2 * count * 11 / 10);
+  measure(4s);
+  for (Seat seat = 0; seat < 4; ++seat) EXPECT_NEAR(service.submits[seat], before[seat], before[seat] / 5);
+}
+
+TEST_F(ManyGateways, ALongOutageEndsWithoutAStorm) {
+  service.is_stalled = true;
+  service.doors[0].reset();
+  service.doors[1].reset();
+  service.manners[2].refuses = RefusalReason::busy;
+  measure(40s);
+  measure(20s);
+  EXPECT_LT(sends() + service.probes, 3 * 20 * count) << "a few messages a second from each gateway";
+
+  service.start_door(0);
+  service.start_door(1);
+  service.manners[2] = {};
+  service.is_stalled = false;
+  measure(2s);
+  EXPECT_LT(waiting, count / 4);
+  EXPECT_LT(sends(), 3 * offered) << "a minute's backlog shares a few requests";
+}
+
+}  // namespace
+}  // namespace keelhold::fakes

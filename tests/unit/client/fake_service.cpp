@@ -1,0 +1,189 @@
+#include "unit/client/fake_service.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace keelhold::fakes {
+
+FakeDoor::FakeDoor(FakeService& service, Identity identity, DoorState state)
+    : service_(service),
+      identity_(std::move(identity)),
+      state_(state),
+      runtime_(service.scheduler),
+      node_(service.network, runtime_) {
+  node_.open_door(identity_.lease, *this);
+}
+
+void FakeDoor::send(CallerId caller, FromDoor message) {
+  const auto& tamper = service_.manners[identity_.seat()].tamper;
+  if (!tamper || tamper(message)) node_.send(caller, std::move(message));
+}
+
+void FakeDoor::on_caller_up(CallerId caller, const PublicKey& /*key*/) {
+  ++service_.connections;
+  callers_.insert(caller);
+  send(caller, Greeting{identity_.lease, state_});
+}
+
+void FakeDoor::announce(DoorState state, Duration spread) {
+  state_ = state;
+  for (const CallerId caller : callers_) {
+    runtime_.post(service_.scheduler.random().between(0us, spread),
+                  [this, caller] { send(caller, Greeting{identity_.lease, state_}); });
+  }
+}
+
+void FakeDoor::on_caller_message(CallerId caller, ToDoor message) {
+  if (const auto& misread = service_.manners[identity_.seat()].misread) misread(message);
+  std::visit(Overloaded{
+                 [&](const Submit& submit) { on_submit(caller, submit.request); },
+                 [&](const Probe& probe) {
+                   ++service_.probes;
+                   send(caller,
+                        DoorStanding{.query = probe.query, .state = state_, .attested = *service_.newest});
+                 },
+                 [&](const WalkAccount& query) { send(caller, service_.walk(query)); },
+                 [&](const FindVerdict& query) { send(caller, service_.find(query)); },
+                 [](const ReadJournal& /*query*/) {},
+             },
+             message);
+}
+
+void FakeDoor::on_submit(CallerId caller, const Request& request) {
+  const Manners& manners = service_.manners[identity_.seat()];
+  ++service_.submits[identity_.seat()];
+  if (state_ == DoorState::joining)
+    return send(caller, Refusal{request_digest(request), RefusalReason::not_open});
+  if (manners.refuses) return send(caller, Refusal{request_digest(request), *manners.refuses});
+  if (manners.withholds) return;
+  const std::weak_ptr<FakeDoor> self = service_.doors[identity_.seat()];
+  runtime_.post(manners.delay, [=, this] {
+    service_.order(request, [self, caller](const Answer& answer) {
+      const auto door = self.lock();
+      if (door) door->runtime_.post(0us, [door = door.get(), caller, answer] { door->send(caller, answer); });
+    });
+  });
+}
+
+FakeService::FakeService(Seat seats, u32 gateways)
+    : keys({.seats = seats,
+            .opening = {.accounts = 16, .gateways = gateways, .institutions = 2, .balance = opening_balance},
+            .segment_bits = 18}),
+      network(scheduler, keys.cluster()),
+      ledger(Ledger::open(keys.cluster(), keys.gateway_keys())),
+      manners(seats),
+      submits(seats) {
+  for (Seat seat = 0; seat < seats; ++seat) identities_.push_back(keys.identity(seat));
+  for (Seat seat = 0; seat < seats; ++seat) doors.push_back(make_door(seat, DoorState::open));
+  make_block();
+}
+
+std::shared_ptr<FakeDoor> FakeService::make_door(Seat seat, DoorState state) {
+  identities_[seat] =
+      keys.identity(seat, Role::replica, identities_[seat].incarnation() + 1, scheduler.now());
+  return std::make_shared<FakeDoor>(*this, identities_[seat], state);
+}
+
+void FakeService::start_door(Seat seat) {
+  doors[seat] = make_door(seat, DoorState::open);
+}
+
+void FakeService::rebuild(Seat seat) {
+  successors_.resize(doors.size());
+  successors_[seat] = make_door(seat, DoorState::joining);
+  doors[seat]->announce(DoorState::leaving, 1s);
+  scheduler.after(1100ms, [this, seat] {
+    doors[seat] = std::exchange(successors_[seat], nullptr);
+    doors[seat]->announce(DoorState::open, 20ms);
+  });
+}
+
+void FakeService::order(Request request, std::function<void(const Answer&)> reply) {
+  pending_.emplace_back(std::move(request), std::move(reply));
+}
+
+void FakeService::make_block() {
+  scheduler.after(block_time, [this] { make_block(); });
+  if (is_stalled || (pending_.empty() && !has_other_traffic)) return;
+  std::vector<Result> results;
+  MerkleTree tree;
+  for (const auto& [request, reply] : pending_) {
+    const auto* from_gateway = std::get_if<GatewayRequest>(&request);
+    results.push_back(
+        {request_digest(request),
+         from_gateway != nullptr
+             ? ledger.execute(from_gateway->order, scheduler.now())
+             : std::vector{ledger.execute(std::get<OperatorRequest>(request).order, scheduler.now())}});
+    tree.append(digest_of(results.back()));
+  }
+  AttestedHeader attested{{.height = newest ? newest->header.height + 1 : Height{1},
+                           .time = scheduler.now(),
+                           .result_count = static_cast<u32>(results.size()),
+                           .results_root = tree.root(),
+                           .journal_size = ledger.journal().size(),
+                           .journal_root = ledger.journal().root()}};
+  for (Seat seat = 0; seat < cluster().weak_quorum(); ++seat) {
+    attested.endorsements.push_back(identities_[seat].endorse(cluster(), digest_of(attested.header)));
+  }
+  newest = std::make_shared<AttestedHeader>(std::move(attested));
+  for (u32 index = 0; index < results.size(); ++index) {
+    pending_[index].second({results[index], index, tree.path(index), newest});
+  }
+  pending_.clear();
+}
+
+ProvenEntry FakeService::prove(Position position, u64 journal_size) const {
+  return {position, ledger.journal().entry(position),
+          ledger.journal().tail_tree().path(position, journal_size)};
+}
+
+Entries FakeService::walk(const WalkAccount& query) const {
+  Entries page{query.query};
+  for (Position next = query.start; next < query.journal_size && page.entries.size() < query.count;) {
+    next = page.entries.emplace_back(prove(next, query.journal_size)).entry.previous_of(query.account);
+  }
+  return page;
+}
+
+Entries FakeService::find(const FindVerdict& query) const {
+  for (Position position = 0; position < query.journal_size; ++position) {
+    if (!ledger.journal().entry(position).decides(query.gateway, query.id)) continue;
+    return {query.query, {prove(position, query.journal_size)}};
+  }
+  return {query.query};
+}
+
+std::size_t FakeService::count_entries(EntryKind kind) const {
+  std::size_t count = 0;
+  for (Position position = 0; position < ledger.journal().size(); ++position) {
+    if (ledger.journal().entry(position).kind == kind) ++count;
+  }
+  return count;
+}
+
+TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox)
+    : runtime(service.scheduler),
+      key_(TestCluster::gateway_key(id).public_key()),
+      node_(service.network, runtime),
+      outbox_(make_outbox ? make_outbox(runtime) : std::make_unique<ForgetfulOutbox>()),
+      gateway_(id, TestCluster::gateway_key(id), trust, runtime, *this, *outbox_) {
+  gateway_.start(
+      never, [](const auto& /*header*/) {}, [this](TransferReply reply) { late.push_back(reply); });
+  runtime.drive([this] { return gateway_.poll(); });
+}
+
+DoorId TestGateway::dial(const Address& address) {
+  const auto door = std::make_shared<DoorId>();
+  *door = node_.dial(address, key_,
+                     {[this, door](const PublicKey& key) { gateway_.on_door_up(*door, key); },
+                      [this, door](FromDoor message) { gateway_.on_door_message(*door, std::move(message)); },
+                      [this, door] { gateway_.on_door_down(*door); }});
+  connections_.insert(*door);
+  most_connections = std::max(most_connections, connections_.size());
+  return *door;
+}
+
+void TestGateway::close(DoorId door) {
+  if (connections_.erase(door) > 0) node_.hang_up(door);
+}
+
+}  // namespace keelhold::fakes

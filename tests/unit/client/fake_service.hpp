@@ -1,0 +1,122 @@
+#pragma once
+
+// A cluster as a gateway sees it: one real ledger without any agreement, behind doors that a test can make
+// slow, silent or dishonest.
+
+#include "client/core/gateway.hpp"
+#include "fakes/fake_network.hpp"
+#include "fakes/test_cluster.hpp"
+#include "ledger/ledger.hpp"
+
+namespace keelhold::fakes {
+
+class FakeService;
+
+// How a seat's door behaves, and every successor's after it.
+struct Manners {
+  Duration delay{};  // before a request is passed on
+  bool withholds = false;
+  std::optional<RefusalReason> refuses;
+  // Sees all that the door sends, and may change it. False drops it.
+  std::function<bool(FromDoor&)> tamper;
+  std::function<void(ToDoor&)> misread;
+};
+
+class FakeDoor final : public CallerLogic {
+ public:
+  FakeDoor(FakeService& service, Identity identity, DoorState state);
+
+  void on_caller_up(CallerId caller, const PublicKey& key) override;
+  void on_caller_down(CallerId caller) override { callers_.erase(caller); }
+  void on_caller_message(CallerId caller, ToDoor message) override;
+
+  // Callers are told one by one, over `spread`.
+  void announce(DoorState state, Duration spread = {});
+  void send(CallerId caller, FromDoor message);
+
+  const Identity& identity() const { return identity_; }
+  FakeRuntime& runtime() { return runtime_; }
+
+ private:
+  void on_submit(CallerId caller, const Request& request);
+
+  FakeService& service_;
+  Identity identity_;
+  DoorState state_;
+  FakeRuntime runtime_;
+  FakeNode node_;
+  std::set<CallerId> callers_;
+};
+
+class FakeService {
+ public:
+  static constexpr Amount opening_balance = 1'000'000;
+
+  explicit FakeService(Seat seats = 4, u32 gateways = 2);
+
+  const Cluster& cluster() const { return keys.cluster(); }
+  // In place of any that the seat has, on its next host.
+  void start_door(Seat seat);
+  // The successor joins, the predecessor drains for a second, and then they change places.
+  void rebuild(Seat seat);
+  void order(Request request, std::function<void(const Answer&)> reply);
+
+  ProvenEntry prove(Position position, u64 journal_size) const;
+  Entries walk(const WalkAccount& query) const;
+  Entries find(const FindVerdict& query) const;
+  std::size_t count_entries(EntryKind kind) const;
+
+  Scheduler scheduler;
+  TestCluster keys;
+  FakeNetwork network;
+  Ledger ledger;
+  std::vector<Manners> manners;
+  bool is_stalled = false;
+  bool has_other_traffic = true;  // without it, there are blocks only when a test's gateways send
+  Duration block_time = 4ms;
+  std::shared_ptr<const AttestedHeader> newest;
+  // What the doors have seen.
+  std::vector<u64> submits;  // by seat
+  u64 probes = 0;
+  u64 connections = 0;
+  std::vector<std::shared_ptr<FakeDoor>> doors;  // by seat; none while it is down
+
+ private:
+  std::shared_ptr<FakeDoor> make_door(Seat seat, DoorState state);
+  void make_block();
+
+  std::vector<Identity> identities_;
+  std::vector<std::pair<Request, std::function<void(const Answer&)>>> pending_;
+  std::vector<std::shared_ptr<FakeDoor>> successors_;
+};
+
+// One life of a gateway's process.
+class TestGateway final : public DoorLinks {
+ public:
+  using MakeOutbox = std::function<std::unique_ptr<Outbox>(Runtime&)>;
+
+  TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox = {});
+  ~TestGateway() override { runtime.stop(); }
+
+  DoorId dial(const Address& address) override;
+  void send(DoorId door, const ToDoor& message) override { node_.send_to_door(door, message); }
+  void close(DoorId door) override;
+
+  Gateway* operator->() {
+    runtime.wake();
+    return &gateway_;
+  }
+
+  FakeRuntime runtime;
+  std::vector<TransferReply> late;
+  std::size_t most_connections = 0;
+
+ private:
+  PublicKey key_;
+  FakeNode node_;
+  std::unique_ptr<Outbox> outbox_;
+  Gateway gateway_;
+  std::set<DoorId> connections_;
+};
+
+}  // namespace keelhold::fakes

@@ -1,0 +1,97 @@
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "client/local_gateways.hpp"
+#include "client/sqlite_outbox.hpp"
+#include "io/cluster_files.hpp"
+#include "unit/client/gateway_fixture.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+class WithDirectory : public OneGateway {
+ protected:
+  WithDirectory() {
+    std::string name = testing::TempDir() + "keelhold-client-XXXXXX";
+    directory = ::mkdtemp(name.data());
+  }
+  ~WithDirectory() override { std::filesystem::remove_all(directory); }
+
+  auto open(Runtime& runtime, GatewayId id = 0) {
+    return SqliteOutbox::open(runtime, directory / "outbox", service.cluster(), id);
+  }
+  void restart_on_disk() {
+    restart([this](Runtime& runtime) { return std::move(open(runtime).value()); });
+  }
+
+  std::filesystem::path directory;
+};
+
+TEST_F(WithDirectory, AGatewayThatCrashesAtAnyMomentNeitherReusesNorLosesAnId) {
+  service.has_other_traffic = false;
+  std::map<TransferId, Amount> given_out;
+  std::map<TransferId, TransferReply> told;
+  Amount amount = 0;
+  for (Duration lifetime{}; lifetime < 6ms; lifetime += 150us) {
+    restart_on_disk();
+    for (const TransferReply& reply : gateway().late) told[reply.transfer.id] = reply;
+    for (int calls = 0; calls < 3; ++calls) {
+      const Payment payment{0, 1, ++amount};
+      ASSERT_TRUE(gateway()->transfer(
+          {&payment, 1}, never, [&](auto replies) { told[replies[0].transfer.id] = replies[0]; },
+          [&, amount](TransferId id) { EXPECT_TRUE(given_out.emplace(id, amount).second); }));
+    }
+    run_for(lifetime);
+  }
+  restart_on_disk();
+  for (const TransferReply& reply : gateway().late) told[reply.transfer.id] = reply;
+
+  EXPECT_LT(given_out.size(), amount) << "some crashes came before the save";
+  for (const auto& [id, given_amount] : given_out) EXPECT_EQ(told[id].transfer.amount, given_amount);
+  for (const auto& [id, reply] : told) EXPECT_EQ(reply.outcome, Outcome::ok);
+  EXPECT_EQ(service.count_entries(EntryKind::transfer), told.size());
+  EXPECT_EQ(service.count_entries(EntryKind::void_ids), 0U);
+}
+
+TEST_F(WithDirectory, WhatWasSavedSurvivesAKill) {
+  const std::vector<Transfer> transfers{{7, 0, 1, 5}, {8, 2, 3, 6}};
+  const auto save_and_die = [&] {
+    FakeRuntime runtime(service.scheduler);
+    const auto outbox = std::move(open(runtime).value());
+    outbox->save(transfers, [] { std::raise(SIGKILL); });
+    run_for(1s);
+  };
+  EXPECT_EXIT(save_and_die(), testing::KilledBySignal(SIGKILL), "");
+
+  FakeRuntime runtime(service.scheduler);
+  {
+    const auto outbox = std::move(open(runtime).value());
+    EXPECT_EQ(outbox->recover().transfers, transfers);
+    EXPECT_FALSE(open(runtime)) << "it is in use";
+    outbox->forget(8);
+  }
+  EXPECT_FALSE(open(runtime, 1)) << "it is another gateway's";
+  const OutboxContents contents = open(runtime).value()->recover();
+  EXPECT_EQ(contents.transfers, std::vector{transfers[0]});
+  EXPECT_EQ(contents.next_id, 9U);
+}
+
+TEST_F(WithDirectory, RunsOfBenchAndTransfersNeverShareIdsOrAGateway) {
+  ASSERT_TRUE(store_file(directory / "genesis", encode(service.cluster().genesis()), Readers::owner));
+  ASSERT_TRUE(store_key_seeds(directory / "keys" / "gateways", std::vector<KeySeed>(2)));
+  const auto local = [&] { return LocalGateways::open(directory).value(); };
+  for (int runs = 0; runs < 2; ++runs) {
+    const TransferId for_transfer = local().lowest_free_id().value();
+    const TransferId for_bench = local().reserve_block().value();
+    EXPECT_GE(for_bench, for_transfer + LocalGateways::ids_per_block);
+    EXPECT_GE(local().lowest_free_id().value(), for_bench + LocalGateways::ids_per_block);
+  }
+  const auto held = local().claim(0, 1, 0s);
+  EXPECT_TRUE(held);
+  EXPECT_FALSE(local().claim(0, 2, 0s));
+  EXPECT_TRUE(local().claim(1, 1, 0s));
+}
+
+}  // namespace
+}  // namespace keelhold::fakes
