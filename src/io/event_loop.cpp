@@ -34,6 +34,7 @@ struct EventLoop::State {
   Tasks posted;
   Descriptor bell{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   std::optional<Watch> bell_watch;
+  std::atomic<std::thread::id> runner;
   bool stopping = false;
 
   void run_posted() {
@@ -70,12 +71,14 @@ EventLoop::~EventLoop() = default;
 
 void EventLoop::run(const std::function<Time()>& poll) {
   Timer wake(*this, [] {});
+  state_->runner = std::this_thread::get_id();
   while (true) {
     if (poll) wake.set(poll());
     state_->run_deferred();
-    if (std::exchange(state_->stopping, false)) return;
+    if (std::exchange(state_->stopping, false)) break;
     state_->handle_events();
   }
+  state_->runner = std::thread::id();
 }
 
 void EventLoop::defer(std::function<void()> task) {
@@ -97,7 +100,11 @@ void EventLoop::post(std::function<void()> task) {
 }
 
 void EventLoop::stop() {
-  post([this] { state_->stopping = true; });
+  if (state_->runner.load() == std::this_thread::get_id()) {
+    state_->stopping = true;
+  } else {
+    post([this] { state_->stopping = true; });
+  }
 }
 
 struct Timer::State : std::enable_shared_from_this<State> {

@@ -28,6 +28,7 @@ class EventLoop {
   // Any thread may call these. Posted tasks run in order.
   Time now();
   void post(std::function<void()> task);
+  // At the end of this turn; from another thread, once what was posted before has run.
   void stop();
 
  private:

@@ -16,13 +16,10 @@ inline constexpr Duration patience = 60s;
 // Runs the loop until `condition` holds. False if it never does.
 [[nodiscard]] inline bool run_until(EventLoop& loop, const std::function<bool()>& condition) {
   const Time give_up = loop.now() + patience;
-  bool done = false;
   bool met = false;
   loop.run([&] {
-    if (done) return never;
     met = condition();
-    done = met || loop.now() >= give_up;
-    if (done) loop.stop();
+    if (met || loop.now() >= give_up) loop.stop();
     return loop.now() + 5ms;
   });
   return met;
