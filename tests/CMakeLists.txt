@@ -19,3 +19,10 @@ endforeach()
 target_link_libraries(unit_audit PRIVATE keelhold_ledger)
 # The gateway's tests put fake doors in front of a real ledger.
 target_link_libraries(unit_client PRIVATE keelhold_ledger)
+
+# The warden is tested with real agents, and the sandbox with a program that tries to get out of it.
+target_link_libraries(unit_warden PRIVATE keelhold_host)
+add_executable(intruder unit/host/intruder/main.cpp)
+set_target_properties(intruder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_compile_definitions(unit_host PRIVATE INTRUDER_PROGRAM="$<TARGET_FILE:intruder>")
+add_dependencies(unit_host intruder)

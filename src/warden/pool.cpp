@@ -133,7 +133,8 @@ void Pool::start(Disk& disk, const std::string& variant) {
 
 bool Pool::restart(Disk& disk) {
   const auto approved = variants(disk.place.host);
-  const Duration ran = runtime_.now() - disk.ordered;
+  // A warden may come back with its clock behind the time that it saved.
+  const Duration ran = std::chrono::abs(runtime_.now() - disk.ordered);
   if (approved.empty() || ran < retry_delay(disk.quick_restarts)) return false;
   disk.quick_restarts = ran < stable_run ? disk.quick_restarts + 1 : 0;
   // An image that fails again and again may itself be what is wrong.
@@ -199,25 +200,28 @@ void Pool::send(const Disk& disk, const ToAgent& message, WardenLinks& links) {
 }
 
 void Pool::add_alarms(std::vector<Alarm>& alarms) const {
-  for (HostId host = 0; host < hosts_.size(); ++host) {
-    const std::string& name = settings_.hosts[host].name;
-    const auto& report = hosts_[host].report;
-    if (is_silent(host))
-      alarms.push_back({"host_silent", fmt::format("the agent of {} does not answer", name)});
-    if (is_silent(host) || !report) continue;
-    if (!report->sandboxed) {
-      alarms.push_back({"no_sandbox", fmt::format("{} runs images WITHOUT A SANDBOX", name)});
+  const auto raise_for_hosts = [&](const char* name, const char* what, const auto& applies) {
+    std::vector<std::string> names;
+    for (HostId host = 0; host < hosts_.size(); ++host) {
+      if (applies(host)) names.push_back(settings_.hosts[host].name);
     }
-    if (report->variants.size() < 2) {
-      alarms.push_back(
-          {"too_few_variants", fmt::format("{} has {} approved variants", name, report->variants.size())});
-    }
-    for (const BayReport& one : report->bays) {
-      if (one.empty || is_used({host, one.bay})) continue;
-      alarms.push_back(
-          {"unknown_disk", fmt::format("bay {} of {} holds files of unknown origin", one.bay, name)});
-    }
-  }
+    if (!names.empty()) alarms.push_back({name, fmt::format("{} on {}", what, fmt::join(names, ", "))});
+  };
+  const auto raise_for_reports = [&](const char* name, const char* what, const auto& applies) {
+    raise_for_hosts(name, what, [&](HostId host) {
+      return !is_silent(host) && hosts_[host].report && applies(host, *hosts_[host].report);
+    });
+  };
+  raise_for_hosts("host_silent", "the agent does not answer", [&](HostId host) { return is_silent(host); });
+  raise_for_reports("no_sandbox", "images run WITHOUT A SANDBOX",
+                    [](HostId /*host*/, const AgentReport& report) { return !report.sandboxed; });
+  raise_for_reports("too_few_variants", "fewer than two variants are approved",
+                    [](HostId /*host*/, const AgentReport& report) { return report.variants.size() < 2; });
+  raise_for_reports(
+      "unknown_disk", "a bay holds files of unknown origin", [&](HostId host, const AgentReport& report) {
+        return std::ranges::any_of(
+            report.bays, [&](const BayReport& one) { return !one.empty && !is_used({host, one.bay}); });
+      });
 }
 
 DiskStatus Pool::status(const Disk& disk) const {

@@ -1,0 +1,284 @@
+#include <gtest/gtest.h>
+
+#include "unit/warden/seat_rig.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Incarnation first{1};
+constexpr Incarnation second{2};
+
+void long_period(WardenSettings& settings) {
+  settings.period = 16min;
+}
+
+// The first incarnation has been replaced by one that runs, and no other disk is left.
+testing::AssertionResult settles(SeatRig& rig, Duration limit) {
+  const auto settled = [&] {
+    return rig.seated > first && rig.process_of(rig.seated) != nullptr &&
+           rig.disks_in_use(Role::replica) == 1;
+  };
+  if (rig.run_until(settled, limit)) return testing::AssertionSuccess();
+  return testing::AssertionFailure() << "incarnation " << rig.seated.value << " is seated, and "
+                                     << rig.disks_in_use(Role::replica) << " disks are in use";
+}
+
+TEST(Rebuild, EachPeriodBringsAnotherHostAndVariantAndTheSeatIsNeverEmpty) {
+  SeatRig rig;
+  rig.run_for(1s);
+  for (int round = 0; round < 8; ++round) {
+    const Incarnation old = rig.seated;
+    const RigHost* host = rig.host_of(old);
+    const std::string variant = rig.process_of(old)->variant;
+    ASSERT_TRUE(rig.run_until([&] { return rig.seated != old || rig.process_of(old) == nullptr; }, 20500ms));
+    ASSERT_EQ(rig.seated, old + 1);
+    EXPECT_TRUE(rig.process_of(old)->draining);
+    EXPECT_NE(rig.host_of(rig.seated), host);
+    EXPECT_NE(rig.process_of(rig.seated)->variant, variant);
+    EXPECT_TRUE(settles(rig, 1s));
+  }
+  const WardenStatus status = rig.warden->status();
+  EXPECT_EQ(status.rebuilds, 8U);
+  EXPECT_EQ(status.resumes, 0U);
+  EXPECT_TRUE(status.last_rebuild);
+  EXPECT_TRUE(status.alarms.empty());
+  EXPECT_TRUE(std::ranges::all_of(rig.replica_grants, &Grant::first_start));
+}
+
+// Runs one rebuild for each step at which `arm` can plant a fault, until the fault comes too late to matter.
+void at_every_step(const std::function<void(SeatRig&, u64 step, bool& struck)>& arm) {
+  for (u64 step = 0;; ++step) {
+    SCOPED_TRACE(step);
+    SeatRig rig;
+    rig.sealed = 3;
+    bool struck = false;
+    arm(rig, step, struck);
+    rig.run_for(8s);
+    if (!struck) {
+      EXPECT_GE(step, 10U);
+      return;
+    }
+    EXPECT_TRUE(settles(rig, 10s));
+    rig.run_for(1s);
+    EXPECT_EQ(rig.warden->status().incumbent.incarnation, rig.seated);
+    EXPECT_TRUE(rig.run_until(
+        [&] { return rig.warden->status().shard_rebuilds > 0 && rig.disks_in_use(Role::vault) == 1; }, 5s));
+  }
+}
+
+void after_action(SeatRig& rig, u64 step, bool& struck, std::function<void()> fault) {
+  rig.on_warden_acts = [&struck, left = step, fault]() mutable {
+    if (struck || left-- > 0) return;
+    struck = true;
+    fault();
+  };
+}
+
+void restart_warden(SeatRig& rig) {
+  rig.kill_warden();
+  rig.scheduler.after(200ms, [&] { rig.start_warden(); });
+}
+
+TEST(Rebuild, SurvivesTheWardenLosingPowerAtEveryWrite) {
+  at_every_step([](SeatRig& rig, u64 step, bool& struck) {
+    rig.files.fail_after(step, [&] {
+      struck = true;
+      restart_warden(rig);
+    });
+  });
+}
+
+TEST(Rebuild, SurvivesTheWardenLosingPowerAfterEveryOrder) {
+  at_every_step([](SeatRig& rig, u64 step, bool& struck) {
+    after_action(rig, step, struck, [&] { restart_warden(rig); });
+  });
+}
+
+TEST(Rebuild, SurvivesAnyHostLosingPowerAfterEveryOrder) {
+  for (HostId id : {0, 1, 4, 5}) {
+    for (const Duration lag : {0ms, 2ms}) {
+      SCOPED_TRACE(id);
+      at_every_step([=](SeatRig& rig, u64 step, bool& struck) {
+        after_action(rig, step, struck, [&rig, id, lag] {
+          rig.scheduler.after(lag, [&rig, id] { rig.hosts[id]->power_off(); });
+          rig.scheduler.after(200ms, [&rig, id] { rig.hosts[id]->power_on(); });
+        });
+      });
+    }
+  }
+}
+
+TEST(Rebuild, AHandoverThatWasHeldBackFindsItsDisk) {
+  SeatRig rig;
+  rig.handovers_commit = false;
+  ASSERT_TRUE(rig.run_until([&] { return rig.handovers.size() == 1; }, 10s));
+  rig.crash(second);
+  ASSERT_TRUE(rig.run_until([&] { return rig.handovers.size() == 2; }, 10s));
+  EXPECT_EQ(rig.process_of(second), nullptr);
+
+  rig.commit(rig.handovers.front());
+  ASSERT_TRUE(rig.run_until([&] { return rig.process_of(second) != nullptr; }, 5s));
+  EXPECT_FALSE(rig.process_of(second)->grant->first_start);
+  rig.handovers_commit = true;
+  EXPECT_TRUE(settles(rig, 5s));
+  EXPECT_EQ(rig.seated, Incarnation{3});
+}
+
+TEST(Rebuild, HostsDoNotRunOutWhileNoHandoverCommits) {
+  SeatRig rig;
+  rig.handovers_commit = false;
+  rig.run_for(5min);
+  EXPECT_TRUE(rig.has_alarm("lease_ended"));
+  EXPECT_TRUE(rig.has_alarm("rebuild_late"));
+  EXPECT_EQ(rig.warden->status().rebuilds, 0U);
+  EXPECT_GT(rig.warden->status().window_of_vulnerability, 5min);
+  EXPECT_TRUE(rig.run_until([&] { return rig.process_of(first) != nullptr; }, 1s));
+  rig.handovers_commit = true;
+  EXPECT_TRUE(settles(rig, 5s));
+}
+
+TEST(Rebuild, EverythingOffForLongerThanALeaseResumesWithoutWaitingForAHandover) {
+  SeatRig rig;
+  rig.run_for(2s);
+  rig.kill_warden();
+  for (const auto& host : rig.hosts) host->power_off();
+  rig.doors_answer = false;
+  rig.run_for(1h);
+  for (const auto& host : rig.hosts) host->power_on();
+  rig.start_warden();
+  ASSERT_TRUE(rig.run_until([&] { return rig.process_of(first) != nullptr; }, 1s));
+  EXPECT_FALSE(rig.process_of(first)->grant->first_start);
+  EXPECT_EQ(rig.warden->status().rebuilds, 0U);
+  rig.doors_answer = true;
+  EXPECT_TRUE(settles(rig, 10s));
+}
+
+TEST(Rebuild, AnAgentEndsALeaseWithoutItsWarden) {
+  SeatRig rig;
+  rig.run_for(1s);
+  rig.kill_warden();
+  rig.run_for(33s);
+  EXPECT_NE(rig.process_of(first), nullptr);
+  rig.run_for(2s);
+  EXPECT_EQ(rig.process_of(first), nullptr);
+  EXPECT_NE(rig.host_of(first), nullptr);
+}
+
+TEST(Rebuild, IsBroughtForwardByAnyFault) {
+  const std::function<void(SeatRig&)> faults[] = {
+      [](SeatRig& rig) { rig.crash(first); }, [](SeatRig& rig) { rig.process_of(first)->hung = true; },
+      [](SeatRig& rig) { rig.process_of(first)->unfit = true; },
+      [](SeatRig& rig) { rig.host_of(first)->power_off(); }, [](SeatRig& rig) { rig.warden->rebuild_now(); }};
+  for (const auto& fault : faults) {
+    SeatRig rig(long_period);
+    rig.run_for(20s);
+    ASSERT_EQ(rig.replica_grants.size(), 1U);
+    fault(rig);
+    EXPECT_TRUE(rig.run_until([&] { return rig.seated == second; }, 7s));
+    EXPECT_EQ(rig.warden->status().resumes, 0U);
+  }
+}
+
+TEST(Rebuild, IsBroughtForwardByProofOfTwoVotesAndByNoForgery) {
+  SeatRig rig(long_period);
+  const auto vote = [&](u8 block) {
+    const Ballot ballot{.block = {block}};
+    return SignedBallot{ballot, rig.cluster.identity(0).endorse(rig.cluster.cluster(), digest_of(ballot))};
+  };
+  SignedBallot forged = vote(1);
+  forged.ballot.block = {2};
+  std::vector<Equivocation> evidence{{vote(1), vote(1)}, {vote(1), forged}};
+  rig.tamper = [&](Seat /*seat*/, DoorStanding& standing) { standing.evidence = evidence; };
+  rig.run_for(10s);
+  EXPECT_EQ(rig.replica_grants.size(), 1U);
+
+  evidence = {{vote(1), vote(2)}};
+  rig.run_for(10s);
+  EXPECT_EQ(rig.seated, second);
+  EXPECT_EQ(rig.replica_grants.size(), 2U);
+  EXPECT_EQ(rig.warden->status().evidence.size(), 1U);
+}
+
+TEST(Rebuild, ASuccessorThatNeverGetsReadyIsReplaced) {
+  SeatRig rig;
+  rig.successors_get_ready = false;
+  rig.run_for(25s);
+  EXPECT_TRUE(rig.handovers.empty());
+  EXPECT_EQ(rig.host_of(second), nullptr);
+  rig.successors_get_ready = true;
+  EXPECT_TRUE(settles(rig, 5s));
+}
+
+TEST(Rebuild, OneSeatsWordMovesNothing) {
+  SeatRig rig(long_period);
+  rig.tamper = [&](Seat seat, DoorStanding& standing) {
+    if (seat != 3) return;
+    const BlockHeader lie{.height = {99}, .epoch = {9}, .roster = {{9}, {1}, {1}, {1}}};
+    const Digest subject = digest_of(lie);
+    const Endorsement own = rig.cluster.identity(3).endorse(rig.cluster.cluster(), subject);
+    const Identity stolen = rig.cluster.identity(2, Role::replica, {1}, fakes::start_of_time - 1h);
+    standing.attested = AttestedHeader{lie, {own, stolen.endorse(rig.cluster.cluster(), subject)}};
+    standing.synced = AttestedHeader{lie, {own}};
+  };
+  rig.run_for(10s);
+  EXPECT_EQ(rig.warden->status().incumbent.incarnation, first);
+  EXPECT_NE(rig.process_of(first), nullptr);
+}
+
+TEST(Rebuild, ThePredecessorServesUntilAQuorumHasTheHandoverOnDisk) {
+  SeatRig rig;
+  rig.seats_that_sync = 2;
+  rig.run_for(15s);
+  ASSERT_EQ(rig.seated, second);
+  ASSERT_NE(rig.process_of(first), nullptr);
+  rig.crash(first);
+  rig.run_for(3s);
+  EXPECT_NE(rig.process_of(first), nullptr);
+  rig.seats_that_sync = 3;
+  EXPECT_TRUE(settles(rig, 1s));
+}
+
+TEST(Rebuild, MissingSegmentsDelayTheWipeAndNotTheKill) {
+  SeatRig rig;
+  rig.archives_hold_the_rest = false;
+  rig.run_for(24s);
+  ASSERT_EQ(rig.seated, second);
+  EXPECT_EQ(rig.process_of(first), nullptr);
+  EXPECT_NE(rig.host_of(first), nullptr);
+  EXPECT_TRUE(rig.has_alarm("wipe_delayed"));
+  rig.archives_hold_the_rest = true;
+  EXPECT_TRUE(settles(rig, 1s));
+}
+
+TEST(Rebuild, KillFirstEmptiesTheSeatBeforeTheSuccessorStarts) {
+  SeatRig rig([](WardenSettings& settings) { settings.kill_first = true; });
+  ASSERT_TRUE(rig.run_until([&] { return rig.process_of(second) != nullptr; }, 10s));
+  EXPECT_EQ(rig.process_of(first), nullptr);
+  EXPECT_TRUE(settles(rig, 2s));
+  EXPECT_EQ(rig.warden->status().resumes, 0U);
+}
+
+TEST(Rebuild, TakesUpNewlyApprovedImagesWithinAPeriod) {
+  SeatRig rig;
+  rig.run_for(10s);
+  rig.variants = {"new-a", "new-b"};
+  rig.run_for(20s);
+  for (const auto& host : rig.hosts) {
+    for (const auto& [bay, process] : host->processes) EXPECT_TRUE(process.variant.starts_with("new"));
+  }
+}
+
+TEST(Warden, WillNotRunOnADamagedOrMissingState) {
+  SeatRig rig;
+  fakes::FakeRuntime runtime(rig.scheduler);
+  const SigningKey key = fakes::TestCluster::warden_key(0);
+  Bytes state = *rig.files.peek("state");
+  state[10] ^= 1;
+  rig.files.put("state", state);
+  EXPECT_FALSE(Warden::open(rig.cluster.cluster(), rig.settings, key, runtime, rig.files, rig));
+  rig.files.wipe();
+  EXPECT_FALSE(Warden::open(rig.cluster.cluster(), rig.settings, key, runtime, rig.files, rig));
+}
+
+}  // namespace
+}  // namespace keelhold

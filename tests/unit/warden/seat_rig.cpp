@@ -1,0 +1,252 @@
+#include "unit/warden/seat_rig.hpp"
+
+#include <gtest/gtest.h>
+
+namespace keelhold {
+namespace {
+
+constexpr Duration latency = 1ms;
+constexpr Duration tick_beat = 100ms;
+constexpr Duration time_to_get_ready = 300ms;
+
+}  // namespace
+
+void RigHost::power_on() {
+  runtime_ = std::make_unique<fakes::FakeRuntime>(rig_.scheduler);
+  agent_ = std::make_unique<Agent>(rig_.settings.hosts[id_].bays, *runtime_, *this);
+  runtime_->drive([this] { return agent_->poll(); });
+}
+
+void RigHost::power_off() {
+  runtime_.reset();
+  agent_.reset();
+  processes.clear();
+}
+
+void RigHost::deliver(const ToAgent& message) {
+  if (runtime_) runtime_->post(latency, [this, message] { agent_->on_warden_message(message); });
+}
+
+std::vector<std::string> RigHost::approved_variants() {
+  return rig_.variants;
+}
+
+Expected<Digest> RigHost::start(Bay bay, const std::string& variant) {
+  EXPECT_FALSE(processes.contains(bay)) << "two processes on one disk";
+  const PublicKey key = fakes::test_key("process", runtime_->random()).public_key();
+  processes[bay] = {key, variant};
+  disks.try_emplace(bay);
+  runtime_->post(latency, [this, bay, key] { agent_->on_process_message(bay, Born{key}); });
+  return Digest{};
+}
+
+void RigHost::tell(Bay bay, const ToProcess& message) {
+  if (!processes.contains(bay)) return;
+  Process& process = processes.at(bay);
+  if (const auto* drain = std::get_if<Drain>(&message)) {
+    process.draining = drain->within > 0s;
+    return;
+  }
+  rig_.check_grant(std::get<Grant>(message), disks.at(bay));
+  disks.at(bay).grant = process.grant = std::get<Grant>(message);
+  process.granted = runtime_->now();
+}
+
+void RigHost::kill(Bay bay) {
+  if (processes.erase(bay) != 0) runtime_->post(latency, [this, bay] { agent_->on_exit(bay, "killed"); });
+}
+
+void RigHost::wipe(Bay bay) {
+  if (disks.contains(bay)) rig_.check_wipe(disks.at(bay));
+  disks.erase(bay);
+  runtime_->post(latency, [this, bay] { agent_->on_wiped(bay, {}); });
+}
+
+void RigHost::report_to_warden(const AgentReport& report) {
+  rig_.to_warden([this, report] { rig_.warden->on_agent_report(id_, report); });
+}
+
+ReplicaReport RigHost::replica_report(const Process& process) const {
+  ReplicaReport report{.epoch = rig_.epoch, .archive = {.holds_the_rest = rig_.archives_hold_the_rest}};
+  const Incarnation own = process.grant->lease.terms.incarnation;
+  if (process.unfit) {
+    report.phase = ReplicaPhase::unfit;
+  } else if (own <= rig_.seated) {
+    report.phase = own == rig_.seated ? ReplicaPhase::voting : ReplicaPhase::retired;
+  } else if (rig_.successors_get_ready && runtime_->now() >= process.granted + time_to_get_ready) {
+    report.phase = ReplicaPhase::ready;
+  }
+  return report;
+}
+
+void RigHost::tick() {
+  for (auto& [bay, process] : processes) {
+    if (!process.grant) continue;
+    EXPECT_LE(runtime_->now(), process.grant->lease.terms.expires + latency) << "it outlived its lease";
+    if (process.hung) continue;
+    if (process.grant->lease.terms.role == Role::replica) {
+      agent_->on_process_message(bay, replica_report(process));
+    } else {
+      const SegmentRange range = process.grant->range;
+      SegmentNumber& held = disks.at(bay).held_below;
+      held = std::max(held, range.first);
+      if (rig_.vaults_copy && held < std::min(rig_.sealed, range.end)) ++held;
+      agent_->on_process_message(bay, VaultReport{range, rig_.sealed, held});
+    }
+    runtime_->wake();
+  }
+}
+
+SeatRig::SeatRig(const std::function<void(WardenSettings&)>& adjust)
+    : settings{.period = 20s, .origin = scheduler.now(), .shard_segments = 8} {
+  const SeatCharter& charter = cluster.cluster().genesis().seats[0];
+  for (const HostAddresses& host : charter.replica_hosts)
+    settings.hosts.push_back({"replica", Role::replica, host});
+  for (const Address& host : charter.vault_hosts)
+    settings.hosts.push_back({"vault", Role::vault, {host, {}}, 8});
+  if (adjust) adjust(settings);
+  for (HostId id = 0; id < settings.hosts.size(); ++id) hosts.push_back(std::make_unique<RigHost>(*this, id));
+  hosts[0]->disks[0] = {};
+  for (const auto& host : hosts) host->power_on();
+  EXPECT_TRUE(format_warden(settings, 1, files));
+  start_warden();
+  tick();
+}
+
+void SeatRig::tick() {
+  for (const auto& host : hosts) host->tick();
+  scheduler.after(tick_beat, [this] { tick(); });
+}
+
+void SeatRig::start_warden() {
+  files.repair();
+  runtime_ = std::make_unique<fakes::FakeRuntime>(scheduler);
+  warden = Warden::open(cluster.cluster(), settings, key_, *runtime_, files, *this).value();
+  runtime_->drive([this] { return warden->poll(); });
+}
+
+void SeatRig::kill_warden() {
+  runtime_->stop();
+  scheduler.after(0s, [this] { files.cut_power(scheduler.random()); });
+}
+
+void SeatRig::to_warden(std::function<void()> event) {
+  if (runtime_ && runtime_->running()) runtime_->post(latency, std::move(event));
+}
+
+void SeatRig::send_to_agent(HostId host, const ToAgent& message) {
+  if (!runtime_->running()) return;
+  hosts[host]->deliver(message);
+  if (on_warden_acts) on_warden_acts();
+}
+
+void SeatRig::send_to_door(const Address& door, const ToDoor& message) {
+  const std::vector<SeatCharter>& seats = cluster.cluster().genesis().seats;
+  const auto owner =
+      std::ranges::find(seats, door, [](const SeatCharter& one) { return one.replica_hosts[0].door; });
+  if (!runtime_->running() || !doors_answer || owner == seats.begin() || owner == seats.end()) return;
+  const auto* submit = std::get_if<Submit>(&message);
+  if (submit == nullptr) {
+    return to_warden([this, door, standing = standing_of(owner - seats.begin())] {
+      warden->on_door_message(door, standing);
+    });
+  }
+  const HandoverOrder order = std::get<HandoverRequest>(submit->request).order;
+  if (handovers.empty() || encode(handovers.back()) != encode(order)) {
+    EXPECT_TRUE(is_authentic(cluster.cluster(), submit->request));
+    handovers.push_back(order);
+  }
+  if (handovers_commit) commit(order);
+  if (on_warden_acts) on_warden_acts();
+}
+
+void SeatRig::commit(const HandoverOrder& order) {
+  if (order.from != seated || order.to <= seated) return;
+  EXPECT_NE(host_of(order.to), nullptr) << "the roster names a disk that is gone";
+  seated = order.to;
+  ever_seated.insert(seated);
+  ++epoch;
+}
+
+DoorStanding SeatRig::standing_of(Seat seat) {
+  const BlockHeader header{.height = {epoch.value + sealed},
+                           .journal_size = sealed * cluster.cluster().segment_entries(),
+                           .epoch = epoch,
+                           .roster = {seated, {1}, {1}, {1}}};
+  const auto endorsement = [&](Seat signer) {
+    Endorsement& known = endorsements_[{signer, digest_of(header)}];
+    if (known.lease.terms.expires < scheduler.now() + 1min) {
+      known = cluster.identity(signer, Role::replica, {1}, scheduler.now())
+                  .endorse(cluster.cluster(), digest_of(header));
+    }
+    return known;
+  };
+  DoorStanding standing{.state = DoorState::open,
+                        .attested = AttestedHeader{header, {endorsement(1), endorsement(2)}}};
+  if (seat <= seats_that_sync) standing.synced = AttestedHeader{header, {endorsement(seat)}};
+  if (tamper) tamper(seat, standing);
+  return standing;
+}
+
+void SeatRig::check_grant(const Grant& grant, const RigHost::Disk& disk) {
+  const LeaseTerms& terms = grant.lease.terms;
+  EXPECT_LE(terms.expires, scheduler.now() + 20min);
+  EXPECT_TRUE(!disk.grant || disk.grant->lease.terms.incarnation == terms.incarnation)
+      << "a disk was not wiped";
+  if (terms.role != Role::replica) return;
+  const auto is_same = [&](const Grant& other) { return other.lease.terms.incarnation == terms.incarnation; };
+  if (std::ranges::any_of(replica_grants, is_same)) {
+    EXPECT_FALSE(grant.first_start) << "a second first start";
+    EXPECT_TRUE(disk.grant) << "an incarnation changed disks";
+  }
+  replica_grants.push_back(grant);
+}
+
+void SeatRig::check_wipe(const RigHost::Disk& disk) const {
+  if (!disk.grant) return;
+  const LeaseTerms& terms = disk.grant->lease.terms;
+  if (terms.role == Role::vault) {
+    bool copied = false;
+    for (const auto& host : hosts) {
+      for (const auto& [bay, other] : host->disks) {
+        copied = copied || (&other != &disk && other.grant && other.grant->range == disk.grant->range &&
+                            other.held_below >= disk.held_below);
+      }
+    }
+    EXPECT_TRUE(copied) << "segments were wiped that no other copy has";
+    return;
+  }
+  const bool was_seated = ever_seated.contains(terms.incarnation);
+  if (was_seated || std::ranges::count(handovers, terms.incarnation, &HandoverOrder::to) != 0) {
+    EXPECT_LT(terms.incarnation, seated) << "it may yet have to serve";
+  }
+}
+
+RigHost* SeatRig::host_of(Incarnation replica) {
+  for (const auto& host : hosts) {
+    const auto disk = host->disks.find(0);
+    if (disk == host->disks.end() || !disk->second.grant) continue;
+    const LeaseTerms& terms = disk->second.grant->lease.terms;
+    if (terms.role == Role::replica && terms.incarnation == replica) return host.get();
+  }
+  return nullptr;
+}
+
+RigHost::Process* SeatRig::process_of(Incarnation replica) {
+  RigHost* host = host_of(replica);
+  if (host == nullptr || !host->processes.contains(0) || !host->processes.at(0).grant) return nullptr;
+  return &host->processes.at(0);
+}
+
+std::size_t SeatRig::disks_in_use(Role role) const {
+  std::size_t count = 0;
+  for (HostId id = 0; id < hosts.size(); ++id)
+    count += settings.hosts[id].role == role ? hosts[id]->disks.size() : 0;
+  return count;
+}
+
+bool SeatRig::has_alarm(std::string_view name) const {
+  return std::ranges::count(warden->status().alarms, name, &Alarm::name) != 0;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,125 @@
+#pragma once
+
+// Seat 0's real warden and real agents, around make-believe processes and a make-believe rest of the
+// cluster. Every grant and every wipe is checked against the design's rules as it happens.
+
+#include <map>
+#include <set>
+
+#include "fakes/fake_runtime.hpp"
+#include "fakes/memory_files.hpp"
+#include "fakes/test_cluster.hpp"
+#include "host/agent.hpp"
+#include "warden/warden.hpp"
+
+namespace keelhold {
+
+class SeatRig;
+
+class RigHost final : public Machine {
+ public:
+  struct Disk {
+    std::optional<Grant> grant;  // the last on it
+    SegmentNumber held_below = 0;
+  };
+
+  struct Process {
+    PublicKey key{};
+    std::string variant;
+    std::optional<Grant> grant;
+    Time granted;
+    bool hung = false;
+    bool unfit = false;
+    bool draining = false;
+  };
+
+  RigHost(SeatRig& rig, HostId id) : rig_(rig), id_(id) {}
+
+  void power_on();
+  void power_off();
+  void deliver(const ToAgent& message);
+  void tick();
+
+  std::vector<std::string> approved_variants() override;
+  bool has_sandbox() override { return true; }
+  bool is_empty(Bay bay) override { return !disks.contains(bay); }
+  Expected<Digest> start(Bay bay, const std::string& variant) override;
+  u32 pid(Bay /*bay*/) override { return 1; }
+  void tell(Bay bay, const ToProcess& message) override;
+  void kill(Bay bay) override;
+  void wipe(Bay bay) override;
+  void report_to_warden(const AgentReport& report) override;
+
+  std::map<Bay, Disk> disks;
+  std::map<Bay, Process> processes;
+
+ private:
+  ReplicaReport replica_report(const Process& process) const;
+
+  SeatRig& rig_;
+  HostId id_;
+  std::unique_ptr<fakes::FakeRuntime> runtime_;
+  std::unique_ptr<Agent> agent_;
+};
+
+class SeatRig final : public WardenLinks {
+ public:
+  explicit SeatRig(const std::function<void(WardenSettings&)>& adjust = {});
+
+  void start_warden();
+  // As by a power cut.
+  void kill_warden();
+  void run_for(Duration duration) { scheduler.run_for(duration); }
+  bool run_until(const std::function<bool()>& done, Duration limit) {
+    return scheduler.run_until(done, limit);
+  }
+
+  void commit(const HandoverOrder& order);
+  RigHost* host_of(Incarnation replica);
+  RigHost::Process* process_of(Incarnation replica);
+  void crash(Incarnation replica) { host_of(replica)->kill(0); }
+  std::size_t disks_in_use(Role role) const;
+  bool has_alarm(std::string_view name) const;
+
+  void send_to_agent(HostId host, const ToAgent& message) override;
+  void send_to_door(const Address& door, const ToDoor& message) override;
+  void to_warden(std::function<void()> event);
+  void check_grant(const Grant& grant, const RigHost::Disk& disk);
+  void check_wipe(const RigHost::Disk& disk) const;
+
+  fakes::Scheduler scheduler;
+  fakes::TestCluster cluster{{.replica_hosts = 4, .vault_hosts = 2}};
+  WardenSettings settings;
+  fakes::MemoryFiles files;
+  std::unique_ptr<Warden> warden;
+  std::vector<std::unique_ptr<RigHost>> hosts;
+
+  // How the world behaves.
+  std::vector<std::string> variants{"a", "b", "c"};
+  bool doors_answer = true;
+  bool handovers_commit = true;
+  bool successors_get_ready = true;
+  bool archives_hold_the_rest = true;
+  bool vaults_copy = true;
+  Seat seats_that_sync = 3;
+  SegmentNumber sealed = 0;
+  std::function<void(Seat, DoorStanding&)> tamper;
+  std::function<void()> on_warden_acts;  // after each order or handover that it sends
+
+  // What has happened.
+  Incarnation seated{1};
+  Epoch epoch;
+  std::set<Incarnation> ever_seated{seated};
+  std::vector<HandoverOrder> handovers;  // each that was submitted, once
+  std::vector<Grant> replica_grants;
+
+ private:
+  void tick();
+  DoorStanding standing_of(Seat seat);
+
+  SigningKey key_ = fakes::TestCluster::warden_key(0);
+  std::unique_ptr<fakes::FakeRuntime> runtime_;
+  std::map<std::pair<Seat, Digest>, Endorsement> endorsements_;
+};
+
+}  // namespace keelhold

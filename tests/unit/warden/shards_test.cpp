@@ -1,0 +1,83 @@
+#include <gtest/gtest.h>
+
+#include "unit/warden/seat_rig.hpp"
+
+namespace keelhold {
+namespace {
+
+TEST(Shards, AreAddedBeforeTheJournalReachesThem) {
+  SeatRig rig;
+  for (rig.sealed = 0; rig.sealed < 40; ++rig.sealed) {
+    rig.run_for(1s);
+    const auto is_next = [&](const DiskStatus& copy) {
+      return copy.vault && copy.vault->range.contains(rig.sealed + 1);
+    };
+    EXPECT_TRUE(std::ranges::any_of(rig.warden->status().shards, is_next)) << rig.sealed;
+  }
+  rig.run_for(1s);
+  EXPECT_TRUE(rig.warden->status().history_complete);
+  EXPECT_TRUE(rig.warden->status().alarms.empty());
+}
+
+TEST(Shards, MoveToAnotherHostEveryPeriod) {
+  SeatRig rig;
+  rig.sealed = 5;
+  rig.run_for(1s);
+  for (u64 round = 1; round <= 4; ++round) {
+    const DiskStatus before = rig.warden->status().shards.at(0);
+    rig.run_for(round == 1 ? 10s : 20s);
+    const WardenStatus status = rig.warden->status();
+    ASSERT_EQ(status.shards.size(), 1U);
+    EXPECT_EQ(status.shard_rebuilds, round);
+    EXPECT_NE(status.shards[0].place.host, before.place.host);
+    EXPECT_NE(status.shards[0].variant, before.variant);
+    EXPECT_EQ(rig.disks_in_use(Role::vault), 1U);
+  }
+}
+
+TEST(Shards, ASlowCopyDelaysTheWipeWhileProcessesStillDieOnTime) {
+  SeatRig rig;
+  rig.sealed = 5;
+  rig.run_for(2s);
+  const DiskStatus old = rig.warden->status().shards.at(0);
+  rig.vaults_copy = false;
+  rig.run_for(60s);
+  const WardenStatus status = rig.warden->status();
+  ASSERT_EQ(status.shards.size(), 2U);
+  EXPECT_EQ(status.shards[0].incarnation, old.incarnation);
+  EXPECT_GT(status.shards[0].lease_ends, old.lease_ends);
+  EXPECT_TRUE(status.history_complete);
+  EXPECT_TRUE(rig.has_alarm("slow_copy"));
+
+  rig.vaults_copy = true;
+  EXPECT_TRUE(rig.run_until([&] { return rig.disks_in_use(Role::vault) == 1; }, 3s));
+}
+
+TEST(Shards, AnOldCopyThatIsAheadOfTheAttestedJournalIsKept) {
+  SeatRig rig;
+  rig.sealed = 2;
+  rig.run_for(2s);
+  rig.hosts[rig.settings.first_shard_place(0).host]->disks.at(0).held_below = 4;
+  rig.run_for(10s);
+  EXPECT_EQ(rig.disks_in_use(Role::vault), 2U);
+  rig.sealed = 4;
+  rig.run_for(2s);
+  EXPECT_EQ(rig.disks_in_use(Role::vault), 1U);
+}
+
+TEST(Shards, OneWhoseHostIsLostIsFilledElsewhere) {
+  SeatRig rig([](WardenSettings& settings) { settings.period = 16min; });
+  rig.sealed = 5;
+  rig.run_for(2s);
+  RigHost& lost = *rig.hosts[rig.settings.first_shard_place(0).host];
+  lost.power_off();
+  rig.run_for(6s);
+  EXPECT_TRUE(rig.has_alarm("host_silent"));
+  EXPECT_TRUE(rig.warden->status().history_complete);
+  lost.power_on();
+  rig.run_for(2s);
+  EXPECT_TRUE(lost.disks.empty());
+}
+
+}  // namespace
+}  // namespace keelhold
