@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <limits>
+#include <numeric>
 
 #include "protocol/limits.hpp"
 
@@ -65,12 +66,33 @@ void derive_tiers(const SegmentLayout& layout, SegmentImage& image) {
   image.root = nodes[0];
 }
 
+struct Row {
+  IdKey key;
+  TransferId last_id = 0;
+  u32 offset = 0;
+};
+
+// A gateway's ids nearly always come in order, so a stable radix sort by gateway leaves little to do.
+void sort_rows(std::vector<Row>& rows) {
+  std::vector<Row> sorted(rows.size());
+  for (unsigned shift = 0; shift < 8 * sizeof(GatewayId); shift += 8) {
+    const auto digit = [&](const Row& row) { return static_cast<u8>(row.key.gateway >> shift); };
+    std::array<u32, 256> next{};
+    for (const Row& row : rows) ++next[digit(row)];
+    std::exclusive_scan(next.begin(), next.end(), next.begin(), u32{0});
+    for (const Row& row : rows) sorted[next[digit(row)]++] = row;
+    rows.swap(sorted);
+  }
+  const auto rank = [](const Row& row) { return std::pair(row.key.id, row.offset); };
+  for (auto first = rows.begin(); first != rows.end();) {
+    const auto end = std::find_if(first, rows.end(),
+                                  [&](const Row& row) { return row.key.gateway != first->key.gateway; });
+    if (!std::ranges::is_sorted(first, end, {}, rank)) std::ranges::sort(first, end, {}, rank);
+    first = end;
+  }
+}
+
 void derive_index(const SegmentLayout& layout, SegmentImage& image) {
-  struct Row {
-    IdKey key;
-    TransferId last_id;
-    u32 offset;
-  };
   std::vector<Row> rows;
   rows.reserve(layout.entries);
   for (u32 offset = 0; offset < layout.entries; ++offset) {
@@ -79,7 +101,7 @@ void derive_index(const SegmentLayout& layout, SegmentImage& image) {
     const TransferId last_id = entry.kind == EntryKind::void_ids ? entry.id + entry.amount - 1 : entry.id;
     rows.push_back({key_of(entry), last_id, offset});
   }
-  std::ranges::sort(rows, {}, [](const Row& row) { return std::pair(row.key, row.offset); });
+  sort_rows(rows);
 
   for (const Row& row : rows) {
     for (u64 byte = 0; byte < layout.offset_bytes; ++byte) {

@@ -10,27 +10,33 @@ namespace keelhold {
 namespace {
 
 constexpr SegmentNumber number = 7;
+constexpr GatewayId spread = 0x12f1'7d83;  // so that gateways' numbers differ in every byte
 
 class SegmentFile : public testing::TestWithParam<u8> {
  protected:
-  // Each gateway leaves out every id that ends in 9, and now and then voids a range.
+  // Each gateway leaves out every id that ends in 9, and now and then voids a range or comes out of order.
   SegmentFile() {
     std::vector<TransferId> next_ids(5, 1);
     Bytes bytes;
     while (entries.size() < layout.entries) {
       const auto gateway = static_cast<GatewayId>(random.below(next_ids.size()));
       TransferId& id = next_ids[gateway];
-      if (id % 10 == 9) undecided.push_back({gateway, id++});
-      JournalEntry entry{.gateway = gateway, .id = id, .amount = random.between(1, 50)};
+      if (id % 10 == 9) undecided.push_back({gateway * spread, id++});
+      JournalEntry entry{.gateway = gateway * spread, .id = id, .amount = random.between(1, 50)};
       if (random.percent(10)) entry.kind = EntryKind::void_ids;
       if (random.percent(5)) entry.kind = EntryKind::funding;
       if (entry.kind != EntryKind::funding) id += entry.kind == EntryKind::void_ids ? entry.amount : 1;
       entries.push_back(entry);
+      if (random.percent(5)) std::swap(entries.back(), random.pick(entries));
+    }
+    for (const JournalEntry& entry : entries) {
       append_encoded(bytes, entry);
       tree.append(digest_of(entry));
     }
     for (GatewayId gateway = 0; gateway < next_ids.size(); ++gateway) {
-      undecided.insert(undecided.end(), {{gateway, 0}, {gateway, next_ids[gateway]}, {gateway + 5, 1}});
+      undecided.insert(
+          undecided.end(),
+          {{gateway * spread, 0}, {gateway * spread, next_ids[gateway]}, {gateway * spread + 1, 1}});
     }
     segment = {number, tree.root(), std::make_shared<const Bytes>(bytes)};
     EXPECT_TRUE(write_segment(test.cluster(), files, segment));
