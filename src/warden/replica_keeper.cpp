@@ -170,7 +170,8 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
     return abandon(rebuild, successor, pool_.trouble(successor.disk));
   }
   const ReplicaReport* report = report_of(successor.disk);
-  if (report != nullptr && report->phase == ReplicaPhase::unfit) {
+  // With no host to spare, even an unfit successor is seated, because only that frees the others.
+  if (report != nullptr && report->phase == ReplicaPhase::unfit && (!successor.offered || fresh_place())) {
     return abandon(rebuild, successor, "it is unfit to vote");
   }
   if (successor.offered) return;
@@ -230,7 +231,9 @@ ReplicaDisk* ReplicaKeeper::heir_of(const ReplicaDisk& passed) {
   for (ReplicaDisk& later : state_.replicas) {
     const ReplicaReport* report = report_of(later.disk);
     if (later.passed_by || !later.offered || report == nullptr) continue;
-    const bool has_state = report->phase == ReplicaPhase::ready || report->phase == ReplicaPhase::voting;
+    // An unfit replica has lost votes, but fetches state and segments like any other.
+    const bool has_state = report->phase == ReplicaPhase::ready || report->phase == ReplicaPhase::voting ||
+                           report->phase == ReplicaPhase::unfit;
     if (has_state && report->epoch >= *passed.passed_by && report->archive.holds_the_rest) return &later;
   }
   return nullptr;
