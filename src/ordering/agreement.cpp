@@ -256,6 +256,16 @@ void Agreement::resend_above(Height height) const {
   }
 }
 
+// A locked block may have been executed by too few replicas to be attested. They no longer list its batches,
+// so no certificate calls for it: only those who locked it know that it is still owed.
+Height Agreement::accepted() const {
+  Height highest = accepted_;
+  for (const auto& [height, lock] : locks_) {
+    if (lock.view == view_) highest = std::max(highest, height);
+  }
+  return highest;
+}
+
 std::vector<Lock> Agreement::locks() const {
   std::vector<Lock> locks;
   for (const auto& [height, lock] : locks_) locks.push_back(lock);

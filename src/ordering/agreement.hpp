@@ -48,8 +48,8 @@ class Agreement {
   Height decided() const { return decided_; }
   const std::vector<Tip>& decided_tips() const { return decided_tips_; }
   Height executed() const { return executed_; }
-  // The highest block that this view has accepted.
-  Height accepted() const { return accepted_; }
+  // The highest block that this view has accepted, or locked before a restart.
+  Height accepted() const;
   std::vector<Lock> locks() const;
 
   const std::optional<SignedBallot>& newest_vote_of(Seat seat) const { return newest_votes_[seat]; }
