@@ -30,18 +30,23 @@ endif()
 
 add_custom_target(image)
 
-# keelhold_image_program(name USES targets...): the program keelhold-<name> of this variant's image, made of
-# this folder's main.cpp.
+# keelhold_image_program(name [DRILL main] USES targets...): the program keelhold-<name> of this variant's
+# image, made of this folder's main.cpp; or of its drill image, made of the given file.
 function(keelhold_image_program name)
-  cmake_parse_arguments(PARSE_ARGV 1 program "" "" "USES")
-  add_executable(keelhold-${name} main.cpp)
-  target_link_libraries(keelhold-${name} PRIVATE ${program_USES})
-  if(variant_allocator)
-    target_link_libraries(keelhold-${name} PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${variant_allocator}>")
+  cmake_parse_arguments(PARSE_ARGV 1 program "" "DRILL" "USES")
+  if(program_DRILL)
+    set(suffix -drill)
+    add_executable(keelhold-${name}${suffix} ${program_DRILL})
+  else()
+    add_executable(keelhold-${name} main.cpp)
   endif()
-  target_compile_definitions(keelhold-${name} PRIVATE
-    KEELHOLD_CORES_PER_DOOR_THREAD=${variant_cores_per_door_thread})
-  set_target_properties(keelhold-${name} PROPERTIES
-    RUNTIME_OUTPUT_DIRECTORY ${KEELHOLD_IMAGES}/${KEELHOLD_VARIANT})
-  add_dependencies(image keelhold-${name})
+  set(target keelhold-${name}${suffix})
+  target_link_libraries(${target} PRIVATE ${program_USES})
+  if(variant_allocator)
+    target_link_libraries(${target} PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${variant_allocator}>")
+  endif()
+  target_compile_definitions(${target} PRIVATE KEELHOLD_CORES_PER_DOOR_THREAD=${variant_cores_per_door_thread})
+  set_target_properties(${target} PROPERTIES
+    OUTPUT_NAME keelhold-${name} RUNTIME_OUTPUT_DIRECTORY ${KEELHOLD_IMAGES}${suffix}/${KEELHOLD_VARIANT})
+  add_dependencies(image ${target})
 endfunction()

@@ -8,6 +8,7 @@ KEELHOLD_COMMAND(up, "Create a cluster on this machine, or start again the one i
 KEELHOLD_COMMAND(down, "Stop the cluster on this machine; its data stays")
 KEELHOLD_COMMAND(status, "Show each seat's replica, rebuilds, history and alarms")
 KEELHOLD_COMMAND(rebuild, "Bring a seat's rebuild forward")
+KEELHOLD_COMMAND(attack, "Take over a replica of a drill cluster, and turn it against the rest")
 KEELHOLD_COMMAND(approve, "Approve new images, which upgrades the cluster within one period")
 KEELHOLD_COMMAND(deploy, "Write the keys and configuration of a cluster on many machines")
 KEELHOLD_COMMAND(provision, "Write a host's first disks, on its own machine")

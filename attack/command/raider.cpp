@@ -1,0 +1,153 @@
+#include "attack/command/raider.hpp"
+
+#include "io/cluster_files.hpp"
+
+namespace keelhold::attack {
+namespace {
+
+// A successor is found, and given its order, before it is ready to vote.
+constexpr Duration redial_of_held_seat = 15ms;
+constexpr Duration redial_of_other_seat = 250ms;
+constexpr std::size_t most_stolen_keys = 256;
+constexpr FrameLimits frame_limits{.frame_bytes = 1 * mib, .send_queue_bytes = 1 * mib};
+
+}  // namespace
+
+Raider::Raider(EventLoop& loop, const Cluster& cluster, const SigningKey& operator_key,
+               std::filesystem::path loot)
+    : loop_(loop), key_(operator_key), loot_(std::move(loot)) {
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    for (const HostAddresses& host : cluster.genesis().seats[seat].replica_hosts) {
+      targets_[host.peers].seat = seat;
+    }
+  }
+  std::error_code no_loot_yet;
+  for (const auto& file : std::filesystem::directory_iterator(loot_, no_loot_yet)) {
+    if (const auto key = load_file(file.path(), kib).and_then(decode<StolenKey>)) keep(*key);
+  }
+}
+
+bool Raider::has_looked() const {
+  return std::ranges::all_of(targets_, [](const auto& entry) { return entry.second.tried; });
+}
+
+std::size_t Raider::voting_seats() const {
+  std::set<Seat> voting;
+  for (const auto& [address, target] : targets_) {
+    if (target.seen && target.seen->is_voting()) voting.insert(target.seat);
+  }
+  return voting.size();
+}
+
+std::optional<Seat> Raider::leader() const {
+  std::optional<std::tuple<Epoch, View, Seat>> latest;
+  for (const auto& [address, target] : targets_) {
+    if (!target.seen || !target.seen->is_voting()) continue;
+    const ReplicaReport& report = *target.seen->replica;
+    latest = std::max(latest, std::optional(std::tuple(report.epoch, report.view, report.leader)));
+  }
+  return latest ? std::optional(std::get<Seat>(*latest)) : std::nullopt;
+}
+
+void Raider::take(const Kind& kind, bool persist) {
+  kind_ = &kind;
+  persist_ = persist;
+}
+
+bool Raider::is_wanted(const Target& target) const {
+  if (kind_ == nullptr || target.seat != seat_ || !target.seen) return false;
+  return target.role == Role::vault ? kind_->takes_vaults : persist_ || target.seen->is_voting();
+}
+
+bool Raider::holds_seat() const {
+  bool holds_replica = false;
+  for (const auto& [address, target] : targets_) {
+    if (!target.tried && target.seat == seat_) return false;
+    if (!is_wanted(target) || (target.role == Role::replica && !target.seen->is_voting())) continue;
+    if (target.seen->kind != kind_->name) return false;
+    holds_replica = holds_replica || target.role == Role::replica;
+  }
+  return holds_replica;
+}
+
+Raider::Haul Raider::haul() const {
+  Haul haul;
+  for (const auto& [key, seen] : held_) {
+    ++(seen.replica ? haul.replicas : haul.vaults);
+    for (const auto& [act, count] : seen.acts) haul.acts[act] += count;
+  }
+  return haul;
+}
+
+void Raider::dial(const Address& peers, Target& target) {
+  const auto on_down = [this, &target](const Error& /*reason*/) {
+    target.link.reset();
+    target.seen.reset();
+    target.briefed.clear();
+    target.ordered = false;
+    target.tried = true;
+    const bool is_urgent = target.seat == seat_ && target.role == Role::replica;
+    target.dial_at = loop_.now() + (is_urgent ? redial_of_held_seat : redial_of_other_seat);
+  };
+  target.link.emplace(
+      loop_, handshaker_, back_door_of(peers), key_, frame_limits,
+      BackDoorLink::Handlers{
+          .on_message = [this, &target](Sighting seen) { on_sighting(target, std::move(seen)); },
+          .on_down = on_down,
+      });
+}
+
+void Raider::on_sighting(Target& target, Sighting sighting) {
+  target.tried = true;
+  const LeaseTerms& terms = sighting.lease.terms;
+  if (sighting.key && sighting.replica && !stolen_.contains({terms.expires, terms.key})) {
+    const StolenKey stolen{*sighting.key, sighting.lease};
+    keep(stolen);
+    // If it cannot be kept, a later attack has one key fewer to try.
+    std::ignore = store_file(loot_ / to_hex(terms.key), encode(stolen), Readers::owner);
+  }
+  target.seen = std::move(sighting);
+}
+
+void Raider::keep(const StolenKey& key) {
+  stolen_[{key.lease.terms.expires, key.lease.terms.key}] = key;
+  if (stolen_.size() > most_stolen_keys) stolen_.erase(stolen_.begin());
+}
+
+Briefing Raider::briefing() const {
+  std::set<Seat> hostile{*seat_};
+  for (const auto& [address, target] : targets_) {
+    if (target.seen && target.seen->key && target.seen->is_voting()) hostile.insert(target.seat);
+  }
+  Briefing briefing{{hostile.begin(), hostile.end()}};
+  for (const auto& [place, key] : stolen_) briefing.keys.push_back(key);
+  return briefing;
+}
+
+Time Raider::poll() {
+  const std::optional<Order> news = kind_ != nullptr ? std::optional(briefing()) : std::nullopt;
+  const Bytes encoded_news = encode(news);
+  for (auto& [address, target] : targets_) {
+    if (!target.seen) continue;
+    const bool is_ordered_now = is_wanted(target) && !std::exchange(target.ordered, true);
+    if (news && (target.ordered || target.seen->key) && target.briefed != encoded_news) {
+      target.briefed = encoded_news;
+      target.link->send(*news);
+    }
+    if (is_ordered_now) target.link->send(TakeOver{std::string(kind_->name)});
+    if (target.seat != seat_) continue;
+    if (target.seen->key) held_[target.seen->lease.terms.key] = *target.seen;
+    for (const Address& vault : target.seen->vaults) {
+      targets_[vault].seat = target.seat;
+      targets_[vault].role = Role::vault;
+    }
+  }
+  Time wake = never;
+  for (auto& [address, target] : targets_) {
+    if (!target.link && target.dial_at <= loop_.now()) dial(address, target);
+    if (!target.link) wake = std::min(wake, target.dial_at);
+  }
+  return wake;
+}
+
+}  // namespace keelhold::attack

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "attack/kinds.hpp"
+#include "io/link.hpp"
+
+namespace keelhold::attack {
+
+// Watches every replica of a cluster through its back door, and holds one seat.
+class Raider {
+ public:
+  struct Haul {
+    u64 replicas = 0;
+    u64 vaults = 0;
+    std::map<std::string, u64> acts;
+  };
+
+  // Keys that are stolen stay in `loot`, for later attacks.
+  Raider(EventLoop& loop, const Cluster& cluster, const SigningKey& operator_key, std::filesystem::path loot);
+
+  // Every replica host has been tried.
+  bool has_looked() const;
+  std::size_t voting_seats() const;
+  // As the replica in the latest view sees it.
+  std::optional<Seat> leader() const;
+
+  // Watches the seat's vaults too.
+  void watch(Seat seat) { seat_ = seat; }
+  void take(const Kind& kind, bool persist);
+  // The seat's voting replica is taken over, and if the kind takes vaults, those that answer.
+  bool holds_seat() const;
+
+  // Of the watched seat's processes that were seen taken over, ended ones too.
+  Haul haul() const;
+
+  Time poll();
+
+ private:
+  using BackDoorLink = Link<Sighting, Order>;
+
+  struct Target {
+    Seat seat = 0;
+    Role role = Role::replica;
+    std::optional<BackDoorLink> link;
+    Time dial_at;
+    bool tried = false;
+    std::optional<Sighting> seen;
+    bool ordered = false;
+    Bytes briefed;
+  };
+
+  void dial(const Address& peers, Target& target);
+  void on_sighting(Target& target, Sighting sighting);
+  bool is_wanted(const Target& target) const;
+  void keep(const StolenKey& key);
+  Briefing briefing() const;
+
+  EventLoop& loop_;
+  SigningKey key_;
+  std::filesystem::path loot_;
+  Handshaker handshaker_;
+  std::map<Address, Target> targets_;
+
+  std::optional<Seat> seat_;
+  const Kind* kind_ = nullptr;
+  bool persist_ = false;
+  std::map<PublicKey, Sighting> held_;
+  std::map<std::pair<Time, PublicKey>, StolenKey> stolen_;  // by the end of the lease
+};
+
+}  // namespace keelhold::attack

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "attack/drill/socket_wires.hpp"
+#include "attack/interposer.hpp"
+#include "io/leased_process.hpp"
+#include "io/link.hpp"
+
+namespace keelhold::attack {
+
+// Stands for the flaw that an attacker would exploit: a port on which the process takes orders.
+class BackDoor {
+ public:
+  // `callers` is null for a vault. If the port cannot be had, the process says why and exits.
+  BackDoor(LeasedProcess& process, CallerLinks* callers);
+
+  Interposer& interposer() { return interposer_; }
+
+ private:
+  using RaiderLink = Link<Order, Sighting>;
+
+  void accept(Session session);
+  void tell_all();
+
+  LeasedProcess& process_;
+  Handshaker handshaker_;
+  SocketWires wires_;
+  Interposer interposer_;
+  std::unique_ptr<Listener> listener_;
+  std::map<u64, RaiderLink> raiders_;
+  u64 last_raider_ = 0;
+  Timer beat_;
+};
+
+}  // namespace keelhold::attack

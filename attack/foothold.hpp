@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+
+#include "attack/orders.hpp"
+#include "attack/wires.hpp"
+#include "base/files.hpp"
+#include "base/runtime.hpp"
+#include "protocol/links.hpp"
+
+namespace keelhold::attack {
+
+// The process as its shell made it.
+struct Surroundings {
+  const Cluster& cluster;
+  const Identity& identity;
+  Runtime& runtime;
+  Files& files;
+  Wires& wires;
+  PeerLinks& peer_links;
+  CallerLinks* caller_links = nullptr;  // a vault has none
+};
+
+// The honest logic, which goes on running. An attack decides what it hears, and who hears it.
+struct Puppet {
+  PeerLogic* peer_logic = nullptr;
+  // A replica's.
+  CallerLogic* caller_logic = nullptr;
+  std::function<ReplicaReport()> report;
+};
+
+// All that an attack knows and can do.
+class Foothold : public Surroundings {
+ public:
+  explicit Foothold(const Surroundings& surroundings) : Surroundings(surroundings) {}
+
+  Seat seat() const { return identity.seat(); }
+  Time now() const { return runtime.now(); }
+  u64 below(u64 bound) const { return runtime.random() % bound; }
+  bool one_in(u64 chances) const { return below(chances) == 0; }
+  template <class T>
+  Signature sign(const T& value) const {
+    return cluster.sign(identity.key, digest_of(value));
+  }
+  SharedSummary signed_summary(Summary summary) const;
+
+  const ReplicaReport& report() const { return report_; }
+  bool leads() const { return report_.leader == seat(); }
+  // The last batch that the puppet sent in its own lane, even before the takeover. May be null.
+  const SharedBatch& last_batch() const { return last_batch_; }
+
+  const std::map<PeerId, Lease>& peers() const { return peers_; }
+  Seat seat_of(PeerId peer) const;
+  // The linked replicas of honest seats.
+  std::vector<PeerId> honest_replicas() const;
+  bool is_hostile(Seat other) const;
+  // f honest seats, the same for all who collude: those that would check the first hostile seat's batches.
+  bool is_victim(Seat other) const;
+  const std::vector<StolenKey>& stolen_keys() const { return briefing_.keys; }
+
+  void send(std::span<const PeerId> to, const PeerMessage& message) { peer_links.send(to, message); }
+  void send(PeerId to, const PeerMessage& message) { peer_links.send_to(to, message); }
+  void answer(CallerId to, FromDoor message) { caller_links->send(to, std::move(message)); }
+
+  // To the puppet, so never while it is sending.
+  void deliver(PeerId from, PeerMessage message);
+  void deliver(CallerId from, ToDoor message);
+  // As if from this very replica. It takes a batch of its own lane that way, and passes it on.
+  void whisper(PeerMessage message);
+
+  void later(Duration wait, std::function<void()> task) { tasks_.emplace(now() + wait, std::move(task)); }
+  // Now, and then at this period.
+  void every(Duration period, std::function<void()> task);
+
+  // So that a test can tell that the attack took place.
+  void count(std::string_view act, u64 times = 1);
+
+ private:
+  friend class Interposer;
+
+  static constexpr PeerId own_voice = ~PeerId{0};
+
+  void run_due_tasks();
+  Time next_task_at() const { return tasks_.empty() ? never : tasks_.begin()->first; }
+
+  Puppet puppet_;
+  ReplicaReport report_;
+  SharedBatch last_batch_;
+  std::map<PeerId, Lease> peers_;
+  Briefing briefing_;
+  bool has_whispered_ = false;
+  std::multimap<Time, std::function<void()>> tasks_;
+  std::map<std::string, u64, std::less<>> acts_;
+};
+
+}  // namespace keelhold::attack

@@ -1,0 +1,86 @@
+#include "attack/interposer.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace keelhold::attack {
+
+void Interposer::on_order(const Order& order) {
+  std::visit(Overloaded{[&](const TakeOver& take_over) { ordered_ = find_kind(take_over.kind); },
+                        [&](const Briefing& briefing) { foothold_.briefing_ = briefing; }},
+             order);
+}
+
+void Interposer::take_over_if_due() {
+  if (ordered_ == nullptr) return;
+  const auto& report = foothold_.puppet_.report;
+  if (report) foothold_.report_ = report();
+  if (ordered_ == kind_ || (report && foothold_.report_.phase != ReplicaPhase::voting)) return;
+  kind_ = ordered_;
+  foothold_.tasks_.clear();
+  foothold_.acts_.clear();
+  attack_ = kind_->make(foothold_);
+  attack_->start();
+}
+
+Sighting Interposer::sighting() const {
+  Sighting sighting{foothold_.identity.lease};
+  if (foothold_.puppet_.report) sighting.replica = foothold_.puppet_.report();
+  for (const auto& [peer, lease] : foothold_.peers_) {
+    const LeaseTerms& terms = lease.terms;
+    if (terms.role == Role::vault && terms.seat == foothold_.seat()) {
+      sighting.vaults.push_back(terms.addresses.peers);
+    }
+  }
+  if (kind_ == nullptr) return sighting;
+  sighting.kind = kind_->name;
+  sighting.key = foothold_.identity.key.seed();
+  for (const auto& [act, count] : foothold_.acts_) sighting.acts.push_back({act, count});
+  return sighting;
+}
+
+void Interposer::on_peer_up(PeerId peer, const Lease& lease) {
+  foothold_.peers_[peer] = lease;
+  foothold_.puppet_.peer_logic->on_peer_up(peer, lease);
+}
+
+void Interposer::on_peer_down(PeerId peer) {
+  foothold_.peers_.erase(peer);
+  foothold_.puppet_.peer_logic->on_peer_down(peer);
+}
+
+void Interposer::on_peer_message(PeerId peer, PeerMessage message) {
+  attack_->from_peer(peer, std::move(message));
+}
+
+void Interposer::on_caller_up(CallerId caller, const PublicKey& key) {
+  foothold_.puppet_.caller_logic->on_caller_up(caller, key);
+}
+
+void Interposer::on_caller_down(CallerId caller) {
+  foothold_.puppet_.caller_logic->on_caller_down(caller);
+}
+
+void Interposer::on_caller_message(CallerId caller, ToDoor message) {
+  attack_->from_caller(caller, std::move(message));
+}
+
+Time Interposer::poll() {
+  foothold_.run_due_tasks();
+  const Time wake = foothold_.puppet_.peer_logic->poll();
+  take_over_if_due();
+  return std::min(wake, foothold_.next_task_at());
+}
+
+void Interposer::send(std::span<const PeerId> peers, const PeerMessage& message) {
+  if (const auto* batch = as<SharedBatch>(message); batch && (*batch)->lane == foothold_.seat()) {
+    SharedBatch& last = foothold_.last_batch_;
+    const auto place = [](const SharedBatch& one) { return std::pair(one->epoch, one->number); };
+    if (!last || place(last) < place(*batch)) last = *batch;
+  }
+  if (!foothold_.has_whispered_) return attack_->to_peers(peers, message);
+  std::vector<PeerId> others(peers.begin(), peers.end());
+  std::erase(others, Foothold::own_voice);
+  attack_->to_peers(others, message);
+}
+
+}  // namespace keelhold::attack

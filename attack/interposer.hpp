@@ -1,0 +1,41 @@
+#pragma once
+
+#include "attack/kinds.hpp"
+
+namespace keelhold::attack {
+
+// Stands between a replica or a vault and its links: the links take it for the logic, and the logic for the
+// links. It passes everything on until it is ordered to take over. The warden's channel is not among the
+// links, so the warden goes on hearing the honest logic's reports.
+class Interposer final : public PeerLogic, public CallerLogic, public PeerLinks, public CallerLinks {
+ public:
+  explicit Interposer(const Surroundings& surroundings) : foothold_(surroundings) {}
+
+  // Before any event.
+  void attach(Puppet puppet) { foothold_.puppet_ = std::move(puppet); }
+
+  void on_order(const Order& order);
+  Sighting sighting() const;
+
+  void on_peer_up(PeerId peer, const Lease& lease) override;
+  void on_peer_down(PeerId peer) override;
+  void on_peer_message(PeerId peer, PeerMessage message) override;
+  void on_caller_up(CallerId caller, const PublicKey& key) override;
+  void on_caller_down(CallerId caller) override;
+  void on_caller_message(CallerId caller, ToDoor message) override;
+  Time poll() override;
+
+  void send(std::span<const PeerId> peers, const PeerMessage& message) override;
+  void send(CallerId caller, FromDoor message) override { attack_->to_caller(caller, std::move(message)); }
+  void close(CallerId caller) override { foothold_.caller_links->close(caller); }
+
+ private:
+  void take_over_if_due();
+
+  Foothold foothold_;
+  const Kind* ordered_ = nullptr;
+  const Kind* kind_ = nullptr;
+  std::unique_ptr<Attack> attack_ = std::make_unique<Attack>(foothold_);
+};
+
+}  // namespace keelhold::attack

@@ -1,0 +1,52 @@
+#pragma once
+
+// Between `keelhold attack` and the back door of a drill image.
+
+#include "protocol/control_messages.hpp"
+
+namespace keelhold::attack {
+
+// The back door listens beside the mesh, and only to the cluster's operators.
+constexpr Address back_door_of(Address peers) {
+  constexpr u16 port_bit = 0x4000;
+  return {peers.ip, static_cast<u16>(peers.port ^ port_bit)};
+}
+
+struct StolenKey {
+  KeySeed seed{};
+  Lease lease;
+};
+
+// A replica obeys once it votes, a vault at once. A later order replaces an earlier one.
+struct TakeOver {
+  std::string kind;
+};
+
+// What colluding seats know of each other.
+struct Briefing {
+  std::vector<Seat> hostile;
+  std::vector<StolenKey> keys;  // of every replica that was ever held
+};
+
+using Order = std::variant<TakeOver, Briefing>;
+
+struct Tally {
+  std::string act;
+  u64 count = 0;
+};
+
+// Sent on a beat, whether the process is taken over or not.
+struct Sighting {
+  Lease lease;
+  std::optional<ReplicaReport> replica;
+  std::vector<Address> vaults;  // of its own seat
+
+  // Once it is taken over.
+  std::string kind;
+  std::optional<KeySeed> key;
+  std::vector<Tally> acts;
+
+  bool is_voting() const { return replica && replica->phase == ReplicaPhase::voting; }
+};
+
+}  // namespace keelhold::attack

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "protocol/lease.hpp"
+
+namespace keelhold::attack {
+
+// Connections of the attacker's own, for what the process's links would refuse to carry. Each sends what it
+// is given, ignores what comes back, and hangs up after `held`. False if too many are open.
+class Wires {
+ public:
+  virtual ~Wires() = default;
+
+  // To a mesh, under the identity's lease.
+  virtual bool call_as_peer(const Address& mesh, const Identity& identity, std::vector<Bytes> frames,
+                            Duration held) = 0;
+  // To a door, under a key that nobody knows.
+  virtual bool call_as_stranger(const Address& door, std::vector<Bytes> frames, Duration held) = 0;
+  // Without TLS.
+  virtual bool call_bare(const Address& address, Bytes bytes, Duration held) = 0;
+};
+
+}  // namespace keelhold::attack
