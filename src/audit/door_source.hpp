@@ -22,7 +22,7 @@ class DoorSource final : public AuditSource {
  private:
   static constexpr u64 slices_ahead = 8;
   // Few enough to leave the lanes to the payments.
-  static constexpr std::size_t orders_at_once = 4;
+  static constexpr std::size_t orders_at_once = 16;
   static constexpr std::size_t most_readers = 256;
 
   // One key's connections.

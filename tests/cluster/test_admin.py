@@ -1,0 +1,71 @@
+"""Operators' orders, and the audit's view of them."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import keelhold
+
+# RFC 8032, test 1.
+SEED = bytes.fromhex("9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60")
+PUBLIC_KEY = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a"
+
+
+def admin(cluster, action, *arguments, check=True):
+    result = keelhold("admin", action, "--dir", cluster.dir, "--json", *arguments, check=check)
+    answer = json.loads(result.stdout)
+    assert (result.returncode != 0) == ("error" in answer)
+    return answer
+
+
+def test_a_new_institution_is_opened_funded_admitted_and_revoked(cluster):
+    shape = cluster.shape
+    institution, gateway = shape.institutions, shape.gateways
+    account = admin(cluster, "open-accounts", "--institution", institution, "--count", 3)["first_account"]
+    assert account == shape.accounts
+    admin(cluster, "fund", "--account", account, "--amount", 700)
+    admin(cluster, "admit-gateway", "--gateway", gateway, "--institution", institution, "--public-key", PUBLIC_KEY)
+    with open(cluster.dir / "keys" / "gateways", "ab") as seeds:
+        seeds.write(SEED)
+
+    cluster.run("transfer", account, 0, 200, "--gateway", gateway)
+    assert cluster.json("balance", account, "--gateway", gateway)["balance"] == 500
+    report = cluster.json("audit")
+    assert report["money"] == shape.accounts * shape.opening_balance + 700
+    assert report["accounts_compared"] == shape.accounts + 3
+
+    admin(cluster, "revoke-gateway", "--gateway", gateway)
+    assert cluster.run("transfer", account, 0, 1, "--gateway", gateway, "--timeout", 2, check=False).returncode != 0
+    report = cluster.json("audit")
+    assert (report["settled"], report["operator_orders"]) == (1, 4)
+    assert report["accounts_compared"] == shape.accounts
+
+
+def test_an_order_that_is_asked_about_again_executes_once(cluster):
+    order = ["--account", 0, "--amount", 50, "--reference", "ab" * 16]
+    first = admin(cluster, "fund", *order)
+    admin(cluster, "fund", "--account", 1, "--amount", 1)
+    assert admin(cluster, "fund", *order, "--serial", first["serial"]) == first
+    other = admin(cluster, "revoke-gateway", "--gateway", 0, "--serial", first["serial"], check=False)
+    assert "went to another order" in other["error"]
+    assert cluster.json("audit")["funded"] == 51
+
+
+def test_operators_who_race_are_each_told_the_truth(cluster):
+    def fund(_):
+        return admin(cluster, "fund", "--account", 0, "--amount", 1, check=False)
+
+    with ThreadPoolExecutor(6) as pool:
+        done = [answer for answer in pool.map(fund, range(12)) if "error" not in answer]
+    assert cluster.json("audit")["funded"] == len(done) > 0
+
+
+def test_bad_orders_say_what_is_wrong_and_create_nothing(cluster, scratch):
+    def complaint(*arguments):
+        return admin(cluster, "fund", "--amount", 5, *arguments, check=False)["error"]
+
+    assert "there is no account" in complaint("--account", cluster.shape.accounts)
+    one_key = ["--key", cluster.dir / "keys" / "operator-0"]
+    assert "and has 1" in complaint("--account", 0, *one_key, *one_key)
+    (scratch / "stranger").write_bytes(SEED)
+    assert "not an operator's key" in complaint("--account", 0, *one_key, "--key", scratch / "stranger")
+    assert cluster.json("audit")["funded"] == 0

@@ -1,0 +1,40 @@
+"""`keelhold audit` on a running cluster. Journals that are attested and yet wrong are in tests/unit/audit."""
+
+from harness import wait_until
+
+
+def tamper_with_the_first_segment(cluster):
+    """Changes one entry's amount in every copy."""
+    copies = [min(folder.glob("segment-*")) for folder in {file.parent for file in cluster.dir.rglob("segment-*")}]
+    assert len(copies) >= cluster.replicas
+    for copy in copies:
+        # The seats' copies may be links to one file, so this must not undo itself.
+        with open(copy, "r+b") as file:
+            file.seek(100 * 78 + 30)
+            file.write(b"\xff" * 8)
+
+
+def test_audit_is_clean_under_load_and_through_rebuilds(new_cluster):
+    cluster = new_cluster(history="20MB", rebuild_period="20s")
+    load = cluster.start_load()
+
+    def audit_and_look():
+        report = cluster.json("audit")
+        assert report["accounts_compared"] == cluster.shape.accounts
+        assert report["entries"] * 78 >= 20_000_000
+        return all(seat["rebuilds"] >= 1 for seat in cluster.seats())
+
+    wait_until("every seat has been rebuilt", audit_and_look, interval_s=0.5)
+    load.finish()
+    cluster.verify()
+
+
+def test_audit_fails_when_every_copy_of_an_entry_is_tampered_with(new_cluster):
+    cluster = new_cluster(history="20MB")
+    assert cluster.json("audit")["ok"]
+    cluster.down()
+    tamper_with_the_first_segment(cluster)
+    cluster.up()
+    result = cluster.run("audit", "--timeout", 10, check=False)
+    assert result.returncode != 0
+    assert "from position 0 on" in result.stderr
