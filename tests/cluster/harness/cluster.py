@@ -31,10 +31,10 @@ class Cluster:
     def json(self, command, *arguments, **options):
         return json.loads(self.run(command, *arguments, "--json", **options).stdout)
 
-    def up(self):
+    def up(self, *more_flags):
         """Creates the cluster, or starts it again."""
         flags = [] if self.dir.exists() and any(self.dir.iterdir()) else _as_arguments(self._flags)
-        self.run("up", "--detach", *flags)
+        self.run("up", "--detach", *flags, *more_flags)
 
     def down(self):
         self.run("down")
