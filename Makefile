@@ -10,7 +10,7 @@ CORES := $(shell nproc)
 JOBS ?= $(shell awk '/MemTotal/ { n = int($$2 / 1e6); print n < 1 ? 1 : n < $(CORES) ? n : $(CORES) }' /proc/meminfo)
 # Each test of real processes runs a cluster of its own.
 CLUSTERS ?= $(shell echo $$((($(CORES) + 3) / 4)))
-SEEDS ?= 100000
+SEEDS ?= 1..100000
 
 VARIANTS := gcc-jemalloc clang-tcmalloc
 SOURCES = $(shell find $(wildcard src tests bench attack cmake) -name '*.[ch]pp')

@@ -3,6 +3,7 @@ find_package(GTest REQUIRED)
 add_subdirectory(checker)
 add_subdirectory(fakes)
 add_subdirectory(sim)
+add_subdirectory(scenario)
 
 # tests/unit/<layer>/*.cpp becomes the program unit_<layer>, which tests the library keelhold_<layer>.
 file(GLOB folders CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)

@@ -26,11 +26,11 @@ void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message) {
     if (change->endorsement.lease == sender) on_view_change(sender, change->change);
   } else if (const auto* new_view = as<NewView>(message)) {
     if (views_.insert({new_view->epoch, new_view->view}).second) stage_.count("view changes");
-  } else if (as<Piece>(message) != nullptr) {
+  } else if (is<Piece>(message)) {
     stage_.count("pieces of state served");
-  } else if (as<Contents>(message) != nullptr) {
+  } else if (is<Contents>(message)) {
     stage_.count("old blocks served");
-  } else if (as<Slice>(message) != nullptr) {
+  } else if (is<Slice>(message)) {
     stage_.count("slices of history served");
   }
 }
@@ -43,6 +43,11 @@ void AgreementWatch::note_stolen(const Lease& lease) {
 void AgreementWatch::note_wiped(Seat seat, Incarnation incarnation) {
   wiped_.insert({seat, incarnation});
   check_roster();
+}
+
+const BlockHeader* AgreementWatch::header_at(Height height) const {
+  const auto found = headers_.find(height);
+  return found == headers_.end() ? nullptr : &found->second;
 }
 
 Incarnation AgreementWatch::seated(Seat seat) const {

@@ -26,6 +26,7 @@ class AgreementWatch {
 
   // The highest that an honest replica has attested.
   const BlockHeader* newest() const { return headers_.empty() ? nullptr : &headers_.rbegin()->second; }
+  const BlockHeader* header_at(Height height) const;
   Incarnation seated(Seat seat) const;
 
  private:

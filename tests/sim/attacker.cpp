@@ -133,7 +133,7 @@ void Attacker::answer(Process& process, const Tactics& tactics, CallerId caller,
   if (random.percent(tactics.lie)) {
     stage_.count("lies to callers");
     if (auto* honest = std::get_if<Answer>(&message); honest != nullptr && random.percent(50)) {
-      forge(*honest);
+      falsify(*honest);
     } else if (auto* found = std::get_if<Entries>(&message);
                found != nullptr && !found->entries.empty() && random.percent(50)) {
       found->entries.erase(found->entries.begin());
@@ -146,25 +146,16 @@ void Attacker::answer(Process& process, const Tactics& tactics, CallerId caller,
   process.node().send(caller, std::move(message));
 }
 
-// A whole block made up to hold one false result, endorsed with every key ever stolen.
-void Attacker::forge(Answer& answer) {
+// Endorsed with every key ever stolen, and with some of them again if those are too few.
+void Attacker::falsify(Answer& answer) {
   Random& random = stage_.random();
   OperationResult& result = random.pick(answer.result.operations);
   ++(random.percent(50) ? result.value : result.position);
-  answer.index = 0;
-  answer.path.clear();
-  AttestedHeader forged{answer.attested->header};
-  forged.header.result_count = 1;
-  forged.header.results_root = digest_of(answer.result);
-  for (const auto& [seat, identity] : stolen_) {
-    forged.endorsements.push_back(identity.endorse(stage_.cluster(), digest_of(forged.header)));
-  }
-  if (forged.endorsements.size() > stage_.cluster().f()) stage_.count("forgeries with f + 1 stolen keys");
-  while (forged.endorsements.size() < stage_.cluster().weak_quorum()) {
-    forged.endorsements.push_back(random.percent(50) ? forged.endorsements.front()
-                                                     : random.pick(answer.attested->endorsements));
-  }
-  answer.attested = std::make_shared<const AttestedHeader>(std::move(forged));
+  std::vector<Identity> keys;
+  for (const auto& [seat, identity] : stolen_) keys.push_back(identity);
+  if (keys.size() > stage_.cluster().f()) stage_.count("forgeries with f + 1 stolen keys");
+  while (keys.size() < stage_.cluster().weak_quorum() && random.percent(70)) keys.push_back(keys.front());
+  forge(answer, stage_.cluster(), keys);
 }
 
 bool Attacker::overhear(PeerMessage& message) {
@@ -175,7 +166,7 @@ bool Attacker::overhear(PeerMessage& message) {
     }
   }
   // The honest logic would stop voting if it learned of its twin.
-  if (as<RecalledVote>(message) != nullptr) message = RecoveryMessage{RecalledVote{}};
+  if (is<RecalledVote>(message)) message = RecoveryMessage{RecalledVote{}};
   return true;
 }
 

@@ -55,7 +55,7 @@ class Attacker {
   void answer(Process& process, const Tactics& tactics, CallerId caller, FromDoor message);
   bool overhear(PeerMessage& message);
   bool overhear(const Tactics& tactics, const ToDoor& message);
-  void forge(Answer& answer);
+  void falsify(Answer& answer);
   void resubmit(Process& process);
 
   World& world_;

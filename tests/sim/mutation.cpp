@@ -133,4 +133,13 @@ void sign_again(PeerMessage& message, const Cluster& cluster, const Identity& id
   Signer{cluster, identity}(message);
 }
 
+void forge(Answer& answer, const Cluster& cluster, std::span<const Identity> keys) {
+  AttestedHeader forged{answer.attested->header};
+  forged.header.result_count = 1;
+  forged.header.results_root = digest_of(answer.result);
+  for (const Identity& key : keys)
+    forged.endorsements.push_back(key.endorse(cluster, digest_of(forged.header)));
+  answer = {answer.result, 0, {}, std::make_shared<const AttestedHeader>(std::move(forged))};
+}
+
 }  // namespace keelhold::sim

@@ -14,4 +14,7 @@ void mutate(FromDoor& message, fakes::Random& random);
 // Makes good every signature in the message that `identity` can.
 void sign_again(PeerMessage& message, const Cluster& cluster, const Identity& identity);
 
+// Makes up a whole block to hold the answer's result, and endorses it with each of `keys`.
+void forge(Answer& answer, const Cluster& cluster, std::span<const Identity> keys);
+
 }  // namespace keelhold::sim

@@ -3,11 +3,6 @@
 namespace keelhold::sim {
 namespace {
 
-template <class Kind>
-bool is(const PeerMessage& message) {
-  return as<Kind>(message) != nullptr;
-}
-
 bool attests_handover(const PeerMessage& message) {
   const auto* attestation = as<Attestation>(message);
   return attestation != nullptr && attestation->header.epoch != attestation->block.epoch;

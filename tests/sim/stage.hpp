@@ -49,6 +49,11 @@ const Kind* as(const PeerMessage& message) {
   return found;
 }
 
+template <class Kind>
+bool is(const PeerMessage& message) {
+  return as<Kind>(message) != nullptr;
+}
+
 using Counts = std::map<std::string, u64, std::less<>>;
 
 enum class Verbosity : u8 { quiet, logs, messages };

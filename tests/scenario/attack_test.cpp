@@ -1,0 +1,240 @@
+// One faulty seat against gateways, history and the leader. Attacks on handovers are in handover_test.cpp.
+
+#include "protocol/limits.hpp"
+#include "scenario/scenario.hpp"
+#include "sim/audit.hpp"
+#include "sim/mutation.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+class Attacks : public Scenario {
+ protected:
+  static constexpr GatewayId other_gateway = 1;
+
+  // The seat through which the gateway sends its next payment.
+  Seat find_door() {
+    std::optional<Seat> door;
+    for (Seat seat = 0; seat < 4; ++seat) {
+      replica(seat).hooks.from_caller = [&, seat](const ToDoor& message) {
+        if (!door && transfer_in(message) != nullptr) door = seat;
+        return true;
+      };
+    }
+    pay();
+    EXPECT_TRUE(eventually([&] { return member().is_answered(never); }));
+    for (Seat seat = 0; seat < 4; ++seat) replica(seat).hooks = {};
+    return door.value();
+  }
+
+  static const Transfer* transfer_in(const ToDoor& message) {
+    const auto* submit = std::get_if<Submit>(&message);
+    const auto* request = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
+    return request != nullptr ? std::get_if<Transfer>(&request->order.operations.back()) : nullptr;
+  }
+
+  Result ask_as_other_gateway(Seat door, std::vector<Operation> operations, TransferId floor = 1) {
+    const Request request = stage().keys.request(other_gateway, std::move(operations), floor);
+    submit(door, TestCluster::gateway_key(other_gateway), request);
+    EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
+    return result_of(request).value();
+  }
+};
+
+TEST_F(Attacks, ADoorWithholdsOneIdAndForwardsLaterOnes) {
+  begin();
+  Process& door = take_over(find_door());
+  int withheld = 0;
+  door.hooks.from_caller = [&](const ToDoor& message) {
+    const Transfer* transfer = transfer_in(message);
+    return transfer == nullptr || transfer->id != 2 || ++withheld == 0;
+  };
+  for (int count = 0; count < 5; ++count) {
+    pay();
+    stage().run_for(3ms);
+  }
+  EXPECT_TRUE(settles());
+  EXPECT_GT(withheld, 0);
+  EXPECT_EQ(report(1).journal_size, member().transfers().size());
+}
+
+TEST_F(Attacks, AGatewaySendsAnAbsurdIdAndAnAbsurdFloor) {
+  begin();
+  constexpr TransferId absurd = TransferId{1} << 60;
+  EXPECT_EQ(ask_as_other_gateway(1, {Transfer{absurd, 1, 0, 5}}).operations[0].outcome, Outcome::too_early);
+  EXPECT_EQ(report(1).journal_size, 0U);
+  EXPECT_EQ(ask_as_other_gateway(1, {ReadNextId{}}, absurd).operations[0].value, absurd);
+  EXPECT_EQ(report(1).journal_size, 1U);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, ADoorStartsAStatementAtAnOlderEntry) {
+  begin();
+  pay();
+  pay();
+  Process& door = take_over(find_door());
+  int lies = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    if (auto* page = std::get_if<Entries>(&message); page != nullptr && page->entries.size() > 1) {
+      page->entries.erase(page->entries.begin());
+      ++lies;
+    }
+    door.node().send(caller, std::move(message));
+  };
+  EXPECT_TRUE(settles());
+  EXPECT_GT(lies, 0);
+}
+
+TEST_F(Attacks, ADoorReplaysAnOldBalance) {
+  begin();
+  Process& door = take_over(find_door());
+  std::optional<Answer> old;
+  int replays = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    const auto* answer = std::get_if<Answer>(&message);
+    if (answer != nullptr && answer->result.operations[0].newest_entry != no_position) {
+      replays += old ? 1 : 0;
+      if (!old) old = *answer;
+      message = *old;
+    }
+    door.node().send(caller, std::move(message));
+  };
+  member().read(0);
+  stage().run_for(100ms);
+  pay();
+  stage().run_for(100ms);
+  member().read(0);
+  EXPECT_TRUE(settles());
+  EXPECT_GT(replays, 0);
+}
+
+TEST_F(Attacks, ADoorKeepsItsGatewayJustUnderTheWaitAtWhichItWouldLeave) {
+  begin();
+  Process& door = take_over(find_door());
+  int answers = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    answers += std::holds_alternative<Answer>(message) ? 1 : 0;
+    door.runtime().post(Patience::least / 2, [&door, caller, message] { door.node().send(caller, message); });
+  };
+  constexpr int payments = 400;
+  for (int count = 0; count < payments; ++count) {
+    pay();
+    stage().run_for(100ms);
+  }
+  EXPECT_GT(answers, 0);
+  EXPECT_LT(answers, payments / 4);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, RetiredKeysOfEverySeatAnswerAGatewayThatSlept) {
+  begin(4, 8s);
+  const Time stolen_at = stage().now();
+  std::vector<Identity> retired;
+  for (Seat seat = 0; seat < 4; ++seat) retired.push_back(replica(seat).identity());
+  member().crash();
+  stage().run_for(lease() + limits::clock_skew);
+  member().boot();
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+
+  Process& door = take_over(find_door());
+  int forgeries = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    if (auto* answer = std::get_if<Answer>(&message)) {
+      answer->result.operations[0].value += 1'000'000;
+      forge(*answer, stage().cluster(), retired);
+      // Nothing but the leases is wrong with it.
+      forgeries += Trust(stage().cluster()).believes(*answer, stolen_at) ? 1 : 0;
+    }
+    door.node().send(caller, std::move(message));
+  };
+  member().read(0);
+  EXPECT_TRUE(settles());
+  EXPECT_GT(forgeries, 0);
+}
+
+TEST_F(Attacks, EverythingIsOffForLongerThanALeaseAndOneSeatDeniesWhatItSaw) {
+  begin(4, 60s);
+  // Only seats 2 and 3 learn that the payment is decided, which is enough for it to be saved.
+  drop([](Seat, Seat to, const PeerMessage& message) {
+    return to < 2 && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
+  });
+  const Transfer transfer{1, 1, 0, 5};
+  world().record.sent[{other_gateway, transfer.id}] = {transfer, stage().now()};
+  const OperationResult saved = ask_as_other_gateway(2, {transfer}).operations[0];
+  world().record.verdicts.push_back({other_gateway, transfer, stage().now(), saved.outcome, saved.position});
+  restart({0, 1, 2, 3}, lease() + 10s);
+  heal();
+
+  ASSERT_TRUE(eventually([&] { return machines(3).incumbent()->process() != nullptr; }));
+  Process& liar = take_over(3);
+  liar.hooks.send_to_peer = [&](PeerId peer, PeerMessage message) {
+    if (is<Attestation>(message) || is<Blocks>(message)) return;
+    if (const auto* change = as<SignedViewChange>(message)) {
+      message =
+          OrderingMessage(SignedViewChange{{change->change.epoch, change->change.view}, change->endorsement});
+      sign_again(message, stage().cluster(), liar.identity());
+    }
+    liar.node().send_to(peer, message);
+  };
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, TheVaultsAreEmptiedOneAfterAnother) {
+  begin();
+  member().pay(std::vector(100, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  ASSERT_TRUE(settles());
+  const std::vector<JournalEntry> journal = read_journal(stage(), 10s).value();
+  ASSERT_TRUE(eventually([&] { return report(0).archive.safe_below == report(0).archive.sealed; }));
+  for (Seat seat = 0; seat < 8; ++seat) {
+    SeatMachines& victim = machines(seat % 4);
+    for (const SeatMachines::Room& room : victim.rooms()) {
+      if (room.host->role() != Role::vault) continue;
+      room.host->crash(room.bay, "it was broken into");
+      room.disk().files.wipe();
+    }
+    ASSERT_FALSE(holds_history(stage().cluster(), victim, journal));
+    ASSERT_TRUE(eventually([&] { return holds_history(stage().cluster(), victim, journal); }));
+  }
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, LargeBatchesGoToEveryoneButTheLeader) {
+  begin();
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    return from == 3 && to == 0 && is<SharedBatch>(message);
+  });
+  const Duration bound = report(1).leader_bound;
+  const std::vector<Operation> reads(limits::operations_per_request, ReadAccount{1});
+  for (int count = 0; count < 300; ++count) {
+    submit(3, TestCluster::gateway_key(other_gateway), stage().keys.request(other_gateway, reads));
+    stage().run_for(2ms);
+  }
+  EXPECT_GT(report(1).executed, Height{100});
+  EXPECT_EQ(report(1).view, View{});
+  EXPECT_LT(report(1).leader_bound, 2 * bound);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, ARealRequestIsRepackedWithoutEnd) {
+  begin();
+  Process& door = take_over(find_door());
+  std::optional<Request> real;
+  door.hooks.from_caller = [&](const ToDoor& message) {
+    if (!real && transfer_in(message) != nullptr) real = std::get<Submit>(message).request;
+    return true;
+  };
+  pay();
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+  for (int round = 0; round < 1000; ++round) {
+    inject(door, TestCluster::gateway_key(0).public_key(), real.value());
+    if (round % 100 == 0) pay();
+    stage().run_for(1ms);
+  }
+  EXPECT_GT(report(1).executed, Height{100});
+  EXPECT_TRUE(member().is_answered(never));
+  EXPECT_EQ(report(1).journal_size, member().transfers().size());
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace keelhold::sim

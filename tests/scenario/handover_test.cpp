@@ -1,0 +1,162 @@
+#include "scenario/scenario.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+class Handovers : public Scenario {
+ protected:
+  static constexpr Seat faulty = 3;
+
+  // Seat 2 is handed over, and only seat `witness` learns that the block was decided.
+  void hand_over_before_one_witness(Seat witness) {
+    drop([=](Seat, Seat to, const PeerMessage& message) { return to != witness && is<Commit>(message); });
+    rebuild(2);
+    ASSERT_TRUE(eventually([&] { return seated(2) == Incarnation{2}; }));
+    ASSERT_EQ(report(0).epoch, Epoch{0});
+    silence(faulty);
+  }
+
+  // No door takes a handover. The first that it is shown ends up in `withheld`.
+  void withhold_handovers() {
+    for (Seat seat = 0; seat < 4; ++seat) {
+      replica(seat).hooks.from_caller = [this](const ToDoor& message) {
+        const auto* submit = std::get_if<Submit>(&message);
+        if (submit == nullptr || !std::holds_alternative<HandoverRequest>(submit->request)) return true;
+        if (!withheld) withheld = submit->request;
+        return false;
+      };
+    }
+  }
+
+  void let_handovers_through() {
+    for (Seat seat = 0; seat < 4; ++seat) {
+      if (machines(seat).is_voting()) replica(seat).hooks = {};
+    }
+  }
+
+  // Crashes the seat's successor once a handover to it is signed.
+  SeatMachines::Room crash_offered_successor(Seat seat, Incarnation incarnation) {
+    WardenStatus status;
+    EXPECT_TRUE(eventually([&] {
+      status = machines(seat).warden()->status();
+      return status.rebuild_step == "handing over" && status.successor->incarnation == incarnation;
+    }));
+    stage().run_for(10ms);
+    const Place place = status.successor.value().place;
+    Host& host = *machines(seat).hosts()[place.host];
+    host.crash(place.bay, "it crashed");
+    return {&host, place.bay};
+  }
+
+  std::optional<Request> withheld;
+};
+
+TEST_F(Handovers, TheLeaderHandsOverWithoutAViewChange) {
+  begin();
+  rebuild(0);
+  ASSERT_TRUE(eventually([&] { return seated(0) == Incarnation{2}; }));
+  EXPECT_TRUE(settles());
+  EXPECT_NE(report(1).leader, 0);
+  EXPECT_EQ(report(1).view_changes, 0U);
+}
+
+TEST_F(Handovers, TheLeaderFallsSilentDuringOne) {
+  begin();
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Commit>(message); });
+  rebuild(2);
+  ASSERT_TRUE(next_from<Commit>(1));
+  silence(0);
+  heal();
+  ASSERT_TRUE(eventually([&] { return seated(2) == Incarnation{2} && machines(2).is_voting(); }));
+  EXPECT_TRUE(settles());
+  EXPECT_GT(report(1).view_changes, 0U);
+}
+
+TEST_F(Handovers, OneHonestReplicaExecutesItAndTheFaultySeatFallsSilent) {
+  begin();
+  hand_over_before_one_witness(1);
+  heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Handovers, OnlyThePredecessorExecutesItAndTheFaultySeatFallsSilent) {
+  begin();
+  hand_over_before_one_witness(2);
+  heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Handovers, OneHonestReplicaExecutesItAndThenTheOthersRestart) {
+  begin();
+  hand_over_before_one_witness(1);
+  restart({0, 2});
+  heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Handovers, ItCommitsWhileOneIsCutOffAndThePredecessorsLeaseEnds) {
+  begin(4, 60s);
+  drop([](Seat from, Seat to, const PeerMessage&) { return from == 1 || to == 1; });
+  rebuild(2);
+  ASSERT_TRUE(eventually([&] { return seated(2) == Incarnation{2}; }));
+  silence(faulty);
+  stage().run_for(lease());
+  ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
+  ASSERT_EQ(report(1).epoch, Epoch{0});
+  heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Handovers, OneIsHeldBackUntilTheWardenGivesUpOnItsSuccessor) {
+  begin();
+  withhold_handovers();
+  rebuild(1);
+  crash_offered_successor(1, Incarnation{2});
+  ASSERT_TRUE(eventually([&] {
+    const auto successor = machines(1).warden()->status().successor;
+    return successor && successor->incarnation == Incarnation{3};
+  }));
+
+  inject(take_over(faulty), TestCluster::warden_key(1).public_key(), withheld.value());
+  ASSERT_TRUE(eventually([&] { return seated(1) == Incarnation{2}; }));
+  silence(faulty);
+  let_handovers_through();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Handovers, OfferedDisksFillThePoolAndTheNewestIsLost) {
+  begin();
+  withhold_handovers();
+  rebuild(1);
+  crash_offered_successor(1, Incarnation{2});
+  crash_offered_successor(1, Incarnation{3}).disk().files.wipe();
+  stage().run_for(1s);
+  // The warden submits whatever it may still believe of a successor that is only starting.
+  for (Seat seat = 0; seat < 4; ++seat) {
+    replica(seat).hooks.from_caller = [&, hold = replica(seat).hooks.from_caller](const ToDoor& message) {
+      const auto successor = machines(1).warden()->status().successor;
+      return (successor && successor->replica) || hold(message);
+    };
+  }
+  EXPECT_TRUE(eventually([&] { return seated(1) > Incarnation{3} && machines(1).is_voting(); }));
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Handovers, AFaultyWardenCannotEndEpochsWithoutPause) {
+  begin();
+  machines(faulty).stop_warden();
+  constexpr int seconds = 5;
+  for (int round = 0; round < 100 * seconds; ++round) {
+    const HandoverOrder order{faulty, seated(faulty), seated(faulty) + 1};
+    submit(1, TestCluster::warden_key(faulty), stage().keys.request(order));
+    if (round % 10 == 0) pay();
+    stage().run_for(10ms);
+  }
+  EXPECT_GE(report(1).epoch, Epoch{2});
+  EXPECT_LE(report(1).epoch, Epoch{seconds + 1});
+  EXPECT_TRUE(member().is_answered(stage().now() - 200ms));
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace keelhold::sim

@@ -1,0 +1,110 @@
+#include "scenario/scenario.hpp"
+
+#include "sim/audit.hpp"
+#include "warden/schedule.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+constexpr u64 seed = 1;
+constexpr Site outsider_site = 3 * first_outside_site;
+
+Verbosity verbosity() {
+  const char* level = std::getenv("KEELHOLD_LOG");
+  return level == nullptr                 ? Verbosity::quiet
+         : level == std::string_view("2") ? Verbosity::messages
+                                          : Verbosity::logs;
+}
+
+}  // namespace
+
+void Scenario::begin(Seat seats, Duration period) {
+  Plan plan{.shape = {.seats = seats,
+                      .opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}},
+            .wardens = {.period = period, .origin = start_of_time}};
+  plan.shape.max_lease = Schedule(plan.wardens, seats).lease();
+  world_ = std::make_unique<World>(seed, plan, verbosity());
+  outsider_ = std::make_unique<FakeRuntime>(stage().scheduler);
+  stage().network.lets_through = [this](const FakeNode& from, const FakeNode& to,
+                                        const PeerMessage& message) {
+    const Seat sender = from.lease().terms.seat;
+    return !silenced_.contains(sender) && std::ranges::none_of(rules_, [&](const Rule& rule) {
+      return rule(sender, to.lease().terms.seat, message);
+    });
+  };
+  stage().run_for(1s);
+  KEELHOLD_ASSERT(member().gateway()->is_started() && world().leader() == 0);
+}
+
+void Scenario::TearDown() {
+  EXPECT_EQ(stage().failure(), std::nullopt);
+}
+
+Process& Scenario::replica(Seat seat) {
+  const auto room = machines(seat).incumbent();
+  if (!room || room->process() == nullptr) throw std::runtime_error("no replica runs in that seat");
+  return *room->process();
+}
+
+Process& Scenario::take_over(Seat seat) {
+  stage().watch.note_stolen(replica(seat).lease());
+  return replica(seat);
+}
+
+void Scenario::rebuild(Seat seat) {
+  machines(seat).warden()->rebuild_now();
+}
+
+void Scenario::restart(std::initializer_list<Seat> seats, Duration down_for) {
+  for (const Seat seat : seats) machines(seat).cut_power();
+  stage().run_for(down_for);
+  for (const Seat seat : seats) machines(seat).boot();
+}
+
+void Scenario::pay() {
+  member().pay(std::array{Payment{.debit = 0, .credit = 1, .amount = 1}});
+}
+
+void Scenario::submit(Seat door, const SigningKey& key, const Request& request) {
+  auto& caller = callers_[key.public_key()];
+  const auto on_message = [this](const Address& /*door*/, const FromDoor& message) {
+    if (const auto* answer = std::get_if<Answer>(&message)) results_[answer->result.request] = answer->result;
+  };
+  if (!caller)
+    caller = std::make_unique<Caller>(stage(), *outsider_, outsider_site, key.public_key(), on_message);
+  caller->send(replica(door).lease().terms.addresses.door, Submit{request});
+}
+
+std::optional<Result> Scenario::result_of(const Request& request) const {
+  const auto found = results_.find(request_digest(request));
+  return found == results_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Scenario::inject(Process& process, const PublicKey& sender, const Request& request) {
+  process.replica()->on_caller_up(++last_injector_, sender);
+  process.replica()->on_caller_message(last_injector_, Submit{request});
+  process.runtime().wake();
+}
+
+bool Scenario::eventually(const std::function<bool()>& holds, Duration limit) {
+  return stage().run_until(holds, limit);
+}
+
+bool Scenario::was_executed(const Block& block) {
+  const BlockHeader* header = stage().watch.header_at(block.height);
+  return header != nullptr && header->block == digest_of(block);
+}
+
+testing::AssertionResult Scenario::settles() {
+  pay();
+  member().read(0, 1000);
+  if (!eventually([&] { return member().is_answered(never); })) {
+    return testing::AssertionFailure() << "a request is unanswered" << world().describe_seats();
+  }
+  const auto checked = read_journal(stage(), 60s).and_then([&](const std::vector<JournalEntry>& journal) {
+    return check_record(world().plan.shape.opening, world().record, journal);
+  });
+  return checked ? testing::AssertionSuccess() : testing::AssertionFailure() << checked.error().message;
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,124 @@
+#include "scenario/scenario.hpp"
+#include "sim/mutation.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+using ViewChanges = Scenario;
+
+template <class Vote>
+bool is_of_view_zero(const PeerMessage& message) {
+  const Vote* vote = as<Vote>(message);
+  return vote != nullptr && vote->ballot.view == View{};
+}
+
+// Another block for the same place, and just as valid.
+PeerMessage rival_of(Proposal proposal, const Cluster& cluster, const Identity& leader) {
+  ++proposal.block.deputy;
+  PeerMessage message = OrderingMessage(std::move(proposal));
+  sign_again(message, cluster, leader);
+  return message;
+}
+
+TEST_F(ViewChanges, ASilentLeaderIsReplaced) {
+  begin();
+  silence(0);
+  EXPECT_TRUE(settles());
+  EXPECT_EQ(report(2).leader, 1);
+}
+
+TEST_F(ViewChanges, SoIsTheNextOne) {
+  begin(7);
+  silence(0);
+  silence(1);
+  EXPECT_TRUE(settles());
+  EXPECT_EQ(report(3).leader, 2);
+}
+
+TEST_F(ViewChanges, OneReplicaAloneCannotDeposeTheLeader) {
+  begin();
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    return from == 0 && to == 3 && is<Proposal>(message);
+  });
+  pay();
+  stage().run_for(3s);
+  EXPECT_TRUE(settles());
+  EXPECT_EQ(report(1).view, View{});
+}
+
+TEST_F(ViewChanges, ABlockLockedAtOneReplicaSurvives) {
+  begin();
+  drop(
+      [](Seat, Seat to, const PeerMessage& message) { return to != 2 && is_of_view_zero<Prepare>(message); });
+  pay();
+  const Block block = next_from<Proposal>(0).value().block;
+  ASSERT_TRUE(next_from<Commit>(2));
+  silence(0);
+  EXPECT_TRUE(settles());
+  EXPECT_GT(report(2).view, View{});
+  EXPECT_TRUE(was_executed(block));
+}
+
+TEST_F(ViewChanges, ABlockExecutedAtOneReplicaSurvivesWithoutIt) {
+  begin();
+  drop([](Seat, Seat to, const PeerMessage& message) { return to != 3 && is_of_view_zero<Commit>(message); });
+  pay();
+  const Block block = next_from<Proposal>(0).value().block;
+  ASSERT_TRUE(eventually([&] { return report(3).executed == block.height; }));
+  ASSERT_LT(report(1).executed, block.height);
+  silence(3);
+  EXPECT_TRUE(settles());
+  EXPECT_GT(report(1).view, View{});
+  EXPECT_TRUE(was_executed(block));
+}
+
+TEST_F(ViewChanges, ALeaderThatEquivocatesIsProvedFaultyAndRebuilt) {
+  begin();
+  Process& leader = take_over(0);
+  leader.hooks.send_to_peer = [&](PeerId peer, const PeerMessage& message) {
+    const Proposal* proposal = as<Proposal>(message);
+    const FakeNode* to = leader.node().peer(peer);
+    const bool deceives = proposal != nullptr && to != nullptr && to->lease().terms.seat == 3;
+    leader.node().send_to(peer,
+                          deceives ? rival_of(*proposal, stage().cluster(), leader.identity()) : message);
+  };
+  EXPECT_TRUE(settles());
+  EXPECT_TRUE(eventually([&] { return seated(0) == Incarnation{2}; }));
+  EXPECT_EQ(report(1).evidence.size(), 1U);
+}
+
+TEST_F(ViewChanges, ALeaderThatCrashesBetweenVoteAndSendProposesNoRival) {
+  begin();
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Proposal>(message); });
+  pay();
+  ASSERT_TRUE(next_from<Proposal>(0));
+  restart({0, 1, 2, 3});
+  heal();
+  // A second block for that place would fail the simulator's watch.
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
+  begin();
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    return from == 0 ? to != 1 && is<Proposal>(message) : is<Prepare>(message);
+  });
+  pay();
+  const Proposal first = next_from<Proposal>(0).value();
+  ASSERT_TRUE(next_from<Prepare>(1));
+  Process& leader = take_over(0);
+  leader.hooks.send_to_peer = [](PeerId, const PeerMessage&) {};
+  restart({1, 2, 3});
+  heal();
+  ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && machines(2).is_voting(); }));
+  ASSERT_EQ(report(1).view, first.view);
+
+  leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
+  // Seat 2 never saw the first, and takes the rival. The watch sees to it that seat 1 does not.
+  const Ballot taken = next_from<Prepare>(2).value().ballot;
+  EXPECT_EQ(std::pair(taken.view, taken.height), std::pair(first.view, first.block.height));
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace keelhold::sim

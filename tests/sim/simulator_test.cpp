@@ -1,0 +1,88 @@
+#include <gtest/gtest.h>
+
+#include "sim/record.hpp"
+#include "sim/run.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+TEST(Simulator, ASeedGivesTheSameTraceTwice) {
+  std::set<u64> traces;
+  for (u64 seed = 1; seed <= 8; ++seed) {
+    const RunResult first = run_seed(seed, Verbosity::quiet);
+    const RunResult second = run_seed(seed, Verbosity::quiet);
+    EXPECT_EQ(first.trace, second.trace) << "seed " << seed;
+    EXPECT_EQ(first.counts, second.counts) << "seed " << seed;
+    traces.insert(first.trace);
+  }
+  EXPECT_EQ(traces.size(), 8U);
+}
+
+// Two payments from account 0, the second declined, and then a statement. Each test spoils one thing.
+class RecordCheck : public testing::Test {
+ protected:
+  RecordCheck() {
+    add({1, 0, 1, 70}, Outcome::ok, 1s);
+    add({2, 0, 1, 70}, Outcome::insufficient_funds, 3s);
+    record.reads.push_back({0, 0, {at(5s), at(6s)}, Outcome::ok, 2, 30, 10, {{0, journal[0]}}});
+  }
+
+  static Time at(Duration time) { return start_of_time + time; }
+
+  void add(const Transfer& transfer, Outcome outcome, Duration sent) {
+    record.sent[{0, transfer.id}] = {transfer, at(sent)};
+    record.verdicts.push_back({0, transfer, at(sent + 1s), outcome, journal.size()});
+    journal.push_back(
+        {EntryKind::transfer, outcome, 0, transfer.id, transfer.debit, transfer.credit, transfer.amount});
+  }
+
+  bool passes() const { return check_record({2, 1, 1, 100}, record, journal).has_value(); }
+
+  Record record;
+  std::vector<JournalEntry> journal;
+};
+
+TEST_F(RecordCheck, PassesARightRecord) {
+  EXPECT_TRUE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAWrongBalance) {
+  ++record.reads[0].balance;
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAShortStatement) {
+  record.reads[0].statement.clear();
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAStaleRead) {
+  record.reads[0].position = 1;
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesALostVerdict) {
+  record.reads.clear();
+  journal.pop_back();
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAnOverdraft) {
+  record.reads.clear();
+  record.verdicts[1].outcome = journal[1].outcome = Outcome::ok;
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesAnIdDecidedTwice) {
+  journal.push_back(journal[1]);
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(RecordCheck, CatchesATransferThatNobodySent) {
+  journal.push_back(journal[1]);
+  journal.back().id = 3;
+  EXPECT_FALSE(passes());
+}
+
+}  // namespace
+}  // namespace keelhold::sim
