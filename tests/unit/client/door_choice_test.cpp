@@ -52,6 +52,15 @@ TEST_F(OneGateway, ADoorCannotStretchThePatienceByCreeping) {
   EXPECT_LT(worst, 50ms);
 }
 
+TEST_F(OneGateway, ADoorCannotCreepUpBetweenTwoSamples) {
+  Duration& delay = service.manners[first_seat()].delay;
+  const auto samples = [&] { return gateway()->courier().counts().samples; };
+  for (const u64 before = samples(); samples() == before;) time_to_pay();
+  Duration worst{};
+  for (delay = 5ms; delay < 2s; delay = delay * 5 / 4) worst = std::max(worst, time_to_pay());
+  EXPECT_LT(worst, 50ms);
+}
+
 TEST_F(OneGateway, FarAwayItIsPatientAndStillLeavesABadDoor) {
   service.network.weather = {.shortest_delay = 55ms, .longest_delay = 65ms};
   service.block_time = 60ms;
