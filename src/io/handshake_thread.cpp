@@ -15,7 +15,7 @@ class HandshakeThread::Attempt {
         peer_(peer),
         credentials_(std::move(credentials)),
         on_done_(std::move(on_done)),
-        deadline_(loop(), [this] { finish(tl::unexpected(reason_at_deadline_)); }) {
+        deadline_(loop(), [this] { on_deadline(); }) {
     deadline_.set(loop().now() + Handshaker::deadline);
   }
 
@@ -24,9 +24,10 @@ class HandshakeThread::Attempt {
   void connect() {
     auto socket = start_connecting(peer_);
     if (!socket) {
-      reason_at_deadline_ = socket.error();
+      cannot_connect_ = socket.error();
       return deadline_.set(loop().now());
     }
+    deadline_.set(loop().now() + Handshaker::deadline);
     adopt(std::move(*socket));
     watch_->set_reading(false);
     watch_->await_writable();
@@ -39,6 +40,15 @@ class HandshakeThread::Attempt {
 
  private:
   EventLoop& loop() { return owner_.thread_.loop(); }
+
+  void on_deadline() {
+    if (cannot_connect_) return finish(tl::unexpected(*cannot_connect_));
+    // A dial that awaits its turn goes on waiting for as long as those before it get through.
+    const Time patience_ends =
+        socket_ ? Time{} : owner_.destinations_.at(peer_).last_success + Handshaker::deadline;
+    if (loop().now() < patience_ends) return deadline_.set(patience_ends);
+    finish(failure("no answer in time"));
+  }
 
   void on_connected() {
     if (const auto connected = connect_result(socket_); !connected)
@@ -79,7 +89,7 @@ class HandshakeThread::Attempt {
   Address peer_;
   std::shared_ptr<const Credentials> credentials_;
   OnDone on_done_;
-  Error reason_at_deadline_{"no answer in time"};
+  std::optional<Error> cannot_connect_;
   Timer deadline_;
   Descriptor socket_;
   std::optional<Watch> watch_;
@@ -145,7 +155,8 @@ HandshakeThread::~HandshakeThread() {
 
 void HandshakeThread::dial(Id id, Address address, std::shared_ptr<const Credentials> credentials,
                            OnDone on_done) {
-  auto end = [this, id, on_done = std::move(on_done)](Expected<Session> result) {
+  auto end = [this, id, address, on_done = std::move(on_done)](Expected<Session> result) {
+    if (result) destinations_.at(address).last_success = thread_.loop().now();
     end_dial(id);
     on_done(std::move(result));
   };

@@ -31,6 +31,7 @@ class HandshakeThread {
 
   struct Destination {
     std::size_t active = 0;
+    Time last_success;
     std::map<Id, Attempt*> waiting;
   };
 
@@ -38,7 +39,7 @@ class HandshakeThread {
   void end_dial(Id id);
 
   std::shared_ptr<const TlsContext> context_;
-  LoopThread thread_{"handshake", Priority::background};
+  LoopThread thread_{"handshake", Priority::lowered};
   std::map<Id, std::unique_ptr<Attempt>> dials_;
   std::map<Address, Destination> destinations_;
   std::map<Id, std::unique_ptr<Acceptor>> acceptors_;

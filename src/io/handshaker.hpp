@@ -9,7 +9,7 @@ namespace keelhold {
 // for a process. Any thread may use it; it must outlive its dials and listeners.
 class Handshaker {
  public:
-  // For connecting and proving keys together.
+  // For connecting and proving keys together. Among many dials to one address, it runs from a dial's turn.
   static constexpr Duration deadline = 5s;
 
   explicit Handshaker(std::size_t threads = 1);

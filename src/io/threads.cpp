@@ -9,7 +9,6 @@
 namespace keelhold {
 namespace {
 
-constexpr int background_niceness = 10;
 constexpr std::size_t max_thread_name = 15;
 
 }  // namespace
@@ -36,7 +35,7 @@ std::thread start_thread(std::string name, Priority priority, std::function<void
   return std::thread([name = std::move(name), priority, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name.substr(0, max_thread_name).c_str());
     // On Linux each thread has a niceness of its own.
-    if (priority == Priority::background) std::ignore = nice(background_niceness);
+    std::ignore = nice(static_cast<int>(priority));
     body();
   });
 }

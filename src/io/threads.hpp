@@ -13,7 +13,9 @@
 
 namespace keelhold {
 
-enum class Priority : u8 { normal, background };
+// The value is the niceness. On a busy core, `lowered` gets a third of a normal thread's time, and
+// `background` a tenth.
+enum class Priority : u8 { normal = 0, lowered = 5, background = 10 };
 
 // That this process may run on.
 std::size_t available_cores();

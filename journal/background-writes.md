@@ -1,0 +1,21 @@
+# Checkpoints must not stall the vote log
+
+**Problem.** Votes wait for `fdatasync` on a disk that also takes checkpoints of hundreds of megabytes, and removes them.
+
+**Experiment.** One thread appends 4 KB and syncs, over and over, while another writes a 500 MB file and then removes it.
+ext4 with `discard`, on a machine busy with other work. The longest sync in each of three runs:
+
+| Meanwhile | Longest sync, ms | Writing took, s |
+|---|---|---|
+| Nothing | 5, 6, 17 | |
+| Write it all, then sync | 99, 83, 175 | 1.7, 1.1, 1.0 |
+| Start writeback after each megabyte, once the one before is out | 8, 9, 11 | 0.7, 0.4, 0.9 |
+| Unlink | 38, 39, 34 | |
+| Unlink, then shrink by 8 MB every 2 ms | 12, 12, 7 | |
+
+**Choice.** `src/io/disk_files.cpp` does both by itself, so no caller can forget. `O_DIRECT` was rejected on paper: it needs
+aligned buffers, and a checkpoint is soon read again by a successor.
+
+**Two traps.** Waiting in `sync_file_range` consumes the kernel's one report of a failed write, so the file remembers it and
+fails every later sync. And a removed file may still be open elsewhere, so it is shrunk only if the kernel grants a write
+lease, which shows that it is not.

@@ -1,0 +1,27 @@
+# Handshakes without certificates
+
+**Problem.** Both ends of every connection prove an Ed25519 key, and 6,000 gateways may reconnect at once. Nobody needs
+a certificate's names or dates: a lease or the ledger says what a key is worth.
+
+**Options.** CPU time of both ends together, in memory, with OpenSSL 3.0; 500 handshakes a thread, one run, on a
+32-core machine that was busy with other work.
+
+| How keys are proved | 1 thread | 4 threads |
+|---|---|---|
+| Self-signed certificates on both ends | 782 us | 1,855 us |
+| A certificate for the listener; the dialler signs in its first frame | 570 us | 1,360 us |
+| No certificates; both ends sign the TLS exporter | 408 us | 610 us |
+
+**Choice.** The last. TLS 1.3 runs with a public pre-shared key and X25519, which gives a fresh secret shared with nobody
+in particular. Each end then signs its side's name and the exporter (RFC 8446, 7.5). A man in the middle has two sessions
+with two exporters, so he can pass on neither proof; `tests/unit/io/connection_test.cpp` tries. No X.509 from a stranger is
+parsed, and libsodium alone judges signatures. The price: the dialler waits one more round trip, and shows its public key
+to whoever answers.
+
+**A wave.** Handshakes run on threads of their own, at most 64 at once towards one address. A listener keeps 512 unproved
+connections and drops the oldest.
+
+**Wrong guess.** At first those threads had niceness 10, like copying history, and a dial's five seconds included its
+wait for a turn. With a load average of 50 on 32 cores, 2,445 of 6,000 simultaneous dials timed out. With niceness 5, and
+waiting dials kept for as long as earlier ones get through, all 6,000 were up in 2.4 s (load average 70; one run each, so
+the two changes were not told apart). An idle connection then held 15 KB of heap at each end.
