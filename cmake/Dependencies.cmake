@@ -8,5 +8,7 @@ find_package(nlohmann_json REQUIRED)
 set(OPENSSL_USE_STATIC_LIBS ON)
 find_package(OpenSSL 3 REQUIRED)
 find_library(sodium_archive libsodium.a REQUIRED)
+find_library(seccomp_archive libseccomp.a REQUIRED)
+find_library(sqlite_archive libsqlite3.a REQUIRED)
 
 add_library(static_fmt STATIC cmake/static_fmt.cpp)

@@ -1,2 +1,1 @@
-pkg_check_modules(seccomp REQUIRED IMPORTED_TARGET libseccomp)
-keelhold_layer(host USES keelhold_io PkgConfig::seccomp)
+keelhold_layer(host USES keelhold_io ${seccomp_archive})

@@ -85,7 +85,8 @@ class DiskFile final : public File {
       const auto count = static_cast<std::size_t>(put);
       offset += count;
       bytes = bytes.subspan(count);
-      if ((dirty_bytes_ += count) >= writeback_step) KEELHOLD_TRY(start_writeback());
+      dirty_bytes_ += count;
+      if (dirty_bytes_ >= writeback_step) KEELHOLD_TRY(start_writeback());
     }
     return {};
   }
