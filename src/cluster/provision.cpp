@@ -126,8 +126,9 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
   KEELHOLD_TRY(cluster);
   const auto plan = load_plan(directory.plan());
   KEELHOLD_TRY(plan);
+  // Well before now, so that a slow clock cannot date the first real entry before the last invented one.
   const HistoryPlan history{DigestHash()(cluster->id()), segments_for(*cluster, plan->history_bytes),
-                            plan->created};
+                            plan->created - 1h};
 
   FirstDisks disks;
   std::vector<std::string> chosen;

@@ -29,6 +29,16 @@ def test_audit_is_clean_under_load_and_through_rebuilds(new_cluster):
     cluster.verify()
 
 
+def test_audit_moves_on_from_a_door_that_hangs(new_cluster):
+    cluster = new_cluster(history="20MB")
+    for seat in range(cluster.replicas):
+        cluster.wait_until_whole()
+        replica = cluster.replica(seat)
+        replica.pause()
+        assert cluster.json("audit")["accounts_compared"] == cluster.shape.accounts
+        replica.resume()
+
+
 def test_audit_fails_when_every_copy_of_an_entry_is_tampered_with(new_cluster):
     cluster = new_cluster(history="20MB")
     assert cluster.json("audit")["ok"]
