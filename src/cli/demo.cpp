@@ -109,7 +109,7 @@ Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, H
              directory.root().string());
   KEELHOLD_TRY(create_local(plan, built_images(false), directory));
   KEELHOLD_TRY(load_plan(directory.plan()).and_then([&](const ClusterPlan& made) {
-    return start_local(made, directory, false, interruptions);
+    return start_local(made, directory, {}, interruptions);
   }));
   const auto console = Console::open(directory);
   KEELHOLD_TRY(console);

@@ -157,7 +157,8 @@ std::string next_step(const Json& seat) {
   const Json& rebuild = seat["rebuild"];
   if (rebuild.is_null()) return "in " + text_of(seat["next_rebuild_s"]);
   const Json& successor = rebuild["successor"];
-  const bool has_pieces = rebuild["step"] == "fetching" && successor.contains("pieces_total");
+  const bool has_pieces =
+      rebuild["step"] == "fetching" && successor.is_object() && successor.value("pieces_total", 0) > 0;
   return fmt::format("{}{} ({})", text_of(rebuild["step"]),
                      has_pieces ? fmt::format(" {}/{}", text_of(successor["pieces_fetched"]),
                                               text_of(successor["pieces_total"]))
@@ -166,11 +167,11 @@ std::string next_step(const Json& seat) {
 }
 
 void print_table(const Json& cluster, const Output& output) {
+  Json window;
+  for (const Json& seat : cluster["seats"]) window = std::max(window, seat["window_of_vulnerability_s"]);
   output.say("epoch {}, leader {}, {} journal entries, window of vulnerability {}\n",
              text_of(cluster["epoch"]), text_of(cluster["leader"]), text_of(cluster["journal_size"]),
-             text_of(std::ranges::max(cluster["seats"].get<std::vector<Json>>(), {}, [](const Json& seat) {
-               return seat["window_of_vulnerability_s"];
-             })["window_of_vulnerability_s"]));
+             text_of(window));
   static constexpr auto row = "{:<4} {:<11} {:<11} {:<8} {:<18} {:<16} {:>6} {:>8}  {:<20} {}";
   output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "HOST", "AGE", "REBUILDS", "HISTORY",
              "NEXT REBUILD");

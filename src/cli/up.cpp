@@ -24,9 +24,9 @@ struct UpOptions {
   bool detach = false;
 };
 
-template <class Value>
+template <class Value, class Target>
 Expected<> parse_flag(const char* flag, const std::optional<std::string>& text,
-                      Expected<Value> (*parse)(std::string_view), Value& value) {
+                      Expected<Value> (*parse)(std::string_view), Target& value) {
   if (!text) return {};
   const Expected<Value> parsed = parse(*text);
   if (!parsed) return failure("{}: {}", flag, parsed.error().message);
@@ -117,11 +117,12 @@ Expected<> up(const UpOptions& options, Output& output) {
   if (!holds_cluster(directory)) KEELHOLD_TRY(apply(options, {}));
   auto reservation = reserve_local(directory);
   KEELHOLD_TRY(reservation);
-  const auto plan =
-      holds_cluster(directory) ? reopen(options, directory) : create(options, directory, output);
+  const bool is_new = !holds_cluster(directory);
+  const auto plan = is_new ? create(options, directory, output) : reopen(options, directory);
   KEELHOLD_TRY(plan);
   HeldSignals interruptions{SIGINT, SIGTERM};
-  const auto supervisor = start_local(*plan, directory, options.detach, interruptions);
+  const auto supervisor =
+      start_local(*plan, directory, {.detach = options.detach, .await_history = is_new}, interruptions);
   KEELHOLD_TRY(supervisor);
   *reservation = {};
   KEELHOLD_TRY(warn_of_missing_sandbox(directory));
@@ -164,7 +165,7 @@ Action up_command(CLI::App& command) {
   command.add_option("--history", options->history, "Real journal to preload, such as 2GB");
   command.add_option("--shard-size", options->shard_size, "Journal that one vault shard keeps (2GB)");
   command.add_option("--copy-rate", options->copy_rate,
-                     "Bytes a second that a vault shard copies (100MB); 0 is no limit");
+                     "Bytes a second that a vault shard copies (enough for the period); 0 is no limit");
   command.add_option("--segment-bits", options->segment_bits, "A segment has 2^this entries (16)")
       ->check(CLI::Range(4, 18));
   command.add_flag("--kill-first,!--successor-first", options->kill_first,

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 constexpr Duration min_handover_gap = 1s;
 constexpr u64 checkpoint_blocks = 4096;
 constexpr u64 checkpoint_operations = 300'000;
+constexpr u64 least_default_copy_rate = 50'000'000;
 constexpr u64 most_accounts = 1'000'000'000;
 constexpr u32 most_gateways = 1'000'000;
 constexpr u16 most_operators = 64;
@@ -37,7 +38,9 @@ void apply_schedule(const ClusterPlan& plan, Time origin, WardenSettings& settin
   settings.period = plan.rebuild_period;
   settings.origin = origin;
   settings.kill_first = plan.kill_first;
-  settings.copy_bytes_per_second = plan.copy_bytes_per_second;
+  const u64 seconds = std::max<Duration>(Schedule(settings, plan.seats.size()).slack() / 2, 1s) / 1s;
+  settings.copy_bytes_per_second =
+      plan.copy_bytes_per_second.value_or(std::max(plan.shard_bytes / seconds, least_default_copy_rate));
 }
 
 Expected<> store_warden_config(WardenConfig config, const ClusterDirectory& directory) {

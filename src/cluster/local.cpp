@@ -15,9 +15,10 @@ namespace fs = std::filesystem;
 
 constexpr Duration start_limit = 120s;
 constexpr Duration survey_limit = 500ms;
-constexpr Duration survey_beat = 20ms;
+constexpr Duration survey_beat = 50ms;
 // A quorum serves. The other seats get this long to join it before the caller is told.
 constexpr Duration straggler_limit = 3s;
+constexpr Duration history_limit = 30s;
 constexpr Duration stop_limit = 20s;
 constexpr Duration dying_limit = 300ms;
 
@@ -43,7 +44,7 @@ std::string first_trouble(const Survey& survey) {
 }
 
 Expected<> await_service(const ClusterDirectory& directory, const ProcessHandle& supervisor,
-                         HeldSignals& interruptions) {
+                         bool await_history, HeldSignals& interruptions) {
   const auto console = Console::open(directory);
   KEELHOLD_TRY(console);
   const std::string logs = directory.logs();
@@ -55,9 +56,12 @@ Expected<> await_service(const ClusterDirectory& directory, const ProcessHandle&
     const Survey survey = console->survey(survey_limit);
     const std::size_t seats = survey.seats.size();
     const bool serves = survey.voting() > 2 * seats / 3;
-    if (serves) enough = std::min(enough, clock.now() + straggler_limit);
-    if (survey.voting() == seats || (serves && clock.now() >= enough)) return {};
-    if (clock.now() < deadline) continue;
+    if (serves) enough = std::min(enough, clock.now() + (await_history ? history_limit : straggler_limit));
+    const auto is_whole = [&](const SeatSurvey& seat) {
+      return seat.is_voting() && (!await_history || seat.status.history_complete);
+    };
+    if (std::ranges::all_of(survey.seats, is_whole) || (serves && clock.now() >= enough)) return {};
+    if (serves || clock.now() < deadline) continue;
     return failure("only {} of {} replicas came to vote{}: see {}", survey.voting(), seats,
                    first_trouble(survey), logs);
   }
@@ -107,17 +111,17 @@ Expected<> create_local(const ClusterPlan& plan, const fs::path& images, const C
   return made;
 }
 
-Expected<ProcessHandle> start_local(const ClusterPlan& plan, const ClusterDirectory& directory, bool detach,
-                                    HeldSignals& interruptions) {
+Expected<ProcessHandle> start_local(const ClusterPlan& plan, const ClusterDirectory& directory,
+                                    StartOptions options, HeldSignals& interruptions) {
   KEELHOLD_TRY(reschedule(plan, directory));
   fs::create_directories(directory.logs());
   const fs::path log_path = directory.logs() / "supervisor.log";
   const Descriptor log(::open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
   const std::string program = own_program();
-  auto supervisor =
-      spawn({program, {program, "supervise", "--dir", directory.root()}, {-1, -1, log.get()}, detach});
+  auto supervisor = spawn(
+      {program, {program, "supervise", "--dir", directory.root()}, {-1, -1, log.get()}, options.detach});
   KEELHOLD_TRY(supervisor);
-  const Expected<> serving = await_service(directory, *supervisor, interruptions);
+  const Expected<> serving = await_service(directory, *supervisor, options.await_history, interruptions);
   if (serving) return supervisor;
   KEELHOLD_TRY(stop_supervisor(*supervisor));
   return tl::unexpected(serving.error());

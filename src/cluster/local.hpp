@@ -18,9 +18,14 @@ bool holds_cluster(const ClusterDirectory& directory);
 Expected<> create_local(const ClusterPlan& plan, const std::filesystem::path& images,
                         const ClusterDirectory& directory);
 
+struct StartOptions {
+  bool detach = false;         // otherwise the cluster dies with the caller
+  bool await_history = false;  // gives the vaults some time to verify what they hold
+};
+
 // Returns the supervisor once the cluster serves. If it does not, or a signal comes, nothing is left running.
-Expected<ProcessHandle> start_local(const ClusterPlan& plan, const ClusterDirectory& directory, bool detach,
-                                    HeldSignals& interruptions);
+Expected<ProcessHandle> start_local(const ClusterPlan& plan, const ClusterDirectory& directory,
+                                    StartOptions options, HeldSignals& interruptions);
 
 // Returns once every process is gone. False if none ran.
 Expected<bool> stop_local(const ClusterDirectory& directory);

@@ -47,7 +47,7 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   plan.one_machine = table->flag("one_machine", false);
   plan.drill = table->flag("drill", false);
   plan.rebuild_period = table->duration("rebuild_period", plan.rebuild_period);
-  plan.copy_bytes_per_second = table->size("copy_rate", plan.copy_bytes_per_second);
+  if (table->has("copy_rate")) plan.copy_bytes_per_second = table->size("copy_rate", 0);
   plan.kill_first = table->flag("kill_first", false);
   for (ConfigTable& seat : table->tables("seat")) {
     plan.seats.push_back(
@@ -76,7 +76,7 @@ Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file
   write("one_machine", plan.one_machine);
   write("drill", plan.drill);
   write("rebuild_period", fmt::format("\"{}\"", format_duration(plan.rebuild_period)));
-  write("copy_rate", plan.copy_bytes_per_second);
+  if (plan.copy_bytes_per_second) write("copy_rate", *plan.copy_bytes_per_second);
   write("kill_first", plan.kill_first);
   for (const SeatPlan& seat : plan.seats) {
     text += fmt::format("\n[[seat]]\nwarden = \"{}\"\n", to_string(seat.warden));

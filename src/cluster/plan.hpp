@@ -30,7 +30,7 @@ struct ClusterPlan {
 
   // These may change in a cluster's life.
   Duration rebuild_period = 16min;
-  u64 copy_bytes_per_second = 100'000'000;
+  std::optional<u64> copy_bytes_per_second;  // by default, enough to copy a shard in half the time there is
   bool kill_first = false;
 };
 

@@ -54,6 +54,10 @@ Value ConfigTable::accept(std::string_view key, Expected<Value> parsed) {
   return parsed.value_or(Value{});
 }
 
+bool ConfigTable::has(std::string_view key) const {
+  return table_->values.contains(key);
+}
+
 std::string ConfigTable::text(std::string_view key) {
   const toml::node* node = table_->find(key);
   if (node == nullptr || !node->is_string()) reject(key, "must be text in quotes");

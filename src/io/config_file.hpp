@@ -13,6 +13,8 @@ class ConfigTable {
  public:
   static Expected<ConfigTable> load(const std::filesystem::path& file);
 
+  bool has(std::string_view key) const;
+
   std::string text(std::string_view key);
   bool flag(std::string_view key, bool otherwise);
   Duration duration(std::string_view key, Duration otherwise);

@@ -82,9 +82,8 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   const ReplicaReport* report = report_of(incumbent);
   if (state_.awaits_first_vote && report != nullptr && report->phase == ReplicaPhase::voting) {
     state_.awaits_first_vote = false;
-    state_.last_rebuild =
-        std::clamp(report->first_vote.value_or(now), incumbent.created, std::max(now, incumbent.created)) -
-        incumbent.created;
+    const Time voted = std::min(report->first_vote.value_or(now), now);
+    state_.last_rebuild = std::max(voted, incumbent.created) - incumbent.created;
   }
 
   if (!is_lost(pool_.condition(incumbent))) return incumbent_lost_.reset();
@@ -131,8 +130,8 @@ bool ReplicaKeeper::may_start_successor(Rebuild& rebuild) {
   if (incumbent == nullptr || fault_of(incumbent->disk)) return true;
   Disk& disk = incumbent->disk;
   const bool was_just_resumed = disk.ordered >= rebuild.since && disk.is_ordered_to<Start>();
-  if (was_just_resumed)
-    return now >= disk.ordered + std::min(restart_stagger * (settings_.seat + 1), schedule_.slack() / 2);
+  const Duration stagger = std::min(restart_stagger * (settings_.seat + 1), schedule_.slack() / 2);
+  if (was_just_resumed) return now >= disk.ordered + stagger;
   if (!settings_.kill_first || rebuild.killed_first_at) return true;
   if (!fresh_place() || !has_drained(rebuild)) return false;
   rebuild.killed_first_at = now;

@@ -176,9 +176,10 @@ void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
   if (!runs) alarm("shard_down", pool_.trouble(newest));
   if (wants_new_copy(copies) && !fresh_place(shard))
     alarm("no_free_host", "no other vault host has a free bay");
-  const bool is_filling = copies.size() > 1 || !complete;
-  if (is_filling && now > newest.created + schedule_.slack()) {
-    alarm("slow_copy", fmt::format("not finished after {:.0f} s", in_seconds(now - newest.created)));
+  // A shard that has been restarted is incomplete until it has checked its disk again.
+  const Time since = copies.size() > 1 ? newest.created : newest.ordered;
+  if ((copies.size() > 1 || !complete) && now > since + schedule_.slack()) {
+    alarm("slow_copy", fmt::format("not finished after {:.0f} s", in_seconds(now - since)));
   }
 }
 
