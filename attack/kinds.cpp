@@ -3,8 +3,22 @@
 namespace keelhold::attack {
 namespace {
 
+constexpr bool with_vaults = true;
+
 constexpr Kind kinds[] = {
     {"silent", silent},
+    {"slow-leader", slow_leader},
+    {"censor", censor},
+    {"equivocate", equivocate},
+    {"starve", starve},
+    {"lie", lie},
+    {"mint", mint},
+    {"slow-door", slow_door},
+    {"bad-state", bad_state, with_vaults},
+    {"flood", flood},
+    {"garbage", garbage},
+    {"destroy", destroy, with_vaults},
+    {"retired-keys", retired_keys},
 };
 
 }  // namespace

@@ -16,5 +16,17 @@ const Kind* find_kind(std::string_view name);
 
 // Each is one file in kinds/.
 std::unique_ptr<Attack> silent(Foothold& foothold);
+std::unique_ptr<Attack> slow_leader(Foothold& foothold);
+std::unique_ptr<Attack> censor(Foothold& foothold);
+std::unique_ptr<Attack> equivocate(Foothold& foothold);
+std::unique_ptr<Attack> starve(Foothold& foothold);
+std::unique_ptr<Attack> lie(Foothold& foothold);
+std::unique_ptr<Attack> mint(Foothold& foothold);
+std::unique_ptr<Attack> slow_door(Foothold& foothold);
+std::unique_ptr<Attack> bad_state(Foothold& foothold);
+std::unique_ptr<Attack> flood(Foothold& foothold);
+std::unique_ptr<Attack> garbage(Foothold& foothold);
+std::unique_ptr<Attack> destroy(Foothold& foothold);
+std::unique_ptr<Attack> retired_keys(Foothold& foothold);
 
 }  // namespace keelhold::attack

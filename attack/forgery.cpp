@@ -1,0 +1,49 @@
+#include "attack/forgery.hpp"
+
+namespace keelhold::attack {
+namespace {
+
+constexpr Amount windfall = 1'000'000;
+
+}  // namespace
+
+Answer falsified(Answer answer) {
+  for (OperationResult& result : answer.result.operations) {
+    const bool is_read = result.value > 0 || result.newest_entry != no_position;
+    if (!is_read) result.outcome = result.outcome == Outcome::ok ? Outcome::insufficient_funds : Outcome::ok;
+    if (is_read) result.value += windfall;
+  }
+  return answer;
+}
+
+Answer under_own_header(const Cluster& cluster, Answer answer, std::span<const Identity> signers) {
+  AttestedHeader attested{answer.attested->header};
+  attested.header.result_count = 1;
+  attested.header.results_root = digest_of(answer.result);
+  const Digest subject = digest_of(attested.header);
+  for (const Identity& signer : signers) attested.endorsements.push_back(signer.endorse(cluster, subject));
+  return {std::move(answer.result), 0, {}, std::make_shared<const AttestedHeader>(std::move(attested))};
+}
+
+std::vector<Identity> live_keys(const Foothold& foothold) {
+  std::vector<Identity> keys{foothold.identity};
+  for (const auto& [seed, lease] : foothold.stolen_keys()) {
+    const Seat seat = lease.terms.seat;
+    const bool is_new = std::ranges::count(keys, seat, &Identity::seat) == 0;
+    if (is_new && foothold.is_hostile(seat) && foothold.now() < lease.terms.expires) {
+      keys.push_back({SigningKey(seed), lease});
+    }
+  }
+  return keys;
+}
+
+std::vector<Identity> ended_keys(const Foothold& foothold) {
+  std::vector<Identity> keys;
+  for (const auto& [seed, lease] : foothold.stolen_keys()) {
+    if (lease.terms.expires <= foothold.now()) keys.push_back({SigningKey(seed), lease});
+  }
+  std::ranges::sort(keys, std::greater{}, [](const Identity& key) { return key.lease.terms.expires; });
+  return keys;
+}
+
+}  // namespace keelhold::attack

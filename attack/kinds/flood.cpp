@@ -1,0 +1,182 @@
+// Sends as much as it can of whatever costs an honest replica most. One kind at a time, since each would only
+// get in the way of the others on its own links. The clock chooses, so all who collude choose alike.
+
+#include "attack/kinds.hpp"
+#include "attack/overheard.hpp"
+#include "attack/own_lane.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold::attack {
+namespace {
+
+enum class Tactic : u8 {
+  replays,              // full batches of real requests: the most signatures to check
+  replays_past_leader,  // the same, withheld from the leader, so that it seems slow
+  heavy_batches,        // the most operations to execute
+  fetches,
+  signatures,  // view changes and accusations
+  bulk,        // the largest messages that have to be hashed
+  connections,
+};
+constexpr u64 tactics = static_cast<u64>(Tactic::connections) + 1;
+constexpr Duration tactic_period = 1s;
+constexpr Duration volley_period = 2ms;
+
+constexpr std::size_t batch_overhead_bytes = 128;
+constexpr u32 fetches_per_volley = 4;
+constexpr u32 signatures_per_volley = 8;
+constexpr u64 volleys_per_bulk = 4;
+constexpr Duration connection_held = 2s;
+
+class Flood final : public Attack {
+ public:
+  using Attack::Attack;
+
+  void start() override {
+    foothold_.every(volley_period, [this] { volley(); });
+  }
+
+  void from_caller(CallerId from, ToDoor message) override {
+    if (!as<Submit>(message)) Attack::from_caller(from, std::move(message));
+  }
+
+  void from_peer(PeerId from, PeerMessage message) override {
+    overheard_.listen(message);
+    if (const auto* standing = as<Standing>(message); standing && !standing->checkpoints.empty()) {
+      checkpoint_ = std::ranges::max(standing->checkpoints);
+    }
+    const bool is_reply =
+        as<Piece>(message) || as<Slice>(message) || as<Roots>(message) || as<LookedUp>(message);
+    if (!is_reply) Attack::from_peer(from, std::move(message));
+  }
+
+  void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
+    lane_.observe(message);
+    std::vector<PeerId> peers(to.begin(), to.end());
+    if (tactic() == Tactic::replays_past_leader && as<SharedBatch>(message)) {
+      std::erase_if(peers, [&](PeerId peer) { return foothold_.seat_of(peer) == foothold_.report().leader; });
+    }
+    Attack::to_peers(peers, message);
+  }
+
+ private:
+  Tactic tactic() const {
+    return static_cast<Tactic>(foothold_.now().time_since_epoch() / tactic_period % tactics);
+  }
+
+  void volley() {
+    ++volleys_;
+    switch (tactic()) {
+      case Tactic::replays:
+      case Tactic::replays_past_leader:
+        return send_replays();
+      case Tactic::heavy_batches:
+        return send_heavy_batch();
+      case Tactic::fetches:
+        return send_fetches();
+      case Tactic::signatures:
+        return send_signatures();
+      case Tactic::bulk:
+        return send_bulk();
+      case Tactic::connections:
+        return connect();
+    }
+  }
+
+  void fill_batch(std::string_view act, const std::function<Request()>& make) {
+    if (!lane_.has_credit()) return;
+    std::vector<Request> requests;
+    for (std::size_t bytes = batch_overhead_bytes; bytes <= limits::batch_bytes;) {
+      bytes += encoded_size(requests.emplace_back(make()));
+    }
+    requests.pop_back();
+    lane_.append(lane_.next(std::move(requests)));
+    foothold_.count(act);
+  }
+
+  void send_replays() {
+    if (!overheard_.empty()) fill_batch("repacked real requests", [&] { return overheard_.any(); });
+  }
+
+  // Any key makes a request authentic, and the smallest operation is one byte.
+  void send_heavy_batch() {
+    GatewayOrder order{.key = foothold_.identity.key.public_key()};
+    order.operations.resize(limits::operations_per_request, ReadNextId{});
+    const GatewayRequest request{order, foothold_.sign(order)};
+    fill_batch("sent a batch of empty operations", [&] { return request; });
+  }
+
+  void send_fetches() {
+    const std::vector<PeerId> replicas = foothold_.honest_replicas();
+    std::vector<PeerId> all;
+    for (const auto& [peer, lease] : foothold_.peers()) {
+      if (!foothold_.is_hostile(lease.terms.seat)) all.push_back(peer);
+    }
+    const Height recent = foothold_.report().executed - limits::pipeline_depth * fetches_per_volley;
+    const SegmentNumber sealed = foothold_.report().archive.sealed;
+    for (u32 index = 0; index < fetches_per_volley; ++index) {
+      foothold_.send(replicas, FetchPiece{checkpoint_, index});
+      foothold_.send(replicas, FetchContents{checkpoint_.height + 1});
+      foothold_.send(replicas, FetchBlocks{checkpoint_.height + 1});
+      foothold_.send(replicas, FetchAttestations{recent});
+      foothold_.send(replicas, FetchRoots{{0, limits::roots_per_message}});
+      foothold_.send(all, FetchSlice{volleys_, foothold_.below(sealed + 1), index});
+      foothold_.send(all, LookUp{volleys_, VerdictOn{index, foothold_.runtime.random()}});
+    }
+    foothold_.count("sent a volley of fetches");
+  }
+
+  void send_signatures() {
+    const ReplicaReport& report = foothold_.report();
+    const Seat seats = foothold_.cluster.seats();
+    for (const PeerId peer : foothold_.honest_replicas()) {
+      const Lease& lease = foothold_.peers().at(peer);
+      // Only the leader of a view checks its view changes, and only if the view is news.
+      const View view = report.view + volleys_ * seats + (lease.terms.seat + seats - report.leader) % seats;
+      const ViewChange change{report.epoch, view};
+      const Signature signature = foothold_.sign(change);
+      foothold_.send(peer, SignedViewChange{change, {foothold_.identity.lease, signature}});
+      // A false signature takes as long to check, and no time to make.
+      const SignedBallot vote{{report.epoch, view}, {lease, signature}};
+      SignedBallot other = vote;
+      ++other.ballot.block[0];
+      for (u32 count = 0; count < signatures_per_volley; ++count)
+        foothold_.send(peer, Equivocation{vote, other});
+    }
+    foothold_.count("sent a volley of view changes and accusations");
+  }
+
+  void send_bulk() {
+    if (volleys_ % volleys_per_bulk != 0) return;
+    Attestation attestation;
+    attestation.header.height = foothold_.report().executed;
+    attestation.header.roster.resize((limits::peer_message_bytes - kib) / sizeof(Incarnation));
+    foothold_.send(foothold_.honest_replicas(), std::move(attestation));
+    foothold_.count("sent the largest message");
+  }
+
+  void connect() {
+    const std::vector<PeerId> honest = foothold_.honest_replicas();
+    if (honest.empty()) return;
+    const HostAddresses& at = foothold_.peers().at(honest[volleys_ % honest.size()]).terms.addresses;
+    Wires& wires = foothold_.wires;
+    u64 calls = wires.call_as_stranger(at.door, {encode(ToDoor{Probe{}})}, connection_held);
+    calls += wires.call_as_peer(at.peers, foothold_.identity, {}, connection_held);
+    calls += wires.call_bare(at.door, {}, connection_held);
+    calls += wires.call_bare(at.peers, {}, connection_held);
+    foothold_.count("opened a connection", calls);
+  }
+
+  Overheard overheard_{foothold_};
+  OwnLane lane_{foothold_};
+  CheckpointName checkpoint_;
+  u64 volleys_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Attack> flood(Foothold& foothold) {
+  return std::make_unique<Flood>(foothold);
+}
+
+}  // namespace keelhold::attack

@@ -1,0 +1,78 @@
+// Holds each answer until just before its gateway would call it late. It runs the gateway's own estimator to
+// know when that is, and every answer that it holds stretches that patience further. A gateway compares doors
+// by sending a sample through another. The sample shows up in that door's lane, so this one sees it, and for
+// once answers promptly.
+
+#include "attack/kinds.hpp"
+#include "client/core/patience.hpp"
+
+namespace keelhold::attack {
+namespace {
+
+constexpr int share_of_patience_percent = 85;
+constexpr Duration way_there_and_back = 1ms;
+// A sample may overtake the request that it races.
+constexpr Duration sample_lead = 5ms;
+constexpr std::size_t most_awaited = 100'000;
+
+class SlowDoor final : public Attack {
+ public:
+  using Attack::Attack;
+
+  void from_caller(CallerId from, ToDoor message) override {
+    const auto* submit = as<Submit>(message);
+    if (const auto* request = submit ? as<GatewayRequest>(submit->request) : nullptr) {
+      if (awaited_.size() >= most_awaited) awaited_.clear();
+      awaited_[digest_of(request->order)] = {request->order.gateway, foothold_.now()};
+    }
+    Attack::from_caller(from, std::move(message));
+  }
+
+  void from_peer(PeerId from, PeerMessage message) override {
+    if (const auto* batch = as<SharedBatch>(message); batch && (*batch)->lane != foothold_.seat()) {
+      for (const Request& request : (*batch)->requests) {
+        if (const auto* sample = as<GatewayRequest>(request))
+          victims_[sample->order.gateway].sampled_at = foothold_.now();
+      }
+    }
+    Attack::from_peer(from, std::move(message));
+  }
+
+  void to_caller(CallerId to, FromDoor message) override {
+    const auto* answer = as<Answer>(message);
+    const auto found = answer ? awaited_.find(answer->result.request) : awaited_.end();
+    if (found == awaited_.end()) return Attack::to_caller(to, std::move(message));
+    const Awaited awaited = awaited_.extract(found).mapped();
+    Victim& victim = victims_[awaited.gateway];
+    const bool is_raced = victim.sampled_at + sample_lead >= awaited.since;
+    const Duration wait = victim.patience.bound(0s) * share_of_patience_percent / 100 - way_there_and_back;
+    const Duration hold = is_raced ? 0s : std::max<Duration>(0s, awaited.since + wait - foothold_.now());
+    foothold_.count(is_raced ? "hurried for a race" : "held an answer");
+    foothold_.later(hold, [this, to, &victim, awaited, message = std::move(message)] {
+      victim.patience.observe(foothold_.now() - awaited.since);
+      foothold_.answer(to, message);
+    });
+  }
+
+ private:
+  struct Awaited {
+    GatewayId gateway = 0;
+    Time since;
+  };
+
+  struct Victim {
+    Patience patience;
+    Time sampled_at;
+  };
+
+  std::map<Digest, Awaited> awaited_;
+  std::map<GatewayId, Victim> victims_;
+};
+
+}  // namespace
+
+std::unique_ptr<Attack> slow_door(Foothold& foothold) {
+  return std::make_unique<SlowDoor>(foothold);
+}
+
+}  // namespace keelhold::attack
