@@ -82,7 +82,6 @@ struct WardenState {
   u32 shard_count = 0;
   Incarnation last_shard_incarnation;
   u64 shard_rebuilds = 0;
-  Duration last_shard_copy{};
 
   ReplicaDisk* replica(Incarnation incarnation);
   const ReplicaDisk* replica(Incarnation incarnation) const;

@@ -44,7 +44,7 @@ struct WardenStatus {
   u64 history_bytes = 0;
   bool history_complete = false;
 
-  // How long a seat that was broken into may count as faulty: see docs/rebuilds.md.
+  // How long a seat that was broken into may count as faulty: see docs/threat-model.md.
   Duration window_of_vulnerability{};
   std::vector<Alarm> alarms;
   std::vector<Equivocation> evidence;  // verified; the newest against each seat

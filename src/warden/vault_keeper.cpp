@@ -126,7 +126,6 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
       watch_.is_fresh_since(disk.ordered + settling_time)) {
     runtime_.info("wiping the old copy of shard {}", old.shard);
     ++state_.shard_rebuilds;
-    state_.last_shard_copy = now - newest.disk.created;
     pool_.wipe(disk);
   } else if (!caught_up && now > disk.ordered + catch_up_limit) {
     keep_alive(old);

@@ -86,17 +86,16 @@ struct Warden::Parts {
     watch.submit({*order, cluster.sign(key, digest_of(*order))});
   }
 
-  // The stolen lease has ended on every clock, the disk has been replaced, and the vault is whole again.
+  // A lease, unless a replica or a shard has already gone unreplaced for longer.
   Duration window_of_vulnerability() const {
-    const Time now = runtime.now();
-    Duration held = Schedule(settings, cluster.seats()).lease();
-    Duration refill = state.last_shard_copy;
-    const ReplicaDisk* incumbent = state.replica(state.seated);
-    if (incumbent != nullptr && incumbent->disk.leased) held = std::max(held, now - incumbent->disk.created);
-    for (const ShardDisk& copy : state.shards) {
-      if (copy.disk.leased) refill = std::max(refill, now - copy.disk.created - held);
-    }
-    return held + 2 * limits::clock_skew + refill;
+    Duration longest = Schedule(settings, cluster.seats()).lease();
+    const auto count = [&](const Disk& disk) {
+      if (disk.leased && !disk.is_ordered_to<Wipe>())
+        longest = std::max(longest, runtime.now() - disk.created);
+    };
+    if (const ReplicaDisk* incumbent = state.replica(state.seated)) count(incumbent->disk);
+    for (const ShardDisk& copy : state.shards) count(copy.disk);
+    return longest + limits::clock_skew;
   }
 };
 
