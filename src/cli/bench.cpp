@@ -88,7 +88,8 @@ Action bench_command(CLI::App& command) {
   command.add_option("--timeline", options->run.timeline,
                      "Write rate and waits for every 100 ms to this file");
   command
-      .add_option("--threads", options->run.threads, "Threads that send (default: 3 in 8 cores, at most 12)")
+      .add_option("--threads", options->run.threads,
+                  "Threads that send (default: half the cores, at most 16)")
       ->check(CLI::Range(1, 128));
   return [options](Output& output) { return run(*options, output); };
 }

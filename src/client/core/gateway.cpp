@@ -150,8 +150,10 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
   OnTransfer found = [waiter, contents](TransferReply last_word) {
     waiter->tell(contents ? reply_to(*contents, last_word) : last_word);
   };
-  // Sending these contents now could let them win the id from the transfer that it was given to.
-  if (const auto pending = unsettled_.find(id); pending != unsettled_.end()) {
+  // Other contents could win the id from the transfer that it was given to, and none may overtake it.
+  const auto pending = unsettled_.find(id);
+  if (pending != unsettled_.end() &&
+      (contents != pending->second.transfer || std::ranges::binary_search(unsent_, id))) {
     pending->second.askers.push_back(std::move(found));
   } else {
     ask_about(id, contents, std::move(found), [waiter] { return waiter->is_waiting(); });
