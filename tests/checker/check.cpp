@@ -58,8 +58,10 @@ class Check {
 
   void read_record(const std::string& path) {
     LineReader reader(path);
-    const auto header = read_header(reader);
+    auto header = read_header(reader);
     if (records_.empty()) model_.emplace(shape_ = header.shape);
+    // A run may use only some of the gateways.
+    header.shape.gateways = shape_.gateways = std::max(shape_.gateways, header.shape.gateways);
     if (header.shape != shape_) reader.fail("a record of another ledger");
     recorded_from_ = std::min(recorded_from_, options_.whole_journal ? 0 : header.first_position);
     while (auto row = read_row(reader)) {

@@ -10,6 +10,9 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
 
+# Even a light load then seals a segment every few seconds, so that the vaults have work.
+SMALL_SEGMENT_BITS = 8
+
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
@@ -32,6 +35,8 @@ def new_cluster(scratch, request):
     """new_cluster(replicas=7, rebuild_period="20s", ...) starts a cluster; keywords are flags of `up`."""
 
     def start(**flags):
+        if "history" not in flags:
+            flags.setdefault("segment_bits", SMALL_SEGMENT_BITS)
         cluster = Cluster(Path(tempfile.mkdtemp(prefix="c", dir=scratch)), **flags)
         request.addfinalizer(cluster.destroy)
         cluster.up()

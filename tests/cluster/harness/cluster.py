@@ -2,13 +2,14 @@
 
 import json
 import random
+import time
 from dataclasses import asdict
 
 from .load import Load
-from .processes import Process, processes_in
+from .processes import Process, families, paused, processes_in
 from .programs import check_records, keelhold
 from .trace import Row, Shape, mixed_rows
-from .waiting import wait_until
+from .waiting import PATIENCE_S, wait_until
 
 # Requests a second: light enough for seven replicas on two cores.
 LIGHT_RATE = 100
@@ -23,6 +24,7 @@ class Cluster:
         self.f = (replicas - 1) // 3
         self._flags = {**asdict(shape), "replicas": replicas, **flags}
         self._loads = []
+        self._by_hand = home / "by-hand.record"
 
     def run(self, command, *arguments, **options):
         """keelhold COMMAND --dir D ARGUMENTS; pass check=False if it may fail."""
@@ -49,8 +51,7 @@ class Cluster:
         return next(seat for seat in self.seats() if seat["seat"] == number)
 
     def leader(self):
-        wait_until("there is a leader", lambda: self.status()["leader"] is not None)
-        return self.status()["leader"]
+        return wait_until("there is a leader", lambda: {self.status()["leader"]} - {None}).pop()
 
     def followers(self):
         leader = self.leader()
@@ -61,6 +62,23 @@ class Cluster:
 
     def processes(self):
         return processes_in(self.dir)
+
+    def warden(self, seat):
+        return wait_until(f"seat {seat} has a warden", lambda: Process.of(self.seat(seat)["warden_pid"]))
+
+    def seat_processes(self, *seats):
+        """Wardens, agents, replicas and vaults: with these paused, nothing can bring the seats back."""
+        chosen = [self.seat(seat) for seat in seats]
+        return families([seat["warden_pid"] for seat in chosen]
+                        + [host["agent_pid"] for seat in chosen for host in seat["hosts"]])
+
+    def log(self, seat):
+        return (self.dir / "logs" / f"seat{seat}.log").read_text(errors="replace")
+
+    def rebuild(self, seat):
+        before = self.seat(seat)["rebuilds"]
+        self.run("rebuild", "--seat", seat)
+        wait_until(f"seat {seat} is rebuilt", lambda: self.seat(seat)["rebuilds"] > before)
 
     def kill_everything(self):
         """Freezes all before it kills any, so that none gets to react to another's death."""
@@ -73,26 +91,40 @@ class Cluster:
             process.kill()
         wait_until("every process is gone", lambda: not any(process.alive() for process in frozen))
 
-    def start(self, rows):
+    def start(self, rows, shape=None):
         """Starts bench on these rows, and keeps its record for verify()."""
-        self._loads.append(Load(self.dir, self.home / f"load-{len(self._loads)}", self.shape, rows))
+        self._loads.append(Load(self.dir, self.home / f"load-{len(self._loads)}", shape or self.shape, rows))
         return self._loads[-1]
 
     def start_load(self, rate=LIGHT_RATE):
         """Mixed traffic, the same on every run, until its finish(). Returns once transfers are settling."""
-        load = self.start(mixed_rows(self.shape, rate, random.Random(len(self._loads))))
+        shape = self.shape.without_spare_gateways()
+        load = self.start(mixed_rows(shape, rate, random.Random(len(self._loads))), shape)
         self.wait_for_progress()
         return load
 
     def ask(self, rows):
-        """Sends a few rows, which must all be answered, and returns their record."""
+        """Sends a few rows, which must all be answered, and returns their record. Not while a load runs."""
         load = self.start(rows)
         load.wait()
         return load.rows()
 
+    def transfer(self, debit, credit, amount, *flags):
+        """Runs `keelhold transfer`, records what it says for verify(), and returns that."""
+        sent_us = time.monotonic_ns() // 1000
+        said = self.json("transfer", debit, credit, amount, *flags, check=False)
+        done_us = time.monotonic_ns() // 1000 if "position" in said else ""
+        if not self._by_hand.exists():
+            self._by_hand.write_text(f"{self.shape.header()} first_position=0\n")
+        row = [sent_us, sent_us, done_us, said["gateway"], "resend" if "--id" in flags else "transfer",
+               said["id"], debit, credit, amount, said["outcome"], said.get("position", ""), ""]
+        with self._by_hand.open("a") as record:
+            print(*row, sep=",", file=record)
+        return said
+
     def position(self):
         """The journal's next position by an ordered read, so it waits for the cluster to serve."""
-        return self.ask([Row(0, self.shape.spare_gateway(0), "balance", 0)])[0].position
+        return self.json("balance", 0, "--gateway", self.shape.spare_gateway(0), "--timeout", PATIENCE_S)["position"]
 
     def wait_for_progress(self, entries=50):
         """Waits until the running load has added this many entries to the journal."""
@@ -103,16 +135,24 @@ class Cluster:
         wait_until("every seat votes",
                    lambda: all(seat["voting"] and Process.of(seat["pid"]) for seat in self.seats()))
 
+    def prove_that_it_votes(self, seat):
+        """Takes no seat's word for it: with f others stopped, nothing settles without this one."""
+        self.wait_until_whole()
+        others = [other for other in range(self.replicas) if other != seat]
+        with paused(self.seat_processes(*others[:self.f])):
+            self.wait_for_progress()
+
     def verify(self):
         """The end of every test: no money made or lost, `audit` clean, and every record true to the journal."""
         accounts = range(self.shape.accounts)
         balances = self.ask([Row(0, self.shape.spare_gateway(a), "balance", a) for a in accounts])
+        # An unanswered transfer may still settle among these reads. The checker judges each of them anyway.
         if len({row.position for row in balances}) == 1:
             assert sum(int(row.value) for row in balances) == len(accounts) * self.shape.opening_balance
         journal = self.home / "journal"
         self.run("audit", "--export", journal)
         flags = [] if "history" in self._flags else ["--whole-journal"]
-        check_records(journal, [load.record for load in self._loads], *flags)
+        check_records(journal, sorted(self.home.glob("*.record")), *flags)
 
     def destroy(self):
         for load in self._loads:

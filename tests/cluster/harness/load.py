@@ -8,6 +8,7 @@ from collections import namedtuple
 from contextlib import suppress
 from pathlib import Path
 
+from .processes import Process
 from .programs import KEELHOLD
 from .waiting import PATIENCE_S
 
@@ -43,8 +44,8 @@ class Load:
                         return
                 trace.write(row.line())
 
-    def running(self):
-        return self._bench.poll() is None
+    def process(self):
+        return Process.of(self._bench.pid)
 
     def finish(self, all_answered=True):
         """Ends the trace and returns bench's report."""
@@ -55,7 +56,7 @@ class Load:
         """Lets the trace run out and returns bench's report."""
         self._bench.wait(2 * PATIENCE_S)
         output = self._bench.stdout.read()
-        assert output, f"bench exited with {self._bench.returncode}:\n{self._log.read_text()[-2000:]}"
+        assert '"offered"' in output, f"bench exited with {self._bench.returncode}:\n{self._log.read_text()[-2000:]}"
         report = json.loads(output)
         outcomes = [row.outcome for row in self.rows()]
         assert report["offered"] == len(outcomes) > 0

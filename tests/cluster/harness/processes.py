@@ -2,7 +2,10 @@
 
 import os
 import signal
-from contextlib import suppress
+import socket
+import struct
+import time
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -21,6 +24,7 @@ def _stat(pid):
 
 
 _PARENT, _START_TICKS = 1, 19
+_LISTENING = "0A"
 
 
 @dataclass(frozen=True)
@@ -39,8 +43,24 @@ class Process:
     def alive(self):
         return Process.of(self.pid) == self
 
-    def arguments(self):
-        return _read(self.pid, "cmdline").split("\0")[:-1]
+    def program(self):
+        return Path(_read(self.pid, "cmdline").partition("\0")[0]).name
+
+    def age_s(self):
+        return time.clock_gettime(time.CLOCK_BOOTTIME) - self.start_ticks / os.sysconf("SC_CLK_TCK")
+
+    def listening_addresses(self):
+        opened = set()
+        for descriptor in Path(f"/proc/{self.pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                opened.add(os.readlink(descriptor))
+        addresses = set()
+        for line in _read(self.pid, "net/tcp").splitlines()[1:]:
+            _, local, _, state, *_, inode = line.split()[:10]
+            if state == _LISTENING and f"socket:[{inode}]" in opened:
+                host, port = (int(part, 16) for part in local.split(":"))
+                addresses.add((socket.inet_ntoa(struct.pack("=I", host)), port))
+        return addresses
 
     def signal(self, number):
         if self.alive():
@@ -59,16 +79,36 @@ class Process:
 
 def processes_in(directory):
     """Every process that names `directory` in its arguments, and their descendants, except our own children."""
-    stats = {int(name): _stat(name) for name in os.listdir("/proc") if name.isdigit()}
-    parents = {pid: int(fields[_PARENT]) for pid, fields in stats.items() if fields}
-    found = {pid for pid in parents if str(directory) in _read(pid, "cmdline")}
-    found = {pid for pid in found if _is_keelhold(pid)}
+    parents = _parents()
+    named = {pid for pid in parents if str(directory) in _read(pid, "cmdline") and _is_keelhold(pid)}
+    return {process for process in families(named) if parents.get(process.pid) != os.getpid()}
+
+
+def families(pids):
+    """These processes and all their descendants."""
+    parents, found = _parents(), set(pids)
     while children := {pid for pid, parent in parents.items() if parent in found} - found:
         found |= children
-    found -= {pid for pid, parent in parents.items() if parent == os.getpid()}
-    return {Process(pid, int(stats[pid][_START_TICKS])) for pid in found}
+    return {process for pid in found if (process := Process.of(pid))}
+
+
+@contextmanager
+def paused(processes):
+    processes = list(processes)
+    for process in processes:
+        process.pause()
+    try:
+        yield
+    finally:
+        for process in processes:
+            process.resume()
+
+
+def _parents():
+    stats = {int(name): _stat(name) for name in os.listdir("/proc") if name.isdigit()}
+    return {pid: int(fields[_PARENT]) for pid, fields in stats.items() if fields}
 
 
 def _is_keelhold(pid):
     """Spares somebody's `tail -f` on a log."""
-    return _read(pid, "comm").startswith(("keelhold", "bwrap", "exe"))
+    return _read(pid, "comm").startswith(("keelhold", "bwrap"))

@@ -1,7 +1,7 @@
 """Traces for `keelhold bench`."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 
@@ -18,8 +18,9 @@ class Shape:
         return (f"# keelhold-trace v1 accounts={self.accounts} gateways={self.gateways} "
                 f"institutions={self.institutions} opening_balance={self.opening_balance}")
 
-    def load_gateways(self):
-        return range(self.gateways - self.institutions)
+    def without_spare_gateways(self):
+        """bench takes every gateway that its trace's first line counts."""
+        return replace(self, gateways=self.gateways - self.institutions)
 
     def spare_gateway(self, account):
         """A gateway of the account's institution that the background load leaves alone."""
@@ -45,7 +46,7 @@ def mixed_rows(shape, rate, random):
     at_us = 0
     while True:
         at_us += 1 + int(random.expovariate(rate) * 1e6)
-        gateway = random.choice(shape.load_gateways())
+        gateway = random.randrange(shape.gateways)
         for _ in range(8 if random.random() < 0.01 else 1):
             row = Row(at_us, gateway, *_request(shape, gateway, sent[gateway], random))
             sent[gateway] += row.op == "transfer"

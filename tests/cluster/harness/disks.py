@@ -1,0 +1,34 @@
+"""Looking at disks, and harming them."""
+
+import os
+import shutil
+from pathlib import Path
+
+
+def names_in(directory):
+    try:
+        return set(os.listdir(directory))
+    except FileNotFoundError:
+        return set()
+
+
+def is_empty(directory):
+    return not names_in(directory)
+
+
+def empty(directory):
+    shutil.rmtree(directory)
+    Path(directory).mkdir()
+
+
+def damage(directory, pattern):
+    """Flips a bit a third of the way into what each matching file holds, leaving aside unused space."""
+    files = [file for file in Path(directory).glob(pattern) if file.read_bytes().strip(b"\0")]
+    assert files, f"nothing like {pattern} in {directory}"
+    for file in files:
+        contents = file.read_bytes()
+        offset = len(contents.rstrip(b"\0")) // 3
+        with file.open("r+b") as opened:
+            opened.seek(offset)
+            opened.write(bytes([contents[offset] ^ 0x10]))
+    return files

@@ -1,0 +1,148 @@
+"""Disks that are full, empty, old or damaged lose nothing and heal unaided."""
+
+import os
+import resource
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from harness import Row, disks, paused, wait_until
+
+SEAT = 1
+
+
+def vault_dir(cluster, seat):
+    return Path(cluster.seat(seat)["shards"][0]["data_dir"])
+
+
+def contents(file):
+    with suppress(FileNotFoundError):
+        return file.read_bytes()
+
+
+def restore(copy, disk):
+    shutil.rmtree(disk)
+    shutil.copytree(copy, disk)
+
+
+HARMS = {
+    "empty": lambda disk, old: disks.empty(disk),
+    "old": lambda disk, old: restore(old, disk),
+    "log-damaged": lambda disk, old: disks.damage(disk, "log-*"),
+    "log-missing": lambda disk, old: [file.unlink() for file in disk.glob("log-*")],
+    "log-cut-short": lambda disk, old: [os.truncate(file, 1000) for file in disk.glob("log-*")],
+    "checkpoints-damaged": lambda disk, old: disks.damage(disk, "checkpoint-*"),
+    "all-damaged": lambda disk, old: disks.damage(disk, "*"),
+}
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_replica_back_with_a_bad_disk(cluster, harm):
+    load = cluster.start_load()
+    disk, old = Path(cluster.seat(SEAT)["data_dir"]), cluster.home / "old-disk"
+    with paused([cluster.replica(SEAT)]):
+        shutil.copytree(disk, old)
+    cluster.wait_for_progress(300)
+    assert Path(cluster.seat(SEAT)["data_dir"]) == disk
+    # A lone crashed replica would be replaced without a look at its disk.
+    cluster.kill_everything()
+    HARMS[harm](disk, old)
+    cluster.up()
+    cluster.prove_that_it_votes(SEAT)
+    load.finish(all_answered=False)
+    cluster.verify()
+
+
+def test_replica_back_with_another_seats_disk(cluster):
+    load = cluster.start_load()
+    own, other = (cluster.seat(seat)["data_dir"] for seat in (SEAT, SEAT + 1))
+    cluster.kill_everything()
+    restore(other, own)
+    cluster.up()
+    cluster.prove_that_it_votes(SEAT)
+    load.finish(all_answered=False)
+    cluster.verify()
+
+
+def test_a_failed_write_stops_that_replica_alone(cluster):
+    load = cluster.start_load()
+    replicas = [cluster.replica(seat) for seat in range(4)]
+    resource.prlimit(replicas[SEAT].pid, resource.RLIMIT_FSIZE, (0, 0))
+    wait_until("it has stopped", lambda: not replicas[SEAT].alive())
+    cluster.prove_that_it_votes(SEAT)
+    assert sum(replica.alive() for replica in replicas) == 3
+    load.finish()
+    cluster.verify()
+
+
+@pytest.fixture
+def mount_small_disk(request):
+    def mount(directory):
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "none", directory]).returncode != 0:
+            pytest.skip("needs the right to mount a tmpfs; the test of a failed write does not")
+        request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", directory], check=True))
+
+    return mount
+
+
+def test_a_full_disk_stops_that_replica_cleanly(cluster, mount_small_disk):
+    drive, copy = Path(cluster.seat(SEAT)["data_dir"]).parent, cluster.home / "copy"
+    cluster.down()
+    shutil.copytree(drive, copy)
+    mount_small_disk(drive)
+    shutil.copytree(copy, drive, dirs_exist_ok=True)
+    cluster.up()
+    load = cluster.start_load()
+    cluster.wait_until_whole()
+    assert Path(cluster.seat(SEAT)["data_dir"]).parent == drive
+    replica = cluster.replica(SEAT)
+
+    def stopped_by_a_full_disk():
+        with suppress(OSError), (drive / "ballast").open("ab", buffering=0) as ballast:
+            while True:
+                ballast.write(bytes(1 << 16))
+        return not replica.alive()
+
+    wait_until("it has stopped", stopped_by_a_full_disk)
+    cluster.prove_that_it_votes(SEAT)
+    assert "No space left on device" in cluster.log(SEAT)
+    load.finish()
+    cluster.verify()
+
+
+@pytest.mark.parametrize("harm", ["emptied", "damaged"])
+def test_a_running_vault_repairs_itself(new_cluster, harm):
+    cluster = new_cluster(history="500KB", segment_bits=8)
+    load = cluster.start_load()
+    originals = {file.name: file.read_bytes() for file in sorted(vault_dir(cluster, SEAT).glob("segment-*"))[:20]}
+    assert len(originals) == 20
+    for name in originals:
+        if harm == "emptied":
+            (vault_dir(cluster, SEAT) / name).unlink()
+        else:
+            disks.damage(vault_dir(cluster, SEAT), name)
+
+    def repaired():
+        vault = vault_dir(cluster, SEAT)
+        return all(contents(vault / name) == original for name, original in originals.items())
+
+    wait_until("every segment is back", repaired)
+    load.finish()
+    cluster.verify()
+
+
+def test_history_survives_in_one_vault(new_cluster):
+    cluster = new_cluster(history="500KB", segment_bits=8)
+    cluster.start_load().finish()
+    vaults = [vault_dir(cluster, seat) for seat in range(4)]
+    cluster.down()
+    for vault in vaults[1:]:
+        disks.empty(vault)
+    cluster.up()
+    wait_until("every vault is whole", lambda: all(seat["history_complete"] for seat in cluster.seats()))
+    assert all(disks.names_in(vault_dir(cluster, seat)) >= {"segment-0000000000"} for seat in range(4))
+    cluster.ask([Row(0, 0, "statement", 0, 1000)])
+    cluster.verify()

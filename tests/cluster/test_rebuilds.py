@@ -1,0 +1,144 @@
+"""Replicas and vaults are replaced on schedule, and nothing outlives its lease."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import PATIENCE_S, Process, disks, holds_for, paused, wait_until
+from harness.rebuilds import KILL_SLACK_S, SHORT_PERIOD, RebuildWatch, lease_s
+
+soak = pytest.mark.soak
+
+
+@pytest.mark.parametrize("replicas, times", [(4, 2), (7, 1), pytest.param(4, 15, marks=soak)])
+def test_every_seat_is_rebuilt_on_schedule(new_cluster, replicas, times):
+    cluster = new_cluster(replicas=replicas, rebuild_period=SHORT_PERIOD, history="1MB", segment_bits=8)
+    watch = RebuildWatch(cluster)
+    load = cluster.start_load()
+    watch.wait_for(range(replicas), times)
+    load.finish()
+    cluster.verify()
+
+
+@pytest.mark.parametrize("replicas, times", [(4, 1), pytest.param(4, 3, marks=soak), pytest.param(7, 3, marks=soak)])
+def test_rebuilds_go_on_with_f_seats_silent(new_cluster, replicas, times):
+    cluster = new_cluster(replicas=replicas, rebuild_period=SHORT_PERIOD)
+    silent = cluster.seat_processes(*range(replicas - cluster.f, replicas))
+    watch = RebuildWatch(cluster, ignored_processes=silent)
+    with paused(silent):
+        load = cluster.start_load()
+        watch.wait_for(range(replicas - cluster.f), times)
+        load.finish()
+        cluster.verify()
+
+
+def test_kill_first_rebuilds_too(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, kill_first=True)
+    watch = RebuildWatch(cluster)
+    load = cluster.start_load()
+    watch.wait_for(range(4), 1)
+    load.finish()
+    cluster.verify()
+
+
+def test_a_hung_replica_is_replaced_without_its_help(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD)
+    watch = RebuildWatch(cluster)
+    load = cluster.start_load()
+    watch.look()
+    hung = cluster.replica(3)
+    hung.pause()
+    watch.wait_for([3], 1, parts=["replica"])
+    assert not hung.alive()
+    load.finish()
+    cluster.verify()
+
+
+def test_a_process_dies_with_its_lease_when_its_warden_is_gone(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD)
+    load = cluster.start_load()
+    seat = cluster.seat(3)
+    with paused([cluster.warden(3)]):
+        # Frozen, they cannot even end themselves.
+        doomed = [Process.of(seat["pid"]), Process.of(seat["shards"][0]["pid"])]
+        for process in doomed:
+            process.pause()
+        wait_until("the agents have killed them", lambda: not any(process.alive() for process in doomed),
+                   patience_s=lease_s(cluster) + KILL_SLACK_S - min(process.age_s() for process in doomed))
+        cluster.wait_for_progress()
+    cluster.prove_that_it_votes(3)
+    load.finish()
+    cluster.verify()
+
+
+def test_no_disk_is_wiped_while_no_handover_can_commit(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD)
+    load = cluster.start_load()
+    stopped = cluster.seat_processes(0, 1)
+    watch = RebuildWatch(cluster, ignored_processes=stopped)
+    lease = lease_s(cluster)
+    with paused(stopped):
+        before = cluster.seat(3)
+        holds_for(lease + KILL_SLACK_S, "the disk is kept",
+                  lambda: watch.look() and not disks.is_empty(before["data_dir"]))
+        wait_until("an alarm shows", lambda: cluster.seat(3)["alarms"])
+        assert cluster.seat(3)["rebuilds"] == before["rebuilds"], "a restart is not a rebuild"
+    cluster.wait_until_whole()
+    cluster.wait_for_progress()
+    wait_until("rebuilds resume", lambda: cluster.seat(3)["rebuilds"] > before["rebuilds"])
+    load.finish(all_answered=False)
+    cluster.verify()
+
+
+def test_everything_off_for_longer_than_a_lease(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD)
+    load = cluster.start_load()
+    wait_until("a handover has passed", lambda: cluster.status()["epoch"] > 0)
+    lease = lease_s(cluster)
+    cluster.kill_everything()
+    time.sleep(lease + KILL_SLACK_S)
+    cluster.up()
+    cluster.wait_for_progress()
+    RebuildWatch(cluster).wait_for(range(4), 1)
+    load.finish(all_answered=False)
+    cluster.verify()
+
+
+def test_gateways_that_slept_while_every_replica_was_replaced(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD)
+    watch = RebuildWatch(cluster)
+    load = cluster.start_load(rate=20)
+    with paused([load.process()]):
+        watch.wait_for(range(4), 2, parts=["replica"])
+    cluster.wait_for_progress()
+    load.finish()
+    cluster.verify()
+
+
+def test_history_that_takes_longer_than_a_period_to_copy(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, history="10MB", copy_rate="200KB", segment_bits=10)
+    watch = RebuildWatch(cluster)
+    preloaded = disks.names_in(cluster.seat(0)["shards"][0]["data_dir"])
+    assert len(preloaded) > 100
+    load = cluster.start_load()
+    alarmed = set()
+
+    def held_by(seat):
+        vaults = [cluster.dir / "hosts" / host["host"] for host in seat["hosts"] if host["role"] == "vault"]
+        return {file.name for vault in vaults for bay in vault.glob("disks/*/") if bay.is_dir()
+                for file in map(Path, disks.names_in(bay))}
+
+    def copied_in_the_end():
+        for seat in watch.look():
+            # Twice, since a wipe may follow the copy's end within one listing.
+            assert held_by(seat) | held_by(seat) >= preloaded, f"seat {seat['seat']} lost a segment"
+            if seat["alarms"]:
+                alarmed.add(seat["seat"])
+        return all(watch.completed[seat, 0] for seat in range(4))
+
+    wait_until("every vault is rebuilt", copied_in_the_end, 2 * PATIENCE_S)
+    assert alarmed == {0, 1, 2, 3}
+    assert all(watch.completed[seat, "replica"] >= 2 for seat in range(4)), "the copy held up replicas"
+    load.finish()
+    cluster.verify()
