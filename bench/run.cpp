@@ -13,31 +13,6 @@ namespace {
 constexpr Duration head_start = 50ms;
 constexpr Duration claim_patience = 2s;
 
-// On the gateways from the lowest to the highest that the rows so far name, so that runs on different
-// gateways may overlap.
-class Claim {
- public:
-  explicit Claim(const LocalGateways& local) : local_(local) {}
-
-  Expected<> cover(const std::vector<Row>& rows) {
-    if (rows.empty()) return {};
-    for (const Row& row : rows) {
-      lowest_ = std::min(lowest_, row.gateway);
-      highest_ = std::max(highest_, row.gateway);
-    }
-    auto held = local_.claim(lowest_, highest_ - lowest_ + 1, claim_patience, std::move(held_));
-    KEELHOLD_TRY(held);
-    held_ = std::move(*held);
-    return {};
-  }
-
- private:
-  const LocalGateways& local_;
-  Descriptor held_;
-  GatewayId lowest_ = ~GatewayId{0};
-  GatewayId highest_ = 0;
-};
-
 Expected<Descriptor> create_output(const std::filesystem::path& path) {
   if (path.empty()) return Descriptor();
   Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_APPEND | O_CLOEXEC, 0644));
@@ -67,7 +42,7 @@ Summary summarise(Board& board) {
 }
 
 void offer(const Setting& setting, Crew::Shape shape, RowSource& source, Expected<std::vector<Row>> rows,
-           Claim& claim, Descriptor timeline) {
+           Descriptor timeline) {
   Board& board = setting.board;
   Crew crew(setting, shape);
   crew.await_connections();
@@ -81,13 +56,7 @@ void offer(const Setting& setting, Crew::Shape shape, RowSource& source, Expecte
   }
   board.start_in(head_start);
   const Monitor monitor(board, std::move(timeline));
-  for (; rows && !rows->empty() && !board.has_failed(); rows = source.next_chunk()) {
-    if (const auto covered = claim.cover(*rows); covered) {
-      crew.deal(*rows);
-    } else {
-      board.fail(covered.error());
-    }
-  }
+  for (; rows && !rows->empty() && !board.has_failed(); rows = source.next_chunk()) crew.deal(*rows);
   if (!rows) board.fail(rows.error());
   crew.join();
 }
@@ -101,8 +70,8 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   // Read first, so that a short trace with a flaw is refused before any of it is sent.
   auto first_rows = source.next_chunk();
   KEELHOLD_TRY(first_rows);
-  Claim claim(local);
-  KEELHOLD_TRY(claim.cover(*first_rows));
+  const auto claim = local.claim(0, gateways, claim_patience);
+  KEELHOLD_TRY(claim);
   const auto first_id = local.reserve_block();
   KEELHOLD_TRY(first_id);
   const auto record = create_output(options.record);
@@ -114,7 +83,7 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   KEELHOLD_TRY(shared);
   Board& board = **shared;
 
-  offer({local, gateways, *first_id, board, *record}, shape, source, std::move(first_rows), claim,
+  offer({local, gateways, *first_id, board, *record}, shape, source, std::move(first_rows),
         std::move(*timeline));
   if (board.has_failed()) return tl::unexpected(board.reason());
   return summarise(board);

@@ -46,10 +46,9 @@ std::filesystem::path LocalGateways::outbox_file(GatewayId gateway) const {
 }
 
 // Holds no descriptor if another process has the lock all along.
-Expected<Descriptor> LocalGateways::lock(u64 first_byte, u64 bytes, Duration patience,
-                                         Descriptor file) const {
+Expected<Descriptor> LocalGateways::lock(u64 first_byte, u64 bytes, Duration patience) const {
   const std::filesystem::path path = state_directory_ / lock_file;
-  if (!file) file = Descriptor(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!file) return system_failure("cannot open", path.string());
   const flock range{.l_type = F_WRLCK,
                     .l_whence = SEEK_SET,
@@ -64,9 +63,8 @@ Expected<Descriptor> LocalGateways::lock(u64 first_byte, u64 bytes, Duration pat
   return file;
 }
 
-Expected<Descriptor> LocalGateways::claim(GatewayId first, std::size_t count, Duration patience,
-                                          Descriptor earlier) const {
-  auto held = lock(u64{first} + 1, count, patience, std::move(earlier));
+Expected<Descriptor> LocalGateways::claim(GatewayId first, std::size_t count, Duration patience) const {
+  auto held = lock(u64{first} + 1, count, patience);
   if (!held || *held) return held;
   return failure("another `bench` or `transfer` is acting as {}: wait for it to end",
                  count == 1 ? fmt::format("gateway {}", first) : "one of these gateways");

@@ -28,10 +28,8 @@ class LocalGateways {
   std::filesystem::path outbox_file(GatewayId gateway) const;
 
   // Two processes that sent transfers as one gateway would void each other's ids. This keeps others from
-  // doing so until the descriptor is closed, and waits up to `patience` for them to finish. Given
-  // an `earlier` claim, it adds to that.
-  Expected<Descriptor> claim(GatewayId first, std::size_t count, Duration patience,
-                             Descriptor earlier = {}) const;
+  // doing so until the descriptor is closed, and waits up to `patience` for them to finish.
+  Expected<Descriptor> claim(GatewayId first, std::size_t count, Duration patience) const;
 
   // Above every block that was set aside.
   Expected<TransferId> lowest_free_id() const;
@@ -46,7 +44,7 @@ class LocalGateways {
         seeds_(std::move(seeds)),
         state_directory_(std::move(state_directory)) {}
 
-  Expected<Descriptor> lock(u64 first_byte, u64 bytes, Duration patience, Descriptor file = {}) const;
+  Expected<Descriptor> lock(u64 first_byte, u64 bytes, Duration patience) const;
   Expected<TransferId> raise_lowest_free_id(const std::function<TransferId(TransferId)>& raise) const;
 
   Cluster cluster_;
