@@ -50,10 +50,10 @@ def test_statements_and_old_verdicts_through_vault_rebuilds(new_cluster):
     load.finish()
     assert_old_verdicts_came_from_vaults(load)
     assert_statement_reaches_the_first_segment(cluster)
-    copies = list(cluster.dir.rglob(first_copies[0].name))
-    assert len(copies) >= cluster.replicas
-    assert copies[0].read_bytes() == original
     cluster.verify()
+    cluster.down()
+    copies = [copy.read_bytes() for copy in cluster.dir.rglob(first_copies[0].name)]
+    assert len(copies) >= cluster.replicas and set(copies) == {original}
 
 
 def test_damage_in_all_seats_but_one_is_bypassed_and_repaired(new_cluster):
