@@ -1,8 +1,10 @@
 #include <charconv>
 
+#include "attack/command/mob.hpp"
 #include "attack/command/raider.hpp"
 #include "cli/command.hpp"
 #include "cluster/directory.hpp"
+#include "cluster/plan.hpp"
 #include "cluster/signals.hpp"
 #include "io/cluster_files.hpp"
 
@@ -18,16 +20,19 @@ constexpr Duration longest_takeover = 60s;
 struct Options {
   std::filesystem::path directory;
   std::string seat;
+  std::optional<InstitutionId> institution;
+  std::optional<GatewayId> from_gateway;
   std::string kind;
   bool persist = false;
   bool list = false;
+  bool list_gateways = false;
   bool acts = false;
 };
 
 // An event loop that an interrupt ends for good.
 class Vigil {
  public:
-  EventLoop& loop() { return loop_; }
+  LogicLoop& loop() { return loop_; }
 
   // Whether `is_done` came true.
   bool run(const std::function<Time()>& poll, const std::function<bool()>& is_done, Time deadline) {
@@ -43,7 +48,7 @@ class Vigil {
 
  private:
   HeldSignals signals_{SIGINT, SIGTERM};
-  EventLoop loop_;
+  LogicLoop loop_{"attack"};
   bool interrupted_ = false;
   Watch watch_{loop_, signals_.descriptor(), [this] { interrupted_ = signals_.take() || interrupted_; }};
 };
@@ -110,8 +115,45 @@ Expected<> attack_seat(const Options& options, Output& output) {
   return {};
 }
 
-Expected<> list_kinds(Output& output) {
-  for (const attack::Kind& kind : attack::all_kinds()) {
+Expected<std::vector<attack::StolenGateway>> steal_gateways(const Options& options, const Cluster& cluster, Time now) {
+  const auto seeds = load_key_seeds(ClusterDirectory(options.directory).gateway_keys());
+  KEELHOLD_TRY(seeds);
+  // Above every id that the gateway's owner, or an earlier attack, has used.
+  const auto first_id = static_cast<TransferId>(now.time_since_epoch().count());
+  std::vector<attack::StolenGateway> stolen;
+  for (GatewayId gateway = options.from_gateway.value_or(0); gateway < seeds->size(); ++gateway) {
+    const InstitutionId institution = gateway % cluster.genesis().opening.institutions;
+    if (options.institution.value_or(institution) != institution) continue;
+    stolen.push_back({gateway, SigningKey((*seeds)[gateway]), first_id});
+  }
+  if (stolen.empty()) return failure("the cluster has no such gateway");
+  return stolen;
+}
+
+Expected<> attack_as_gateways(const Options& options, Output& output) {
+  const attack::Mischief* mischief = attack::find_mischief(options.kind);
+  if (mischief == nullptr) return failure("name a kind of attack: --list-gateways shows them");
+  const ClusterDirectory directory(options.directory);
+  const auto plan = load_plan(directory.plan());
+  KEELHOLD_TRY(plan);
+  if (!plan->drill) return failure("this moves real money, so it is only for a cluster made with --drill");
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+
+  Vigil vigil;
+  auto stolen = steal_gateways(options, *cluster, vigil.loop().now());
+  KEELHOLD_TRY(stolen);
+  output.json = {{"kind", mischief->name}, {"gateways", stolen->size()}};
+  output.say("{} gateways are hostile until this command is ended: {}.", stolen->size(), mischief->name);
+  attack::Mob mob(vigil.loop(), *cluster, std::move(*stolen), *mischief);
+  vigil.run([&] { return mob.poll(); }, [] { return false; }, never);
+  print_acts(mob.acts(), output);
+  output.json["replies"] = mob.replies();
+  return {};
+}
+
+Expected<> list(const auto& kinds, Output& output) {
+  for (const auto& kind : kinds) {
     output.json["kinds"].push_back(kind.name);
     output.say("{}", kind.name);
   }
@@ -126,11 +168,17 @@ Action attack_command(CLI::App& command) {
   command.add_option("--seat", options->seat, "A seat's number, or `leader`");
   command.add_flag("--persist", options->persist, "Keep running, and take over each successor once it votes");
   command.add_flag("--acts", options->acts, "Only count the hostile acts of the seat's present processes");
-  command.add_flag("--list", options->list, "Print the kinds");
+  command.add_flag("--list", options->list, "Print the kinds for a seat");
+  command.add_option("--institution", options->institution, "Instead of a seat, steal this member's gateway keys")->excludes("--seat");
+  command.add_option("--from-gateway", options->from_gateway, "Instead of a seat, steal the gateway keys from this one on")->excludes("--seat");
+  command.add_flag("--list-gateways", options->list_gateways, "Print the kinds for stolen gateway keys");
   command.add_option("kind", options->kind, "What the attacker does");
   return [options](Output& output) -> Expected<> {
-    if (options->list) return list_kinds(output);
-    if (options->directory.empty() || options->seat.empty()) return failure("--dir and --seat are required");
+    if (options->list) return list(attack::all_kinds(), output);
+    if (options->list_gateways) return list(attack::all_mischief(), output);
+    if (options->directory.empty()) return failure("--dir is required");
+    if (options->institution || options->from_gateway) return attack_as_gateways(*options, output);
+    if (options->seat.empty()) return failure("name a --seat, or gateways with --institution");
     return attack_seat(*options, output);
   };
 }

@@ -1,0 +1,104 @@
+#include "attack/mischief.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold::attack {
+namespace {
+
+constexpr TransferId far_id = TransferId{1} << 60;
+constexpr std::size_t forgeries_per_turn = 16;
+constexpr std::size_t probes_per_turn = 4;
+constexpr Duration idle_time = 10min;
+
+AccountId own_account(const Turn& turn) {
+  return turn.gateway.id % turn.cluster.genesis().opening.institutions;
+}
+
+Transfer payment(const Turn& turn, TransferId id, Amount amount) {
+  return {id, own_account(turn), turn.runtime.random() % turn.cluster.genesis().opening.accounts, amount};
+}
+
+GatewayRequest signed_request(const Turn& turn, TransferId floor, std::vector<Operation> operations) {
+  GatewayOrder order{turn.gateway.id, turn.gateway.key.public_key(), {}, floor, std::move(operations)};
+  encode_at(order.nonce.data(), turn.runtime.random());
+  const Signature signature = turn.cluster.sign(turn.gateway.key, digest_of(order));
+  return {std::move(order), signature};
+}
+
+void send_to_all(const Turn& turn, const ToDoor& message, std::string_view act) {
+  for (std::size_t door = 0; door < turn.doors.size(); ++door) {
+    turn.send(door, message);
+    turn.count(act);
+  }
+}
+
+// Each is well formed, so it takes a whole check to refuse.
+void bad_signatures(const Turn& turn) {
+  const TransferId id = turn.gateway.next_id++;
+  GatewayRequest request = signed_request(turn, id, {payment(turn, id, 1)});
+  for (std::size_t count = 0; count < forgeries_per_turn; ++count) {
+    ++std::get<Transfer>(request.order.operations.front()).amount;
+    send_to_all(turn, Submit{request}, "sent a bad signature");
+  }
+}
+
+// Through every door at once, and twice within each request.
+void two_contents(const Turn& turn) {
+  const TransferId id = turn.gateway.next_id++;
+  const TransferId floor = id - limits::id_window / 2;
+  for (std::size_t door = 0; door < turn.doors.size(); ++door) {
+    turn.send(door, Submit{signed_request(turn, floor, {payment(turn, id, 1), payment(turn, id, 2)})});
+    turn.count("sent one id with two contents");
+  }
+}
+
+// Beyond the window, then with a floor that voids all before it, and at last where counters overflow.
+void far_ids(const Turn& turn) {
+  const TransferId near = turn.gateway.next_id++;
+  const TransferId last = ~TransferId{0} - turn.runtime.random() % (2 * limits::id_window);
+  const bool overflows = turn.runtime.random() % 1000 == 0;
+  const TransferId floor = overflows ? last : near % 2 == 0 ? near : far_id + near;
+  const std::vector<Operation> operations{payment(turn, far_id + near, 1), payment(turn, last, 1), ReadNextId{}};
+  send_to_all(turn, Submit{signed_request(turn, floor, operations)}, "sent a far id");
+}
+
+// Valid requests of the largest and the smallest size, and every kind of query.
+void flood(const Turn& turn) {
+  const GatewayId gateway = turn.gateway.id;
+  const TransferId id = turn.gateway.next_id++;
+  const std::vector<Operation> reads(limits::operations_per_request, ReadNextId{});
+  send_to_all(turn, Submit{signed_request(turn, 0, reads)}, "sent the largest request");
+  send_to_all(turn, Submit{signed_request(turn, id, {payment(turn, id, 1)})}, "sent a transfer");
+  send_to_all(turn, FindVerdict{id, gateway, id / 2, 1}, "sent a query");
+  send_to_all(turn, WalkAccount{id, gateway, own_account(turn), 0, limits::entries_per_query, 1}, "sent a query");
+  for (std::size_t count = 0; count < probes_per_turn; ++count) send_to_all(turn, Probe{id}, "sent a probe");
+}
+
+// Some prove a key and some never start to.
+void idle_connections(const Turn& turn) {
+  for (const Address& door : turn.doors) {
+    if (turn.wires.call_as_stranger(door, {}, idle_time)) turn.count("left a connection idle");
+    if (turn.wires.call_bare(door, {}, Duration(5s))) turn.count("left a handshake unfinished");
+  }
+}
+
+constexpr Mischief kinds[] = {
+    {"bad-signatures", bad_signatures, 1000},
+    {"two-contents", two_contents, 250},
+    {"far-ids", far_ids, 250},
+    {"flood", flood, 2000},
+    {"idle-connections", idle_connections, 250},
+};
+
+}  // namespace
+
+std::span<const Mischief> all_mischief() {
+  return kinds;
+}
+
+const Mischief* find_mischief(std::string_view name) {
+  const auto* found = std::ranges::find(kinds, name, &Mischief::name);
+  return found != std::end(kinds) ? found : nullptr;
+}
+
+}  // namespace keelhold::attack
