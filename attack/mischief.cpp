@@ -52,13 +52,14 @@ void two_contents(const Turn& turn) {
   }
 }
 
-// Beyond the window, then with a floor that voids all before it, and at last where counters overflow.
+// Far beyond the window. Now and then the floor leaps after them, and rarely to where counters overflow.
 void far_ids(const Turn& turn) {
   const TransferId near = turn.gateway.next_id++;
   const TransferId last = ~TransferId{0} - turn.runtime.random() % (2 * limits::id_window);
-  const bool overflows = turn.runtime.random() % 1000 == 0;
-  const TransferId floor = overflows ? last : near % 2 == 0 ? near : far_id + near;
-  const std::vector<Operation> operations{payment(turn, far_id + near, 1), payment(turn, last, 1), ReadNextId{}};
+  const u64 draw = turn.runtime.random() % 1000;
+  const TransferId floor = draw == 0 ? last : draw < 100 ? far_id + near : near;
+  const std::vector<Operation> operations{payment(turn, 2 * far_id, 1), payment(turn, far_id + near, 1),
+                                          payment(turn, last, 1), ReadNextId{}};
   send_to_all(turn, Submit{signed_request(turn, floor, operations)}, "sent a far id");
 }
 
@@ -70,7 +71,8 @@ void flood(const Turn& turn) {
   send_to_all(turn, Submit{signed_request(turn, 0, reads)}, "sent the largest request");
   send_to_all(turn, Submit{signed_request(turn, id, {payment(turn, id, 1)})}, "sent a transfer");
   send_to_all(turn, FindVerdict{id, gateway, id / 2, 1}, "sent a query");
-  send_to_all(turn, WalkAccount{id, gateway, own_account(turn), 0, limits::entries_per_query, 1}, "sent a query");
+  send_to_all(turn, WalkAccount{id, gateway, own_account(turn), 0, limits::entries_per_query, 1},
+              "sent a query");
   for (std::size_t count = 0; count < probes_per_turn; ++count) send_to_all(turn, Probe{id}, "sent a probe");
 }
 

@@ -15,7 +15,9 @@ class Overheard {
     const auto* batch = as<SharedBatch>(message);
     if (batch == nullptr || foothold_.is_hostile((*batch)->lane) || (*batch)->requests.empty()) return;
     const auto* request = as<GatewayRequest>((*batch)->requests.front());
-    if (request == nullptr || request->order.operations.empty() || as<Transfer>(request->order.operations.front()) == nullptr) return;
+    if (request == nullptr || request->order.operations.empty() ||
+        as<Transfer>(request->order.operations.front()) == nullptr)
+      return;
     // Replacing at random keeps some of every age.
     if (transfers_.size() < most_kept) return transfers_.push_back(*request);
     transfers_[foothold_.below(most_kept)] = *request;

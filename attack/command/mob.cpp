@@ -10,7 +10,8 @@ constexpr Duration most_arrears = 5ms;
 
 }  // namespace
 
-Mob::Mob(LogicLoop& loop, const Cluster& cluster, std::vector<StolenGateway> gateways, const Mischief& mischief)
+Mob::Mob(LogicLoop& loop, const Cluster& cluster, std::vector<StolenGateway> gateways,
+         const Mischief& mischief)
     : loop_(loop), cluster_(cluster), mischief_(mischief), wires_(loop, handshaker_, most_calls) {
   members_.reserve(gateways.size());
   for (StolenGateway& gateway : gateways) {
@@ -22,16 +23,17 @@ Mob::Mob(LogicLoop& loop, const Cluster& cluster, std::vector<StolenGateway> gat
 }
 
 void Mob::dial(const Member& member, Line& line) {
-  line.connection.emplace(loop_, handshaker_, line.door, member.gateway.key,
-                          DoorConnection::Handlers{
-                              .on_message = [this, &line](const FromDoor& message) { on_message(line, message); },
-                              .on_down =
-                                  [this, &line](const Error& /*reason*/) {
-                                    const bool was_open = std::exchange(line.is_open, false);
-                                    line.dial_at = loop_.now() + (was_open ? 0s : redial_of_empty_host);
-                                    line.connection.reset();
-                                  },
-                          });
+  line.connection.emplace(
+      loop_, handshaker_, line.door, member.gateway.key,
+      DoorConnection::Handlers{
+          .on_message = [this, &line](const FromDoor& message) { on_message(line, message); },
+          .on_down =
+              [this, &line](const Error& /*reason*/) {
+                const bool was_open = std::exchange(line.is_open, false);
+                line.dial_at = loop_.now() + (was_open ? 0s : redial_of_empty_host);
+                line.connection.reset();
+              },
+      });
 }
 
 void Mob::on_message(Line& line, const FromDoor& message) {
@@ -62,7 +64,8 @@ void Mob::play(Member& member) {
 Time Mob::poll() {
   const Time now = loop_.now();
   const Duration gap = Duration(1s) / mischief_.turns_per_second;
-  for (next_turn_at_ = std::max(next_turn_at_, now - most_arrears); next_turn_at_ <= now; next_turn_at_ += gap) {
+  for (next_turn_at_ = std::max(next_turn_at_, now - most_arrears); next_turn_at_ <= now;
+       next_turn_at_ += gap) {
     play(members_[turns_++ % members_.size()]);
   }
   return next_turn_at_;

@@ -14,7 +14,6 @@ class Mob {
  public:
   Mob(LogicLoop& loop, const Cluster& cluster, std::vector<StolenGateway> gateways, const Mischief& mischief);
 
-  
   const std::map<std::string, u64>& acts() const { return acts_; }
   const std::map<std::string, u64>& replies() const { return replies_; }
 

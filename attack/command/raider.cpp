@@ -73,7 +73,8 @@ bool Raider::holds_seat() const {
 Raider::Haul Raider::haul() const {
   Haul haul;
   for (const auto& [key, seen] : held_) {
-    ++(seen.replica ? haul.replicas : haul.vaults);
+    if (seen.replica) haul.replicas.insert(seen.lease.terms.incarnation);
+    if (!seen.replica) ++haul.vaults;
     for (const auto& [act, count] : seen.acts) haul.acts[act] += count;
   }
   return haul;

@@ -13,7 +13,7 @@ namespace keelhold::attack {
 class Raider {
  public:
   struct Haul {
-    u64 replicas = 0;
+    std::set<Incarnation> replicas;
     u64 vaults = 0;
     std::map<std::string, u64> acts;
   };

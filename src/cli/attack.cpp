@@ -74,6 +74,24 @@ void print_acts(const std::map<std::string, u64>& acts, Output& output) {
   output.json["acts_by_name"] = acts;
 }
 
+// Tells of each thing once, the first time that it is seen.
+class Commentary {
+ public:
+  explicit Commentary(const Output& output) : output_(output) {}
+
+  void note(const std::string& line) {
+    if (told_.insert(line).second) output_.say("{}", line);
+  }
+
+  void note_acts(const std::map<std::string, u64>& acts) {
+    for (const auto& [act, count] : acts) note("It " + act + ".");
+  }
+
+ private:
+  const Output& output_;
+  std::set<std::string> told_;
+};
+
 Expected<> attack_seat(const Options& options, Output& output) {
   const attack::Kind* kind = attack::find_kind(options.kind);
   if (kind == nullptr && !options.acts) return failure("name a kind of attack: --list shows them");
@@ -106,16 +124,25 @@ Expected<> attack_seat(const Options& options, Output& output) {
     output.json["kind"] = kind->name;
     output.say("Seat {} is taken over: {}, until {}.", *seat, kind->name,
                options.persist ? "the first rebuild after this command is ended" : "it is rebuilt");
-    if (options.persist) run_until([] { return false; }, std::nullopt);
+    Commentary commentary(output);
+    const auto comment = [&] {
+      const Raider::Haul haul = raider.haul();
+      for (const Incarnation held : haul.replicas)
+        commentary.note(fmt::format("It holds incarnation {}.", held));
+      commentary.note_acts(haul.acts);
+      return false;
+    };
+    if (options.persist) run_until(comment, std::nullopt);
   }
   const Raider::Haul haul = raider.haul();
-  output.json["replicas"] = haul.replicas;
+  output.json["replicas"] = haul.replicas.size();
   output.json["vaults"] = haul.vaults;
   print_acts(haul.acts, output);
   return {};
 }
 
-Expected<std::vector<attack::StolenGateway>> steal_gateways(const Options& options, const Cluster& cluster, Time now) {
+Expected<std::vector<attack::StolenGateway>> steal_gateways(const Options& options, const Cluster& cluster,
+                                                            Time now) {
   const auto seeds = load_key_seeds(ClusterDirectory(options.directory).gateway_keys());
   KEELHOLD_TRY(seeds);
   // Above every id that the gateway's owner, or an earlier attack, has used.
@@ -146,7 +173,13 @@ Expected<> attack_as_gateways(const Options& options, Output& output) {
   output.json = {{"kind", mischief->name}, {"gateways", stolen->size()}};
   output.say("{} gateways are hostile until this command is ended: {}.", stolen->size(), mischief->name);
   attack::Mob mob(vigil.loop(), *cluster, std::move(*stolen), *mischief);
-  vigil.run([&] { return mob.poll(); }, [] { return false; }, never);
+  Commentary commentary(output);
+  const auto comment = [&] {
+    commentary.note_acts(mob.acts());
+    for (const auto& [reply, count] : mob.replies()) commentary.note("It was told: " + reply + ".");
+    return false;
+  };
+  vigil.run([&] { return mob.poll(); }, comment, never);
   print_acts(mob.acts(), output);
   output.json["replies"] = mob.replies();
   return {};
@@ -169,8 +202,14 @@ Action attack_command(CLI::App& command) {
   command.add_flag("--persist", options->persist, "Keep running, and take over each successor once it votes");
   command.add_flag("--acts", options->acts, "Only count the hostile acts of the seat's present processes");
   command.add_flag("--list", options->list, "Print the kinds for a seat");
-  command.add_option("--institution", options->institution, "Instead of a seat, steal this member's gateway keys")->excludes("--seat");
-  command.add_option("--from-gateway", options->from_gateway, "Instead of a seat, steal the gateway keys from this one on")->excludes("--seat");
+  command
+      .add_option("--institution", options->institution,
+                  "Instead of a seat, steal this member's gateway keys")
+      ->excludes("--seat");
+  command
+      .add_option("--from-gateway", options->from_gateway,
+                  "Instead of a seat, steal the gateway keys from this one on")
+      ->excludes("--seat");
   command.add_flag("--list-gateways", options->list_gateways, "Print the kinds for stolen gateway keys");
   command.add_option("kind", options->kind, "What the attacker does");
   return [options](Output& output) -> Expected<> {

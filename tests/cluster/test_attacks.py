@@ -1,0 +1,191 @@
+"""An attacker who holds f seats, or gateways' keys, cannot mint, drop or stall. docs/attacks.md has the kinds."""
+
+import random
+import re
+from contextlib import ExitStack
+from dataclasses import dataclass
+
+import pytest
+
+from harness import Shape, check_records, keelhold, wait_until
+from harness.attacker import Attacker
+from harness.cluster import LIGHT_RATE
+from harness.programs import BUILD
+from harness.rebuilds import SHORT_PERIOD
+from harness.trace import mixed_rows
+
+# Enough gateways that some choose each door, and segments small enough that history moves all the time.
+DRILL = {"drill": True, "shape": Shape(gateways=100), "segment_bits": 6}
+# A warden ends a process with signal 9.
+CRASH = re.compile(r"halted|invariant|killed by signal (?!9\b)")
+
+
+@dataclass
+class Acts:
+    """What an attack must be seen to do, lest its test pass because nothing happened."""
+
+    always: tuple
+    as_leader: tuple = ()
+    is_caught_by_gateways: bool = False
+
+
+KINDS = {
+    "silent": Acts(("withheld from a peer", "ignored a caller")),
+    "slow-leader": Acts(("feigned a slow network",), ("held back a proposal",)),
+    "censor": Acts(("dropped a gateway's request", "denied having a batch"), ("left out a lane",)),
+    "equivocate": Acts(("sent two batches", "attested two headers"), ("proposed two blocks",)),
+    "starve": Acts(("withheld a message",), ("withheld a proposal",)),
+    "lie": Acts(("false result",), is_caught_by_gateways=True),
+    "mint": Acts(("replayed a transfer", "posed as a gateway", "forged a request")),
+    "slow-door": Acts(("held an answer",)),
+    "bad-state": Acts(("advertised false state", "advertised false history", "served false|trickled")),
+    "flood": Acts(("repacked", "empty operations", "fetches", "view changes", "largest message", "connection")),
+    "garbage": Acts(("sent a peer a mutant", "sent a caller a mutant", "sent malformed bytes")),
+    "destroy": Acts(("rolled back a file", "overwrote a file", "erased a file")),
+    "retired-keys": Acts(("signed a false result", "claimed false blocks"), is_caught_by_gateways=True),
+}
+
+# What stolen gateways must have done, and been told.
+MISCHIEF = {
+    "bad-signatures": ("sent a bad signature", "told: refused"),
+    "two-contents": ("two contents", "told: decided_earlier"),
+    "far-ids": ("sent a far id", "told: too_early"),
+    "flood": ("the largest request", "sent a query", "told: ok"),
+    "idle-connections": ("left a connection idle", "left a handshake unfinished"),
+}
+
+
+def matrix():
+    """Each kind from the seat where it can do most. The soak adds the other seat, and seven replicas."""
+    for kind, acts in KINDS.items():
+        for replicas in (4, 7):
+            for place in ("leader", "follower"):
+                is_quick = replicas == 4 and (place == "leader") == bool(acts.as_leader)
+                yield pytest.param(kind, replicas, place, marks=[] if is_quick else [pytest.mark.soak])
+
+
+def lead_until(cluster, attacker, act):
+    """A false alarm may have cost the attacker the lead. Rebuilding each other leader brings it round again."""
+    def has_acted():
+        if not attacker.has_said(act) and (leader := cluster.leader()) != attacker.seat():
+            cluster.rebuild(leader)
+        return attacker.has_said(act)
+
+    wait_until(f"the leader has {act}", has_acted)
+
+
+def crashes(cluster, seats):
+    return [line for seat in seats for line in cluster.log(seat).splitlines() if CRASH.search(line)]
+
+
+@pytest.mark.parametrize("kind, replicas, place", matrix())
+def test_f_hostile_seats_gain_nothing(new_cluster, kind, replicas, place):
+    cluster = new_cluster(replicas=replicas, **DRILL)
+    load = cluster.start_load()
+    first = cluster.leader() if place == "leader" else cluster.followers()[-2]
+    hostile = [(first + step) % replicas for step in range(cluster.f)]
+    honest = [seat for seat in range(replicas) if seat not in hostile]
+    acts = KINDS[kind]
+    with ExitStack() as attacks:
+        attackers = [attacks.enter_context(Attacker(cluster, "--seat", seat, "--persist", kind)) for seat in hostile]
+        assert [attacker.seat() for attacker in attackers] == hostile
+        for act in acts.as_leader if place == "leader" else ():
+            lead_until(cluster, attackers[0], act)
+        for seat in (honest[0], hostile[0], honest[-1]):
+            cluster.wait_for_progress()
+            cluster.rebuild(seat)
+        attackers[0].wait_for(r"(?s)holds incarnation.*holds incarnation")
+        for act in acts.always:
+            wait_until(f"an attacker has {act}", lambda: any(attacker.has_said(act) for attacker in attackers))
+        cluster.wait_for_progress()
+        report = load.finish()
+        cluster.verify()
+
+    assert (report["false_answers_caught"] > 0) == acts.is_caught_by_gateways or kind == "garbage"
+    assert not crashes(cluster, honest)
+    accused = {proof["seat"] for proof in cluster.status()["evidence"]}
+    assert accused <= set(hostile)
+    if kind == "equivocate" and place == "leader":
+        assert hostile[0] in accused
+
+
+def test_keys_from_one_seat_after_another_are_worth_nothing(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, **DRILL)
+    load = cluster.start_load()
+    cluster.run("attack", "--seat", 3, "slow-door")
+    wait_until("the stolen lease has ended", lambda: cluster.seat(3)["rebuilds"] >= 2)
+    with Attacker(cluster, "--seat", 1, "--persist", "retired-keys") as attacker:
+        attacker.wait_for("called under an ended lease")
+        attacker.wait_for("ended keys of f \\+ 1 seats")
+        cluster.rebuild(0)
+        assert load.finish()["false_answers_caught"] > 0
+        cluster.verify()
+
+
+@pytest.mark.parametrize("kind", MISCHIEF)
+def test_honest_gateways_do_not_pay_for_a_stolen_institution(new_cluster, kind):
+    cluster = new_cluster(**DRILL | {"segment_bits": 10})
+    shape, stolen = cluster.shape.without_spare_gateways(), 1
+    rows = mixed_rows(shape, LIGHT_RATE, random.Random(0))
+    load = cluster.start((row for row in rows if row.gateway % shape.institutions != stolen), shape)
+    with Attacker(cluster, "--institution", stolen, kind) as attacker:
+        for act in MISCHIEF[kind]:
+            attacker.wait_for(act)
+        cluster.rebuild(2)
+        cluster.wait_for_progress()
+        load.finish()
+
+    assert not crashes(cluster, range(4))
+    journal = cluster.home / "journal"
+    cluster.run("audit", "--export", journal)
+    thefts = record_thefts(cluster, journal, stolen)
+    if kind == "bad-signatures":
+        assert not thefts.read_text().splitlines()[1:]
+    check_records(journal, [load.record, thefts], "--whole-journal")
+
+
+def record_thefts(cluster, journal, institution):
+    """The thief keeps no record. This one owns up to its entries, so that the checker judges their verdicts."""
+    record = cluster.home / "thefts"
+    with record.open("w") as out:
+        print(cluster.shape.header(), "first_position=0", file=out)
+        for line in journal.read_text().splitlines():
+            _, gateway, *transfer, _ = line.split(",")
+            if int(gateway) % cluster.shape.institutions == institution:
+                print(0, 0, "", gateway, "transfer", *transfer, "unknown", "", "", sep=",", file=out)
+    return record
+
+
+def test_a_takeover_ends_with_its_replica(new_cluster):
+    cluster = new_cluster(**DRILL)
+    seat = cluster.json("attack", "--seat", "leader", "silent")["seat"]
+    wait_until("it acts", lambda: cluster.json("attack", "--seat", seat, "--acts")["acts"] > 0)
+    assert cluster.seat(seat)["voting"], "its warden is not told"
+    cluster.rebuild(seat)
+    wait_until("it is free", lambda: cluster.json("attack", "--seat", seat, "--acts")["replicas"] == 0)
+    load = cluster.start_load()
+    cluster.prove_that_it_votes(seat)
+    load.finish()
+
+
+def test_every_kind_is_tested():
+    assert keelhold("attack", "--list").stdout.split() == list(KINDS)
+    assert keelhold("attack", "--list-gateways").stdout.split() == list(MISCHIEF)
+
+
+def test_a_production_cluster_cannot_be_attacked(cluster):
+    for target in (["--seat", 0, "silent"], ["--institution", 0, "flood"]):
+        refused = cluster.run("attack", *target, check=False)
+        assert refused.returncode != 0 and "--drill" in refused.stderr
+
+
+def test_production_images_hold_no_attack_code():
+    """The drill images show that the marks would be found."""
+    marks = (b"8keelhold6attack", b"withheld from a peer")
+    drills = sorted(BUILD.glob("images-drill/*/keelhold-*"))
+    assert drills
+    for drill in drills:
+        production = BUILD / "images" / drill.relative_to(BUILD / "images-drill")
+        for mark in marks:
+            assert mark in drill.read_bytes()
+            assert mark not in production.read_bytes()
