@@ -94,7 +94,7 @@ Expected<nlohmann::ordered_json> run_command(std::vector<std::string> arguments,
   }
   std::string text(64 * kib, '\0');
   text.resize(std::max<ssize_t>(::read(pipe->read.get(), text.data(), text.size()), 0));
-  const auto json = nlohmann::ordered_json::parse(text, nullptr, false);
+  auto json = nlohmann::ordered_json::parse(text, nullptr, false);
   const int status = child->reap();
   if (status == 0 && json.is_object()) return json;
   return failure("{} failed: {}", name,

@@ -167,7 +167,7 @@ Expected<> deploy(ClusterPlan plan, const fs::path& images, const ClusterDirecto
                   .checkpoint_blocks = checkpoint_blocks,
                   .checkpoint_operations = checkpoint_operations};
   std::vector<SeatDraft> seats;
-  for (Seat seat = 0; seat < plan.seats.size(); ++seat) {
+  for (Seat seat = 0; seat < static_cast<Seat>(plan.seats.size()); ++seat) {
     genesis.seats.push_back(charter_of(seats.emplace_back(draft_seat(plan, seat, console.public_key()))));
   }
   std::vector<SigningKey> operators;

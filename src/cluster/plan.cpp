@@ -20,6 +20,7 @@ constexpr u16 port_choices = 6'000;
 
 std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
   std::vector<std::string> texts;
+  texts.reserve(addresses.size());
   for (const Address& address : addresses) texts.push_back(to_string(address));
   return texts;
 }

@@ -133,7 +133,7 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
   FirstDisks disks;
   std::vector<std::string> chosen;
   for (const WardenConfig& config : *configs) {
-    for (HostId host = 0; host < config.settings.hosts.size(); ++host) {
+    for (HostId host = 0; host < static_cast<HostId>(config.settings.hosts.size()); ++host) {
       const std::string& name = config.settings.hosts[host].name;
       if (!hosts.empty() && std::ranges::count(hosts, name) == 0) continue;
       KEELHOLD_TRY(add_host(config.settings, host, directory.host_home(name), history.segments, disks));

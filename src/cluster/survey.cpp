@@ -45,6 +45,7 @@ Expected<Console> Console::open(const ClusterDirectory& directory) {
   const auto key = load_key(directory.console_key());
   KEELHOLD_TRY(key);
   std::vector<WardenContact> wardens;
+  wardens.reserve(cluster->seats());
   for (Seat seat = 0; seat < cluster->seats(); ++seat) {
     wardens.push_back({(*configs)[seat].listen, cluster->genesis().seats[seat].warden});
   }
@@ -54,7 +55,7 @@ Expected<Console> Console::open(const ClusterDirectory& directory) {
 Survey Console::survey(Duration limit) const {
   auto answers = ask_wardens(wardens_, key_, AskStatus{}, limit);
   Survey survey;
-  for (Seat seat = 0; seat < configs_.size(); ++seat) {
+  for (Seat seat = 0; seat < static_cast<Seat>(configs_.size()); ++seat) {
     auto& answer = answers[seat];
     survey.seats.push_back(
         {configs_[seat], answer.has_value(), answer ? std::move(*answer) : last_saved(seat)});

@@ -87,7 +87,7 @@ Expected<ImageList> approve_images(const Cluster& cluster, std::span<const Signi
   }
   const Digest subject = digest_of(approval.list);
   const std::vector<PublicKey>& named = cluster.genesis().operators;
-  for (u16 index = 0; index < named.size(); ++index) {
+  for (u16 index = 0; index < static_cast<u16>(named.size()); ++index) {
     const auto key = std::ranges::find(operators, named[index], &SigningKey::public_key);
     if (key != operators.end()) approval.signatures.push_back({index, cluster.sign(*key, subject)});
   }

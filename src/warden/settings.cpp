@@ -12,7 +12,7 @@ constexpr std::size_t fewest_replica_hosts = 3;
 
 std::vector<HostId> hosts_of(const WardenSettings& settings, Role role) {
   std::vector<HostId> found;
-  for (HostId host = 0; host < settings.hosts.size(); ++host) {
+  for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host) {
     if (settings.hosts[host].role == role) found.push_back(host);
   }
   return found;

@@ -84,7 +84,7 @@ bool VaultKeeper::add_copy(u32 shard) {
 std::optional<Place> VaultKeeper::fresh_place(u32 shard) const {
   std::optional<Place> best;
   std::ptrdiff_t best_load = 0;
-  for (HostId host = 0; host < settings_.hosts.size(); ++host) {
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
     const auto is_here = [&](const ShardDisk& copy) { return copy.disk.place.host == host; };
     const auto is_twin = [&](const ShardDisk& copy) { return is_here(copy) && copy.shard == shard; };
     const auto load = std::ranges::count_if(state_.shards, is_here);

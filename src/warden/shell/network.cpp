@@ -32,7 +32,7 @@ Time WardenNetwork::poll() {
   const Time now = loop_.now();
   if (now < next_round_) return next_round_;
   std::erase_if(doors_, [&](const auto& door) { return now > door.second.heard + silence_limit; });
-  for (HostId host = 0; host < agents_.size(); ++host) {
+  for (HostId host = 0; host < static_cast<HostId>(agents_.size()); ++host) {
     if (!agents_[host].link || now > agents_[host].heard + silence_limit) dial_agent(host);
   }
   return next_round_ = now + redial_beat;
