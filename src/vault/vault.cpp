@@ -81,6 +81,7 @@ VaultReport Vault::report() const {
   return {.range = range_,
           .sealed = roots_.sealed(),
           .held_below = held_below(),
+          .stored_below = store_.stored().bounds().end,
           .bytes = store_.held().size() * store_.layout().file_bytes,
           .repaired = store_.repaired()};
 }

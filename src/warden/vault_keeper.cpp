@@ -113,12 +113,17 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   Disk& disk = old.disk;
   const bool caught_up = watch_.header() && holds(newest, watch_.sealed());
   if (!disk.is_ordered_to<Kill>()) {
-    if (!caught_up) return keep_alive(old);
-    if (const VaultReport* report = report_of(old)) old.claimed = report->held_below;
+    // An attested header may be an old one, so the copy itself is asked what it has, if it can run at all.
+    const VaultReport* report = report_of(old);
+    const bool may_yet_report = report == nullptr && disk.quick_restarts < restarts_before_moving;
+    if (!caught_up || may_yet_report) return keep_alive(old);
+    old.claimed = report != nullptr ? std::max(report->held_below, report->stored_below)
+                                    : settings_.range_of(old.shard).end;
     return pool_.kill(disk);
   }
-  // A claim that the attested journal has not reached in a whole period was false.
-  const SegmentNumber claimed = now < disk.ordered + settings_.period ? old.claimed : 0;
+  // A claim that a block of a whole period later does not bear out was false.
+  const bool is_disproved = caught_up && watch_.header()->time > disk.ordered + settings_.period;
+  const SegmentNumber claimed = is_disproved ? 0 : old.claimed;
   const Condition condition = pool_.condition(disk);
   const bool gains_no_more = condition == Condition::stopped ||
                              (condition == Condition::unreachable && now > disk.ordered + schedule_.lease());

@@ -65,6 +65,22 @@ TEST(Shards, AnOldCopyThatIsAheadOfTheAttestedJournalIsKept) {
   EXPECT_EQ(rig.disks_in_use(Role::vault), 1U);
 }
 
+TEST(Shards, AnOldCopyThatWasDownIsAskedWhatItHasBeforeItIsWiped) {
+  SeatRig rig([](WardenSettings& settings) { settings.period = 16min; });
+  rig.sealed = 2;
+  rig.run_for(2s);
+  RigHost& old = *rig.hosts[rig.settings.first_shard_place(0).host];
+  old.disks.at(0).held_below = 4;
+  old.power_off();
+  rig.run_for(6s);
+  old.power_on();
+  rig.run_for(10s);
+  EXPECT_FALSE(old.disks.empty());
+  rig.sealed = 4;
+  rig.run_for(2s);
+  EXPECT_TRUE(old.disks.empty());
+}
+
 TEST(Shards, OneWhoseHostIsLostIsFilledElsewhere) {
   SeatRig rig([](WardenSettings& settings) { settings.period = 16min; });
   rig.sealed = 5;
