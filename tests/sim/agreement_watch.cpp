@@ -1,27 +1,32 @@
 #include "sim/agreement_watch.hpp"
 
-#include "protocol/limits.hpp"
 #include "recovery/first_disk.hpp"
 #include "sim/stage.hpp"
 
 namespace keelhold::sim {
+namespace {
+
+std::optional<Ballot> ballot_prepared_in(const PeerMessage& message) {
+  if (const auto* prepare = as<Prepare>(message)) return prepare->ballot;
+  const auto* proposal = as<Proposal>(message);
+  if (proposal == nullptr) return {};
+  return Ballot{proposal->block.epoch, proposal->view, proposal->block.height, digest_of(proposal->block)};
+}
+
+}  // namespace
 
 void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message) {
+  tally(sender, message);
   if (stolen_.contains(sender.terms.key)) return;
   if (stage_.now() > sender.terms.expires + limits::clock_skew) {
     stage_.fail("{} outlived its lease", name_of(sender));
   }
   if (const auto* attestation = as<Attestation>(message)) {
     on_attestation(sender, attestation->header);
-  } else if (const auto* prepare = as<Prepare>(message)) {
-    on_prepare(sender, prepare->ballot);
-  } else if (const auto* proposal = as<Proposal>(message)) {
-    const Block& block = proposal->block;
-    const Ballot ballot{block.epoch, proposal->view, block.height, digest_of(block)};
-    // One that is only passed on is not the sender's vote.
-    if (stage_.cluster().verify(sender.terms.key, digest_of(ballot), proposal->signature)) {
-      on_prepare(sender, ballot);
-    }
+  } else if (const auto prepared = ballot_prepared_in(message)) {
+    on_prepare(sender, *prepared);
+  } else if (const auto* commit = as<Commit>(message)) {
+    on_commit(sender, commit->ballot);
   } else if (const auto* change = as<SignedViewChange>(message)) {
     if (change->endorsement.lease == sender) on_view_change(sender, change->change);
   } else if (const auto* new_view = as<NewView>(message)) {
@@ -54,6 +59,19 @@ Incarnation AgreementWatch::seated(Seat seat) const {
   return newest() != nullptr ? newest()->roster[seat] : first_incarnation;
 }
 
+void AgreementWatch::tally(const Lease& sender, const PeerMessage& message) {
+  if (const auto ballot = ballot_prepared_in(message)) {
+    tallies_[ballot->block][ballot->view].prepares.set(sender.terms.seat);
+  } else if (const auto* commit = as<Commit>(message)) {
+    tallies_[commit->ballot.block][commit->ballot.view].commits.set(sender.terms.seat);
+  }
+}
+
+// A replica counts its own vote even if it had no link to send it on.
+bool AgreementWatch::is_quorum(Seats seats, const Lease& and_this) const {
+  return 3 * seats.set(and_this.terms.seat).count() > 2U * stage_.cluster().seats();
+}
+
 void AgreementWatch::on_attestation(const Lease& sender, const BlockHeader& header) {
   const auto [found, is_new] = headers_.try_emplace(header.height, header);
   if (!is_new) {
@@ -61,9 +79,26 @@ void AgreementWatch::on_attestation(const Lease& sender, const BlockHeader& head
     return stage_.fail("{} attests another header at height {}", name_of(sender), header.height);
   }
   stage_.count("blocks");
+  if (header.height > Height{}) check_decided(sender, header);
   if (found != headers_.begin()) check_link(std::prev(found)->second, header);
   if (std::next(found) != headers_.end()) check_link(header, std::next(found)->second);
   check_roster();
+}
+
+void AgreementWatch::check_decided(const Lease& sender, const BlockHeader& header) {
+  const auto was_committed = [&](const auto& view) { return is_quorum(view.second.commits, sender); };
+  if (std::ranges::any_of(tallies_[header.block], was_committed)) return;
+  stage_.fail("{} executed block {} without a quorum of commits", name_of(sender), header.height);
+}
+
+void AgreementWatch::on_commit(const Lease& sender, const Ballot& ballot) {
+  const Tally& votes = tallies_[ballot.block][ballot.view];
+  if (!is_quorum(votes.prepares, sender)) {
+    stage_.fail("{} commits block {} without a quorum of prepares", name_of(sender), ballot.height);
+  }
+  if (is_quorum(votes.commits, sender)) decided_.try_emplace({ballot.epoch, ballot.height}, ballot);
+  View& latest = committed_[{{sender.terms.seat, sender.terms.incarnation}, ballot.epoch}][ballot.height];
+  latest = std::max(latest, ballot.view);
 }
 
 void AgreementWatch::on_prepare(const Lease& sender, const Ballot& ballot) {
@@ -79,11 +114,26 @@ void AgreementWatch::on_prepare(const Lease& sender, const Ballot& ballot) {
     stage_.fail("{} prepares in view {} of epoch {} after it left for view {}", name_of(sender), ballot.view,
                 epoch, view);
   }
+  const auto decided = decided_.find({ballot.epoch, ballot.height});
+  if (decided != decided_.end() && decided->second.view < ballot.view &&
+      decided->second.block != ballot.block) {
+    stage_.fail("{} prepares a rival of the decided block {}", name_of(sender), ballot.height);
+  }
 }
 
 void AgreementWatch::on_view_change(const Lease& sender, const ViewChange& change) {
-  auto& moved_to = moved_to_[{sender.terms.seat, sender.terms.incarnation}];
-  moved_to = std::max(moved_to, {change.epoch, change.view});
+  const Voter voter{sender.terms.seat, sender.terms.incarnation};
+  if (forgetful_.contains(voter)) return;
+  moved_to_[voter] = std::max(moved_to_[voter], {change.epoch, change.view});
+  const Height top = change.locks.empty() ? Height{} : change.locks.back().block.height;
+  for (const auto& committed : committed_[{voter, change.epoch}]) {
+    const auto covers = [&](const Lock& lock) {
+      return lock.block.height == committed.first && lock.view >= committed.second;
+    };
+    if (committed.first + limits::pipeline_depth <= top || std::ranges::any_of(change.locks, covers))
+      continue;
+    stage_.fail("{} has forgotten its lock on block {}", name_of(sender), committed.first);
+  }
 }
 
 void AgreementWatch::check_link(const BlockHeader& earlier, const BlockHeader& later) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <set>
 
+#include "protocol/limits.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold::sim {
@@ -10,7 +12,7 @@ namespace keelhold::sim {
 class Stage;
 
 // Reads every message between peers, and fails the run as soon as honest replicas contradict themselves or
-// each other.
+// each other, or take a step that could lead there.
 class AgreementWatch {
  public:
   explicit AgreementWatch(Stage& stage) : stage_(stage) {}
@@ -33,7 +35,19 @@ class AgreementWatch {
   using Voter = std::pair<Seat, Incarnation>;
   using Place = std::tuple<Voter, Epoch, View, Height>;
 
+  using Seats = std::bitset<limits::seats>;
+
+  // The votes for one block in one view, faulty seats' too.
+  struct Tally {
+    Seats prepares;
+    Seats commits;
+  };
+
+  void tally(const Lease& sender, const PeerMessage& message);
+  bool is_quorum(Seats seats, const Lease& and_this) const;
   void on_attestation(const Lease& sender, const BlockHeader& header);
+  void check_decided(const Lease& sender, const BlockHeader& header);
+  void on_commit(const Lease& sender, const Ballot& ballot);
   void on_prepare(const Lease& sender, const Ballot& ballot);
   void on_view_change(const Lease& sender, const ViewChange& change);
   void check_link(const BlockHeader& earlier, const BlockHeader& later);
@@ -45,6 +59,9 @@ class AgreementWatch {
   std::set<Voter> wiped_;
   std::map<Height, BlockHeader> headers_;
   std::map<Place, Digest> prepared_;
+  std::map<Digest, std::map<View, Tally>> tallies_;  // by block
+  std::map<std::pair<Epoch, Height>, Ballot> decided_;
+  std::map<std::pair<Voter, Epoch>, std::map<Height, View>> committed_;
   std::map<Voter, std::pair<Epoch, View>> moved_to_;
   std::set<std::pair<Epoch, View>> views_;
 };

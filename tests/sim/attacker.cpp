@@ -12,15 +12,6 @@ bool has_bit(u64 bits, std::size_t index) {
   return ((bits >> (index % 64)) & 1) != 0;
 }
 
-std::size_t kind_of(const PeerMessage& message) {
-  constexpr std::size_t kinds_per_family = 20;
-  const auto inner = [](const auto& family) -> std::size_t {
-    if constexpr (codec::is_a<std::decay_t<decltype(family)>, std::variant>) return family.index();
-    return 0;
-  };
-  return message.index() * kinds_per_family + std::visit(inner, message);
-}
-
 }  // namespace
 
 bool Attacker::take(Seat seat) {
@@ -36,6 +27,7 @@ bool Attacker::take(Seat seat) {
   stage_.note("the attacker takes {}{}", name_of(incumbent.process()->lease()),
               twinned ? ", and twins it" : "");
   stage_.count("replicas taken over");
+  if (!stolen_.empty() && !stolen_.contains(seat)) stage_.count("moves to another seat");
   stolen_.insert_or_assign(seat, incumbent.process()->identity());
   incumbent.disk().spoiled = true;
   seize(*incumbent.process(), tactics);
@@ -146,15 +138,18 @@ void Attacker::answer(Process& process, const Tactics& tactics, CallerId caller,
   process.node().send(caller, std::move(message));
 }
 
-// Endorsed with every key ever stolen, and with some of them again if those are too few.
+// Endorsed with every key ever stolen. If those are too few: with one again, or with keys of a former age.
 void Attacker::falsify(Answer& answer) {
   Random& random = stage_.random();
   OperationResult& result = random.pick(answer.result.operations);
   ++(random.percent(50) ? result.value : result.position);
   std::vector<Identity> keys;
   for (const auto& [seat, identity] : stolen_) keys.push_back(identity);
-  if (keys.size() > stage_.cluster().f()) stage_.count("forgeries with f + 1 stolen keys");
-  while (keys.size() < stage_.cluster().weak_quorum() && random.percent(70)) keys.push_back(keys.front());
+  for (Seat seat = 0; keys.size() < stage_.cluster().weak_quorum() && random.percent(70); ++seat) {
+    const Time long_ago = start_of_time - 2 * stage_.cluster().genesis().max_lease;
+    keys.push_back(random.percent(30) ? keys.front()
+                                      : stage_.keys.identity(seat, Role::replica, {1}, long_ago));
+  }
   forge(answer, stage_.cluster(), keys);
 }
 

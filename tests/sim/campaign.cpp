@@ -109,6 +109,8 @@ std::vector<std::string_view> never_exercised(const Counts& counts) {
                                         "gateway crashes",
                                         "ambushes",
                                         "twins",
+                                        "moves to another seat",
+                                        "spells of selective loss",
                                         "messages mutated",
                                         "messages withheld",
                                         "lies to callers",

@@ -57,7 +57,8 @@ void Member::read(AccountId account, u32 statement_lines) {
 
 bool Member::is_answered(Time asked_by) const {
   return running_ && running_->gateway.is_started() &&
-         (running_->questions.empty() || *running_->questions.begin() > asked_by) && running_->saves == 0 &&
+         (running_->questions.empty() || *running_->questions.begin() > asked_by) &&
+         (running_->saves.empty() || running_->saves.front() > asked_by) &&
          (awaited_.empty() || awaited_.begin()->second > asked_by);
 }
 
@@ -81,9 +82,9 @@ void Member::save(std::span<const Transfer> transfers, std::function<void()> sav
   const auto write = [this, copy = std::vector(transfers.begin(), transfers.end())] {
     for (const Transfer& transfer : copy) keep(transfer);
   };
-  ++running_->saves;
+  running_->saves.push_back(stage_.now());
   runtime()->submit(Queue::log, write, [this, saved = std::move(saved)] {
-    --running_->saves;
+    running_->saves.pop_front();
     saved();
   });
 }
@@ -99,7 +100,7 @@ void Member::keep(const Transfer& transfer) {
   }
   outbox_[transfer.id] = transfer;
   transfers_.push_back(transfer);
-  awaited_[transfer.id] = stage_.now();
+  awaited_[transfer.id] = running_->saves.front();
   record_.sent[{id_, transfer.id}] = {transfer, stage_.now()};
 }
 

@@ -24,7 +24,7 @@ class Member final : DoorLinks, Outbox {
   // The gateway has started, and all that was asked of it by then has its last word.
   bool is_answered(Time asked_by) const;
 
-  bool is_saving() const { return running_ && running_->saves > 0; }
+  bool is_saving() const { return running_ && !running_->saves.empty(); }
 
   GatewayId id() const { return id_; }
   Site site() const { return first_outside_site + id_ * sites_per_seat; }
@@ -43,7 +43,7 @@ class Member final : DoorLinks, Outbox {
     FakeNode node;
     Trust trust;
     Gateway gateway;
-    u64 saves = 0;                  // under way
+    std::deque<Time> saves;         // when each that is under way began
     std::multiset<Time> questions;  // when each open one was asked
   };
 

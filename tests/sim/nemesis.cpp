@@ -24,6 +24,11 @@ Nemesis::Nemesis(World& world)
     ambush_ = nullptr;
     spring_ambush(from.site());
   };
+  stage_.network.lets_through = [this](const FakeNode& from, const FakeNode& to, const PeerMessage& message) {
+    return std::ranges::none_of(losses_, [&](const auto& loss) {
+      return loss.second(seat_of(from.site()), seat_of(to.site()), kind_of(message));
+    });
+  };
   strike_later();
 }
 
@@ -32,6 +37,7 @@ void Nemesis::calm() {
   storming_ = false;
   ambush_ = nullptr;
   stage_.remove_cuts();
+  losses_.clear();
   stage_.network.weather = world_.plan.weather;
   for (const auto& seat : world_.seats) {
     for (const auto& host : seat->hosts()) {
@@ -61,6 +67,8 @@ void Nemesis::strike(Fault fault) {
   switch (fault) {
     case Fault::bad_weather:
       return bad_weather();
+    case Fault::lose_kinds:
+      return lose_kinds();
     case Fault::reset_links:
       return reset_links();
     case Fault::partition:
@@ -108,6 +116,25 @@ void Nemesis::bad_weather() {
               weather.repeated_per_mille, weather.late_per_mille);
   stage_.count("spells of bad weather");
   in_storm(2 * any_duration(), [this] { stage_.network.weather = world_.plan.weather; });
+}
+
+// Leaves rounds half done, as even loss seldom does: locked at some seats, decided at others. Who loses what
+// changes several times a second, so that one view after another is left so.
+void Nemesis::lose_kinds() {
+  const u64 salt = random_.next();
+  const u64 kinds = random_.percent(50) ? random_.next() & random_.next()
+                                        : u64{1} << kind_of(OrderingMessage(Prepare{})) |
+                                              u64{1} << kind_of(OrderingMessage(Commit{})) |
+                                              u64{1} << kind_of(OrderingMessage(SignedViewChange{}));
+  const auto spell = random_.one_of<Duration>({100ms, 400ms, 10s});
+  stage_.note("some seats lose messages of kinds {:#x}", kinds);
+  stage_.count("spells of selective loss");
+  losses_[salt] = [=, this](Seat from, Seat to, std::size_t kind) {
+    if (((kinds >> (kind % 64)) & 1) == 0) return false;
+    const u64 draw = salt + (static_cast<u64>(stage_.scheduler.elapsed() / spell) << 24) + (kind << 16);
+    return Random(draw + to).percent(45) || Random(draw + (from + 1U) * limits::seats).percent(15);
+  };
+  in_storm(2 * any_duration(), [this, salt] { losses_.erase(salt); });
 }
 
 void Nemesis::reset_links() {

@@ -9,7 +9,6 @@ namespace keelhold::sim {
 class Nemesis {
  public:
   explicit Nemesis(World& world);
-  ~Nemesis() { stage_.on_send = nullptr; }
 
   // Ends every fault that can be ended. An attacker keeps what it holds, and goes on taking successors.
   void calm();
@@ -23,6 +22,7 @@ class Nemesis {
   void strike(Fault fault);
 
   void bad_weather();
+  void lose_kinds();
   void reset_links();
   void partition();
   void isolate(Seat seat, bool hears, bool is_heard);
@@ -60,6 +60,7 @@ class Nemesis {
   bool storming_ = true;
   bool attacking_ = true;
   Time dark_until_;
+  std::map<u64, std::function<bool(Seat from, Seat to, std::size_t kind)>> losses_;
   Trigger ambush_ = nullptr;
   u64 ambush_countdown_ = 0;
 };

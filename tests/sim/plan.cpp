@@ -57,16 +57,24 @@ Plan draw_plan(u64 seed) {
   plan.storm = random.between(3s, 20s);
   plan.fault_gap = random.one_of<Duration>({150ms, 500ms, 1500ms});
   plan.faults = draw_faults(random);
+  plan.is_siege = random.percent(12);
+  if (plan.is_siege) {
+    plan.wardens.kill_first = false;
+    plan.faults = {Fault::attack, Fault::attack, Fault::attack, Fault::force_handover};
+  }
+  // Long enough for a stolen lease to end, and the attacker to move on.
+  if (random.percent(plan.is_siege ? 40 : 3)) plan.storm += plan.shape.max_lease;
   return plan;
 }
 
 std::string describe(const Plan& plan) {
   return fmt::format(
       "{} seats, rebuilt every {:g} s{}, leases of {:g} s, clocks off by {:g} s, delays to {:g} s, "
-      "a checkpoint every {} blocks or {} operations, faults for {:.1f} s",
+      "a checkpoint every {} blocks or {} operations, {} for {:.1f} s",
       plan.shape.seats, in_seconds(plan.wardens.period), plan.wardens.kill_first ? " (kill first)" : "",
       in_seconds(plan.shape.max_lease), in_seconds(plan.skew), in_seconds(plan.weather.longest_delay),
-      plan.shape.checkpoint_blocks, plan.shape.checkpoint_operations, in_seconds(plan.storm));
+      plan.shape.checkpoint_blocks, plan.shape.checkpoint_operations, plan.is_siege ? "a siege" : "faults",
+      in_seconds(plan.storm));
 }
 
 }  // namespace keelhold::sim

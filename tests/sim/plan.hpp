@@ -8,6 +8,7 @@ namespace keelhold::sim {
 
 enum class Fault : u8 {
   bad_weather,
+  lose_kinds,
   reset_links,
   partition,
   pause,
@@ -44,6 +45,8 @@ struct Plan {
   Duration storm{};      // how long faults go on
   Duration fault_gap{};  // on average
   std::vector<Fault> faults;
+  // Nothing but attackers and rebuilds, so never more than f faults: answers must keep coming throughout.
+  bool is_siege = false;
 };
 
 Plan draw_plan(u64 seed);

@@ -12,11 +12,10 @@ namespace {
 constexpr Duration answer_limit = 90s;
 constexpr Duration rebuild_limit = 180s;
 constexpr Duration history_limit = 120s;
-// A transfer is awaited from when it is in the outbox.
-constexpr Duration saving_time = 1s;
+constexpr Duration siege_wait_limit = 5s;
+constexpr Duration step = 100ms;
 
 void expect(World& world, std::string_view what, Duration limit, const std::function<bool()>& holds) {
-  constexpr Duration step = 100ms;
   Stage& stage = world.stage;
   for (const Time deadline = stage.now() + limit; !stage.failure() && !holds(); stage.run_for(step)) {
     if (stage.now() < deadline) continue;
@@ -24,12 +23,25 @@ void expect(World& world, std::string_view what, Duration limit, const std::func
   }
 }
 
+bool is_answered(const World& world, Time asked_by) {
+  return std::ranges::all_of(world.members,
+                             [&](const auto& member) { return member->is_answered(asked_by); });
+}
+
+void weather_storm(World& world) {
+  Stage& stage = world.stage;
+  while (!stage.failure() && stage.now() < world.storm_ends) {
+    stage.run_for(step);
+    const Time overdue = stage.now() - siege_wait_limit;
+    if (!world.plan.is_siege || overdue < start_of_time || is_answered(world, overdue)) continue;
+    stage.fail("stalled by at most f faulty seats for {:g} s{}", in_seconds(siege_wait_limit),
+               world.describe_seats());
+  }
+}
+
 void await_answers(World& world) {
-  const Time asked_by = world.stage.now() + saving_time;
-  expect(world, "a request is unanswered", answer_limit, [&] {
-    return std::ranges::all_of(world.members,
-                               [&](const auto& member) { return member->is_answered(asked_by); });
-  });
+  const Time asked_by = world.stage.now();
+  expect(world, "a request is unanswered", answer_limit, [&] { return is_answered(world, asked_by); });
 }
 
 void await_rebuilds(World& world, const Roster& before) {
@@ -66,7 +78,8 @@ RunResult run_seed(u64 seed, Verbosity verbosity) {
   stage.note("seed {}: {}", seed, describe(world.plan));
   Workload workload(world);
   Nemesis nemesis(world);
-  while (!stage.failure() && stage.now() < world.storm_ends) stage.run_for(world.storm_ends - stage.now());
+  SegmentWatch segments(world);
+  weather_storm(world);
 
   nemesis.calm();
   Roster before;

@@ -55,6 +55,15 @@ void Stage::print(std::string_view who, std::string_view line) const {
   fmt::print("{:11.6f} {:<13} {}\n", in_seconds(scheduler.elapsed()), who, line);
 }
 
+std::size_t kind_of(const PeerMessage& message) {
+  constexpr std::size_t kinds_per_family = 20;
+  const auto inner = [](const auto& family) -> std::size_t {
+    if constexpr (codec::is_a<std::decay_t<decltype(family)>, std::variant>) return family.index();
+    return 0;
+  };
+  return message.index() * kinds_per_family + std::visit(inner, message);
+}
+
 std::string name_of(const Lease& lease) {
   const LeaseTerms& terms = lease.terms;
   return fmt::format("{} {}.{}", terms.role == Role::replica ? "replica" : "vault", terms.seat,

@@ -54,6 +54,9 @@ bool is(const PeerMessage& message) {
   return as<Kind>(message) != nullptr;
 }
 
+// A small number that differs from kind to kind.
+std::size_t kind_of(const PeerMessage& message);
+
 using Counts = std::map<std::string, u64, std::less<>>;
 
 enum class Verbosity : u8 { quiet, logs, messages };

@@ -36,6 +36,7 @@ bool World::admit_fault(Seat seat, Time until) {
   std::size_t others = 0;
   for (Seat other = 0; other < seats.size(); ++other) others += other != seat && is_faulty(other) ? 1 : 0;
   if (others >= stage.cluster().f()) return false;
+  ever_faulty_.insert(seat);
   faulty_[seat] = std::max(faulty_[seat], until);
   return true;
 }

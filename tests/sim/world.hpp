@@ -24,12 +24,15 @@ class World {
   // Counts the seat as faulty until `until` at least. False if that would make more than f.
   bool admit_fault(Seat seat, Time until);
 
+  bool was_ever_faulty(Seat seat) const { return ever_faulty_.contains(seat); }
+
   // The leader, as the most advanced voting replica has it.
   Seat leader() const;
   std::string describe_seats() const;
 
  private:
   std::map<Seat, Time> faulty_;
+  std::set<Seat> ever_faulty_;
 };
 
 }  // namespace keelhold::sim
