@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t congested_bytes = 32 * mib;
 constexpr Duration lazy_sync_after = 10ms;
+// A sync that need not grow the file skips the file system's own bookkeeping.
+constexpr std::size_t zeros_ahead = 256 * kib;
 
 // The first byte of a record is its index in LogRecord.
 constexpr u8 executed_block_tag = 2;
@@ -15,6 +17,10 @@ static_assert(std::is_same_v<std::variant_alternative_t<executed_block_tag, LogR
 Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
   if (handle.file) {
     KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
+    if (const u64 end = frame.offset() + frame.size(); end > handle.written_to) {
+      KEELHOLD_TRY(handle.file->write(end, Bytes(zeros_ahead)));
+      handle.written_to = end + zeros_ahead;
+    }
     return handle.file->sync();
   }
   const std::string name = numbered_name(log_prefix, handle.number);

@@ -13,6 +13,7 @@ class Log {
   struct Handle {
     u64 number = 0;
     std::shared_ptr<File> file;
+    u64 written_to = 0;
   };
 
   struct StoredBlock {
