@@ -18,6 +18,7 @@ constexpr std::size_t most_waiting_rows = 1'500'000;
 // A driver that has fallen behind still takes in answers this often.
 constexpr std::size_t calls_per_turn = 64;
 constexpr std::size_t record_buffer_bytes = 64 * kib;
+constexpr Duration least_turn = 400us;
 constexpr u64 rows_for_a_gateways_p99 = 200;
 
 // Real references are opaque, so these must not be zeros that compress.
@@ -59,6 +60,7 @@ Driver::Driver(const Setting& setting, std::size_t number, Descriptor rows, Sent
       last_started_(loop_.now()) {}
 
 void Driver::run() {
+  loop_.set_least_turn(least_turn);
   loop_.run([this] { return poll(); });
   finish();
 }

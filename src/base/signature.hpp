@@ -1,11 +1,14 @@
 #pragma once
 
+#include <optional>
+
 #include "base/bytes.hpp"
 
 namespace keelhold {
 
 using PublicKey = std::array<u8, 32>;
 using Signature = std::array<u8, 64>;
+using SharedSecret = std::array<u8, 32>;
 using KeySeed = std::array<u8, 32>;
 
 // Ed25519. Every variant links the same libsodium, so all agree on which signatures are valid.
@@ -16,6 +19,8 @@ class SigningKey {
   const PublicKey& public_key() const { return public_key_; }
   const KeySeed& seed() const { return seed_; }
   Signature sign(ByteView message) const;
+  // X25519 between the two keys' Montgomery forms. Nothing if `other` is not a point of full order.
+  std::optional<SharedSecret> agree(const PublicKey& other) const;
 
  private:
   KeySeed seed_;

@@ -16,6 +16,7 @@ struct CarrierRules {
   std::size_t buffered_bytes = 0;
   // If given, empty frames keep an idle connection alive, and one that stays silent this long is closed.
   std::optional<Duration> silence_limit;
+  Duration least_turn{};  // see EventLoop
 };
 
 // A thread that carries connections for a logic thread. It reads, decodes and writes, and encodes too unless
@@ -38,6 +39,7 @@ class Carrier {
         inbox_(rules.inbox),
         thread_(std::move(name), Priority::normal) {
     loop().post([this] {
+      loop().set_least_turn(rules_.least_turn);
       sweep_timer_.emplace(loop(), [this] { sweep(); });
       sweep();
     });

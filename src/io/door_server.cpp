@@ -16,7 +16,8 @@ constexpr CarrierRules caller_rules{
     .frames = {.frame_bytes = limits::to_door_bytes, .send_queue_bytes = 2 * limits::from_door_bytes},
     .when_send_queue_is_full = WhenFull::close,
     .inbox = {.source_cost = 64 * kib, .total_cost = 16 * mib},
-    .buffered_bytes = 32 * mib};
+    .buffered_bytes = 32 * mib,
+    .least_turn = 400us};
 constexpr std::size_t kernel_buffer_bytes = 128 * kib;
 
 // For files, peers, and handshakes under way.

@@ -36,6 +36,8 @@ struct EventLoop::State {
   std::optional<Watch> bell_watch;
   std::atomic<std::thread::id> runner;
   bool stopping = false;
+  Duration least_turn{};
+  std::chrono::steady_clock::time_point turn_began;
 
   void run_posted() {
     eventfd_t rings = 0;
@@ -56,7 +58,9 @@ struct EventLoop::State {
 
   // Waits for an event, then handles all that were ready with it, and none that come later.
   void handle_events() {
+    if (least_turn > 0s) std::this_thread::sleep_until(turn_began + least_turn);
     context.run_one();
+    turn_began = std::chrono::steady_clock::now();
     bool reached_end = false;
     asio::post(context, [&reached_end] { reached_end = true; });
     while (!reached_end) context.run_one();
@@ -79,6 +83,10 @@ void EventLoop::run(const std::function<Time()>& poll) {
     state_->handle_events();
   }
   state_->runner = std::thread::id();
+}
+
+void EventLoop::set_least_turn(Duration least) {
+  state_->least_turn = least;
 }
 
 void EventLoop::defer(std::function<void()> task) {

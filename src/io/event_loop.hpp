@@ -22,6 +22,10 @@ class EventLoop {
   // The loop may be run again afterwards.
   void run(const std::function<Time()>& poll = {});
 
+  // Turns then begin at least this far apart. For a loop with thousands of connections: waking a thread costs
+  // more than a small message does, so a steady stream is better taken in handfuls. A lone event never waits.
+  void set_least_turn(Duration least);
+
   // Runs `task` at the end of this turn. That is how many sends become one write.
   void defer(std::function<void()> task);
 

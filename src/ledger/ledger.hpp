@@ -26,6 +26,7 @@ class Ledger {
   // Copies no page: a page is copied when it is next written.
   Snapshot snapshot();
 
+  u64 gateway_count() const { return gateways_.size(); }
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> gateway(GatewayId gateway) const { return gateways_.find(gateway); }
   std::optional<InstitutionId> owner(AccountId account) const;

@@ -2,6 +2,7 @@
 
 #include "base/runtime.hpp"
 #include "ordering/delay_gauge.hpp"
+#include "ordering/tag_keys.hpp"
 #include "protocol/ordering_messages.hpp"
 #include "protocol/result.hpp"
 #include "protocol/verifier.hpp"
@@ -65,6 +66,7 @@ struct Process {
   Runtime& runtime;
   Verifier& verifier;
   const DelayGauge& gauge;
+  const TagKeys& tag_keys;
 
   Seat seat() const { return identity.seat(); }
   Time now() const { return runtime.now(); }

@@ -29,6 +29,7 @@ class Lane {
     Time arrived;
     LogMark logged = 0;  // 0 while the replica does not vote
     bool decided = false;
+    std::optional<std::vector<u32>> untagged;  // the requests that no tag authenticates, once looked for
     // Shared with the job that checks the signatures.
     std::shared_ptr<Trust> trust = std::make_shared<Trust>(Trust::unchecked);
   };

@@ -14,6 +14,14 @@ constexpr Duration excused_for = 2s;
 constexpr std::size_t requests_per_job = 8;
 constexpr Duration least_fetch_retry = 5ms;
 
+std::vector<u32> find_untagged(const Batch& batch, const TagKeys& keys) {
+  std::vector<u32> untagged;
+  for (u32 index = 0; index < batch.requests.size(); ++index) {
+    if (!keys.authenticates(batch.requests[index])) untagged.push_back(index);
+  }
+  return untagged;
+}
+
 }  // namespace
 
 Lanes::Lanes(const Context& context, SummaryTable& summaries, const std::vector<Tip>& executed)
@@ -140,13 +148,15 @@ Time Lanes::vouch() {
   return std::min({wake, summarise(), resend_at_});
 }
 
-// Among f + 1 seats that have a batch, one is honest, so the first honest seat to have it checked it. The
-// owner and f more check at once. The rest wait for their word, and check only if it does not come.
+// Tags usually settle it. If not: among f + 1 seats that have a batch, one is honest, so the first honest
+// seat to have it authenticated it. The owner and f more check signatures at once. The rest wait for their
+// word, and check only if it does not come.
 Time Lanes::authenticate(Seat lane, u64 number, Lane::Held& held) {
+  if (!held.untagged) held.untagged = find_untagged(*held.batch, context_.tag_keys);
   const Tip tip{number, held.digest};
   std::size_t have_it = 0;
   for (Seat seat = 0; seat < lanes_.size(); ++seat) have_it += seat_lists(seat, lane, tip) ? 1 : 0;
-  if (have_it >= context_.cluster.weak_quorum()) {
+  if (held.untagged->empty() || have_it >= context_.cluster.weak_quorum()) {
     held.trust = std::make_shared<Lane::Trust>(Lane::Trust::authentic);
     return never;
   }
@@ -184,15 +194,15 @@ std::vector<Seat> Lanes::checkers_of(Seat lane) const {
 
 void Lanes::check_signatures(Lane::Held& held) {
   *held.trust = Lane::Trust::checking;
-  const std::size_t count = held.batch->requests.size();
+  const std::size_t count = held.untagged->size();
   auto jobs_left = std::make_shared<std::size_t>((count + requests_per_job - 1) / requests_per_job);
   for (std::size_t first = 0; first < count; first += requests_per_job) {
+    const auto share = std::span(*held.untagged).subspan(first, std::min(requests_per_job, count - first));
     context_.runtime.run(
         Queue::compute,
-        [&cluster = context_.cluster, batch = held.batch, first,
-         size = std::min(requests_per_job, count - first)] {
-          return std::ranges::all_of(std::span(batch->requests).subspan(first, size),
-                                     [&](const Request& request) { return is_authentic(cluster, request); });
+        [&cluster = context_.cluster, batch = held.batch, indexes = std::vector(share.begin(), share.end())] {
+          return std::ranges::all_of(
+              indexes, [&](u32 index) { return is_authentic(cluster, batch->requests[index]); });
         },
         [&runtime = context_.runtime, trust = held.trust, jobs_left, check_time = check_time_,
          started = context_.now()](bool authentic) {

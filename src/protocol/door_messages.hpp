@@ -64,6 +64,9 @@ constexpr DoorState highest(DoorState /*state*/) {
 struct Greeting {
   Lease lease;
   DoorState state = DoorState::joining;
+  // The keys of the roster's processes, by seat, for tags; zeros where unknown. When they change, a gateway
+  // is greeted again along with an answer.
+  std::vector<PublicKey> members;
 };
 
 struct DoorStanding {

@@ -6,8 +6,7 @@ namespace keelhold {
 namespace {
 
 bool is_signed(const Cluster& cluster, const GatewayRequest& request) {
-  const std::size_t count = request.order.operations.size();
-  return count >= 1 && count <= limits::operations_per_request &&
+  return is_within_limits(cluster, request) &&
          cluster.verify(request.order.key, digest_of(request.order), request.signature);
 }
 
@@ -34,6 +33,11 @@ bool is_signed_by_operators(const Cluster& cluster, const Digest& subject,
     lowest_unused = index + 1U;
   }
   return true;
+}
+
+bool is_within_limits(const Cluster& cluster, const GatewayRequest& request) {
+  const std::size_t count = request.order.operations.size();
+  return count >= 1 && count <= limits::operations_per_request && request.tags.size() <= cluster.seats();
 }
 
 Digest request_digest(const Request& request) {

@@ -8,6 +8,7 @@ namespace keelhold {
 
 using Reference = std::array<u8, 16>;
 using Nonce = std::array<u8, 16>;
+using Tag = std::array<u8, 16>;
 
 struct Transfer {
   TransferId id = 0;  // from 1
@@ -44,6 +45,7 @@ struct GatewayOrder {
 struct GatewayRequest {
   GatewayOrder order;
   Signature signature{};
+  std::vector<Tag> tags;  // by seat, or none: see tags.hpp
 };
 
 // Opens `count` empty accounts under the next free numbers. The result's value is the first.
@@ -112,6 +114,8 @@ using Request = std::variant<GatewayRequest, OperatorRequest, HandoverRequest>;
 
 // The digest of the order: what is signed, and what a result names.
 Digest request_digest(const Request& request);
+
+bool is_within_limits(const Cluster& cluster, const GatewayRequest& request);
 
 // Within limits, and signed by whom it claims. Needs no state, so every replica at any height agrees.
 bool is_authentic(const Cluster& cluster, const Request& request);

@@ -10,6 +10,8 @@ constexpr InstitutionId staff = ~InstitutionId{0};
 constexpr GatewayId operators = ~GatewayId{0};
 constexpr Duration least_attestation_patience = 20ms;
 constexpr Duration longest_drain = 5min;
+constexpr Duration greeting_gap = 500us;
+constexpr int greeting_burst = 8;
 
 }  // namespace
 
@@ -24,7 +26,24 @@ void Door::on_caller_up(CallerId caller, const PublicKey& key) {
 }
 
 void Door::greet(CallerId caller) {
-  links_.send(caller, Greeting{process_.identity.lease, state_for(caller)});
+  callers_.at(caller).members_version = members_version_;
+  links_.send(caller, Greeting{process_.identity.lease, state_for(caller), members_});
+}
+
+void Door::set_members(std::vector<PublicKey> keys) {
+  if (keys == members_) return;
+  members_ = std::move(keys);
+  ++members_version_;
+}
+
+// Along with answers, so the busiest gateways hear first, and at a pace that makes no wave.
+void Door::greet_if_members_changed(CallerId caller) {
+  const Time now = process_.now();
+  const auto known = callers_.find(caller);
+  if (known == callers_.end() || known->second.members_version == members_version_) return;
+  if (members_told_until_ > now + greeting_burst * greeting_gap) return;
+  members_told_until_ = std::max(members_told_until_, now) + greeting_gap;
+  greet(caller);
 }
 
 DoorState Door::state_for(CallerId caller) const {
@@ -153,6 +172,7 @@ bool Door::try_answer(Height height, Answers& answers, Attestations& attestation
   for (auto& [caller, answer] : answers) {
     answer.attested = shared;
     links_.send(caller, std::move(answer));
+    greet_if_members_changed(caller);
   }
   return true;
 }

@@ -29,6 +29,7 @@ class Door {
   // Open, joining or closed. Leaving comes from drain().
   void set_state(DoorState state);
   void drain(Duration within);
+  void set_members(std::vector<PublicKey> keys);
   DoorState state_for(CallerId caller) const;
 
   // Looks in every lane's results: a request may have come through another door first.
@@ -46,6 +47,7 @@ class Door {
   struct Caller {
     PublicKey key{};
     bool told_to_leave = false;
+    u64 members_version = 0;
   };
 
   using Answers = std::vector<std::pair<CallerId, Answer>>;
@@ -56,6 +58,7 @@ class Door {
   bool has_key(CallerId caller, const PublicKey& key) const;
   void on_forged(const Digest& request);
   void greet(CallerId caller);
+  void greet_if_members_changed(CallerId caller);
   Duration attestation_patience() const;
 
   const Process& process_;
@@ -66,6 +69,9 @@ class Door {
   std::unordered_map<Digest, CallerId, DigestHash> pending_;
   std::map<Height, Answers> unattested_;
   Time ask_for_attestations_at_ = never;
+  std::vector<PublicKey> members_;
+  u64 members_version_ = 0;
+  Time members_told_until_;
   bool draining_ = false;
   std::vector<std::pair<Time, CallerId>> departures_;  // the next at the back
 };

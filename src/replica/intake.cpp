@@ -15,7 +15,7 @@ constexpr std::size_t gateway_share = 2 * mib;
 constexpr std::size_t most_checking = 128;
 constexpr std::size_t most_checked_bytes = 2 * limits::batch_bytes;
 constexpr std::size_t requests_per_job = 8;
-constexpr Duration check_gap = 250us;
+constexpr Duration check_gap = 400us;
 
 constexpr std::size_t batch_overhead_bytes = 128;
 

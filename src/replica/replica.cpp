@@ -17,7 +17,8 @@ Replica::Replica(const Cluster& cluster, Identity identity, bool first_start, Ru
     : identity_(std::move(identity)),
       verifier_(cluster),
       gauge_(cluster, identity_.seat()),
-      process_{cluster, identity_, runtime, verifier_, gauge_},
+      tag_keys_(cluster, identity_, runtime),
+      process_{cluster, identity_, runtime, verifier_, gauge_, tag_keys_},
       callers_(callers),
       peers_(cluster, peers),
       log_(runtime, files),
@@ -38,6 +39,7 @@ Time Replica::poll() {
   }
   Time wake = never;
   if (state_) {
+    if (!tag_keys_.is_warm()) sweep_tag_keys();
     consider_voting();
     wake = order_and_execute();
     wake = std::min(wake, catch_up_.poll());
@@ -141,6 +143,26 @@ void Replica::on_beat() {
     peers_.send_to_all(attestations_.attestation(state_->height()));
   }
   log_.drop_through(checkpoints_.prune(supplier_.in_use()));
+  sweep_tag_keys();
+  door_.set_members(member_keys());
+}
+
+void Replica::sweep_tag_keys() {
+  const Ledger& ledger = state_->ledger();
+  tag_keys_.sweep(ledger.gateway_count(), [&](GatewayId gateway) {
+    const auto admitted = ledger.gateway(gateway);
+    return admitted ? std::optional(admitted->key) : std::nullopt;
+  });
+}
+
+std::vector<PublicKey> Replica::member_keys() const {
+  std::vector<PublicKey> keys(process_.cluster.seats());
+  const auto note = [&](const Lease& lease) {
+    if (state_->chain().terms.has_member(lease)) keys[lease.terms.seat] = lease.terms.key;
+  };
+  for (const auto& [id, peer] : peers_.all()) note(peer.lease);
+  note(identity_.lease);
+  return keys;
 }
 
 Standing Replica::standing() const {

@@ -59,6 +59,8 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   Execution apply(const Block& block, const std::vector<SharedBatch>& batches);
   void start_log_file();
   void on_beat();
+  void sweep_tag_keys();
+  std::vector<PublicKey> member_keys() const;
   Standing standing() const;
   DoorState door_state() const;
 
@@ -83,6 +85,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   Identity identity_;
   Verifier verifier_;
   DelayGauge gauge_;
+  TagKeys tag_keys_;
   Process process_;
   CallerLinks& callers_;
   ReplicaPeers peers_;

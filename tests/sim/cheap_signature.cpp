@@ -31,6 +31,11 @@ Signature SigningKey::sign(ByteView message) const {
   return mark(public_key_, message);
 }
 
+std::optional<SharedSecret> SigningKey::agree(const PublicKey& other) const {
+  const auto [lower, higher] = std::minmax(public_key_, other);
+  return sha256({lower, higher});
+}
+
 bool verify_signature(const PublicKey& key, ByteView message, const Signature& signature) {
   return signature == mark(key, message);
 }

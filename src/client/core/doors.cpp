@@ -50,6 +50,11 @@ bool Doors::is_greeted(DoorId id) const {
   return door != nullptr && door->state;
 }
 
+std::span<const PublicKey> Doors::members() const {
+  const Door* door = first_ ? find(*first_) : nullptr;
+  return door != nullptr ? door->members : std::span<const PublicKey>();
+}
+
 std::size_t Doors::open_seats() const {
   std::bitset<limits::seats> open;
   for (const Door& door : doors_) {
@@ -110,6 +115,7 @@ void Doors::on_greeting(DoorId id, const Greeting& greeting) {
   }
   if (!door->state) quickest_greeting_ = std::min(quickest_greeting_, now - door->dialled);
   door->ends = terms.expires;
+  if (greeting.members.size() == searches_.size()) door->members = greeting.members;
   searches_[door->seat].learn(terms);
   set_state(*door, greeting.state);
 }

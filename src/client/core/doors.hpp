@@ -27,6 +27,8 @@ class Doors {
   std::optional<DoorId> other_than(DoorId id) const;
   std::optional<DoorId> second() const { return first_ ? other_than(*first_) : std::nullopt; }
   bool is_greeted(DoorId id) const;
+  // The replicas' keys, as the first door gives them.
+  std::span<const PublicKey> members() const;
   // The doors that stopped serving since the last call. What was sent there must be sent again.
   std::vector<DoorId> take_lost() { return std::exchange(lost_, {}); }
 
@@ -65,6 +67,7 @@ class Doors {
     Time successor_due;  // while joining: until when it stands in for its seat
     int awaited = 0;
     bool passed_trial = false;
+    std::vector<PublicKey> members;
 
     bool serves() const { return state == DoorState::open || state == DoorState::leaving; }
   };

@@ -44,6 +44,7 @@ Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, D
       cluster_(trust.cluster()),
       runtime_(runtime),
       outbox_(outbox),
+      tagger_(cluster_, key_),
       courier_(trust, runtime, links, key_.public_key(), [this] { return sign({ReadNextId{}}); }) {}
 
 void Gateway::start(Time deadline, OnHeader done, OnTransfer late) {
@@ -302,11 +303,12 @@ Request Gateway::sign(std::vector<Operation> operations) {
       .gateway = id_, .key = key_.public_key(), .floor = floor(), .operations = std::move(operations)};
   const std::array<u64, 2> random{runtime_.random(), runtime_.random()};
   order.nonce = std::bit_cast<Nonce>(random);
-  const Signature signature = cluster_.sign(key_, digest_of(order));
-  return GatewayRequest{std::move(order), signature};
+  const Digest digest = digest_of(order);
+  return GatewayRequest{std::move(order), cluster_.sign(key_, digest), tagger_.tags(digest)};
 }
 
 Time Gateway::poll() {
+  tagger_.address(courier_.members());
   deadlines_.expire_until(runtime_.now());
   WakeTime wake(runtime_.now());
   Time courier_wake = courier_.poll();

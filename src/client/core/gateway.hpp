@@ -6,6 +6,7 @@
 #include "client/core/deadlines.hpp"
 #include "client/core/outbox.hpp"
 #include "client/core/replies.hpp"
+#include "client/core/tagger.hpp"
 
 namespace keelhold {
 
@@ -115,6 +116,7 @@ class Gateway final : public DoorLogic {
   const Cluster& cluster_;
   Runtime& runtime_;
   Outbox& outbox_;
+  Tagger tagger_;
   Courier courier_;
   Deadlines deadlines_;
   OnTransfer late_;
