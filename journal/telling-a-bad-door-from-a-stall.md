@@ -22,6 +22,13 @@ Comparing one probe with the height of the gateway's last answer would save a pr
 requests a second that height is 200 ms old, so a cluster that has just stalled looks as if it advances. Comparing the
 header's time with the gateway's clock was rejected because clocks may differ by 2 s.
 
+**A wrong guess: that advancing blocks mean a well cluster.** They also advance in an overload, where every door is late. Doubling
+the patience at each move was meant to cover that, and the fake doors, which had no limit, agreed. A real cluster on a crowded
+machine did not. Offered 1,000,000 transfers a second in batches for 4 s, it settled about 280,000, and gateways blamed 12,757
+honest doors and sent 5.8 times what was offered. Now a door's standing says how long its own requests wait, and a gateway
+moves only to one that is three times quicker: 99 doors blamed, 1.6 times sent (one run each). A witness that pleads overload
+falsely gains a second or so, until the scout.
+
 **A door that is never late.** Patience adapts, so a door can stretch it. Racing a sample through the second door in the same
 instant cancels whatever both suffer from. It costs 2.6% more requests.
 

@@ -82,6 +82,9 @@ struct DoorStanding {
   std::vector<Lease> replicas;
   // At most one for each seat. The accused will not tell its own warden, so every door does.
   std::vector<Equivocation> evidence;
+  // How long requests wait at this door at present. A gateway gains nothing by moving to one that is no
+  // quicker.
+  Duration wait{};
 };
 
 enum class RefusalReason : u8 {

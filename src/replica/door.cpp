@@ -101,7 +101,17 @@ void Door::on_submit(CallerId caller, Request request, const Ledger* ledger) {
   if (!pending_.contains(digest) && !intake_.admit(*sender, std::move(request), digest)) {
     return refuse(RefusalReason::busy);
   }
+  if (!pending_.contains(timed_)) {
+    timed_ = digest;
+    timed_since_ = process_.now();
+  }
   pending_[digest] = caller;
+}
+
+Duration Door::wait() const {
+  const Time now = process_.now();
+  return std::max(pending_.contains(timed_) ? now - timed_since_ : 0us,
+                  now < last_wait_stale_at_ ? last_wait_ : 0us);
 }
 
 void Door::on_forged(const Digest& request) {
@@ -146,6 +156,10 @@ void Door::on_executed(Height height, Execution& execution) {
     Result& result = execution.results[index];
     const auto pending = pending_.extract(result.request);
     if (!pending) continue;
+    if (result.request == timed_) {
+      last_wait_ = process_.now() - timed_since_;
+      last_wait_stale_at_ = process_.now() + last_wait_;
+    }
     unattested_[height].emplace_back(pending.mapped(),
                                      Answer{std::move(result), index, execution.tree.path(index)});
   }

@@ -31,6 +31,8 @@ class Door {
   void drain(Duration within);
   void set_members(std::vector<PublicKey> keys);
   DoorState state_for(CallerId caller) const;
+  // From a request's arrival to its execution, at present.
+  Duration wait() const;
 
   // Looks in every lane's results: a request may have come through another door first.
   void on_executed(Height height, Execution& execution);
@@ -67,6 +69,11 @@ class Door {
   DoorState state_ = DoorState::joining;
   std::map<CallerId, Caller> callers_;
   std::unordered_map<Digest, CallerId, DigestHash> pending_;
+  // One request at a time is timed, as TCP times its segments.
+  Digest timed_{};
+  Time timed_since_;
+  Duration last_wait_{};
+  Time last_wait_stale_at_;
   std::map<Height, Answers> unattested_;
   Time ask_for_attestations_at_ = never;
   std::vector<PublicKey> members_;

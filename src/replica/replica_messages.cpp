@@ -158,6 +158,7 @@ void Replica::on_probe(CallerId caller, const Probe& probe) {
   DoorStanding reply = door_standing_->second;
   reply.query = probe.query;
   reply.state = door_.state_for(caller);
+  reply.wait = door_.wait();
   callers_.send(caller, std::move(reply));
 }
 

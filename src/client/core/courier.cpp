@@ -124,7 +124,9 @@ void Courier::on_standing(DoorId door, const DoorStanding& standing) {
   if (!inquiry_ || inquiry_->probe == 0 || standing.query != inquiry_->probe) return;
   inquiry_->probe = 0;
   if (!standing.attested || !trust_.believes(*standing.attested, runtime_.now())) return;
-  if (inquiry_->watch.on_height(standing.attested->header.height)) blame(*in_flight_.front().door);
+  if (inquiry_->watch.on_standing(standing.attested->header.height, standing.wait)) {
+    blame(*in_flight_.front().door);
+  }
 }
 
 void Courier::blame(DoorId door) {
@@ -202,7 +204,7 @@ void Courier::watch_oldest(WakeTime& wake) {
     const Duration bound =
         doubled(patience(), oldest.times_late, Patience::most) + Patience::allowance(oldest.operations);
     if (runtime_.now() < oldest.last_sent + bound) return wake.offer(oldest.last_sent + bound);
-    inquiry_.emplace(Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound)});
+    inquiry_.emplace(Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound, oldest.operations)});
   }
   DoorWatch& watch = inquiry_->watch;
   for (auto step = watch.next_step(); step != DoorWatch::Step::wait; step = watch.next_step()) {

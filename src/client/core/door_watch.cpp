@@ -8,16 +8,20 @@ constexpr u32 advances_to_blame = 2;
 constexpr Duration longest_probe_gap = 1s;
 constexpr Duration earliest_scout = 300ms;
 constexpr Duration longest_escalation_gap = 4s;
+constexpr int times_quicker_to_move = 3;
+// The witness may lie about overload too, so that puts the scout off only so long: longer for a costly one.
+constexpr Duration least_overload_excuse = 1s;
+constexpr Duration overload_excuse_per_operation = 10ms;
 
 }  // namespace
 
-DoorWatch::DoorWatch(Runtime& runtime, Time sent, Duration patience)
+DoorWatch::DoorWatch(Runtime& runtime, Time sent, Duration patience, std::size_t operations)
     : runtime_(runtime),
       sent_(sent),
       patience_(patience),
       probe_at_(runtime.now()),
-      escalate_at_(sent + std::max(earliest_scout, 4 * patience) + between(runtime, 0s, earliest_scout / 2)) {
-}
+      escalate_at_(sent + std::max(earliest_scout, 4 * patience) + between(runtime, 0s, earliest_scout / 2)),
+      overload_excuses_until_(sent + least_overload_excuse + overload_excuse_per_operation * operations) {}
 
 DoorWatch::Step DoorWatch::next_step() {
   const Time now = runtime_.now();
@@ -33,10 +37,14 @@ DoorWatch::Step DoorWatch::next_step() {
   return Step::probe;
 }
 
-bool DoorWatch::on_height(Height height) {
+bool DoorWatch::on_standing(Height height, Duration witness_wait) {
   const bool is_first = !height_;
   advances_ = !is_first && height > *height_ ? advances_ + 1 : 0;
   height_ = std::max(height, height_.value_or(height));
+  if (advances_ > 0 && witness_wait > waited() / times_quicker_to_move) {
+    escalate_at_ = std::max(escalate_at_, overload_excuses_until_);
+    return false;
+  }
   // The longer the stall was, the longer an honest door may need for its backlog.
   if (is_first || advances_ > 0) probe_at_ = std::min(probe_at_, runtime_.now() + waited() / 4);
   return advances_ >= advances_to_blame;

@@ -112,6 +112,18 @@ TEST_F(SevenSeats, TwoDoorsThatWithholdAndSayThatNothingAdvancesAreLeft) {
   EXPECT_LT(time_to_pay(), 20ms);
 }
 
+TEST_F(SevenSeats, TwoDoorsThatWithholdAndPleadOverloadAreLeft) {
+  for (const Seat seat : both_seats()) {
+    service.manners[seat].withholds = true;
+    service.manners[seat].tamper = [](FromDoor& message) {
+      if (auto* standing = std::get_if<DoorStanding>(&message)) standing->wait = Duration::max();
+      return true;
+    };
+  }
+  EXPECT_LT(time_to_pay(), 3s);
+  EXPECT_LT(time_to_pay(), 20ms);
+}
+
 TEST_F(SevenSeats, TwoDoorsThatAreEquallySlowAreLeft) {
   for (const Seat seat : both_seats()) service.manners[seat].delay = 12ms;
   for (int payments = 0; payments < 1000; ++payments) time_to_pay();
@@ -174,6 +186,14 @@ TEST_F(ManyGateways, AStallMakesNobodyMove) {
   measure(2s);
   EXPECT_LT(sends_per_request(), 1.2);
   EXPECT_EQ(service.connections, 0U);
+  for (TestGateway& gateway : gateways) EXPECT_EQ(gateway->courier().counts().doors_blamed, 0U);
+}
+
+TEST_F(ManyGateways, OverloadMakesNobodyMoveThoughBlocksAdvance) {
+  service.requests_per_block = 1;
+  measure(1500ms);
+  EXPECT_GT(waiting, offered / 2);
+  EXPECT_LT(sends_per_request(), 1.3);
   for (TestGateway& gateway : gateways) EXPECT_EQ(gateway->courier().counts().doors_blamed, 0U);
 }
 

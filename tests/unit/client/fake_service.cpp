@@ -34,18 +34,21 @@ void FakeDoor::announce(DoorState state, Duration spread) {
 
 void FakeDoor::on_caller_message(CallerId caller, ToDoor message) {
   if (const auto& misread = service_.manners[identity_.seat()].misread) misread(message);
-  std::visit(Overloaded{
-                 [&](const Submit& submit) { on_submit(caller, submit.request); },
-                 [&](const Probe& probe) {
-                   ++service_.probes;
-                   send(caller,
-                        DoorStanding{.query = probe.query, .state = state_, .attested = *service_.newest});
-                 },
-                 [&](const WalkAccount& query) { send(caller, service_.walk(query)); },
-                 [&](const FindVerdict& query) { send(caller, service_.find(query)); },
-                 [](const ReadJournal& /*query*/) {},
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](const Submit& submit) { on_submit(caller, submit.request); },
+          [&](const Probe& probe) {
+            ++service_.probes;
+            const Duration wait = arrivals_.empty() ? 0us : runtime_.now() - *arrivals_.begin();
+            send(caller,
+                 DoorStanding{
+                     .query = probe.query, .state = state_, .attested = *service_.newest, .wait = wait});
+          },
+          [&](const WalkAccount& query) { send(caller, service_.walk(query)); },
+          [&](const FindVerdict& query) { send(caller, service_.find(query)); },
+          [](const ReadJournal& /*query*/) {},
+      },
+      message);
 }
 
 void FakeDoor::on_submit(CallerId caller, const Request& request) {
@@ -55,11 +58,14 @@ void FakeDoor::on_submit(CallerId caller, const Request& request) {
     return send(caller, Refusal{request_digest(request), RefusalReason::not_open});
   if (manners.refuses) return send(caller, Refusal{request_digest(request), *manners.refuses});
   if (manners.withholds) return;
-  const std::weak_ptr<FakeDoor> self = service_.doors[identity_.seat()];
+  const std::weak_ptr<FakeDoor> self = weak_from_this();
+  const auto arrival = arrivals_.insert(runtime_.now());
   runtime_.post(manners.delay, [=, this] {
-    service_.order(request, [self, caller](const Answer& answer) {
+    service_.order(request, [self, caller, arrival](const Answer& answer) {
       const auto door = self.lock();
-      if (door) door->runtime_.post(0us, [door = door.get(), caller, answer] { door->send(caller, answer); });
+      if (!door) return;
+      door->arrivals_.erase(arrival);
+      door->runtime_.post(0us, [door = door.get(), caller, answer] { door->send(caller, answer); });
     });
   });
 }
@@ -106,7 +112,8 @@ void FakeService::make_block() {
   if (is_stalled || (pending_.empty() && !has_other_traffic)) return;
   std::vector<Result> results;
   MerkleTree tree;
-  for (const auto& [request, reply] : pending_) {
+  for (const auto& [request, reply] :
+       std::span(pending_).first(std::min(pending_.size(), requests_per_block))) {
     const auto* from_gateway = std::get_if<GatewayRequest>(&request);
     results.push_back(
         {request_digest(request),
@@ -128,7 +135,7 @@ void FakeService::make_block() {
   for (u32 index = 0; index < results.size(); ++index) {
     pending_[index].second({results[index], index, tree.path(index), newest});
   }
-  pending_.clear();
+  pending_.erase(pending_.begin(), pending_.begin() + std::ssize(results));
 }
 
 ProvenEntry FakeService::prove(Position position, u64 journal_size) const {

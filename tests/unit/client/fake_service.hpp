@@ -22,7 +22,7 @@ struct Manners {
   std::function<void(ToDoor&)> misread;
 };
 
-class FakeDoor final : public CallerLogic {
+class FakeDoor final : public CallerLogic, public std::enable_shared_from_this<FakeDoor> {
  public:
   FakeDoor(FakeService& service, Identity identity, DoorState state);
 
@@ -46,6 +46,7 @@ class FakeDoor final : public CallerLogic {
   FakeRuntime runtime_;
   FakeNode node_;
   std::set<CallerId> callers_;
+  std::multiset<Time> arrivals_;  // of the requests that wait to be executed
 };
 
 class FakeService {
@@ -74,6 +75,7 @@ class FakeService {
   bool is_stalled = false;
   bool has_other_traffic = true;  // without it, there are blocks only when a test's gateways send
   Duration block_time = 4ms;
+  std::size_t requests_per_block = ~std::size_t{0};
   std::shared_ptr<const AttestedHeader> newest;
   // What the doors have seen.
   std::vector<u64> submits;  // by seat
