@@ -9,6 +9,10 @@ namespace {
 constexpr Duration least_bound = 15ms;
 constexpr Duration longest_bound = 4s;
 constexpr unsigned most_doublings = 8;
+// An honest machine hiccups now and then. So a leader may overrun the bound by this much in all, and earns it
+// back so slowly that a faulty one can spend it on less than one request in a hundred.
+constexpr Duration grace = 80ms;
+constexpr int time_to_earn_grace = 200;
 // The leader gets the same summaries at the same time, so a reminder is rarely needed.
 constexpr Duration least_reminder_wait = 5ms;
 constexpr Duration sampling_gap = 3ms;
@@ -44,6 +48,7 @@ void LeaderWatch::notice_view() {
   certified_.clear();
   table_version_seen_ = 0;
   decision_ = company_ = {};
+  grace_used_ = {};
 }
 
 Time LeaderWatch::poll(bool expects_blocks) {
@@ -73,9 +78,23 @@ Time LeaderWatch::poll(bool expects_blocks) {
     allow(company_.update(agreement_.decided(), reached, now), 4 * (bound() + beat));
   }
 
+  if (views_.in_view()) deadline = allow_grace(deadline);
   if (deadline > now) return std::min(wake, deadline);
   views_.complain();
   return wake;
+}
+
+Time LeaderWatch::allow_grace(Time deadline) {
+  const Time now = context_.now();
+  if (deadline > now) {
+    const Duration earned = (now - grace_reckoned_at_) / time_to_earn_grace;
+    grace_used_ = std::max(grace_used_ - earned, Duration{});
+    grace_reckoned_at_ += earned * time_to_earn_grace;
+    return deadline;
+  }
+  grace_used_ = std::min(grace, grace_used_ + (now - std::max(deadline, grace_reckoned_at_)));
+  grace_reckoned_at_ = now;
+  return now + (grace - grace_used_);
 }
 
 void LeaderWatch::notice_certificates() {
