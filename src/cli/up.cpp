@@ -45,6 +45,7 @@ Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
   opening = {options.accounts.value_or(opening.accounts), options.gateways.value_or(opening.gateways),
              options.institutions.value_or(opening.institutions),
              options.opening_balance.value_or(opening.balance)};
+  if (opening.accounts == 0) return failure("--accounts: there must be at least one account");
   plan.segment_bits = options.segment_bits.value_or(plan.segment_bits);
   plan.kill_first = options.kill_first.value_or(plan.kill_first);
   plan.drill = plan.drill || options.drill;
