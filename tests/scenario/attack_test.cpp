@@ -126,6 +126,27 @@ TEST_F(Attacks, ADoorKeepsItsGatewayJustUnderTheWaitAtWhichItWouldLeave) {
   EXPECT_TRUE(settles());
 }
 
+class ForgedAnswers : public Attacks, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(ForgedAnswers, ADoorEndorsesOneThisManyTimesByItself) {
+  begin();
+  Process& door = take_over(find_door());
+  int forgeries = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    if (auto* answer = std::get_if<Answer>(&message)) {
+      answer->result.operations[0].value += 1'000'000;
+      forge(*answer, stage().cluster(), std::vector(GetParam(), door.identity()));
+      ++forgeries;
+    }
+    door.node().send(caller, std::move(message));
+  };
+  member().read(0);
+  EXPECT_TRUE(settles());
+  EXPECT_GT(forgeries, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Attacks, ForgedAnswers, testing::Values(0, 1, 2));
+
 TEST_F(Attacks, RetiredKeysOfEverySeatAnswerAGatewayThatSlept) {
   begin(4, 8s);
   const Time stolen_at = stage().now();

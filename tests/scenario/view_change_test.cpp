@@ -72,6 +72,27 @@ TEST_F(ViewChanges, ABlockExecutedAtOneReplicaSurvivesWithoutIt) {
   EXPECT_TRUE(was_executed(block));
 }
 
+TEST_F(ViewChanges, OfTwoLocksForOnePlaceTheLaterSurvives) {
+  begin();
+  drop(
+      [](Seat, Seat to, const PeerMessage& message) { return to != 3 && is_of_view_zero<Prepare>(message); });
+  pay();
+  ASSERT_TRUE(next_from<Commit>(3));
+  drop([](Seat from, Seat to, const PeerMessage&) { return from == 3 || to == 3; });
+  drop([](Seat, Seat to, const PeerMessage& message) { return to != 0 && is<Commit>(message); });
+  const Block later = next_from<Proposal>(1).value().block;
+  ASSERT_TRUE(eventually([&] { return was_executed(later); }));
+
+  // Seat 3 comes back with its old lock, and never hears of view 1.
+  heal();
+  silence(0);
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    return from == 1 && to == 3 && is<NewView>(message);
+  });
+  EXPECT_TRUE(settles());
+  EXPECT_GT(report(3).view, View{1});
+}
+
 TEST_F(ViewChanges, ALeaderThatEquivocatesIsProvedFaultyAndRebuilt) {
   begin();
   Process& leader = take_over(0);
