@@ -128,6 +128,8 @@ ConnectionId FakeNode::dial(const Address& door, const PublicKey& own_key, DoorH
 void FakeNode::send_to_door(ConnectionId connection, const ToDoor& message) {
   if (!runtime_.running()) return;
   const SharedBytes bytes = encode_within(message, limits::to_door_bytes);
+  const FakeNode* door = peer(connection);
+  if (door != nullptr && network_.on_caller_send) network_.on_caller_send(*this, *door, message);
   network_.record(*bytes);
   if (FakeNode* to = reachable(connection)) transmit(connection, *to, bytes);
 }

@@ -49,6 +49,7 @@ class FakeNetwork {
   // These see all that is sent, whether or not it arrives.
   std::function<void(const FakeNode& from, const PeerMessage&)> on_peer_send;
   std::function<void(const FakeNode& door, const FromDoor&)> on_door_send;
+  std::function<void(const FakeNode& caller, const FakeNode& door, const ToDoor&)> on_caller_send;
 
   // Breaks the chosen links and connections. Links of the mesh come back by themselves.
   void reset_links(const std::function<bool(const FakeNode&, const FakeNode&)>& chosen);

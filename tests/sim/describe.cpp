@@ -56,6 +56,10 @@ std::string describe(const PeerMessage& message) {
   return show(message);
 }
 
+std::string describe(const ToDoor& message) {
+  return show(message);
+}
+
 std::string describe(const FromDoor& message) {
   return show(message);
 }

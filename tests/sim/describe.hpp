@@ -8,6 +8,7 @@
 namespace keelhold::sim {
 
 std::string describe(const PeerMessage& message);
+std::string describe(const ToDoor& message);
 std::string describe(const FromDoor& message);
 std::string describe(const ReplicaReport& report);
 

@@ -14,8 +14,13 @@ Stage::Stage(u64 seed, const ClusterShape& shape, Verbosity verbosity)
     watch.on_send(from.lease(), message);
     if (on_send) on_send(from, message);
   };
+  if (verbosity_ != Verbosity::messages) return;
   network.on_door_send = [this](const FakeNode& door, const FromDoor& message) {
-    if (verbosity_ == Verbosity::messages) print(name_of(door.lease()), "answers " + describe(message));
+    print(name_of(door.lease()), "answers " + describe(message));
+  };
+  network.on_caller_send = [this](const FakeNode& caller, const FakeNode& door, const ToDoor& message) {
+    print(fmt::format("site {}", caller.site()),
+          fmt::format("asks {} {}", name_of(door.lease()), describe(message)));
   };
 }
 
