@@ -8,6 +8,8 @@ constexpr Duration handover_patience = 2s;
 // After a restart of the whole cluster every seat wants a rebuild. They go this far apart.
 constexpr Duration restart_stagger = 2s;
 constexpr Duration least_ready_limit = 15s;
+// For a successor to find its predecessor's segments elsewhere.
+constexpr Duration segments_patience = 5s;
 
 bool is_lost(Condition condition) {
   return condition == Condition::dead || condition == Condition::hung || condition == Condition::stopped;
@@ -215,13 +217,23 @@ void ReplicaKeeper::retire(ReplicaDisk& passed) {
   if (passed.outlived && passed.copied) {
     runtime_.info("wiping incarnation {}", disk.incarnation);
     pool_.wipe(disk);
-  } else if (passed.outlived) {
+  } else if (passed.outlived && runtime_.now() < passed.passed_at + segments_patience) {
     pool_.kill(disk);
+  } else if (passed.outlived) {
+    offer_segments(passed);
   } else if (passed.seated && is_lost(pool_.condition(disk)) &&
              runtime_.now() > std::max(passed.passed_at, opened_) + handover_patience) {
     // It may be the only honest replica that has its own handover, which the others need in order to go on.
     resume(disk);
   }
+}
+
+// The disk may have the only copy of a segment that no vault has taken yet. The process that served the seat
+// is killed all the same, and a clean one takes its place.
+void ReplicaKeeper::offer_segments(ReplicaDisk& passed) {
+  Disk& disk = passed.disk;
+  if (disk.ordered < passed.passed_at) return pool_.kill(disk);
+  if (is_lost(pool_.condition(disk))) resume(disk);
 }
 
 // An offered successor counts too. Otherwise an attacker who took each incumbent in turn could deny ever

@@ -39,6 +39,7 @@ class ReplicaKeeper {
   bool has_drained(Rebuild& rebuild);
 
   void retire(ReplicaDisk& passed);
+  void offer_segments(ReplicaDisk& passed);
   ReplicaDisk* heir_of(const ReplicaDisk& passed);
 
   const ReplicaReport* report_of(const Disk& disk) const;

@@ -142,6 +142,22 @@ TEST_F(Handovers, OfferedDisksFillThePoolAndTheNewestIsLost) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(Handovers, EverySeatIsReplacedBeforeASealedSegmentIsCopied) {
+  begin();
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
+  member().pay(std::vector(20, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  ASSERT_TRUE(eventually([&] { return report(0).archive.sealed == 1; }));
+  // A handover is a checkpoint, so later successors start beyond the segment. Seat 0 goes twice for that.
+  for (const Seat seat : {0, 1, 2, 3, 0}) {
+    const Incarnation before = seated(seat);
+    rebuild(seat);
+    ASSERT_TRUE(eventually([&] { return seated(seat) > before; }));
+    stage().run_for(500ms);
+  }
+  heal();
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(Handovers, AFaultyWardenCannotEndEpochsWithoutPause) {
   begin();
   machines(faulty).stop_warden();

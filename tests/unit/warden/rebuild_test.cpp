@@ -241,10 +241,13 @@ TEST(Rebuild, ThePredecessorServesUntilAQuorumHasTheHandoverOnDisk) {
 TEST(Rebuild, MissingSegmentsDelayTheWipeAndNotTheKill) {
   SeatRig rig;
   rig.archives_hold_the_rest = false;
-  rig.run_for(24s);
-  ASSERT_EQ(rig.seated, second);
+  ASSERT_TRUE(rig.run_until([&] { return rig.seated == second; }, 7s));
+  rig.run_for(1s);
   EXPECT_EQ(rig.process_of(first), nullptr);
-  EXPECT_NE(rig.host_of(first), nullptr);
+  rig.run_for(17s);
+  ASSERT_EQ(rig.seated, second);
+  // A clean process has been started there since, or nobody could ever fetch them.
+  EXPECT_NE(rig.process_of(first), nullptr);
   EXPECT_TRUE(rig.has_alarm("wipe_delayed"));
   rig.archives_hold_the_rest = true;
   EXPECT_TRUE(settles(rig, 1s));
