@@ -138,6 +138,7 @@ void Courier::blame(DoorId door) {
     if (errand.door == door) ++errand.times_late;
   }
   take_back_all(door);
+  queries_.on_lost(door);
 }
 
 void Courier::take_back(Errands::iterator errand) {
@@ -205,6 +206,7 @@ void Courier::watch_oldest(WakeTime& wake) {
         doubled(patience(), oldest.times_late, Patience::most) + Patience::allowance(oldest.operations);
     if (runtime_.now() < oldest.last_sent + bound) return wake.offer(oldest.last_sent + bound);
     inquiry_.emplace(Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound, oldest.operations)});
+    doors_.replace_if_shunned(doors_.other_than(*oldest.door));
   }
   DoorWatch& watch = inquiry_->watch;
   for (auto step = watch.next_step(); step != DoorWatch::Step::wait; step = watch.next_step()) {

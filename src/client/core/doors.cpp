@@ -214,6 +214,12 @@ void Doors::rotate(DoorId id) {
   arrange_at_ = {};
 }
 
+void Doors::replace_if_shunned(std::optional<DoorId> id) {
+  const Door* door = id ? find(*id) : nullptr;
+  if (door == nullptr || trust_.cluster().f() == 1) return;
+  if (ranking_.shunned_since(door->seat, runtime_.now())) rotate(door->id);
+}
+
 void Doors::on_passed_trial(DoorId id) {
   if (Door* door = find(id)) door->passed_trial = true;
   choose_first();

@@ -45,6 +45,8 @@ class Doors {
   void step_aside(DoorId id);
   // Looks for another seat instead of this one, without blame.
   void rotate(DoorId id);
+  // For a witness. With f > 1 both doors may be faulty, and would pass the gateway to and fro.
+  void replace_if_shunned(std::optional<DoorId> id);
   // The door answered a sample in good time, so it may go first again once it is no longer shunned.
   void on_passed_trial(DoorId id);
   // Ends the pause before a lost second door is replaced.
