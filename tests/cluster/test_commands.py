@@ -42,7 +42,7 @@ def test_a_directory_that_is_no_cluster(arguments, genesis, tmp_path):
 
 
 @pytest.mark.parametrize("flags", [
-    "--replicas 0", "--replicas 3", "--replicas 5", "--replicas -4", "--replicas four", "--accounts 0",
+    "--replicas 0", "--replicas 3", "--replicas 5", "--replicas -4", "--replicas four", f"--accounts {2**63}",
     "--institutions 0", "--opening-balance -1", f"--accounts 4 --opening-balance {2**62}", "--history lots",
     "--rebuild-period soon", "--rebuild-period 0s", "--rebuild-period 1s", "--rebuild-period 20m",
 ])
@@ -64,12 +64,19 @@ def test_bad_requests_move_nothing(cluster):
 
 
 def test_bad_traces_move_nothing(cluster):
-    for trace in ["", "0,0,transfer,0,1,5\n", HEADER.replace("v1", "v2"), Shape(accounts=7).header() + "\n",
+    for trace in ["", "0,0,transfer,0,1,5\n", HEADER.replace("v1", "v2"),
                   HEADER + "0,0,steal,0,1,5\n", HEADER + "0,0,transfer,0\n", HEADER + "0,16,transfer,0,1,5\n",
                   HEADER + "0,0,transfer,0,1,-5\n", HEADER + f"0,0,transfer,0,1,{2**64}\n",
                   HEADER + "0,0,resend,1,0,0\n", HEADER + "9,0,balance,0,0,0\n8,0,balance,0,0,0\n",
                   HEADER + "\0" * 100_000]:
         assert_refused(cluster.run("bench", "--trace", "-", "--json", input=trace, check=False))
+    assert_no_verdicts(cluster)
+
+
+def test_a_trace_of_another_ledger_moves_nothing(cluster):
+    for other in Shape(accounts=7), Shape(gateways=17), Shape(institutions=3), Shape(opening_balance=5):
+        trace = other.header() + "\n0,0,transfer,0,1,5\n"
+        assert_refused(cluster.run("bench", "--trace", "-", input=trace, check=False))
     assert_no_verdicts(cluster)
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import PATIENCE_S, holds_for, paused, wait_until
+from harness import PATIENCE_S, paused, wait_until
 
 both_sizes = pytest.mark.parametrize("replicas", [4, 7])
 
@@ -61,12 +61,14 @@ def test_follower_paused_for_long_catches_up(cluster, epochs):
     seat = cluster.followers()[0]
     replica = cluster.replica(seat)
     others = [other for other in range(4) if other != seat]
+    # Its warden stays paused throughout, so that it cannot be replaced instead of catching up.
     with paused(cluster.seat_processes(seat)):
         cluster.wait_for_progress(1000)
         for n in range(epochs):
             cluster.rebuild(others[n % 3])
-    cluster.prove_that_it_votes(seat)
-    assert replica.alive(), "it was replaced instead of catching up"
+        replica.resume()
+        with paused(cluster.seat_processes(others[0])):
+            cluster.wait_for_progress()
     load.finish()
     cluster.verify()
 
@@ -103,14 +105,33 @@ def test_more_than_f_stopped_answers_nothing_then_resumes(new_cluster, replicas,
     stopped = ([cluster.leader()] * with_leader + cluster.followers())[:cluster.f + 1]
     gateway = ["--gateway", cluster.shape.spare_gateway(0)]
     with paused(cluster.seat_processes(*stopped)):
-        unknown = cluster.transfer(0, 1, 1, *gateway, "--timeout", 5)
-        assert unknown["outcome"] == "unknown"
-        holds_for(5, "no read is answered",
-                  lambda: cluster.run("balance", 0, *gateway, "--timeout", 2, check=False).returncode != 0)
+        assert "position" not in cluster.transfer(0, 1, 1, *gateway, "--timeout", 5)
+        assert "position" not in cluster.json("balance", 0, *gateway, "--timeout", 5, check=False)
     cluster.wait_for_progress()
-    assert "position" in cluster.transfer(0, 1, 1, *gateway, "--id", unknown["id"], "--timeout", PATIENCE_S)
-    load.finish(all_answered=False)
+    # Of those ten seconds, the first may still see answers that were on their way.
+    assert load.finish(all_answered=False)["longest_gap_ms"] > 5000
     cluster.verify()
+
+
+def test_an_unknown_outcome_can_be_asked_about_later(cluster):
+    load = cluster.start_load()
+    with paused(cluster.seat_processes(0, 1)):
+        cluster.run("balance", 0, "--gateway", cluster.shape.spare_gateway(0), "--timeout", 1, check=False)
+        load.finish(all_answered=False)
+    unknown = [row for row in load.rows() if row.op == "transfer" and row.outcome == "unknown"]
+    assert unknown
+    # A record leaves out the reference, so an id that did settle answers with a conflict, and its position.
+    told = {(row.gateway, row.id): cluster.json("transfer", row.a, row.b, row.amount, "--gateway", row.gateway,
+                                                "--id", row.id, "--timeout", PATIENCE_S, check=False)
+            for row in unknown[:5] + unknown[-5:]}
+    cluster.verify()
+    entries = [line.split(",") for line in (cluster.home / "journal").read_text().splitlines()]
+    positions = {(int(gateway), int(id)): int(position) for position, gateway, id, *_ in entries}
+    for transfer, said in told.items():
+        if said["outcome"] == "void_id":
+            assert transfer not in positions
+        else:
+            assert said["position"] == positions[transfer]
 
 
 @pytest.mark.soak

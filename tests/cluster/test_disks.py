@@ -89,16 +89,17 @@ def mount_small_disk(request):
 
 
 def test_a_full_disk_stops_that_replica_cleanly(cluster, mount_small_disk):
-    drive, copy = Path(cluster.seat(SEAT)["data_dir"]).parent, cluster.home / "copy"
-    cluster.down()
-    shutil.copytree(drive, copy)
-    mount_small_disk(drive)
-    shutil.copytree(copy, drive, dirs_exist_ok=True)
-    cluster.up()
     load = cluster.start_load()
+    seat = cluster.seat(SEAT)
+    drives = [cluster.dir / "hosts" / host["host"] / "disks" for host in seat["hosts"]
+              if host["role"] == "replica" and host["host"] != seat["host"]]
+    for drive in drives:
+        drive.mkdir(exist_ok=True)
+        mount_small_disk(drive)
+    cluster.rebuild(SEAT)
     cluster.wait_until_whole()
-    assert Path(cluster.seat(SEAT)["data_dir"]).parent == drive
-    replica = cluster.replica(SEAT)
+    drive, replica = Path(cluster.seat(SEAT)["data_dir"]).parent, cluster.replica(SEAT)
+    assert drive in drives
 
     def stopped_by_a_full_disk():
         with suppress(OSError), (drive / "ballast").open("ab", buffering=0) as ballast:

@@ -1,12 +1,11 @@
 """Nothing that a stranger sends can end a process or stop the service."""
 
 import random
+import select
 import socket
-import ssl
-import subprocess
 from contextlib import ExitStack, suppress
 
-import pytest
+from harness import PATIENCE_S
 
 # A stranger may be hung up on or ignored at any point, so it does not wait for long.
 STRANGER_TIMEOUT_S = 2
@@ -27,31 +26,43 @@ def every_address(cluster):
     return sorted(set().union(*addresses))
 
 
-@pytest.fixture
-def stranger(tmp_path):
-    """TLS with a key of the right kind that nobody has leased or admitted."""
-    key, certificate = tmp_path / "key", tmp_path / "certificate"
-    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=stranger",
-                    "-keyout", key, "-out", certificate], check=True, capture_output=True)
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
-    context.load_cert_chain(certificate, key)
-    return context
+def genuine_hello(cluster):
+    """What a real gateway sends first, overheard by standing in for the doors of a cluster that is down."""
+    doors = [address for seat in range(4) for address in cluster.replica(seat).listening_addresses()]
+    cluster.down()
+    with ExitStack() as held:
+        listeners = [held.enter_context(socket.create_server(address)) for address in doors]
+        cluster.run("balance", 0, "--timeout", 3, check=False)
+        called, _, _ = select.select(listeners, [], [], 0)
+        hello = held.enter_context(called[0].accept()[0]).recv(1 << 16)
+    return hello
 
 
-@pytest.mark.parametrize("inside_tls", [False, True], ids=["plain", "inside-tls"])
-def test_garbage_to_every_port(cluster, stranger, inside_tls):
+def handshake_garbage(hello, seed):
+    """The hello cut short or with a byte changed; or whole, and followed by records that decrypt to nothing."""
+    chosen = random.Random(seed)
+    for offset in chosen.sample(range(len(hello)), 8):
+        yield hello[:offset]
+        yield hello[:offset] + bytes([hello[offset] ^ 0xFF]) + hello[offset + 1:]
+    for size in 0, 64, 1 << 14, (1 << 16) - 1:
+        yield hello + b"\x17\x03\x03" + size.to_bytes(2, "big") + chosen.randbytes(size)
+    yield hello * 10
+
+
+def test_garbage_to_every_port(new_cluster):
+    hello = genuine_hello(new_cluster())
+    cluster = new_cluster()
     load = cluster.start_load()
+    cluster.wait_until_whole()
     processes = cluster.processes()
-    addresses, reached = every_address(cluster), set()
-    for seed, address in enumerate(addresses):
-        for payload in garbage(seed):
-            with suppress(OSError), socket.create_connection(address, STRANGER_TIMEOUT_S) as plain:
-                with stranger.wrap_socket(plain) if inside_tls else plain as connection:
-                    reached.add(address)
-                    connection.sendall(payload)
-    assert reached == set(addresses)
+    for seed, address in enumerate(every_address(cluster)):
+        with socket.create_connection(address, PATIENCE_S) as connection:
+            connection.sendall(hello)
+            assert connection.recv(1) == b"\x16", "the hello gets as far as a handshake"
+        for payload in *garbage(seed), *handshake_garbage(hello, seed):
+            with socket.create_connection(address, PATIENCE_S) as connection, suppress(OSError):
+                connection.settimeout(STRANGER_TIMEOUT_S)
+                connection.sendall(payload)
     cluster.wait_for_progress()
     assert cluster.processes() == processes
     load.finish()
@@ -62,7 +73,7 @@ def test_idle_connections_to_every_port_stop_no_rebuild(cluster):
     load = cluster.start_load()
     with ExitStack() as held:
         for address in every_address(cluster) * IDLE_CONNECTIONS:
-            held.enter_context(socket.create_connection(address, STRANGER_TIMEOUT_S)).send(b"\x16\x03")
+            held.enter_context(socket.create_connection(address, PATIENCE_S)).send(b"\x16\x03")
         cluster.rebuild(0)
         cluster.prove_that_it_votes(0)
     load.finish()

@@ -1,7 +1,6 @@
 """Replicas and vaults are replaced on schedule, and nothing outlives its lease."""
 
 import time
-from pathlib import Path
 
 import pytest
 
@@ -109,7 +108,7 @@ def test_gateways_that_slept_while_every_replica_was_replaced(new_cluster):
     cluster = new_cluster(rebuild_period=SHORT_PERIOD)
     watch = RebuildWatch(cluster)
     load = cluster.start_load(rate=20)
-    with paused([load.process()]):
+    with paused(load.processes()):
         watch.wait_for(range(4), 2, parts=["replica"])
     cluster.wait_for_progress()
     load.finish()
@@ -126,8 +125,8 @@ def test_history_that_takes_longer_than_a_period_to_copy(new_cluster):
 
     def held_by(seat):
         vaults = [cluster.dir / "hosts" / host["host"] for host in seat["hosts"] if host["role"] == "vault"]
-        return {file.name for vault in vaults for bay in vault.glob("disks/*/") if bay.is_dir()
-                for file in map(Path, disks.names_in(bay))}
+        bays = [bay for vault in vaults for bay in vault.glob("disks/*") if bay.is_dir()]
+        return set().union(*map(disks.names_in, bays))
 
     def copied_in_the_end():
         for seat in watch.look():

@@ -113,6 +113,9 @@ class Cluster:
         """Runs `keelhold transfer`, records what it says for verify(), and returns that."""
         sent_us = time.monotonic_ns() // 1000
         said = self.json("transfer", debit, credit, amount, *flags, check=False)
+        if "id" not in said:
+            # It says that it sent nothing. If that is false, the checker finds an entry without a sender.
+            return said
         done_us = time.monotonic_ns() // 1000 if "position" in said else ""
         if not self._by_hand.exists():
             self._by_hand.write_text(f"{self.shape.header()} first_position=0\n")

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 
@@ -14,6 +15,11 @@ def names_in(directory):
 
 def is_empty(directory):
     return not names_in(directory)
+
+
+def holds_nothing_from_before(directory, moment):
+    with suppress(FileNotFoundError):
+        return all(file.stat().st_mtime > moment for file in Path(directory).iterdir())
 
 
 def empty(directory):

@@ -8,7 +8,7 @@ from collections import namedtuple
 from contextlib import suppress
 from pathlib import Path
 
-from .processes import Process
+from .processes import families
 from .programs import KEELHOLD
 from .waiting import PATIENCE_S
 
@@ -44,8 +44,8 @@ class Load:
                         return
                 trace.write(row.line())
 
-    def process(self):
-        return Process.of(self._bench.pid)
+    def processes(self):
+        return families([self._bench.pid])
 
     def finish(self, all_answered=True):
         """Ends the trace and returns bench's report."""
@@ -73,7 +73,9 @@ class Load:
 
     def abandon(self):
         self._ending.set()
-        self._bench.kill()
+        if self._bench.poll() is None:
+            for process in self.processes():
+                process.kill()
         self._bench.wait()
         self._bench.stdout.close()
 

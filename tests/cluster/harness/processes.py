@@ -78,10 +78,11 @@ class Process:
 
 
 def processes_in(directory):
-    """Every process that names `directory` in its arguments, and their descendants, except our own children."""
+    """Every process that names `directory` in its arguments, and their descendants, but not our own commands."""
     parents = _parents()
     named = {pid for pid in parents if str(directory) in _read(pid, "cmdline") and _is_keelhold(pid)}
-    return {process for process in families(named) if parents.get(process.pid) != os.getpid()}
+    ours = {pid for pid in named if _descends_from(os.getpid(), pid, parents)}
+    return families(named - ours)
 
 
 def families(pids):
@@ -107,6 +108,12 @@ def paused(processes):
 def _parents():
     stats = {int(name): _stat(name) for name in os.listdir("/proc") if name.isdigit()}
     return {pid: int(fields[_PARENT]) for pid, fields in stats.items() if fields}
+
+
+def _descends_from(ancestor, pid, parents):
+    while pid in parents and pid != ancestor:
+        pid = parents[pid]
+    return pid == ancestor
 
 
 def _is_keelhold(pid):

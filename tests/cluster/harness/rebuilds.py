@@ -1,8 +1,9 @@
 """Holds rebuilds to their promises, by what the operating system shows."""
 
+import time
 from collections import Counter
 
-from .disks import is_empty
+from .disks import holds_nothing_from_before, is_empty
 from .processes import Process
 from .waiting import PATIENCE_S, wait_until
 
@@ -38,27 +39,33 @@ class RebuildWatch:
         assert running
         for process in running - self._ignored:
             assert process.age_s() < self._lease_s + KILL_SLACK_S, f"{process} outlived its lease"
+        looked_at = time.time()
         seats = self._cluster.seats()
+        in_use = {shard["data_dir"] for seat in seats for shard in seat["shards"]}
         for seat in seats:
-            self._follow((seat["seat"], "replica"), seat)
-            for shard in seat["shards"]:
-                self._follow((seat["seat"], shard["shard"]), shard)
+            self._follow((seat["seat"], "replica"), seat, looked_at)
+            # While a shard is being copied it is listed twice. The older is the one that serves.
+            newest_first = sorted(seat["shards"], key=lambda shard: -shard["incarnation"])
+            for number, shard in {shard["shard"]: shard for shard in newest_first}.items():
+                self._follow((seat["seat"], number), shard, looked_at)
         for retired in list(self._retiring):
-            place, old, process = retired
-            if not process.alive() and is_empty(old["data_dir"]):
+            place, disk, process, last_seen = retired
+            # When copies are overdue, the next one starts on the old disk the moment that it is wiped.
+            wiped = is_empty(disk) or (disk in in_use and holds_nothing_from_before(disk, last_seen))
+            if wiped and not process.alive():
                 self._retiring.remove(retired)
                 self.completed[place] += 1
         return seats
 
-    def _follow(self, place, now):
+    def _follow(self, place, now, looked_at):
         if not (process := Process.of(now["pid"])):
             return
-        old, old_process = self._current.get(place, (now, process))
+        old, old_process, last_seen = self._current.get(place, (now, process, looked_at))
         if now["incarnation"] != old["incarnation"]:
             assert now["incarnation"] > old["incarnation"]
             assert now["variant"] != old["variant"] and now["host"] != old["host"], (old, now)
-            self._retiring.append((place, old, old_process))
-        self._current[place] = (now, process)
+            self._retiring.append((place, old["data_dir"], old_process, last_seen))
+        self._current[place] = (now, process, looked_at)
 
     def wait_for(self, seats, times, parts=("replica", 0)):
         """Until these parts of these seats have been rebuilt so many times, with no predecessor left over."""
