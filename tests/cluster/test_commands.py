@@ -42,7 +42,8 @@ def test_a_directory_that_is_no_cluster(arguments, genesis, tmp_path):
 
 
 @pytest.mark.parametrize("flags", [
-    "--replicas 0", "--replicas 3", "--replicas 5", "--replicas -4", "--replicas four", f"--accounts {2**63}",
+    "--replicas 0", "--replicas 3", "--replicas 5", "--replicas -4", "--replicas four", "--accounts 0",
+    f"--accounts {2**63}",
     "--institutions 0", "--opening-balance -1", f"--accounts 4 --opening-balance {2**62}", "--history lots",
     "--rebuild-period soon", "--rebuild-period 0s", "--rebuild-period 1s", "--rebuild-period 20m",
 ])
