@@ -14,6 +14,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "cluster"))
@@ -55,9 +56,10 @@ FAULTS = {
 class Observer(threading.Thread):
     """Looks at `status` and /proc once a second."""
 
-    def __init__(self, cluster, bench):
+    def __init__(self, cluster, bench, hostile_seats):
         super().__init__(daemon=True)
         self.cluster, self.bench = cluster, bench
+        self.hostile_homes = [f"/seat{seat}-" for seat in hostile_seats]
         self.ticks = {}  # process: (kind, CPU ticks when first seen, and when last seen)
         self.replica_kb = 0
         self.incumbents = {}  # (seat, incarnation): process
@@ -81,6 +83,8 @@ class Observer(threading.Thread):
         except OSError:
             return
         kind = "replicas" if "replic" in name else "bench" if "bench" in process.arguments() else "others"
+        if any(home in argument for home in self.hostile_homes for argument in process.arguments()):
+            kind = "hostile"
         ticks = int(fields[11]) + int(fields[12])
         self.ticks[process] = (kind, self.ticks.get(process, (kind, ticks))[1], ticks)
         if kind == "replicas":
@@ -133,15 +137,35 @@ def inject(cluster, bench, fault, every_s):
             FAULTS[fault](cluster)
 
 
+def hostile_seats(options):
+    return options.attack_seats.split(",") if options.attack else []
+
+
+def start_attackers(cluster, options):
+    targets = [["--seat", seat, "--persist", options.attack] for seat in hostile_seats(options)]
+    if options.attack_gateways:
+        targets.append(["--institution", "1", "--from-gateway", str(MARROWGATE.gateways), options.attack_gateways])
+    return [subprocess.Popen([KEELHOLD, "attack", "--dir", cluster.dir, "--json", *target], stdout=subprocess.PIPE)
+            for target in targets]
+
+
+def stop_attackers(attackers):
+    """Returns the number of their hostile acts."""
+    assert all(attacker.poll() is None for attacker in attackers), "an attack ended early"
+    for attacker in attackers:
+        attacker.terminate()
+    return sum(json.loads(attacker.communicate()[0])["acts"] for attacker in attackers)
+
+
 def measure(cluster, options, record):
     command = [KEELHOLD, "bench", "--dir", cluster.dir, "--json", "--rate", str(options.rate),
-               "--seconds", str(options.seconds), "--batch", str(options.batch)]
+               "--seconds", str(options.seconds), "--batch", str(options.batch), "--gateways", str(MARROWGATE.gateways)]
     command += ["--record", record] if options.check else []
     command += ["--timeline", options.timeline] if options.timeline else []
     progress = None if options.progress else subprocess.DEVNULL
     started = time.monotonic()
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=progress) as bench:
-        observer = Observer(cluster, bench)
+        observer = Observer(cluster, bench, hostile_seats(options))
         observer.start()
         if options.fault:
             inject(cluster, bench, options.fault, options.fault_every)
@@ -166,6 +190,7 @@ def main():
     parser.add_argument("--fault-every", type=float, default=12, metavar="SECONDS")
     parser.add_argument("--attack", metavar="KIND", help="from the start, and on every successor in its seats")
     parser.add_argument("--attack-seats", default="1", metavar="N,N")
+    parser.add_argument("--attack-gateways", metavar="KIND", help="by 150 more gateways, all of one institution")
     parser.add_argument("--check", action="store_true", help="audit, and check every answer against the model")
     parser.add_argument("--timeline", metavar="FILE")
     parser.add_argument("--progress", action="store_true")
@@ -173,17 +198,15 @@ def main():
     options, up_flags = parser.parse_known_args()
 
     with tempfile.TemporaryDirectory(prefix="keelhold-trial-") as home:
-        cluster = Cluster(Path(home), MARROWGATE, options.replicas)
+        gateways = MARROWGATE.gateways * (2 if options.attack_gateways else 1)
+        cluster = Cluster(Path(home), replace(MARROWGATE, gateways=gateways), options.replicas)
         attackers = []
         try:
-            cluster.up(*up_flags, *(["--drill"] if options.attack else []))
-            for seat in options.attack_seats.split(",") if options.attack else []:
-                attackers.append(subprocess.Popen(
-                    [KEELHOLD, "attack", "--dir", cluster.dir, "--seat", seat, "--persist", options.attack],
-                    stdout=sys.stderr))
+            cluster.up(*up_flags, *(["--drill"] if options.attack or options.attack_gateways else []))
+            attackers = start_attackers(cluster, options)
             record = cluster.home / "record"
             figures = measure(cluster, options, record)
-            assert all(attacker.poll() is None for attacker in attackers), "an attack ended early"
+            figures["hostile_acts"] = stop_attackers(attackers)
             if options.only:
                 figures = {name: figures[name] for name in options.only.split(",")}
             print(json.dumps(figures), flush=True)
