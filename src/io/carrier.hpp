@@ -30,6 +30,8 @@ class Carrier {
   struct Handlers {
     std::function<void(Id, Incoming)> on_message;
     std::function<void(Id, const Error&)> on_closed;
+    // If given, a message that is longer than this counts as malformed. Called on any thread.
+    std::function<std::size_t(const Incoming&)> most_bytes;
   };
 
   Carrier(std::string name, EventLoop& logic, const CarrierRules& rules, Handlers handlers)
@@ -159,11 +161,14 @@ class Carrier {
     }
   }
 
-  static Decoded decode_frame(ByteView frame) {
+  Decoded decode_frame(ByteView frame) const {
     Incoming message;
     codec::Reader reader(frame);
     const std::size_t allowance = reader.memory_left();
     if (!reader.read(message) || !reader.at_end()) return {failure("it sent a malformed message")};
+    if (handlers_.most_bytes && frame.size() > handlers_.most_bytes(message)) {
+      return {failure("it sent a message that is too long for its kind")};
+    }
     return {std::move(message), sizeof(Event) + allowance - reader.memory_left()};
   }
 

@@ -59,6 +59,10 @@ struct Mesh::State {
         [this](PeerId peer, const Error& reason) {
           drop(peer, reason.message);
           timer.set(directory.next_due());
+        },
+        [&cluster](const MeshFrame& frame) {
+          const auto* message = std::get_if<PeerMessage>(&frame);
+          return message != nullptr ? most_bytes(cluster, *message) + 1 : max_frame_bytes;
         }};
     carriers.push_back(std::make_unique<PeerCarrier>("mesh-history", loop, peer_rules, handlers));
     for (std::size_t count = 0; own_role == Role::replica && count < cluster.f(); ++count) {

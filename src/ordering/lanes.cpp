@@ -28,6 +28,7 @@ Lanes::Lanes(const Context& context, SummaryTable& summaries, const std::vector<
     : context_(context),
       summaries_(summaries),
       lanes_(executed.begin(), executed.end()),
+      shares_(context.cluster),
       vouched_(executed),
       excused_until_(executed.size()),
       check_time_(std::make_shared<Duration>()) {}
@@ -46,6 +47,7 @@ Time Lanes::next_batch_at() const {
   const Lane& own = lanes_[context_.seat()];
   const u64 unexecuted = own.end().number - own.executed().number;
   if (unexecuted >= limits::lane_batches || own.held_bytes() >= limits::lane_bytes) return never;
+  if (!shares_.has_room(context_.seat())) return shares_.next_change();
   // Batches grow as the credit runs out, so that it lasts through a long round trip.
   return last_batch_at_ + batch_gap * (1 + unexecuted / 8);
 }
@@ -136,9 +138,17 @@ std::optional<Seat> Lanes::next_source(Seat lane, u64 number) {
 
 Time Lanes::vouch() {
   Time wake = never;
+  shares_.advance_to(context_.now());
   for (Seat lane = 0; lane < lanes_.size(); ++lane) {
     for (auto& [number, held] : lanes_[lane].held()) {
-      if (held.logged == 0) held.logged = context_.outlet.persist(held.batch);
+      if (held.logged == 0) {
+        if (lane != context_.seat() && !held.decided && !shares_.has_room(lane)) {
+          wake = std::min(wake, shares_.next_change());
+          break;
+        }
+        shares_.charge(*held.batch);
+        held.logged = context_.outlet.persist(held.batch);
+      }
       if (*held.trust == Lane::Trust::forged) break;
       if (*held.trust != Lane::Trust::authentic) wake = std::min(wake, authenticate(lane, number, held));
     }

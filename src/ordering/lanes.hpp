@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ordering/lane.hpp"
+#include "ordering/lane_shares.hpp"
 #include "ordering/summary_table.hpp"
 
 namespace keelhold {
@@ -47,6 +48,7 @@ class Lanes {
   const Context& context_;
   SummaryTable& summaries_;
   std::vector<Lane> lanes_;
+  LaneShares shares_;
 
   Time last_batch_at_;
   u64 own_sent_ = 0;

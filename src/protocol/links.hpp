@@ -10,6 +10,10 @@ namespace keelhold {
 
 using PeerMessage = std::variant<OrderingMessage, RecoveryMessage, HistoryMessage, Equivocation>;
 
+// No honest message of that kind is longer. Only replies that were asked for may be large: the rest are
+// hashed as they come, on the thread that votes.
+std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message);
+
 using PeerId = u64;    // a link to one replica or vault process; never used again once it is down
 using CallerId = u64;  // one connection to a door; never used again
 

@@ -22,6 +22,7 @@ void CatchUp::on_decided(const Block& block) {
 
 void CatchUp::on_claim(const Lease& from, const Block& block) {
   if (block.height <= executed_ || block.height > executed_ + blocks_ahead) return;
+  if (block.tips.size() > process_.cluster.seats()) return;
   if (const Block* known = decided(block.height); known != nullptr && known->epoch >= block.epoch) return;
   std::vector<Claim>& claims = claims_[block.height];
   claims.resize(process_.cluster.seats());

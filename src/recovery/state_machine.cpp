@@ -8,6 +8,7 @@
 namespace keelhold {
 namespace {
 
+constexpr u64 idle_operations_per_count = 8;
 // Far beyond any real count or date, and far enough from the end of the range that nothing overflows.
 constexpr u64 largest_count = u64{1} << 62;
 
@@ -95,10 +96,13 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   Execution execution;
   for (const SharedBatch& batch : batches) {
     for (const Request& request : batch->requests) {
+      const u64 entries_before = ledger_.journal().size();
       const Result& result =
           execution.results.emplace_back(Result{request_digest(request), execute(request)});
       execution.tree.append(digest_of(result));
-      execution.operations += result.operations.size();
+      // Operations that change nothing count for little, or a faulty lane could order checkpoints for free.
+      execution.operations += std::max(ledger_.journal().size() - entries_before,
+                                       1 + result.operations.size() / idle_operations_per_count);
     }
   }
   header.result_count = static_cast<u32>(execution.results.size());

@@ -19,6 +19,11 @@ constexpr Duration check_gap = 400us;
 
 constexpr std::size_t batch_overhead_bytes = 128;
 
+// A read may be one byte long, and is as much work as a transfer.
+std::size_t cost_of(const Request& request) {
+  return signature_cost + std::max(encoded_size(request), operation_count(request) * sizeof(Transfer));
+}
+
 std::size_t bytes_of(const Intake::Item& item) {
   return item.cost - signature_cost;
 }
@@ -26,7 +31,7 @@ std::size_t bytes_of(const Intake::Item& item) {
 }  // namespace
 
 bool Intake::admit(Sender sender, Request request, const Digest& digest) {
-  const std::size_t cost = encoded_size(request) + signature_cost;
+  const std::size_t cost = cost_of(request);
   if (cost > limits::to_door_bytes + signature_cost) return false;
   if (const auto* institution = waiting_.find(sender.institution)) {
     // One share is always left over for an institution that has nothing waiting yet.
@@ -45,7 +50,7 @@ void Intake::repack(const std::vector<SharedBatch>& batches) {
   std::deque<Item> later = std::exchange(ready_, {});
   for (const SharedBatch& batch : batches) {
     for (const Request& request : batch->requests) {
-      ready_.push_back({request, request_digest(request), encoded_size(request) + signature_cost});
+      ready_.push_back({request, request_digest(request), cost_of(request)});
       checked_bytes_ += bytes_of(ready_.back());
     }
   }

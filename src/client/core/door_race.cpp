@@ -10,6 +10,7 @@ constexpr Duration least_sample_timeout = 1s;
 // A lost race adds two and any other takes one away, so a door cannot hide by being slow only half the time.
 constexpr u32 suspicion_per_loss = 2;
 constexpr u32 suspicion_to_shun = 6;
+constexpr u32 dawdles_to_shun = 3;
 constexpr u32 races_per_second_door = 12;
 
 bool is_clearly_slower(Duration took, Duration other_took) {
@@ -39,7 +40,7 @@ bool DoorRace::wants_sample(Duration patience) {
 void DoorRace::start(DoorId first, const Digest& request, std::size_t operations, DoorId second,
                      const Digest& sample) {
   const Time now = runtime_.now();
-  race_ = Race{now, Patience::allowance(operations), {first, request}, {second, sample}};
+  race_ = Race{now, Patience::allowance(operations), patience_.usual(), {first, request}, {second, sample}};
   requests_until_next_ = requests_per_race / 2 + runtime_.random() % requests_per_race;
   earliest_next_ = now + least_race_gap;
 }
@@ -64,13 +65,19 @@ void DoorRace::on_answered(const Digest& request) {
 void DoorRace::judge() {
   const Race race = *std::exchange(race_, std::nullopt);
   if (!is_clearly_slower(*race.second.took, *race.first.took)) doors_.on_passed_trial(race.second.door);
+  // Races under suspicion follow each other at once, and would all count the same past.
+  if (suspicion_ == 0) {
+    const bool dawdled = is_clearly_slower(race.usual - race.allowance, *race.second.took);
+    dawdles_ = dawdled ? dawdles_ + 1 : 0;
+  }
+  patience_.check_against(*race.second.took + race.allowance);
   if (is_clearly_slower(*race.first.took - race.allowance, *race.second.took)) {
     suspicion_ += suspicion_per_loss;
   } else if (suspicion_ > 0) {
     --suspicion_;
   }
-  if (suspicion_ >= suspicion_to_shun) {
-    suspicion_ = 0;
+  if (suspicion_ >= suspicion_to_shun || dawdles_ >= dawdles_to_shun) {
+    suspicion_ = dawdles_ = 0;
     doors_.shun(race.first.door);
     patience_.restart(*race.second.took);
   } else if (doors_may_collude_ && suspicion_ == 0 && ++races_ % races_per_second_door == 0) {

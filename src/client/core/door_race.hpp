@@ -9,6 +9,9 @@ namespace keelhold {
 // Catches a door that is never late, only slower than the others. Now and then a small read, the sample, goes
 // through the second door in the same instant as a request goes through the first. Both meet the same
 // cluster, so any difference is the doors'. A sample also shows that the second door is fit to take over.
+//
+// The first door sees the sample in the other's lane, and can hurry for that one request. So the sample is
+// also held against what the first door usually takes, and against the patience that it has taught.
 class DoorRace {
  public:
   DoorRace(const Cluster& cluster, Runtime& runtime, Doors& doors, Patience& patience);
@@ -33,6 +36,7 @@ class DoorRace {
   struct Race {
     Time started;
     Duration allowance{};
+    Duration usual{};  // of the first door, before it could know of this race
     Runner first;
     Runner second;
     Time sample_due = never;
@@ -49,6 +53,7 @@ class DoorRace {
   Time earliest_next_;
   std::optional<Duration> patience_at_last_;
   u32 suspicion_ = 0;
+  u32 dawdles_ = 0;
   u32 races_ = 0;
 };
 

@@ -32,12 +32,21 @@ class Patience {
     *usual_ += (took - *usual_) / 8;
   }
 
+  Duration usual() const { return usual_.value_or(0us); }
+
+  // Another door has just answered in this time, so a much longer bound is this door's own doing.
+  void check_against(Duration other_took) {
+    if (usual_ && measured_bound() > std::max(least, most_times_other * other_took)) restart(other_took);
+  }
+
   void restart(Duration took) {
     usual_ = took;
     deviation_ = took / 4;
   }
 
  private:
+  static constexpr int most_times_other = 3;
+
   Duration measured_bound() const {
     return std::clamp(*usual_ + std::max(4 * deviation_, *usual_ / 2), least, most);
   }

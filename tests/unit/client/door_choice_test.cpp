@@ -61,6 +61,24 @@ TEST_F(OneGateway, ADoorCannotCreepUpBetweenTwoSamples) {
   EXPECT_LT(worst, 50ms);
 }
 
+// As a real door can, by watching the other lanes.
+TEST_F(OneGateway, ADoorThatHurriesForEachRaceCannotCreepAndIsLeft) {
+  const Seat slow = first_seat();
+  Duration hold = 12ms;
+  Duration worst{};
+  u64 samples = gateway()->courier().counts().samples;
+  service.manners[slow].misread = [&](ToDoor& message) {
+    if (!std::holds_alternative<Submit>(message)) return;
+    const u64 samples_now = gateway()->courier().counts().samples;
+    const bool is_raced = std::exchange(samples, samples_now) != samples_now;
+    hold = is_raced ? hold : hold * 21 / 20;
+    service.manners[slow].delay = is_raced ? 0ms : hold;
+  };
+  for (int payments = 0; payments < 100; ++payments) worst = std::max(worst, time_to_pay());
+  EXPECT_LT(worst, 60ms);
+  EXPECT_NE(first_seat(), slow);
+}
+
 TEST_F(OneGateway, FarAwayItIsPatientAndStillLeavesABadDoor) {
   service.network.weather = {.shortest_delay = 55ms, .longest_delay = 65ms};
   service.block_time = 60ms;

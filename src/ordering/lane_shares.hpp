@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/ordering_messages.hpp"
+
+namespace keelhold {
+
+// Keeps f lanes from taking all of every replica's time. A lane's credit bounds its memory, but a faulty
+// owner could spend it again and again on requests that cost it nothing. Gateways spread over the doors, so
+// honest lanes grow busy together: a lane may have a fixed allowance, plus somewhat more than the (f + 1)th
+// busiest. That caps no honest load, and gives a faulty lane little more than an honest one takes.
+class LaneShares {
+ public:
+  explicit LaneShares(const Cluster& cluster) : rank_(cluster.weak_quorum()), recent_work_(cluster.seats()) {}
+
+  void advance_to(Time now);
+  void charge(const Batch& batch);
+  bool has_room(Seat lane) const;
+  // When a lane without room should ask again.
+  Time next_change() const { return advanced_to_ + step; }
+
+ private:
+  static constexpr Duration step = 1ms;
+
+  std::size_t rank_;
+  std::vector<u64> recent_work_;  // by lane, in operations; it fades
+  Time advanced_to_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,29 @@
+#include "protocol/links.hpp"
+
+#include "base/overloaded.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+
+std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
+  // A certificate lists every lane for every seat, and a new view has a quorum of votes for each lock of a
+  // quorum of seats.
+  const std::size_t seats = cluster.seats();
+  const std::size_t vote_bytes = 16 * kib + 2 * kib * seats * seats;
+  const auto limit = Overloaded{
+      [](const SharedBatch& /*batch*/) { return limits::batch_bytes + kib; },
+      [](const Blocks& /*reply*/) { return limits::peer_message_bytes; },
+      [](const Contents& /*reply*/) { return limits::peer_message_bytes; },
+      [](const Manifest& /*reply*/) { return limits::peer_message_bytes; },
+      [](const Piece& /*reply*/) { return limits::peer_message_bytes; },
+      [&](const auto& /*other*/) { return vote_bytes; },
+  };
+  return std::visit(Overloaded{
+                        [](const HistoryMessage& /*history*/) { return limits::peer_message_bytes; },
+                        [&](const Equivocation& /*proof*/) { return vote_bytes; },
+                        [&](const auto& family) { return std::visit(limit, family); },
+                    },
+                    message);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,42 @@
+#include "ordering/lane_shares.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/test_cluster.hpp"
+
+namespace keelhold {
+namespace {
+
+// Offers each lane's single transfers for a simulated second, and returns how many it was let carry.
+std::vector<u64> carried(const std::vector<u64>& offered) {
+  const fakes::TestCluster keys({.seats = static_cast<Seat>(offered.size())});
+  LaneShares shares(keys.cluster());
+  const Request request = GatewayRequest{{.operations = {Transfer{}}}};
+  std::vector<u64> done(offered.size());
+  for (u64 step = 1; step <= 1000; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (Seat lane = 0; lane < offered.size(); ++lane) {
+      const u64 count = std::min<u64>(1000, offered[lane] * step / 1000 - done[lane]);
+      if (!shares.has_room(lane)) continue;
+      shares.charge(Batch{.lane = lane, .requests = std::vector(count, request)});
+      done[lane] += count;
+    }
+  }
+  return done;
+}
+
+TEST(LaneShares, LanesThatAreBusyTogetherAreNotHeldBack) {
+  const std::vector<u64> offered{300'000, 220'000, 0, 200'000};
+  EXPECT_EQ(carried(offered), offered);
+}
+
+TEST(LaneShares, FLanesGetLittleMoreThanTheBusiestOfTheRest) {
+  const std::vector<u64> done = carried({1'000'000, 1'000'000, 8000, 7000, 7000, 5000, 0});
+  EXPECT_LT(done[0], 30'000U);
+  EXPECT_LT(done[1], 30'000U);
+  EXPECT_GT(done[0], 15'000U);
+  EXPECT_EQ(done[2], 8000U);
+}
+
+}  // namespace
+}  // namespace keelhold
