@@ -3,6 +3,7 @@
 Segments of 64 entries make the load's deep statements and resends reach the vaults within seconds.
 """
 
+from contextlib import suppress
 from pathlib import Path
 
 from harness import Process, Row, wait_until
@@ -19,13 +20,21 @@ def segment_file(cluster, seat, number):
     return Path(shard["data_dir"]) / f"segment-{number:010}"
 
 
+def written_at(file):
+    """Changes once the file is wiped, even if the next copy takes its place at once."""
+    with suppress(FileNotFoundError):
+        return file.stat().st_mtime_ns
+
+
 def wait_until_history_is_complete(cluster):
     wait_until("every vault is whole", lambda: all(seat["history_complete"] for seat in cluster.seats()))
 
 
 def assert_statement_reaches_the_first_segment(cluster):
-    (row,) = cluster.ask([Row(0, cluster.shape.spare_gateway(0), "statement", 0, 100_000)])
-    assert int(row.value.split(";")[-1]) < 64
+    """Asks for every account, since chance decides which of them the first segment touches."""
+    accounts = range(cluster.shape.accounts)
+    rows = cluster.ask([Row(0, cluster.shape.spare_gateway(a), "statement", a, 100_000) for a in accounts])
+    assert min(int(row.value.split(";")[-1]) for row in rows if row.value) < 64
 
 
 def assert_old_verdicts_came_from_vaults(load):
@@ -97,6 +106,7 @@ def test_a_copy_that_outlasts_its_lease_resumes(new_cluster):
     """Copying 200 KB at 5 KB/s takes two periods, so old and new copy are both killed and restarted."""
     cluster = new_cluster(rebuild_period="20s", copy_rate="5KB", **SMALL_SEGMENTS)
     first_copy = segment_file(cluster, 0, 0)
+    first_written_at = first_copy.stat().st_mtime_ns
     load = cluster.start_load()
     pids, alarms = {}, set()
 
@@ -106,7 +116,7 @@ def test_a_copy_that_outlasts_its_lease_resumes(new_cluster):
         for one in seat["shards"]:
             if one["shard"] == 0 and one["pid"]:
                 pids.setdefault(one["incarnation"], set()).add(one["pid"])
-        return not first_copy.exists()
+        return written_at(first_copy) != first_written_at
 
     wait_until("the first copy is wiped", rebuilt)
     old, new = sorted(pids)[:2]
