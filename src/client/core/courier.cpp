@@ -166,8 +166,18 @@ void Courier::take_back_lost() {
   }
 }
 
+// What went to a shunned door for want of a better one does not wait there once there is one.
+void Courier::take_back_from_shunned() {
+  if (in_flight_.empty() || !doors_.first()) return;
+  const DoorId door = *in_flight_.front().door;
+  if (door != doors_.first() && doors_.is_shunned(door) && !doors_.is_shunned(*doors_.first()))
+    take_back_all(door);
+}
+
 void Courier::send_waiting() {
   take_back_lost();
+  take_back_from_shunned();
+  if (!waiting_.empty()) doors_.replace_if_shunned(doors_.first());
   while (!waiting_.empty() && doors_.first() && window_.allows(in_flight_.size())) {
     in_flight_.splice(in_flight_.end(), waiting_, waiting_.begin());
     Errand& errand = in_flight_.back();

@@ -83,6 +83,7 @@ class Courier final : public DoorLogic {
   void take_back(Errands::iterator errand);
   void take_back_all(DoorId door);
   void take_back_lost();
+  void take_back_from_shunned();
   void watch_oldest(WakeTime& wake);
   void inquire(const Errand& late, DoorWatch::Step step);
   void blame(DoorId door);

@@ -55,6 +55,11 @@ std::span<const PublicKey> Doors::members() const {
   return door != nullptr ? door->members : std::span<const PublicKey>();
 }
 
+bool Doors::is_shunned(DoorId id) const {
+  const Door* door = find(id);
+  return door != nullptr && ranking_.shunned_since(door->seat, runtime_.now());
+}
+
 std::size_t Doors::open_seats() const {
   std::bitset<limits::seats> open;
   for (const Door& door : doors_) {
@@ -215,9 +220,9 @@ void Doors::rotate(DoorId id) {
 }
 
 void Doors::replace_if_shunned(std::optional<DoorId> id) {
-  const Door* door = id ? find(*id) : nullptr;
-  if (door == nullptr || trust_.cluster().f() == 1) return;
-  if (ranking_.shunned_since(door->seat, runtime_.now())) rotate(door->id);
+  if (!id || !is_shunned(*id) || trust_.cluster().f() == 1) return;
+  rotate(*id);
+  hurry();
 }
 
 void Doors::on_passed_trial(DoorId id) {

@@ -27,6 +27,7 @@ class Doors {
   std::optional<DoorId> other_than(DoorId id) const;
   std::optional<DoorId> second() const { return first_ ? other_than(*first_) : std::nullopt; }
   bool is_greeted(DoorId id) const;
+  bool is_shunned(DoorId id) const;
   // The replicas' keys, as the first door gives them.
   std::span<const PublicKey> members() const;
   // The doors that stopped serving since the last call. What was sent there must be sent again.
@@ -45,7 +46,7 @@ class Doors {
   void step_aside(DoorId id);
   // Looks for another seat instead of this one, without blame.
   void rotate(DoorId id);
-  // For a witness. With f > 1 both doors may be faulty, and would pass the gateway to and fro.
+  // For a door that is needed now. With f > 1 both may be faulty, and would pass the gateway to and fro.
   void replace_if_shunned(std::optional<DoorId> id);
   // The door answered a sample in good time, so it may go first again once it is no longer shunned.
   void on_passed_trial(DoorId id);

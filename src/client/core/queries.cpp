@@ -4,10 +4,14 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t most_in_flight = 16;
+// Faulty doors can stretch the patience for answers, and a query is cheap to ask again.
+constexpr Duration longest_first_timeout = 200ms;
 constexpr Duration longest_timeout = 4s;
 constexpr Duration first_pause = 2ms;
 constexpr Duration longest_pause = 1s;
 constexpr u32 failures_per_rotation = 8;
+// An honest door always replies, so silence from both says more than "not here" does.
+constexpr u32 silences_per_rotation = 2;
 
 }  // namespace
 
@@ -46,11 +50,21 @@ void Queries::on_failed(Asking& asking) {
   if (const auto second = doors_.second()) doors_.rotate(*second);
 }
 
+void Queries::on_silence(Asking& asking) {
+  const DoorId door = *asking.door;
+  on_failed(asking);
+  if (++asking.silences % silences_per_rotation != 0) return;
+  doors_.rotate(door);
+  doors_.hurry();
+}
+
 void Queries::send(u64 number, Asking& asking, Duration patience) {
   asking.door = doors_.first();
   if (!asking.door) return;
   if (asking.door == last_to_fail_) asking.door = doors_.second().value_or(*asking.door);
-  asking.next_try = runtime_.now() + doubled(2 * patience, asking.failures, longest_timeout);
+  const Duration timeout = std::min(2 * patience, longest_first_timeout);
+  asking.next_try =
+      runtime_.now() + doubled(timeout, asking.silences / silences_per_rotation, longest_timeout);
   doors_.count_awaited(*asking.door, +1);
   if (std::holds_alternative<Probe>(asking.query.question)) return doors_.probe(*asking.door, number);
   std::visit([&](const auto& question) { links_.send(*asking.door, question); }, asking.query.question);
@@ -60,7 +74,7 @@ void Queries::poll(Duration patience, WakeTime& wake) {
   std::size_t active = 0;
   for (auto next = asking_.begin(); next != asking_.end() && active < most_in_flight;) {
     auto& [number, asking] = *next;
-    if (asking.door && runtime_.now() >= asking.next_try) on_failed(asking);
+    if (asking.door && runtime_.now() >= asking.next_try) on_silence(asking);
     if (!asking.door && !asking.query.is_wanted()) {
       next = asking_.erase(next);
       continue;

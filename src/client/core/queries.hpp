@@ -37,10 +37,12 @@ class Queries {
     std::optional<DoorId> door;  // while an answer is due from it
     Time next_try;
     u32 failures = 0;
+    u32 silences = 0;  // among those
   };
 
   void send(u64 number, Asking& asking, Duration patience);
   void on_failed(Asking& asking);
+  void on_silence(Asking& asking);
 
   Runtime& runtime_;
   DoorLinks& links_;
