@@ -1,0 +1,44 @@
+# The simulator, and what it found
+
+**Problem.** The failures that matter here need a crash in one particular millisecond of a handover, with another seat faulty.
+Tests of real processes seldom get there, and cannot go back to look.
+
+**Choice.** Run the real cores, wardens and agents too, from a seed. A model of the protocol alone was rejected on paper, and
+three of the five bugs below were in the warden. A seed costs about 0.3 s of one core with a stand-in for signatures (1,500 seeds
+in 432 s of CPU), so 100,000 are about nine core-hours. The profile is flat: no function has more than 4%.
+
+## Bugs found
+| How often | What happened | Fix |
+|---|---|---|
+| 1 of 1,500 seeds | A block was executed by f replicas or fewer, then power failed. The rest kept their locks but had forgotten that they were waiting. If it was a handover, those ahead no longer summarised, so nobody could complain, for ever. | A lock of the current view counts as an awaited block. |
+| 2 of 1,500 | Disks that a signed handover might still seat filled a seat's pool, and the newest was damaged. The warden gave it up and took it up again without end. An unfit incumbent could not let its predecessors be wiped either. | With no free host an unfit successor is seated, and it may inherit. |
+| 2 of 2,000 | After a blackout the attested journal was shorter than before, and a restarted vault claims nothing until it knows the roots. Wardens wiped old copies that had more than the new ones. | A vault reports what its disk has, checked or not, and is asked before it is wiped. Only a later block disproves the claim. |
+| 1 of 6,000 | Every seat was handed over before a sealed segment had been copied. The disks were kept, as the rule says, but nothing ran on them, so the segment could never be fetched and rebuilds stopped. | After 5 s the warden starts a clean image on such a disk. |
+| 2 of about 7,000 | With f > 1, a gateway whose two doors were both faulty was passed between them for over 5 s, and a statement waited up to 4 s at each. | A shunned door is replaced when it is needed; requests leave it; queries time out sooner. |
+
+The last is eased, not gone. In 400 sieges of 7 seats, sampled every 100 ms, some request had waited over 1, 2, 3 and 4 s in 352, 73, 27
+and 7 samples before, and 342, 70, 22 and 4 after. Doors can still stretch a gateway's patience with slow answers.
+
+## Wrong guess: that checking outcomes is enough
+The first version checked only that headers agree and answers are right, and passed its first 100 seeds at once. So we planted bugs.
+
+| Planted bug | Failing seeds of 160, outcomes only | Of 60, with checks of each step |
+|---|---|---|
+| Votes not restored from the log | 74 | |
+| Locks not restored | 21 | |
+| View not restored | 68 | |
+| Prepare sent before its sync | 13 | |
+| A block believed on f claims | 3 | |
+| No duplicate check | 119 | |
+| An offered successor is wiped | 68 | |
+| The predecessor is killed too early | 1 | |
+| No votes in the closing epoch | 3 | |
+| Commit sent before its lock is synced | **0** | 7 |
+| A segment is safe in one vault | **0** | 6 |
+| An ended lease is accepted | **0** | 1 |
+| Commit quorum one short | **0** | not run: it fails every scenario |
+| The older of two locks is carried over | **0** | not run: a scenario catches it |
+| A gateway accepts f endorsements | not run | **0**: a scenario catches it |
+
+A broken safeguard does harm only when two or three other things go wrong too. So the simulator now checks the safeguards
+themselves: quorums on the wire, locks in view changes, copies on disks. That is how the third bug above was found.
