@@ -14,7 +14,7 @@ in 432 s of CPU), so 100,000 are about nine core-hours. The profile is flat: no 
 | 2 of 1,500 | Disks that a signed handover might still seat filled a seat's pool, and the newest was damaged. The warden gave it up and took it up again without end. An unfit incumbent could not let its predecessors be wiped either. | With no free host an unfit successor is seated, and it may inherit. |
 | 2 of 2,000 | After a blackout the attested journal was shorter than before, and a restarted vault claims nothing until it knows the roots. Wardens wiped old copies that had more than the new ones. | A vault reports what its disk has, checked or not, and is asked before it is wiped. Only a later block disproves the claim. |
 | 1 of 6,000 | Every seat was handed over before a sealed segment had been copied. The disks were kept, as the rule says, but nothing ran on them, so the segment could never be fetched and rebuilds stopped. | After 5 s the warden starts a clean image on such a disk. |
-| 2 of about 7,000 | With f > 1, a gateway whose two doors were both faulty was passed between them for over 5 s, and a statement waited up to 4 s at each. | A shunned door is replaced when it is needed; requests leave it; queries time out sooner. |
+| 2 sieges | With f > 1, a gateway whose two doors were both faulty was passed between them for over 5 s, and a statement waited up to 4 s at each. | A shunned door is replaced when it is needed; requests leave it; queries time out sooner. |
 
 The last is eased, not gone. In 400 sieges of 7 seats, sampled every 100 ms, some request had waited over 1, 2, 3 and 4 s in 352, 73, 27
 and 7 samples before, and 342, 70, 22 and 4 after. Doors can still stretch a gateway's patience with slow answers.

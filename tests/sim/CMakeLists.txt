@@ -8,7 +8,7 @@ target_sources(keelhold_sim INTERFACE cheap_signature.cpp)
 
 add_executable(keelhold-sim main.cpp)
 target_link_libraries(keelhold-sim PRIVATE keelhold_sim)
-add_test(NAME simulator COMMAND keelhold-sim --seeds 1..200 --jobs 2)
+add_test(NAME simulator COMMAND keelhold-sim --seeds 1..300 --jobs 2)
 
 add_executable(simulator_test simulator_test.cpp)
 target_link_libraries(simulator_test PRIVATE keelhold_sim GTest::gmock_main)
