@@ -79,11 +79,12 @@ class Observer(threading.Thread):
     def _measure(self, process):
         try:
             name = Path(f"/proc/{process.pid}/comm").read_text()
+            command = Path(f"/proc/{process.pid}/cmdline").read_text()
             fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
         except OSError:
             return
-        kind = "replicas" if "replic" in name else "bench" if "bench" in process.arguments() else "others"
-        if any(home in argument for home in self.hostile_homes for argument in process.arguments()):
+        kind = "replicas" if "replic" in name else "bench" if "\0bench\0" in command else "others"
+        if any(home in command for home in self.hostile_homes):
             kind = "hostile"
         ticks = int(fields[11]) + int(fields[12])
         self.ticks[process] = (kind, self.ticks.get(process, (kind, ticks))[1], ticks)

@@ -98,7 +98,7 @@ class Flood final : public Attack {
     if (!overheard_.empty()) fill_batch("repacked real requests", [&] { return overheard_.any(); });
   }
 
-  // Any key makes a request authentic, and the smallest operation is one byte.
+  // Any key makes a request authentic, and reads are the smallest operations.
   void send_heavy_batch() {
     GatewayOrder order{.key = foothold_.identity.key.public_key()};
     order.operations.resize(limits::operations_per_request, ReadNextId{});

@@ -26,7 +26,9 @@ struct ReadAccount {
 };
 
 // The lowest id above every id of this gateway that has a verdict or is void.
-struct ReadNextId {};
+struct ReadNextId {
+  u64 padding = 0;  // or a small batch of these would be a huge one in memory
+};
 
 using Operation = std::variant<Transfer, ReadAccount, ReadNextId>;
 

@@ -38,7 +38,10 @@ void Verifier::remember(const Endorsement& own, const Digest& subject) {
 bool Verifier::verify(const PublicKey& key, const Digest& subject, const Signature& signature) {
   const Digest fingerprint = sha256({key, subject, signature});
   if (recent_.contains(fingerprint)) return true;
-  if (!older_.contains(fingerprint) && !cluster_.verify(key, subject, signature)) return false;
+  if (!older_.contains(fingerprint)) {
+    ++checks_;
+    if (!cluster_.verify(key, subject, signature)) return false;
+  }
   insert(fingerprint);
   return true;
 }

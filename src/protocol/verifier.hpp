@@ -30,6 +30,9 @@ class Verifier {
   // Saves checking a signature that this process has just made.
   void remember(const Endorsement& own, const Digest& subject);
 
+  // Signatures that it has really had to check.
+  u64 checks() const { return checks_; }
+
  private:
   static constexpr std::size_t generation_size = 4096;
 
@@ -37,6 +40,7 @@ class Verifier {
   void insert(const Digest& fingerprint);
 
   const Cluster& cluster_;
+  u64 checks_ = 0;
   std::unordered_set<Digest, DigestHash> recent_;
   std::unordered_set<Digest, DigestHash> older_;
 };

@@ -9,6 +9,8 @@ constexpr std::size_t most_waiting = 32;
 constexpr std::size_t most_reading = 2;
 constexpr std::size_t bytes_per_microsecond = 200;
 constexpr Duration cost_of_any_reply = 200us;
+// Encoding a reply takes the time of the thread that votes. No customer gets more than a fifth of that.
+constexpr int rest_for_work = 5;
 constexpr Duration burst = 100ms;
 constexpr Duration kept_after_use = 10s;
 constexpr std::size_t contents_reply_bytes = 2 * mib;
@@ -141,9 +143,12 @@ void Supplier::read_and_send(PeerId peer, Customer& customer,
                              std::function<std::vector<PeerMessage>()> read) {
   ++customer.reading;
   process_.runtime.run(Queue::bulk_read, std::move(read),
-                       [this, peer, &customer](const std::vector<PeerMessage>& reply) {
+                       [this, peer, &customer](std::vector<PeerMessage> reply) {
                          --customer.reading;
+                         const Time started = process_.now();
                          for (const PeerMessage& message : reply) peers_.send(peer, message);
+                         reply.clear();
+                         customer.paid_until += (process_.now() - started) * rest_for_work;
                        });
 }
 

@@ -19,7 +19,7 @@ constexpr Duration check_gap = 400us;
 
 constexpr std::size_t batch_overhead_bytes = 128;
 
-// A read may be one byte long, and is as much work as a transfer.
+// A read is much shorter than a transfer, and as much work.
 std::size_t cost_of(const Request& request) {
   return signature_cost + std::max(encoded_size(request), operation_count(request) * sizeof(Transfer));
 }

@@ -6,6 +6,7 @@
 #include "recovery/state_transfer.hpp"
 #include "recovery/supplier.hpp"
 #include "replica/archive.hpp"
+#include "replica/check_budget.hpp"
 #include "replica/door.hpp"
 #include "replica/epochs.hpp"
 
@@ -101,6 +102,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   Door door_;
   Supplier supplier_;
   Evidence evidence_;
+  CheckBudget check_budget_{process_.cluster};
 
   std::optional<StateTransfer> transfer_;
   bool installing_ = false;

@@ -33,12 +33,18 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
   if (const auto* history = std::get_if<HistoryMessage>(&message)) return archive_.on_message(from, *history);
   Peer* peer = peers_.find(from);
   if (peer == nullptr || peer->lease.terms.expires <= process_.now()) return;
+  const Seat seat = peer->lease.terms.seat;
+  const auto account =
+      CheckBudget::account_for(message, state_ && seat == epochs_.current().views().leader());
+  if (!check_budget_.allows(seat, account, process_.now())) return;
+  const u64 checks_before = verifier_.checks();
   std::visit(Overloaded{
                  [&](const Equivocation& proof) { on_equivocation(proof); },
                  [](const HistoryMessage& /*taken above*/) {},
                  [&](const auto& family) { on_message(from, *peer, family); },
              },
              message);
+  check_budget_.charge(seat, account, verifier_.checks() - checks_before, process_.now());
 }
 
 void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message) {

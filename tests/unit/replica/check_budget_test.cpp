@@ -1,0 +1,27 @@
+#include "replica/check_budget.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/test_cluster.hpp"
+
+namespace keelhold {
+namespace {
+
+TEST(CheckBudget, AFloodOfAccusationsIsCutShortAndSilencesNobodyElse) {
+  const fakes::TestCluster keys;
+  CheckBudget budget(keys.cluster());
+  const auto accusation = CheckBudget::account_for(Equivocation{}, false);
+  u64 checks = 0;
+  Time now(1h);
+  for (; now < Time(1h + 10s); now += 100us) {
+    if (!budget.allows(1, accusation, now)) continue;
+    budget.charge(1, accusation, 1, now);
+    ++checks;
+  }
+  EXPECT_LT(checks, 3000U);
+  EXPECT_TRUE(budget.allows(2, accusation, now));
+  EXPECT_TRUE(budget.allows(1, CheckBudget::account_for(Prepare{}, false), now - 1s));
+}
+
+}  // namespace
+}  // namespace keelhold
