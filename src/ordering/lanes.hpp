@@ -20,6 +20,10 @@ class Lanes {
   // The requests are authentic, and fit in one batch.
   void add_own(std::vector<Request> requests);
   std::vector<SharedBatch> unexecuted_own() const;
+  // Places in the own lane. They only grow, from one epoch to the next too.
+  using Place = std::pair<Epoch, u64>;
+  Place own_end() const { return {context_.terms.epoch, lanes_[context_.seat()].end().number}; }
+  Place own_executed() const { return {context_.terms.epoch, lanes_[context_.seat()].executed().number}; }
 
   void on_batch(const Lease& from, const SharedBatch& batch);
   // The batches to send in reply.

@@ -30,6 +30,8 @@ template <class Item, class Inner>
 class FairQueue {
  public:
   bool empty() const { return flows_.empty(); }
+  // Something is queued in a flow that is not held.
+  bool can_pop() const { return !turns_.empty(); }
   std::size_t cost() const { return cost_; }
   std::size_t flow_count() const { return flows_.size(); }
 
@@ -47,7 +49,7 @@ class FairQueue {
   template <class... InnerKeys>
   void push(Item item, u32 key, InnerKeys... inner_keys) {
     const auto [flow, is_new] = flows_.try_emplace(key);
-    if (is_new) turns_.emplace(clock_, ++arrivals_, key);
+    if (is_new && !held_.contains(key)) turns_.emplace(clock_, ++arrivals_, key);
     cost_ += item.cost;
     flow->second.cost += item.cost;
     flow->second.inner.push(std::move(item), inner_keys...);
@@ -69,6 +71,16 @@ class FairQueue {
     return item;
   }
 
+  // A held flow still queues, but gets no turn, and saves none up.
+  void hold(u32 key) {
+    if (held_.insert(key).second)
+      std::erase_if(turns_, [&](const auto& turn) { return std::get<2>(turn) == key; });
+  }
+
+  void release(u32 key) {
+    if (held_.erase(key) > 0 && flows_.contains(key)) turns_.emplace(clock_, ++arrivals_, key);
+  }
+
  private:
   struct Flow {
     Inner inner;
@@ -77,6 +89,7 @@ class FairQueue {
 
   std::map<u32, Flow> flows_;
   std::set<std::tuple<u64, u64, u32>> turns_;
+  std::set<u32> held_;
   u64 clock_ = 0;
   u64 arrivals_ = 0;
   std::size_t cost_ = 0;

@@ -14,6 +14,8 @@ constexpr std::size_t gateway_share = 2 * mib;
 // Past the fair queue it is first come, first served, so little is let past at a time.
 constexpr std::size_t most_checking = 128;
 constexpr std::size_t most_checked_bytes = 2 * limits::batch_bytes;
+// All wait behind what is in the lane. An institution that floods keeps its own backlog in the queue instead.
+constexpr std::size_t window_bytes = 128 * kib;
 constexpr std::size_t requests_per_job = 8;
 constexpr Duration check_gap = 400us;
 
@@ -42,7 +44,7 @@ bool Intake::admit(Sender sender, Request request, const Digest& digest) {
         institution->cost() >= share && own >= share / institution->flow_count();
     if (is_full || takes_more_than_its_part || own >= gateway_share) return false;
   }
-  waiting_.push({std::move(request), digest, cost}, sender.institution, sender.gateway);
+  waiting_.push({std::move(request), digest, cost, sender.institution}, sender.institution, sender.gateway);
   return true;
 }
 
@@ -58,13 +60,22 @@ void Intake::repack(const std::vector<SharedBatch>& batches) {
 }
 
 Time Intake::poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted) {
+  for (; !packed_.empty() && packed_.front().place <= lanes.own_executed(); packed_.pop_front()) {
+    leave_window(packed_.front().institution, packed_.front().bytes);
+  }
   if (!ready_.empty() && lanes.next_batch_at() <= process_.now()) {
     std::vector<Request> requests;
+    Lanes::Place place = lanes.own_end();
+    ++place.second;
     std::size_t bytes = batch_overhead_bytes;
     for (; !ready_.empty() && bytes + bytes_of(ready_.front()) <= limits::batch_bytes; ready_.pop_front()) {
       Item& item = ready_.front();
+      if (!is_wanted(item.digest)) {
+        drop(item);
+        continue;
+      }
       checked_bytes_ -= bytes_of(item);
-      if (!is_wanted(item.digest)) continue;
+      if (item.institution) packed_.push_back({place, *item.institution, bytes_of(item)});
       bytes += bytes_of(item);
       requests.push_back(std::move(item.request));
     }
@@ -73,9 +84,23 @@ Time Intake::poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wan
   return std::min(start_checks(), ready_.empty() ? never : lanes.next_batch_at());
 }
 
+void Intake::enter_window(const Item& item) {
+  if ((under_way_bytes_[*item.institution] += bytes_of(item)) >= window_bytes)
+    waiting_.hold(*item.institution);
+}
+
+void Intake::leave_window(InstitutionId institution, std::size_t bytes) {
+  if ((under_way_bytes_[institution] -= bytes) < window_bytes) waiting_.release(institution);
+}
+
+void Intake::drop(const Item& item) {
+  checked_bytes_ -= bytes_of(item);
+  if (item.institution) leave_window(*item.institution, bytes_of(item));
+}
+
 Time Intake::start_checks() {
   const auto has_room = [&] {
-    return !waiting_.empty() && checking_ < most_checking && checked_bytes_ < most_checked_bytes;
+    return waiting_.can_pop() && checking_ < most_checking && checked_bytes_ < most_checked_bytes;
   };
   if (!has_room()) return never;
   if (process_.now() < checks_started_at_ + check_gap) return checks_started_at_ + check_gap;
@@ -84,6 +109,7 @@ Time Intake::start_checks() {
     std::vector<Item> items;
     for (; has_room() && items.size() < requests_per_job; ++checking_) {
       checked_bytes_ += bytes_of(items.emplace_back(waiting_.pop()));
+      enter_window(items.back());
     }
     check(std::move(items));
   }
@@ -108,7 +134,7 @@ void Intake::check(std::vector<Item> items) {
           if (authentic) {
             ready_.push_back(std::move(item));
           } else {
-            checked_bytes_ -= bytes_of(item);
+            drop(item);
             on_forged_(item.digest);
           }
         }

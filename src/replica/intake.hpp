@@ -13,6 +13,7 @@ class Intake {
     Request request;
     Digest digest{};
     std::size_t cost = 0;
+    std::optional<InstitutionId> institution;  // whose window it takes up
   };
 
   // Whose share a request is charged to.
@@ -33,6 +34,15 @@ class Intake {
   Time poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted);
 
  private:
+  struct Packed {
+    Lanes::Place place;
+    InstitutionId institution = 0;
+    std::size_t bytes = 0;
+  };
+
+  void enter_window(const Item& item);
+  void leave_window(InstitutionId institution, std::size_t bytes);
+  void drop(const Item& item);
   Time start_checks();
   void check(std::vector<Item> items);
 
@@ -43,6 +53,8 @@ class Intake {
   std::size_t checked_bytes_ = 0;  // being checked, or ready
   Time checks_started_at_;
   std::deque<Item> ready_;
+  std::deque<Packed> packed_;                             // and not yet executed
+  std::map<InstitutionId, std::size_t> under_way_bytes_;  // from leaving the queue until execution
 };
 
 }  // namespace keelhold

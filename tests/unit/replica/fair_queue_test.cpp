@@ -25,6 +25,17 @@ TEST(FairQueue, AnInstitutionGainsNothingByUsingAllItsGateways) {
   EXPECT_EQ(served(queue, 'h', 100), 50U);
 }
 
+TEST(FairQueue, AHeldFlowWaitsAndSavesUpNoTurns) {
+  TwoLevels queue;
+  queue.hold(1);
+  for (u32 index = 0; index < 100; ++index) queue.push({'f'}, 1U, 1U);
+  EXPECT_FALSE(queue.can_pop());
+  for (u32 index = 0; index < 100; ++index) queue.push({'h'}, 2U, 2U);
+  EXPECT_EQ(served(queue, 'h', 50), 50U);
+  queue.release(1);
+  EXPECT_NEAR(served(queue, 'h', 20), 10, 1);
+}
+
 TEST(FairQueue, ANewcomerIsServedAtOnceBehindAFlood) {
   TwoLevels queue;
   for (u32 index = 0; index < 1000; ++index) queue.push({'f'}, 1U, 1U);
