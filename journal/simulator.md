@@ -4,8 +4,8 @@
 Tests of real processes seldom get there, and cannot go back to look.
 
 **Choice.** Run the real cores, wardens and agents too, from a seed. A model of the protocol alone was rejected on paper, and
-three of the five bugs below were in the warden. A seed costs about 0.3 s of one core with a stand-in for signatures (1,500 seeds
-in 432 s of CPU), so 100,000 are about nine core-hours. The profile is flat: no function has more than 4%.
+three of the five bugs below were in the warden. A seed costs about 0.5 s of one core with a stand-in for signatures (300 seeds
+in 152 s), so 100,000 would be about 14 core-hours. The profile is flat: no function has more than 4%.
 
 ## Bugs found
 | How often | What happened | Fix |
