@@ -87,6 +87,19 @@ struct Context : Process {
   void broadcast(OrderingMessage message) const { outlet.send_to_members(terms, std::move(message)); }
 };
 
+// The least time between two of a kind. After a quiet spell the first goes at once: these only group a steady
+// stream. Each costs every replica work that grows with the cluster, so larger clusters group more.
+struct Pace {
+  explicit Pace(const Cluster& cluster)
+      : batches(1ms + 500us * cluster.f()),
+        summaries(700us * cluster.f()),
+        blocks(500us + 1500us * cluster.f()) {}
+
+  Duration batches;
+  Duration summaries;
+  Duration blocks;
+};
+
 // How often a replica repeats itself, in case something was lost.
 inline constexpr Duration beat = 50ms;
 

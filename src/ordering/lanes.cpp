@@ -5,10 +5,6 @@
 namespace keelhold {
 namespace {
 
-// After a quiet spell the first batch and summary go at once. These gaps only group a steady stream.
-constexpr Duration batch_gap = 1500us;
-constexpr Duration summary_gap = 700us;
-
 constexpr Duration least_check_patience = 4ms;
 constexpr Duration excused_for = 2s;
 constexpr std::size_t requests_per_job = 8;
@@ -49,7 +45,7 @@ Time Lanes::next_batch_at() const {
   if (unexecuted >= limits::lane_batches || own.held_bytes() >= limits::lane_bytes) return never;
   if (!shares_.has_room(context_.seat())) return shares_.next_change();
   // Batches grow as the credit runs out, so that it lasts through a long round trip.
-  return last_batch_at_ + batch_gap * (1 + unexecuted / 8);
+  return last_batch_at_ + Pace(context_.cluster).batches * (1 + unexecuted / 8);
 }
 
 void Lanes::add_own(std::vector<Request> requests) {
@@ -241,6 +237,8 @@ Holding Lanes::holding_of(const Lane& lane) const {
 
 Time Lanes::summarise() {
   const Time now = context_.now();
+  if (const Time earliest = last_summary_at_ + Pace(context_.cluster).summaries; now < earliest)
+    return earliest;
   Summary summary{context_.terms.epoch, summary_serial_ + 1, now};
   std::vector<Tip> ends(lanes_.size());
   for (Seat lane = 0; lane < lanes_.size(); ++lane) {
@@ -248,8 +246,7 @@ Time Lanes::summarise() {
     if (!holding.digests.empty())
       ends[lane] = {holding.first + holding.digests.size() - 1, holding.digests.back()};
   }
-  const Time due = last_summary_at_ + (advances(ends, vouched_) ? summary_gap : beat);
-  if (now < due) return due;
+  if (!advances(ends, vouched_) && now < last_summary_at_ + beat) return last_summary_at_ + beat;
 
   raise_tips(vouched_, ends);
   ++summary_serial_;

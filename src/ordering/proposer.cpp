@@ -3,11 +3,6 @@
 #include "protocol/limits.hpp"
 
 namespace keelhold {
-namespace {
-
-constexpr Duration least_block_gap = 1500us;
-
-}  // namespace
 
 bool Proposer::is_justified(const Proposal& proposal) const {
   const Block& block = proposal.block;
@@ -28,7 +23,7 @@ Time Proposer::poll(View view) {
   if (!height) return never;
   // A block takes about two round trips. Spread over that, the pipeline never fills in a burst.
   const Duration gap =
-      std::max<Duration>(least_block_gap, 2 * context_.gauge.delay() / limits::pipeline_depth);
+      std::max<Duration>(Pace(context_.cluster).blocks, 2 * context_.gauge.delay() / limits::pipeline_depth);
   if (context_.now() < proposed_at_ + gap) return proposed_at_ + gap;
 
   raise_tips(proposed_, agreement_.decided_tips());
