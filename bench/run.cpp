@@ -67,6 +67,15 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   const GatewayId gateways = source.opening().gateways;
   if (gateways > local.count())
     return failure("the load needs {} gateways; the cluster has {}", gateways, local.count());
+  const auto ledger_of = [](const Opening& one) {
+    return std::tuple(one.accounts, one.institutions, one.balance);
+  };
+  if (const Opening& real = local.cluster().genesis().opening;
+      ledger_of(source.opening()) != ledger_of(real)) {
+    return failure(
+        "the trace is for another ledger; this one has accounts={} institutions={} opening_balance={}",
+        real.accounts, real.institutions, real.balance);
+  }
   // Read first, so that a short trace with a flaw is refused before any of it is sent.
   auto first_rows = source.next_chunk();
   KEELHOLD_TRY(first_rows);

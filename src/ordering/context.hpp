@@ -89,8 +89,8 @@ struct Context : Process {
 
 // The least time between two of a kind. After a quiet spell the first goes at once: these only group a steady
 // stream. Each costs every replica work that grows with the cluster, so larger clusters group more.
-struct Pace {
-  explicit Pace(const Cluster& cluster)
+struct Cadence {
+  explicit Cadence(const Cluster& cluster)
       : batches(1ms + 500us * cluster.f()),
         summaries(700us * cluster.f()),
         blocks(500us + 1500us * cluster.f()) {}

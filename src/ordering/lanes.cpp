@@ -45,7 +45,7 @@ Time Lanes::next_batch_at() const {
   if (unexecuted >= limits::lane_batches || own.held_bytes() >= limits::lane_bytes) return never;
   if (!shares_.has_room(context_.seat())) return shares_.next_change();
   // Batches grow as the credit runs out, so that it lasts through a long round trip.
-  return last_batch_at_ + Pace(context_.cluster).batches * (1 + unexecuted / 8);
+  return last_batch_at_ + Cadence(context_.cluster).batches * (1 + unexecuted / 8);
 }
 
 void Lanes::add_own(std::vector<Request> requests) {
@@ -237,7 +237,7 @@ Holding Lanes::holding_of(const Lane& lane) const {
 
 Time Lanes::summarise() {
   const Time now = context_.now();
-  if (const Time earliest = last_summary_at_ + Pace(context_.cluster).summaries; now < earliest)
+  if (const Time earliest = last_summary_at_ + Cadence(context_.cluster).summaries; now < earliest)
     return earliest;
   Summary summary{context_.terms.epoch, summary_serial_ + 1, now};
   std::vector<Tip> ends(lanes_.size());

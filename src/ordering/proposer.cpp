@@ -22,8 +22,8 @@ Time Proposer::poll(View view) {
   const auto height = agreement_.next_height();
   if (!height) return never;
   // A block takes about two round trips. Spread over that, the pipeline never fills in a burst.
-  const Duration gap =
-      std::max<Duration>(Pace(context_.cluster).blocks, 2 * context_.gauge.delay() / limits::pipeline_depth);
+  const Duration gap = std::max<Duration>(Cadence(context_.cluster).blocks,
+                                          2 * context_.gauge.delay() / limits::pipeline_depth);
   if (context_.now() < proposed_at_ + gap) return proposed_at_ + gap;
 
   raise_tips(proposed_, agreement_.decided_tips());
