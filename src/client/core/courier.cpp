@@ -8,6 +8,9 @@ namespace {
 // A door that keeps refusing first yields to the second, then to another seat.
 constexpr u32 setbacks_to_step_aside = 2;
 constexpr u32 setbacks_per_rotation = 8;
+// A quiet gateway's patience may date from one slow answer long ago. Asking is safe however far away the
+// doors are, since blame takes three round trips to the witness.
+constexpr Duration longest_wait_before_asking = 400ms;
 
 }  // namespace
 
@@ -212,10 +215,13 @@ void Courier::watch_oldest(WakeTime& wake) {
   const Errand& oldest = in_flight_.front();
   if (!inquiry_) {
     // A request that was late at one door after another is meeting overload, and moving it adds to that.
-    const Duration bound =
-        doubled(patience(), oldest.times_late, Patience::most) + Patience::allowance(oldest.operations);
-    if (runtime_.now() < oldest.last_sent + bound) return wake.offer(oldest.last_sent + bound);
-    inquiry_.emplace(Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound, oldest.operations)});
+    const auto bound = [&](Duration base) {
+      return doubled(base, oldest.times_late, Patience::most) + Patience::allowance(oldest.operations);
+    };
+    const Time ask_at = oldest.last_sent + bound(std::min(patience(), longest_wait_before_asking));
+    if (runtime_.now() < ask_at) return wake.offer(ask_at);
+    inquiry_.emplace(
+        Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound(patience()), oldest.operations)});
     doors_.replace_if_shunned(doors_.other_than(*oldest.door));
   }
   DoorWatch& watch = inquiry_->watch;

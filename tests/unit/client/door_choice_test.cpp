@@ -25,6 +25,15 @@ TEST_F(OneGateway, AWithholdingDoorIsLeftSoonWhileBlocksAdvance) {
   EXPECT_LT(time_to_pay(), 10ms);
 }
 
+TEST_F(OneGateway, ASlowStartBuysAWithholdingDoorLittleTime) {
+  const Seat door = first_seat();
+  service.is_stalled = true;
+  service.scheduler.after(1400ms, [&] { service.is_stalled = false; });
+  restart();
+  service.manners[door].withholds = true;
+  EXPECT_LT(time_to_pay(), 1s);
+}
+
 TEST_F(OneGateway, AWithholdingDoorIsLeftOnAnIdleCluster) {
   service.has_other_traffic = false;
   service.manners[first_seat()].withholds = true;
