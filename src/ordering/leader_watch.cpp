@@ -60,12 +60,14 @@ Time LeaderWatch::poll(bool expects_blocks) {
     if (since != never) deadline = std::min(deadline, since + wait);
   };
 
+  // While the pipeline waits for execution no leader could do better, so the clocks stop. They do not start
+  // over: a leader can fill the pipeline for an instant whenever it likes.
+  if (paused_at_) resume(now - *std::exchange(paused_at_, std::nullopt));
+
   if (!views_.in_view()) {
     allow(view_seen_at_, bound());
   } else if (agreement_.decided() >= agreement_.executed() + limits::pipeline_depth && expects_blocks) {
-    // The pipeline waits for execution, and no leader could do better.
-    certified_.clear();
-    decision_ = {};
+    paused_at_ = now;
   } else {
     if (expects_blocks) {
       notice_certificates();
@@ -78,10 +80,17 @@ Time LeaderWatch::poll(bool expects_blocks) {
     allow(company_.update(agreement_.decided(), reached, now), 4 * (bound() + beat));
   }
 
+  if (paused_at_) return never;
   if (views_.in_view()) deadline = allow_grace(deadline);
   if (deadline > now) return std::min(wake, deadline);
   views_.complain();
   return wake;
+}
+
+void LeaderWatch::resume(Duration paused_for) {
+  for (Certified& certified : certified_) certified.since += paused_for;
+  decision_.since += paused_for;
+  grace_reckoned_at_ += paused_for;
 }
 
 Time LeaderWatch::allow_grace(Time deadline) {

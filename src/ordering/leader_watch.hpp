@@ -41,6 +41,7 @@ class LeaderWatch {
   void notice_view();
   void notice_certificates();
   Time watch_certificates();
+  void resume(Duration paused_for);
   Time allow_grace(Time deadline);
 
   const Context& context_;
@@ -56,6 +57,7 @@ class LeaderWatch {
   std::deque<Certified> certified_;
   u64 table_version_seen_ = 0;
   Time table_seen_at_;
+  std::optional<Time> paused_at_;
   Duration grace_used_{};
   Time grace_reckoned_at_;
   Awaited decision_;

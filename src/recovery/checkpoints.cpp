@@ -30,8 +30,18 @@ std::optional<StateMachine> Checkpoints::read() {
   return newest;
 }
 
-void Checkpoints::save(Height height, Snapshot pages) {
+void Checkpoints::save(Height height, Snapshot pages, LogMark logged) {
   ++being_written_;
+  awaiting_log_.push_back({height, std::move(pages), logged});
+}
+
+void Checkpoints::on_log_synced(LogMark mark) {
+  for (; !awaiting_log_.empty() && awaiting_log_.front().logged <= mark; awaiting_log_.pop_front()) {
+    write(awaiting_log_.front().height, std::move(awaiting_log_.front().pages));
+  }
+}
+
+void Checkpoints::write(Height height, Snapshot pages) {
   runtime_.run(
       Queue::bulk_write,
       // The pages that execution has replaced meanwhile are freed here too, off the logic's thread.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "recovery/checkpoint_file.hpp"
@@ -16,7 +17,10 @@ class Checkpoints {
   // Once, at start-up: the state of the newest checkpoint that is intact.
   std::optional<StateMachine> read();
 
-  void save(Height height, Snapshot pages);
+  // Written only once the block's own record, `logged`, is synced. Were the checkpoint to outrun the log, a
+  // power cut would leave blocks that lead up to nothing, and a laggard might find too few seats for either.
+  void save(Height height, Snapshot pages, LogMark logged);
+  void on_log_synced(LogMark mark);
   // For pages fetched from peers: `done` gets their state once they are on disk.
   void install(Height height, Snapshot pages, std::function<void(StateMachine)> done);
 
@@ -35,6 +39,13 @@ class Checkpoints {
   static constexpr std::size_t kept = 3;
   static constexpr std::size_t kept_for_peers = 12;
 
+  struct Frozen {
+    Height height;
+    Snapshot pages;
+    LogMark logged = 0;
+  };
+
+  void write(Height height, Snapshot pages);
   void add(CheckpointFile file);
   void remove(Height height, std::shared_ptr<const CheckpointFile> file);
 
@@ -42,7 +53,8 @@ class Checkpoints {
   Runtime& runtime_;
   Files& files_;
   std::map<Height, std::shared_ptr<const CheckpointFile>> on_disk_;
-  std::size_t being_written_ = 0;
+  std::deque<Frozen> awaiting_log_;
+  std::size_t being_written_ = 0;  // those too
 };
 
 }  // namespace keelhold

@@ -44,6 +44,7 @@ class Log {
   LogMark append(ExecutedBlock executed);
 
   LogMark last_mark() const { return appended_; }
+  LogMark synced() const { return synced_; }
   bool is_synced(LogMark mark) const { return mark != 0 && mark <= synced_; }
   // The disk is far behind: execute no more for now.
   bool is_congested() const;

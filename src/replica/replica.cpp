@@ -46,6 +46,7 @@ Time Replica::poll() {
     if (const auto overdue = door_.send_answers(attestations_))
       peers_.send_to_all(FetchAttestations{*overdue});
     wake = std::min(wake, log_.poll());
+    checkpoints_.on_log_synced(log_.synced());
   }
   if (beat_at_ <= process_.now()) on_beat();
   door_.set_state(door_state());
@@ -75,9 +76,8 @@ bool Replica::execute_next() {
   if (!batches) return false;
 
   const Block block = *decided;
-  Execution execution = apply(block, *batches);
+  Execution execution = apply(block, *batches, log_.append(ExecutedBlock{block, *batches}));
   const Chain& chain = state_->chain();
-  attestations_.on_executed(chain.header, block, log_.append(ExecutedBlock{block, std::move(*batches)}));
   if (execution.ends_epoch || peers_.executed() <= block.height + attests_within_blocks) {
     peers_.send_to_all(attestations_.attestation(block.height));
   }
@@ -116,12 +116,13 @@ std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
   return std::nullopt;
 }
 
-// What happens to a block alike when it is new and when it is replayed from the log.
-Execution Replica::apply(const Block& block, const std::vector<SharedBatch>& batches) {
+// What happens to a block alike when it is new and when it is replayed from the log, with a mark of 0.
+Execution Replica::apply(const Block& block, const std::vector<SharedBatch>& batches, LogMark logged) {
   Execution execution = state_->execute(block, batches);
   for (SealedSegment& segment : state_->ledger().journal().take_sealed())
     archive_.on_sealed(std::move(segment));
-  if (execution.is_checkpoint) checkpoints_.save(block.height, state_->snapshot());
+  if (execution.is_checkpoint) checkpoints_.save(block.height, state_->snapshot(), logged);
+  attestations_.on_executed(state_->chain().header, block, logged);
   return execution;
 }
 

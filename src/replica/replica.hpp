@@ -57,7 +57,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   Time order_and_execute();
   bool execute_next();
   std::optional<std::vector<SharedBatch>> gather(const Block& block);
-  Execution apply(const Block& block, const std::vector<SharedBatch>& batches);
+  Execution apply(const Block& block, const std::vector<SharedBatch>& batches, LogMark logged);
   void start_log_file();
   void on_beat();
   void sweep_tag_keys();

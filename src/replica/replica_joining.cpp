@@ -65,8 +65,7 @@ void Replica::replay_log() {
       return found != logged.end() ? &found->second : nullptr;
     });
     if (!batches) return;
-    apply(executed->block, *batches);
-    attestations_.on_executed(state_->chain().header, executed->block, 0);
+    apply(executed->block, *batches, 0);
   }
 }
 
