@@ -4,10 +4,11 @@
 
 namespace keelhold {
 
-DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key)
+DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key,
+                           std::function<Request()> make_sample)
     : key(own_key),
       sockets(source.loop_, source.handshaker_, key),
-      courier(source.trust_, source.loop_, sockets, key.public_key()) {
+      courier(source.trust_, source.loop_, sockets, key.public_key(), std::move(make_sample)) {
   sockets.attach(courier);
 }
 
@@ -95,7 +96,13 @@ Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<
 
 DoorSource::Caller& DoorSource::reader(GatewayId gateway) {
   if (const auto found = readers_.find(gateway); found != readers_.end()) return found->second;
-  return readers_.try_emplace(gateway, *this, SigningKey(gateway_seeds_.at(gateway))).first->second;
+  const SigningKey key(gateway_seeds_.at(gateway));
+  // Without samples, a slow door could stretch each of an audit's many reads to seconds.
+  const auto make_sample = [this, gateway, key]() -> Request {
+    const GatewayOrder order{gateway, key.public_key(), random_bytes<Nonce>(), 0, {ReadNextId{}}};
+    return GatewayRequest{order, cluster_.sign(key, digest_of(order))};
+  };
+  return readers_.try_emplace(gateway, *this, key, make_sample).first->second;
 }
 
 void DoorSource::note(const BlockHeader& header) {

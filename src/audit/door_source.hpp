@@ -27,7 +27,7 @@ class DoorSource final : public AuditSource {
 
   // One key's connections.
   struct Caller {
-    Caller(DoorSource& source, const SigningKey& own_key);
+    Caller(DoorSource& source, const SigningKey& own_key, std::function<Request()> make_sample = {});
 
     SigningKey key;
     DoorSockets sockets;
