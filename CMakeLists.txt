@@ -16,7 +16,5 @@ include(cmake/Layer.cmake)
 foreach(folder
     src/base src/protocol src/ledger src/ordering src/recovery src/io src/client
     src/audit src/vault src/replica src/replica/shell src/warden src/host src/cluster attack bench src/cli tests)
-  if(EXISTS ${CMAKE_SOURCE_DIR}/${folder}/CMakeLists.txt)
-    add_subdirectory(${folder})
-  endif()
+  add_subdirectory(${folder})
 endforeach()

@@ -1,0 +1,30 @@
+# When to give up on a leader
+
+## The problem
+A fixed timeout lets a faulty leader run just under it. A tight one deposes honest leaders. Since the leader only proposes lane
+tips, its work is the same at any load, and the bound can follow the network: 15 ms plus three times the measured delay, from
+the moment that it is handed a certificate.
+
+## False alarms
+We expected them to be rare and harmless. On a machine short of processors they were neither: 7 to 23 leader changes in runs
+of 10 to 15 s at peak, often several in a row, with gaps of up to 420 ms. Each stall also made thousands of gateways blame
+honest doors. Most of that went with the cause ([who-checks-a-signature.md](who-checks-a-signature.md)). But the measured delay
+needs about 200 ms to notice a slowdown, so any short hiccup still overruns the bound.
+
+| Option | Cost |
+|---|---|
+| A higher floor | A slow leader may add that much to *every* transfer. Not built |
+| A grace of 80 ms, earned back at 1/200 of the time that passes | A dead leader costs 80 ms more; a slow one can delay fewer than 1 in 100 |
+
+With the grace, killing the leader at peak left a gap of 141 ms. In alternating runs without faults there was no leader change
+with or without it, and p99 was the same within noise, so it is kept on argument, not on measurement.
+
+## A way to stop the watch for ever
+While execution lags a whole pipeline behind, no leader could do better, so the first version cleared its timers then. A review
+showed that a leader can bring this about for an instant at will: propose h+2 to h+8, then h+1. It could have censored
+everything and never been deposed. Thousands of simulated runs had not found it. Now the timers only pause.
+
+## A wrong guess
+`top -H` showed every replica's main thread at 99%, and we spaced out blocks and summaries in larger clusters to relieve it.
+The median at 7 replicas moved from about 27 ms to 25, in one run. The 99% was `top` charging a whole process to its first
+thread; `/proc` said about 65%.
