@@ -10,7 +10,8 @@ door's lane, which every replica receives. So the attacker hurried for the one r
 gateway's patience, which stretched that patience without end: p99 3,899 ms. The fake doors of the gateway's own tests could not
 see lanes, so they had not shown it. Hiding the sample was rejected on paper, since a lane names its gateways. Now a sample is also
 held against the door's usual wait, and cuts patience back to three times its own. In simulated time the longest wait fell from
-972 ms to under 60, and the door loses the gateway. The audit's readers sent no samples at all, and an audit was still crawling after
+972 ms to under 60, and the door loses the gateway. On real processes one run gave p99 213 ms beside 319 with no attack, and
+another 1,819 ms while the machine was overloaded, so this still wants a quiet machine. The audit's readers sent no samples at all, and an audit was still crawling after
 three minutes. They race now too.
 
 **A lane's credit bounds memory, not time.** A flooding follower gave p99 1,589 ms. It could spend its credit as fast as blocks
