@@ -48,6 +48,10 @@ class FakeRuntime final : public Runtime {
   void pause() { paused_ = true; }
   void resume();
   void pause_for(Duration duration);
+  // No job submitted to Queue::log from now on begins before this much time has passed.
+  void stall_log(Duration duration) {
+    log_busy_until_ = std::max(log_busy_until_, scheduler_.now() + duration);
+  }
   // May be called from inside a job or an event.
   void stop() { *running_ = false; }
 

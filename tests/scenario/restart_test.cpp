@@ -1,0 +1,46 @@
+// Power cuts at the worst moment. Those between a vote and its sending are in view_change_test.cpp.
+
+#include "scenario/scenario.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+using Restarts = Scenario;
+
+// Seat 2 lags, and the leader is faulty. Seat 1 alone among the honest executes a checkpoint's block, so no
+// two of them vouch for that checkpoint: seat 2 can catch up only if both the others still serve the earlier
+// blocks.
+TEST_F(Restarts, ACheckpointThatOvertakesTheLogCostsALaggardNoBlocks) {
+  begin();
+  constexpr GatewayId gateway = 1;
+  const auto order_a_block = [&] {
+    const Height before = report(1).executed;
+    submit(1, TestCluster::gateway_key(gateway), stage().keys.request(gateway, {ReadAccount{1}}));
+    EXPECT_TRUE(eventually([&] { return report(1).executed > before; }));
+    stage().run_for(30ms);
+  };
+  const Height checkpoint{stage().cluster().genesis().checkpoint_blocks};
+  drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
+  while (report(1).executed + 1 < checkpoint && !HasFailure()) order_a_block();
+
+  drop([](Seat, Seat to, const PeerMessage& message) {
+    return to == 3 && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
+  });
+  drop([](Seat from, Seat, const PeerMessage& message) { return from == 0 && is<Standing>(message); });
+  stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
+    if (from.lease().terms.seat == 1 && is<Commit>(message)) replica(1).runtime().stall_log(1s);
+  };
+  order_a_block();
+  stage().on_send = nullptr;
+  ASSERT_EQ(report(1).executed, checkpoint);
+  ASSERT_EQ(report(3).executed + 1, checkpoint);
+
+  silence(0);
+  restart({1});
+  heal();
+  EXPECT_TRUE(settles());
+  EXPECT_GT(report(2).executed, checkpoint);
+}
+
+}  // namespace
+}  // namespace keelhold::sim
