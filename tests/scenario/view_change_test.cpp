@@ -1,3 +1,5 @@
+#include "ordering/view_change.hpp"
+#include "protocol/limits.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/mutation.hpp"
 
@@ -106,6 +108,84 @@ TEST_F(ViewChanges, ALeaderThatEquivocatesIsProvedFaultyAndRebuilt) {
   EXPECT_TRUE(settles());
   EXPECT_TRUE(eventually([&] { return seated(0) == Incarnation{2}; }));
   EXPECT_EQ(report(1).evidence.size(), 1U);
+}
+
+// With the lowest height proposed last, a whole pipeline is decided at once. To a follower that looks as if
+// the leader were waiting for execution.
+TEST_F(ViewChanges, ALeaderThatFillsThePipelineBackwardsWithNothingIsReplaced) {
+  begin();
+  pay();
+  const Proposal stale = next_from<Proposal>(0).value();
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+  Process& leader = take_over(0);
+  leader.hooks.send_to_peer = [](PeerId, const PeerMessage&) {};
+  const auto propose = [&](Height height) {
+    Proposal proposal = stale;
+    proposal.block.height = height;
+    PeerMessage message = OrderingMessage(std::move(proposal));
+    sign_again(message, stage().cluster(), leader.identity());
+    leader.node().send(leader.node().peers(), message);
+  };
+  const auto executed = [&] {
+    return std::min({report(1).executed, report(2).executed, report(3).executed});
+  };
+  const auto fill_backwards = [&] {
+    const Height last = executed();
+    for (u64 ahead = 2; ahead <= limits::pipeline_depth; ++ahead) propose(last + ahead);
+    stage().run_for(3ms);
+    propose(last + 1);
+    return eventually([&] { return executed() >= last + limits::pipeline_depth; }, 100ms);
+  };
+  stage().run_for(10ms);
+  ASSERT_TRUE(fill_backwards());
+
+  pay();
+  const Time deadline = stage().now() + 2s;
+  while (stage().now() < deadline && !stage().failure() && !member().is_answered(never)) fill_backwards();
+  EXPECT_TRUE(member().is_answered(never));
+  EXPECT_GT(report(1).view, View{});
+  EXPECT_TRUE(report(1).evidence.empty()) << "it must be replaced for its delay alone";
+  EXPECT_TRUE(settles());
+}
+
+// The new leader must pass on the faulty seats' view changes, and every follower must check each lock in
+// them.
+TEST_F(ViewChanges, ALeaderIsNotMutedForTheLocksThatOthersPutInItsNewView) {
+  constexpr Seat seats = 19;
+  begin(seats);
+  const Cluster& cluster = stage().cluster();
+  // Stands for a real lock, so old that no replica remembers having checked it.
+  auto old_lock = [&, time = Time{}]() mutable {
+    Lock lock{View{}, Block{.epoch = report(1).epoch, .time = time += 1us}};
+    const Digest subject = digest_of(ballot_of(lock.view, lock.block));
+    for (Seat seat = 0; seat < cluster.quorum(); ++seat)
+      lock.prepares.push_back(replica(seat).identity().endorse(cluster, subject));
+    return lock;
+  };
+  drop([](Seat, Seat, const PeerMessage& message) { return is_of_view_zero<Commit>(message); });
+  drop([&](Seat from, Seat, const PeerMessage& message) {
+    return from >= cluster.quorum() && is<SignedViewChange>(message);
+  });
+  // They vote no more, so the block that is carried over needs the new leader's own vote.
+  for (Seat seat = 2; seat < 2 + cluster.f(); ++seat) {
+    Process& faulty = take_over(seat);
+    std::vector<Lock> locks(limits::pipeline_depth);
+    std::ranges::generate(locks, std::ref(old_lock));
+    faulty.hooks.send_to_peer = [&, locks](PeerId peer, PeerMessage message) {
+      if (is<Prepare>(message) || is<Commit>(message)) return;
+      if (const auto* real = as<SignedViewChange>(message)) {
+        message = OrderingMessage(
+            SignedViewChange{{real->change.epoch, real->change.view, locks}, real->endorsement});
+        sign_again(message, cluster, faulty.identity());
+      }
+      faulty.node().send_to(peer, message);
+    };
+  }
+  pay();
+  const NewView stuffed = next_from<NewView>(1).value();
+  ASSERT_EQ(stuffed.changes[2].change.locks.size(), limits::pipeline_depth);
+  EXPECT_TRUE(settles());
+  EXPECT_EQ(report(0).view, View{1});
 }
 
 TEST_F(ViewChanges, ALeaderThatCrashesBetweenVoteAndSendProposesNoRival) {
