@@ -182,8 +182,9 @@ void Attacker::resubmit(Process& process) {
   auto& memory = stage_.random().percent(50) ? handovers_ : requests_;
   if (memory.items.empty()) return;
   const Request request = stage_.random().pick(memory.items);
-  if (!is_authentic(stage_.cluster(), request)) return;  // another captured replica mutated it
   const auto* handover = std::get_if<HandoverRequest>(&request);
+  // Another captured replica may have mutated it. Forgeries go in too, unless there is no warden to pose as.
+  if (handover != nullptr && handover->order.seat >= stage_.cluster().seats()) return;
   const PublicKey key = handover != nullptr ? stage_.cluster().genesis().seats[handover->order.seat].warden
                                             : std::get<GatewayRequest>(request).order.key;
   const CallerId caller = ++last_caller_;

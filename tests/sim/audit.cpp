@@ -66,18 +66,22 @@ bool holds_history(const Cluster& cluster, const SeatMachines& seat, std::span<c
 void SegmentWatch::check() {
   constexpr Duration beat = 250ms;
   world_.stage.scheduler.after(beat, [this] { check(); });
+  const Time last_check = world_.stage.now() - beat;
   std::vector<std::size_t> seats_with(safe_.size());
   for (const auto& seat : world_.seats) {
+    Time& last_faulty = last_faulty_[seat->seat()];
+    if (world_.is_harmed_since(seat->seat(), last_check)) last_faulty = world_.stage.now();
     const std::vector<SeatMachines::Room> rooms = seat->rooms();
     for (std::size_t number = 0; number < seats_with.size(); ++number) {
       const auto has_it = [&](const SeatMachines::Room& room) {
-        return room.host->role() == Role::vault && room.disk().files.peek_synced(safe_[number]) != nullptr;
+        return room.host->role() == Role::vault &&
+               room.disk().files.peek_synced(safe_[number].file) != nullptr;
       };
-      if (world_.was_ever_faulty(seat->seat()) || std::ranges::any_of(rooms, has_it)) ++seats_with[number];
+      if (last_faulty >= safe_[number].since || std::ranges::any_of(rooms, has_it)) ++seats_with[number];
     }
     if (!seat->is_voting()) continue;
     const SegmentNumber safe_below = seat->incumbent()->process()->replica()->report().archive.safe_below;
-    while (safe_.size() < safe_below) safe_.push_back(segment_name(safe_.size()));
+    while (safe_.size() < safe_below) safe_.push_back({segment_name(safe_.size()), last_check});
   }
   for (std::size_t number = 0; number < seats_with.size(); ++number) {
     if (seats_with[number] >= world_.stage.cluster().quorum()) continue;

@@ -12,16 +12,22 @@ Expected<std::vector<JournalEntry>> read_journal(Stage& stage, Duration limit);
 bool holds_history(const Cluster& cluster, const SeatMachines& seat, std::span<const JournalEntry> journal);
 
 // Fails the run if a segment that a replica has ever called safe is on fewer than 2f + 1 seats' vault disks.
-// A seat that was ever faulty is excused.
+// A seat is excused only if it has been faulty since that segment became safe.
 class SegmentWatch {
  public:
-  explicit SegmentWatch(World& world) : world_(world) { check(); }
+  explicit SegmentWatch(World& world) : world_(world), last_faulty_(world.seats.size()) { check(); }
 
  private:
+  struct Safe {
+    std::string file;
+    Time since;  // the last check at which it was not
+  };
+
   void check();
 
   World& world_;
-  std::vector<std::string> safe_;  // their files' names
+  std::vector<Safe> safe_;
+  std::vector<Time> last_faulty_;  // by seat
 };
 
 }  // namespace keelhold::sim

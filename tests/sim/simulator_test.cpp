@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
 
+#include "sim/audit.hpp"
 #include "sim/record.hpp"
 #include "sim/run.hpp"
+#include "warden/schedule.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -16,6 +18,27 @@ TEST(Simulator, ASeedGivesTheSameTraceTwice) {
     traces.insert(first.trace);
   }
   EXPECT_EQ(traces.size(), 8U);
+}
+
+TEST(Simulator, ALostSegmentIsNoticedThoughEverySeatWasOnceFaulty) {
+  Plan plan{.wardens = {.period = 16min, .origin = start_of_time}};
+  plan.shape.max_lease = Schedule(plan.wardens, plan.shape.seats).lease();
+  World world(1, plan, Verbosity::quiet);
+  const SegmentWatch watch(world);
+  for (const auto& seat : world.seats) {
+    ASSERT_TRUE(world.admit_fault(seat->seat(), world.stage.now()));
+    world.stage.run_for(1s);
+  }
+  world.members[0]->pay(std::vector(100, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  world.stage.run_for(3s);
+  ASSERT_EQ(world.stage.failure(), std::nullopt);
+
+  for (const Seat seat : {Seat{0}, Seat{1}}) {
+    world.seats[seat]->cut_power();
+    for (const SeatMachines::Room& room : world.seats[seat]->rooms()) room.disk().files.wipe();
+  }
+  world.stage.run_for(1s);
+  EXPECT_NE(world.stage.failure().value_or("").find("was called safe"), std::string::npos);
 }
 
 // Two payments from account 0, the second declined, and then a statement. Each test spoils one thing.

@@ -20,14 +20,9 @@ World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
 }
 
 bool World::is_faulty(Seat seat) {
-  const auto found = faulty_.find(seat);
-  if (found == faulty_.end()) return false;
-  const auto is_spoiled = [](const SeatMachines::Room& room) { return room.disk().spoiled; };
-  if (stage.now() <= found->second || std::ranges::any_of(seats[seat]->rooms(), is_spoiled) ||
-      !seats[seat]->is_voting()) {
-    return true;
-  }
-  faulty_.erase(found);
+  if (!faulty_.contains(seat)) return false;
+  if (is_harmed_since(seat, stage.now()) || !seats[seat]->is_voting()) return true;
+  faulty_.erase(seat);
   stage.count("faulty seats made whole");
   return false;
 }
@@ -36,9 +31,16 @@ bool World::admit_fault(Seat seat, Time until) {
   std::size_t others = 0;
   for (Seat other = 0; other < seats.size(); ++other) others += other != seat && is_faulty(other) ? 1 : 0;
   if (others >= stage.cluster().f()) return false;
-  ever_faulty_.insert(seat);
-  faulty_[seat] = std::max(faulty_[seat], until);
+  faulty_.insert(seat);
+  faulty_until_[seat] = std::max(faulty_until_[seat], until);
   return true;
+}
+
+bool World::is_harmed_since(Seat seat, Time moment) const {
+  const auto until = faulty_until_.find(seat);
+  if (until == faulty_until_.end()) return false;
+  const auto is_spoiled = [](const SeatMachines::Room& room) { return room.disk().spoiled; };
+  return moment <= until->second || std::ranges::any_of(seats[seat]->rooms(), is_spoiled);
 }
 
 Seat World::leader() const {

@@ -24,15 +24,16 @@ class World {
   // Counts the seat as faulty until `until` at least. False if that would make more than f.
   bool admit_fault(Seat seat, Time until);
 
-  bool was_ever_faulty(Seat seat) const { return ever_faulty_.contains(seat); }
+  // A disk of the seat is spoiled now, or a fault of its lasted until `moment` at least.
+  bool is_harmed_since(Seat seat, Time moment) const;
 
   // The leader, as the most advanced voting replica has it.
   Seat leader() const;
   std::string describe_seats() const;
 
  private:
-  std::map<Seat, Time> faulty_;
-  std::set<Seat> ever_faulty_;
+  std::set<Seat> faulty_;
+  std::map<Seat, Time> faulty_until_;  // at least; kept once the seat is whole again
 };
 
 }  // namespace keelhold::sim
