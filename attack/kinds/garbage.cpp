@@ -11,6 +11,14 @@ constexpr u64 one_message_in = 4;
 constexpr Duration call_period = 100ms;
 constexpr std::array<u64, 6> edge_values{0, 1, 0xff, 0xffff'ffff, u64{1} << 63, ~u64{0}};
 
+// It still names a request that its gateway awaits, so the gateway must examine it, and find it false.
+bool garbles_result(const FromDoor& message, const FromDoor& mutant) {
+  const auto* truth = std::get_if<Answer>(&message);
+  const auto* garbled = std::get_if<Answer>(&mutant);
+  return truth != nullptr && garbled != nullptr && garbled->result.request == truth->result.request &&
+         !is_included(*garbled);
+}
+
 class Garbage final : public Attack {
  public:
   using Attack::Attack;
@@ -34,6 +42,7 @@ class Garbage final : public Attack {
   void to_caller(CallerId to, FromDoor message) override {
     if (foothold_.one_in(one_message_in)) {
       if (auto mutant = decode<FromDoor>(mutated(encode(message)))) {
+        if (garbles_result(message, *mutant)) foothold_.count("garbled a result");
         foothold_.answer(to, std::move(*mutant));
         foothold_.count("sent a caller a mutant");
       }

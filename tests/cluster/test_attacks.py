@@ -40,7 +40,8 @@ KINDS = {
     "slow-door": Acts(("held an answer",)),
     "bad-state": Acts(("advertised false state", "advertised false history", "served false|trickled")),
     "flood": Acts(("repacked", "empty operations", "fetches", "view changes", "largest message", "connection")),
-    "garbage": Acts(("sent a peer a mutant", "sent a caller a mutant", "sent malformed bytes")),
+    "garbage": Acts(("sent a peer a mutant", "sent a caller a mutant", "garbled a result", "sent malformed bytes"),
+                    is_caught_by_gateways=True),
     "destroy": Acts(("rolled back a file", "overwrote a file", "erased a file")),
     "retired-keys": Acts(("signed a false result", "claimed false blocks"), is_caught_by_gateways=True),
 }
@@ -101,7 +102,7 @@ def test_f_hostile_seats_gain_nothing(new_cluster, kind, replicas, place):
         report = load.finish()
         cluster.verify()
 
-    assert (report["false_answers_caught"] > 0) == acts.is_caught_by_gateways or kind == "garbage"
+    assert (report["false_answers_caught"] > 0) == acts.is_caught_by_gateways
     assert not crashes(cluster, honest)
     accused = {proof["seat"] for proof in cluster.status()["evidence"]}
     assert accused <= set(hostile)

@@ -1,10 +1,14 @@
 """Killing and pausing processes under load may cost time, never a right answer."""
 
+import time
+
 import pytest
 
 from harness import PATIENCE_S, paused, wait_until
+from harness.load import reference_of
 
 both_sizes = pytest.mark.parametrize("replicas", [4, 7])
+with_and_without_leader = pytest.mark.parametrize("with_leader", [False, True], ids=["followers", "with-leader"])
 
 
 @both_sizes
@@ -69,6 +73,8 @@ def test_follower_paused_for_long_catches_up(cluster, epochs):
         replica.resume()
         with paused(cluster.seat_processes(others[0])):
             cluster.wait_for_progress()
+    cluster.prove_that_it_votes(seat)
+    assert replica.alive(), "it was replaced instead of catching up"
     load.finish()
     cluster.verify()
 
@@ -97,41 +103,57 @@ def test_more_than_f_replicas_killed_come_back_unaided(cluster, count):
     cluster.verify()
 
 
+def more_than_f(cluster, with_leader):
+    return cluster.seat_processes(*([cluster.leader()] * with_leader + cluster.followers())[:cluster.f + 1])
+
+
 @both_sizes
-@pytest.mark.parametrize("with_leader", [False, True], ids=["followers", "with-leader"])
+@with_and_without_leader
 def test_more_than_f_stopped_answers_nothing_then_resumes(new_cluster, replicas, with_leader):
     cluster = new_cluster(replicas=replicas)
     load = cluster.start_load()
-    stopped = ([cluster.leader()] * with_leader + cluster.followers())[:cluster.f + 1]
     gateway = ["--gateway", cluster.shape.spare_gateway(0)]
-    with paused(cluster.seat_processes(*stopped)):
-        assert "position" not in cluster.transfer(0, 1, 1, *gateway, "--timeout", 5)
+    with paused(more_than_f(cluster, with_leader)):
+        began = time.monotonic()
+        said = cluster.transfer(0, 1, 1, *gateway, "--timeout", 5)
+        assert "position" not in said and "never will be" in said["error"]
         assert "position" not in cluster.json("balance", 0, *gateway, "--timeout", 5, check=False)
+        paused_s = time.monotonic() - began
     cluster.wait_for_progress()
-    # Of those ten seconds, the first may still see answers that were on their way.
-    assert load.finish(all_answered=False)["longest_gap_ms"] > 5000
+    # The first second may still see answers that were on their way.
+    assert load.finish(all_answered=False)["longest_gap_ms"] > (paused_s - 1) * 1000
     cluster.verify()
 
 
-def test_an_unknown_outcome_can_be_asked_about_later(cluster):
+@both_sizes
+@with_and_without_leader
+def test_an_unknown_outcome_can_be_asked_about_later(new_cluster, replicas, with_leader):
+    cluster = new_cluster(replicas=replicas)
     load = cluster.start_load()
-    with paused(cluster.seat_processes(0, 1)):
+    with paused(more_than_f(cluster, with_leader)):
         cluster.run("balance", 0, "--gateway", cluster.shape.spare_gateway(0), "--timeout", 1, check=False)
         load.finish(all_answered=False)
     unknown = [row for row in load.rows() if row.op == "transfer" and row.outcome == "unknown"]
-    assert unknown
-    # A record leaves out the reference, so an id that did settle answers with a conflict, and its position.
-    told = {(row.gateway, row.id): cluster.json("transfer", row.a, row.b, row.amount, "--gateway", row.gateway,
-                                                "--id", row.id, "--timeout", PATIENCE_S, check=False)
-            for row in unknown[:5] + unknown[-5:]}
+    assert len(unknown) >= 20
+
+    def ask_again(row, *flags):
+        return cluster.json("transfer", row.a, row.b, row.amount, "--gateway", row.gateway, "--id", row.id,
+                            "--timeout", PATIENCE_S, *flags, check=False)
+
+    same = {row: ask_again(row, "--reference", reference_of(row)) for row in unknown[:10:2] + unknown[-10::2]}
+    # Without its reference, an id that did settle answers with a conflict, and its position.
+    other = {row: ask_again(row) for row in unknown[1:10:2] + unknown[-9::2]}
     cluster.verify()
     entries = [line.split(",") for line in (cluster.home / "journal").read_text().splitlines()]
-    positions = {(int(gateway), int(id)): int(position) for position, gateway, id, *_ in entries}
-    for transfer, said in told.items():
+    verdicts = {(int(gateway), int(id)): (int(position), outcome) for position, gateway, id, *_, outcome in entries}
+    assert any((row.gateway, row.id) in verdicts for row in same), "some were in a lane when the cluster stopped"
+    for row, said in (same | other).items():
+        assert "position" in said
         if said["outcome"] == "void_id":
-            assert transfer not in positions
+            assert (row.gateway, row.id) not in verdicts
         else:
-            assert said["position"] == positions[transfer]
+            position, outcome = verdicts[row.gateway, row.id]
+            assert (said["position"], said["outcome"]) == (position, outcome if row in same else "id_conflict")
 
 
 @pytest.mark.soak

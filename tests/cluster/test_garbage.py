@@ -73,7 +73,7 @@ def test_idle_connections_to_every_port_stop_no_rebuild(cluster):
     load = cluster.start_load()
     with ExitStack() as held:
         for address in every_address(cluster) * IDLE_CONNECTIONS:
-            held.enter_context(socket.create_connection(address, PATIENCE_S)).send(b"\x16\x03")
+            held.enter_context(socket.create_connection(address, STRANGER_TIMEOUT_S)).send(b"\x16\x03")
         cluster.rebuild(0)
         cluster.prove_that_it_votes(0)
     load.finish()

@@ -3,10 +3,11 @@
 Segments of 64 entries make the load's deep statements and resends reach the vaults within seconds.
 """
 
-from contextlib import suppress
+import time
 from pathlib import Path
 
 from harness import Process, Row, wait_until
+from harness.disks import holds_nothing_from_before, is_empty
 
 SMALL_SEGMENTS = {"segment_bits": 6, "history": "200KB", "shard_size": "400KB"}
 
@@ -18,12 +19,6 @@ def shards(cluster, seat):
 def segment_file(cluster, seat, number):
     shard = next(one for one in shards(cluster, seat) if one["first_segment"] <= number < one["end_segment"])
     return Path(shard["data_dir"]) / f"segment-{number:010}"
-
-
-def written_at(file):
-    """Changes once the file is wiped, even if the next copy takes its place at once."""
-    with suppress(FileNotFoundError):
-        return file.stat().st_mtime_ns
 
 
 def wait_until_history_is_complete(cluster):
@@ -106,7 +101,8 @@ def test_a_copy_that_outlasts_its_lease_resumes(new_cluster):
     """Copying 200 KB at 5 KB/s takes two periods, so old and new copy are both killed and restarted."""
     cluster = new_cluster(rebuild_period="20s", copy_rate="5KB", **SMALL_SEGMENTS)
     first_copy = segment_file(cluster, 0, 0)
-    first_written_at = first_copy.stat().st_mtime_ns
+    assert first_copy.exists()
+    began = time.time()
     load = cluster.start_load()
     pids, alarms = {}, set()
 
@@ -116,7 +112,8 @@ def test_a_copy_that_outlasts_its_lease_resumes(new_cluster):
         for one in seat["shards"]:
             if one["shard"] == 0 and one["pid"]:
                 pids.setdefault(one["incarnation"], set()).add(one["pid"])
-        return written_at(first_copy) != first_written_at
+        # The next copy may take its place at once.
+        return is_empty(first_copy.parent) or holds_nothing_from_before(first_copy.parent, began)
 
     wait_until("the first copy is wiped", rebuilt)
     old, new = sorted(pids)[:2]
