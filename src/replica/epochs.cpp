@@ -103,6 +103,11 @@ bool Epochs::has_forgotten(const Ballot& own_vote) const {
   return own_vote.epoch > current_->terms().epoch;
 }
 
+bool Epochs::has_started(const NewView& new_view) const {
+  const Ordering* ordering = find(new_view.epoch);
+  return ordering != nullptr && ordering->views().view() == new_view.view && ordering->views().in_view();
+}
+
 u64 Epochs::view_changes() const {
   return earlier_view_changes_ + (current_ ? current_->views().view().value : 0);
 }

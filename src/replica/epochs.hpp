@@ -34,6 +34,8 @@ class Epochs {
   std::optional<SignedBallot> newest_vote_of(const Lease& lease) const;
   bool has_forgotten(const Ballot& own_vote) const;
 
+  // This replica is at work in that very view.
+  bool has_started(const NewView& new_view) const;
   u64 view_changes() const;
 
   Time poll();

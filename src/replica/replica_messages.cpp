@@ -11,6 +11,10 @@ constexpr u64 attestations_per_reply = 32;
 constexpr Duration longest_echo = 10s;
 constexpr Duration door_standing_lasts = 2ms;
 
+const NewView* new_view_in(const PeerMessage& message) {
+  return std::get_if<NewView>(std::get_if<OrderingMessage>(&message));
+}
+
 }  // namespace
 
 void Replica::on_peer_up(PeerId peer, const Lease& lease) {
@@ -38,12 +42,16 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
       CheckBudget::account_for(message, state_ && seat == epochs_.current().views().leader());
   if (!check_budget_.allows(seat, account, process_.now())) return;
   const u64 checks_before = verifier_.checks();
+  const auto* new_view = new_view_in(message);
+  const bool was_started = new_view != nullptr && epochs_.has_started(*new_view);
   std::visit(Overloaded{
                  [&](const Equivocation& proof) { on_equivocation(proof); },
                  [](const HistoryMessage& /*taken above*/) {},
                  [&](const auto& family) { on_message(from, *peer, family); },
              },
              message);
+  // Once a view, it is free. Faulty seats can fill it with old locks, which its sender must pass on.
+  if (new_view != nullptr && !was_started && epochs_.has_started(*new_view)) return;
   check_budget_.charge(seat, account, verifier_.checks() - checks_before, process_.now());
 }
 
