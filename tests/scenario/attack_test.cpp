@@ -164,7 +164,7 @@ TEST_F(Attacks, RetiredKeysOfEverySeatAnswerAGatewayThatSlept) {
       answer->result.operations[0].value += 1'000'000;
       forge(*answer, stage().cluster(), retired);
       // Nothing but the leases is wrong with it.
-      forgeries += Trust(stage().cluster()).believes(*answer, stolen_at) ? 1 : 0;
+      forgeries += Trust(stage().cluster()).verify(*answer, stolen_at) ? 1 : 0;
     }
     door.node().send(caller, std::move(message));
   };

@@ -39,10 +39,9 @@ void Courier::fetch_header(std::function<void(const AttestedHeader&)> done) {
   auto examine = [this, done = std::move(done)](const FromDoor& reply) {
     const auto* standing = std::get_if<DoorStanding>(&reply);
     if (standing == nullptr) return Query::Finding::lie;
-    if (!standing->attested || !trust_.believes(*standing->attested, runtime_.now())) {
-      return Query::Finding::not_here;
-    }
-    done(*standing->attested);
+    const auto verified = standing->attested ? trust_.verify(*standing->attested, runtime_.now()) : nullptr;
+    if (!verified) return Query::Finding::not_here;
+    done(*verified);
     return Query::Finding::answered;
   };
   ask({Probe{}, std::move(examine), [] { return true; }});
@@ -59,7 +58,7 @@ void Courier::on_door_message(DoorId door, FromDoor message) {
   if (!std::holds_alternative<Greeting>(message) && !doors_.is_greeted(door)) return;
   std::visit(Overloaded{
                  [&](const Greeting& greeting) { doors_.on_greeting(door, greeting); },
-                 [&](const Answer& answer) { on_answer(door, answer); },
+                 [&](Answer& answer) { on_answer(door, std::move(answer)); },
                  [&](const Refusal& refusal) { on_refusal(door, refusal); },
                  [&](const DoorStanding& standing) {
                    queries_.on_reply(door, standing.query, message);
@@ -72,12 +71,13 @@ void Courier::on_door_message(DoorId door, FromDoor message) {
   take_back_lost();
 }
 
-void Courier::on_answer(DoorId door, const Answer& answer) {
+void Courier::on_answer(DoorId door, Answer answer) {
   const auto found = errands_.find(answer.result.request);
   const bool is_sample = race_.is_sample(door, answer.result.request);
   if (found == errands_.end() && !is_sample) return;
   const std::size_t operations = is_sample ? 1 : found->second->operations;
-  if (answer.result.operations.size() != operations || !trust_.believes(answer, runtime_.now())) {
+  answer.attested = trust_.verify(answer, runtime_.now());
+  if (answer.result.operations.size() != operations || !answer.attested) {
     ++counts_.false_answers;
     return doors_.dismiss(door);
   }
@@ -126,7 +126,7 @@ void Courier::on_standing(DoorId door, const DoorStanding& standing) {
   doors_.on_standing(door, standing);
   if (!inquiry_ || inquiry_->probe == 0 || standing.query != inquiry_->probe) return;
   inquiry_->probe = 0;
-  if (!standing.attested || !trust_.believes(*standing.attested, runtime_.now())) return;
+  if (!standing.attested || !trust_.verify(*standing.attested, runtime_.now())) return;
   if (inquiry_->watch.on_standing(standing.attested->header.height, standing.wait)) {
     blame(*in_flight_.front().door);
   }

@@ -72,7 +72,7 @@ class Courier final : public DoorLogic {
     u64 probe = 0;
   };
 
-  void on_answer(DoorId door, const Answer& answer);
+  void on_answer(DoorId door, Answer answer);
   void on_refusal(DoorId door, const Refusal& refusal);
   void on_standing(DoorId door, const DoorStanding& standing);
   void finish(Errands::iterator errand, DoorId door, const Answer& answer);

@@ -2,31 +2,32 @@
 
 namespace keelhold {
 
-bool HeaderCache::attests(Verifier& verifier, const AttestedHeader& attested, Time now) {
+VerifiedHeader HeaderCache::verify(Verifier& verifier, const AttestedHeader& attested, Time now) {
   const Digest digest = digest_of(attested.header);
   Slot& slot = slots_[attested.header.height.value % slots_.size()];
   // Held while verifying: a block's answers reach all threads at once, and one check does for them all.
   const std::scoped_lock lock(slot.mutex);
-  if (slot.header == digest && now < slot.until) return true;
-  if (!verifier.attests(attested.endorsements, digest, verifier.cluster().weak_quorum(), now)) return false;
+  if (slot.header == digest && now < slot.until) return slot.verified;
+  if (!verifier.attests(attested.endorsements, digest, verifier.cluster().weak_quorum(), now)) return nullptr;
   slot.header = digest;
   slot.until = never;
   for (const Endorsement& endorsement : attested.endorsements) {
     slot.until = std::min(slot.until, endorsement.lease.terms.expires);
   }
-  return true;
+  slot.verified = std::make_shared<const AttestedHeader>(attested);
+  return slot.verified;
 }
 
 bool Trust::believes(const Lease& lease, Time now) {
   return lease.terms.role == Role::replica && is_live(cluster(), lease, now) && verifier_.is_genuine(lease);
 }
 
-bool Trust::believes(const AttestedHeader& attested, Time now) {
-  return cache_->attests(verifier_, attested, now);
+VerifiedHeader Trust::verify(const AttestedHeader& attested, Time now) {
+  return cache_->verify(verifier_, attested, now);
 }
 
-bool Trust::believes(const Answer& answer, Time now) {
-  return answer.attested && is_included(answer) && believes(*answer.attested, now);
+VerifiedHeader Trust::verify(const Answer& answer, Time now) {
+  return answer.attested && is_included(answer) ? verify(*answer.attested, now) : nullptr;
 }
 
 }  // namespace keelhold

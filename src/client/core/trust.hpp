@@ -7,17 +7,22 @@
 
 namespace keelhold {
 
+// Null if it is not to be believed.
+using VerifiedHeader = std::shared_ptr<const AttestedHeader>;
+
 // The last few headers that were found attested, each until the first of its endorsers' leases ends. Threads
 // may share one.
 class HeaderCache {
  public:
-  bool attests(Verifier& verifier, const AttestedHeader& attested, Time now);
+  // The same header, with the endorsements that were checked. On a hit, nobody looks at those of `attested`.
+  VerifiedHeader verify(Verifier& verifier, const AttestedHeader& attested, Time now);
 
  private:
   struct Slot {
     std::mutex mutex;
     Digest header{};
     Time until;
+    VerifiedHeader verified;
   };
 
   std::array<Slot, 64> slots_;
@@ -33,10 +38,11 @@ class Trust {
 
   // A replica's lease, genuine and live.
   bool believes(const Lease& lease, Time now);
-  // f + 1 seats endorse it under live leases.
-  bool believes(const AttestedHeader& attested, Time now);
-  // The result is in a header that can be believed. Whose result it is, is for the caller to check.
-  bool believes(const Answer& answer, Time now);
+  // The header, if f + 1 seats endorse it under live leases. Only what this returns may be handed on: the
+  // endorsements that came with a true header may still be forged.
+  VerifiedHeader verify(const AttestedHeader& attested, Time now);
+  // As above, if the result is in that header. Whose result it is, is for the caller to check.
+  VerifiedHeader verify(const Answer& answer, Time now);
 
  private:
   Verifier verifier_;

@@ -206,10 +206,33 @@ TEST_F(OneGateway, ADoorGetsNoRequestUnlessItsLeaseIsGenuineLiveAndForItsKey) {
   }
 }
 
+TEST_F(OneGateway, ForgedEndorsementsOfACachedHeaderNeverReachTheApplication) {
+  int forgeries = 0;
+  for (Manners& manners : service.manners) {
+    manners.tamper = [&](FromDoor& message) {
+      auto* answer = std::get_if<Answer>(&message);
+      if (answer == nullptr) return true;
+      // As when another gateway of this process has had a true answer from the same block.
+      EXPECT_TRUE(trust.verify(*answer, service.scheduler.now()));
+      AttestedHeader forged = *answer->attested;
+      forged.endorsements.front().signature[0] ^= 1;
+      answer->attested = std::make_shared<const AttestedHeader>(std::move(forged));
+      ++forgeries;
+      return true;
+    };
+  }
+  std::optional<std::optional<AttestedHeader>> reply;
+  const auto told =
+      await(gateway()->fresh_header(in(10s), [&](auto header) { reply.emplace(header); }), reply);
+  ASSERT_TRUE(told);
+  EXPECT_GT(forgeries, 0);
+  EXPECT_TRUE(Trust(service.cluster()).verify(*told, service.scheduler.now()));
+}
+
 TEST_F(OneGateway, ACachedHeaderIsNotBelievedOnceItsLeasesHaveEnded) {
   const AttestedHeader attested = service.keys.attest({});
-  EXPECT_TRUE(trust.believes(attested, start_of_time));
-  EXPECT_FALSE(trust.believes(attested, start_of_time + 20min));
+  EXPECT_TRUE(trust.verify(attested, start_of_time));
+  EXPECT_FALSE(trust.verify(attested, start_of_time + 20min));
 }
 
 }  // namespace
