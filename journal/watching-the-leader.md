@@ -19,6 +19,11 @@ needs about 200 ms to notice a slowdown, so any short hiccup still overruns the 
 With the grace, killing the leader at peak left a gap of 141 ms. In alternating runs without faults there was no leader change
 with or without it, and p99 was the same within noise, so it is kept on argument, not on measurement.
 
+## Passing over a silent seat
+With one seat silent on a machine whose disk was busy, every fourth false alarm handed the lead to that seat. Each such view
+took 50 to 140 ms to time out, and doubled the bound for the next. A view whose leader has sent nothing for four beats is now
+given up at once, and does not count as failed.
+
 ## A way to stop the watch for ever
 While execution lags a whole pipeline behind, no leader could do better, so the first version cleared its timers then. A review
 showed that a leader can bring this about for an instant at will: propose h+2 to h+8, then h+1. It could have censored

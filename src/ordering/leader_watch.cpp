@@ -42,7 +42,10 @@ void LeaderWatch::notice_view() {
   }
   const std::pair current(views_.view(), views_.in_view());
   if (current == view_seen_) return;
-  if (current.first != view_seen_.first) failed_views_ = std::min(failed_views_ + 1, most_doublings);
+  // A view whose leader is absent says nothing about whether the bound is too short.
+  if (current.first != view_seen_.first && !views_.is_leader_absent()) {
+    failed_views_ = std::min(failed_views_ + 1, most_doublings);
+  }
   view_seen_ = current;
   view_seen_at_ = context_.now();
   certified_.clear();
@@ -65,7 +68,7 @@ Time LeaderWatch::poll(bool expects_blocks) {
   if (paused_at_) resume(now - *std::exchange(paused_at_, std::nullopt));
 
   if (!views_.in_view()) {
-    allow(view_seen_at_, bound());
+    allow(view_seen_at_, views_.is_leader_absent() ? Duration{} : bound());
   } else if (agreement_.decided() >= agreement_.executed() + limits::pipeline_depth && expects_blocks) {
     paused_at_ = now;
   } else {

@@ -6,7 +6,7 @@
 namespace keelhold {
 
 Views::Views(const Context& context, Agreement& agreement)
-    : context_(context), agreement_(agreement), members_(context.cluster.seats()) {}
+    : context_(context), agreement_(agreement), members_(context.cluster.seats()), began_(context.now()) {}
 
 // The NewView was not logged. The leader sends it again, or else the view changes once more.
 void Views::restore(View view) {
@@ -15,6 +15,12 @@ void Views::restore(View view) {
   wish_ = std::max(wish_, view);
   in_view_ = false;
   agreement_.leave_for(view);
+}
+
+bool Views::is_leader_absent() const {
+  const Duration silence = 4 * beat + 2 * context_.gauge.delay();
+  return leader() != context_.seat() &&
+         std::max(members_[leader()].heard_at, began_) + silence < context_.now();
 }
 
 void Views::complain() {

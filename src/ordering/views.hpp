@@ -20,6 +20,8 @@ class Views {
   bool in_view() const { return in_view_; }
   Seat leader() const { return context_.terms.leader_of(view_); }
 
+  // Nothing has come from the leader for several beats.
+  bool is_leader_absent() const;
   void complain();
 
   void on_progress(Seat from, const Progress& progress);
@@ -57,6 +59,7 @@ class Views {
   std::optional<SignedViewChange> own_change_;
   std::optional<NewView> own_new_view_;
   std::vector<Member> members_;
+  Time began_;
   Time beat_at_;
 };
 

@@ -37,6 +37,18 @@ TEST_F(ViewChanges, SoIsTheNextOne) {
   EXPECT_EQ(report(3).leader, 2);
 }
 
+TEST_F(ViewChanges, ASeatThatHasLongBeenSilentIsNotWaitedFor) {
+  begin(7);
+  silence(1);
+  stage().run_for(1s);
+  silence(0);
+  pay();
+  ASSERT_TRUE(stage().run_until([&] { return report(3).view >= View{1}; }, 1s));
+  stage().run_for(10ms);  // less than the shortest bound
+  EXPECT_EQ(report(3).view, View{2});
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(ViewChanges, OneReplicaAloneCannotDeposeTheLeader) {
   begin();
   drop([](Seat from, Seat to, const PeerMessage& message) {
