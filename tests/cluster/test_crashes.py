@@ -121,7 +121,7 @@ def test_more_than_f_stopped_answers_nothing_then_resumes(new_cluster, replicas,
         paused_s = time.monotonic() - began
     cluster.wait_for_progress()
     # The first second may still see answers that were on their way.
-    assert load.finish(all_answered=False)["longest_gap_ms"] > (paused_s - 1) * 1000
+    assert load.finish(all_answered=False)["longest_gap_ms"] > max(5000, (paused_s - 1) * 1000)
     cluster.verify()
 
 
