@@ -166,7 +166,7 @@ Action up_command(CLI::App& command) {
   command.add_option("--history", options->history, "Real journal to preload, such as 2GB");
   command.add_option("--shard-size", options->shard_size, "Journal that one vault shard keeps (2GB)");
   command.add_option("--copy-rate", options->copy_rate,
-                     "Bytes a second that a vault shard copies (enough for the period); 0 is no limit");
+                     "Bytes a second that a vault shard copies (50MB, less with many shards); 0 is no limit");
   command.add_option("--segment-bits", options->segment_bits, "A segment has 2^this entries (16)")
       ->check(CLI::Range(4, 18));
   command.add_flag("--kill-first,!--successor-first", options->kill_first,

@@ -19,6 +19,9 @@ constexpr Duration min_handover_gap = 1s;
 constexpr u64 checkpoint_blocks = 4096;
 constexpr u64 checkpoint_operations = 300'000;
 constexpr u64 least_default_copy_rate = 50'000'000;
+// On one machine, all seats' copies share their cores and their disk with the replicas.
+constexpr u64 one_machine_copy_rate = 300'000'000;
+constexpr u64 least_one_machine_shard_rate = 5'000'000;
 constexpr u64 most_accounts = 1'000'000'000;
 constexpr u32 most_gateways = 1'000'000;
 constexpr u16 most_operators = 64;
@@ -34,13 +37,21 @@ Time whole_seconds_now() {
   return std::chrono::floor<std::chrono::seconds>(Clock().now());
 }
 
+u64 default_copy_rate(const ClusterPlan& plan, const WardenSettings& settings) {
+  if (plan.one_machine) {
+    const u64 shards = plan.seats.size() * (plan.history_bytes / std::max<u64>(plan.shard_bytes, 1) + 1);
+    return std::clamp(one_machine_copy_rate / std::max<u64>(shards, 1), least_one_machine_shard_rate,
+                      least_default_copy_rate);
+  }
+  const u64 seconds = std::max<Duration>(Schedule(settings, plan.seats.size()).slack() / 2, 1s) / 1s;
+  return std::max(plan.shard_bytes / seconds, least_default_copy_rate);
+}
+
 void apply_schedule(const ClusterPlan& plan, Time origin, WardenSettings& settings) {
   settings.period = plan.rebuild_period;
   settings.origin = origin;
   settings.kill_first = plan.kill_first;
-  const u64 seconds = std::max<Duration>(Schedule(settings, plan.seats.size()).slack() / 2, 1s) / 1s;
-  settings.copy_bytes_per_second =
-      plan.copy_bytes_per_second.value_or(std::max(plan.shard_bytes / seconds, least_default_copy_rate));
+  settings.copy_bytes_per_second = plan.copy_bytes_per_second.value_or(default_copy_rate(plan, settings));
 }
 
 Expected<> store_warden_config(WardenConfig config, const ClusterDirectory& directory) {

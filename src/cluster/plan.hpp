@@ -30,7 +30,8 @@ struct ClusterPlan {
 
   // These may change in a cluster's life.
   Duration rebuild_period = 16min;
-  std::optional<u64> copy_bytes_per_second;  // by default, enough to copy a shard in half the time there is
+  // By default, enough to copy a shard in half the time there is; on one machine, what transfers can spare.
+  std::optional<u64> copy_bytes_per_second;
   bool kill_first = false;
 };
 

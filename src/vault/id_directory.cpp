@@ -25,6 +25,13 @@ void IdDirectory::forget_below(SegmentNumber end) {
   groups_.erase(groups_.begin(), groups_.lower_bound(end / group_segments));
 }
 
+std::size_t IdDirectory::rows() const {
+  std::size_t total = 0;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [group, rows] : groups_) total += rows.size();
+  return total;
+}
+
 std::vector<SegmentNumber> IdDirectory::candidates(const VerdictOn& wanted) const {
   std::vector<std::pair<int, SegmentNumber>> by_distance;
   const std::scoped_lock lock(mutex_);

@@ -13,6 +13,7 @@ class IdDirectory {
  public:
   void add(SegmentNumber number, const std::vector<IdSpan>& spans);
   void forget_below(SegmentNumber end);
+  std::size_t rows() const;
 
   // The likeliest first.
   std::vector<SegmentNumber> candidates(const VerdictOn& wanted) const;

@@ -92,26 +92,38 @@ void sort_rows(std::vector<Row>& rows) {
   }
 }
 
-void derive_index(const SegmentLayout& layout, SegmentImage& image) {
+std::vector<Row> sorted_rows(ByteView entries) {
   std::vector<Row> rows;
-  rows.reserve(layout.entries);
-  for (u32 offset = 0; offset < layout.entries; ++offset) {
+  rows.reserve(entries.size() / entry_size);
+  for (u32 offset = 0; offset < entries.size() / entry_size; ++offset) {
     // What does not decode cannot have the agreed root, so any key will do for it.
-    const JournalEntry entry = entry_at(*image.entries, offset).value_or(JournalEntry{});
+    const JournalEntry entry = entry_at(entries, offset).value_or(JournalEntry{});
     const TransferId last_id = entry.kind == EntryKind::void_ids ? entry.id + entry.amount - 1 : entry.id;
     rows.push_back({key_of(entry), last_id, offset});
   }
   sort_rows(rows);
+  return rows;
+}
 
+std::vector<IdSpan> spans_of(const std::vector<Row>& rows) {
+  std::vector<IdSpan> spans;
+  for (const Row& row : rows) {
+    if (row.key.gateway == no_gateway) break;
+    if (spans.empty() || spans.back().gateway != row.key.gateway) {
+      spans.push_back({row.key.gateway, row.key.id, row.last_id});
+    }
+    spans.back().highest = std::max(spans.back().highest, row.last_id);
+  }
+  return spans;
+}
+
+void derive_index(const SegmentLayout& layout, SegmentImage& image) {
+  const std::vector<Row> rows = sorted_rows(*image.entries);
+  image.spans = spans_of(rows);
   for (const Row& row : rows) {
     for (u64 byte = 0; byte < layout.offset_bytes; ++byte) {
       image.derived.push_back(static_cast<u8>(row.offset >> (8 * byte)));
     }
-    if (row.key.gateway == no_gateway) continue;
-    if (image.spans.empty() || image.spans.back().gateway != row.key.gateway) {
-      image.spans.push_back({row.key.gateway, row.key.id, row.last_id});
-    }
-    image.spans.back().highest = std::max(image.spans.back().highest, row.last_id);
   }
   for (u64 rank = 0; rank < rows.size(); rank += fence_gap) append_encoded(image.derived, rows[rank].key);
   KEELHOLD_ASSERT(layout.entry_bytes() + image.derived.size() == layout.file_bytes);
@@ -161,6 +173,10 @@ SegmentImage derive_segment(const SegmentLayout& layout, const SealedSegment& se
   }
   derive_index(layout, image);
   return image;
+}
+
+std::vector<IdSpan> id_spans_of(ByteView entries) {
+  return spans_of(sorted_rows(entries));
 }
 
 Expected<> write_segment(Files& files, SegmentNumber number, const SegmentImage& image) {

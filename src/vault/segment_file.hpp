@@ -59,6 +59,9 @@ SegmentImage derive_segment(const SegmentLayout& layout, SharedBytes entries);
 // Hashes nothing if the segment comes with its tree.
 SegmentImage derive_segment(const SegmentLayout& layout, const SealedSegment& segment);
 
+// What derive_segment() would find, for a small part of its cost.
+std::vector<IdSpan> id_spans_of(ByteView entries);
+
 // After a power cut the file is whole, or as it was before.
 Expected<> write_segment(Files& files, SegmentNumber number, const SegmentImage& image);
 

@@ -11,6 +11,10 @@ SegmentStore::SegmentStore(const Cluster& cluster, Runtime& runtime, Files& file
       scrub_pace_(settings.scrub_bytes_per_second),
       next_scrub_pass_(runtime.now() + shortest_scrub_pass) {
   if (const auto read = read_directory(files); !read) runtime_.halt(read.error());
+  std::ranges::sort(unskimmed_);
+  if (settings.check_within < 1s) return;
+  const u64 needed = stored_.size() * layout().file_bytes / static_cast<u64>(settings.check_within / 1s);
+  check_pace_ = Pace(std::max(needed, least_check_bytes_per_second));
 }
 
 Expected<> SegmentStore::read_directory(Files& files) {
@@ -25,6 +29,7 @@ Expected<> SegmentStore::read_directory(Files& files) {
     if (!number || !settings_.range.contains(*number)) continue;
     stored_.insert(*number);
     unchecked_.insert(*number);
+    unskimmed_.push_back(*number);
   }
   // The last process may have died between a rename and its sync.
   return stored_.size() == 0 ? Expected<>{} : files.sync_names();
@@ -128,7 +133,7 @@ void SegmentStore::suspect(SegmentNumber number) {
 
 void SegmentStore::look_up(const Sought& sought, std::function<void(Shelf::Findings)> done) {
   runtime_.run(
-      Queue::bulk_read, [shelf = shelf_, sought] { return shelf->look_up(sought); },
+      settings_.look_up_queue, [shelf = shelf_, sought] { return shelf->look_up(sought); },
       [this, done = std::move(done)](Shelf::Findings findings) {
         const auto wrong = std::ranges::find_if(findings.found, [&](const Finding& finding) {
           const auto root = root_of_(finding.proven.position / layout().entries);
@@ -151,15 +156,35 @@ void SegmentStore::read_slice(SegmentNumber number, u32 index, std::function<voi
       });
 }
 
+// Newest first, since most resends are recent.
+void SegmentStore::skim() {
+  for (; skims_ < settings_.hashing_jobs && !unskimmed_.empty(); unskimmed_.pop_back()) {
+    ++skims_;
+    has_skimmed_ = true;
+    runtime_.submit(
+        Queue::bulk_read, [shelf = shelf_, number = unskimmed_.back()] { shelf->skim(number); },
+        [this] { --skims_; });
+  }
+}
+
 void SegmentStore::poll(SegmentNumber scrub_from) {
-  while (file_checks_ < settings_.hashing_jobs) {
+  skim();
+  if (skims_ > 0) return;
+  const Time now = runtime_.now();
+  while (file_checks_ < settings_.hashing_jobs && check_pace_.allows(now)) {
     const auto number = unchecked_.next_present(0);
     const auto root = number ? root_of_(*number) : std::nullopt;
     if (!root) break;
     unchecked_.erase(*number);
+    check_pace_.spend(now, layout().file_bytes);
     check_file(*number, *root);
   }
-  if (file_checks_ == 0) scrub(scrub_from);
+  if (file_checks_ > 0) return;
+  if (has_skimmed_ && unchecked_.size() == 0) {
+    has_skimmed_ = false;
+    runtime_.submit(Queue::bulk_read, [shelf = shelf_] { shelf->forget_skimmed(); }, [] {});
+  }
+  if (check_pace_.allows(now)) scrub(scrub_from);
 }
 
 void SegmentStore::scrub(SegmentNumber from) {

@@ -21,6 +21,9 @@ class SegmentStore {
     SegmentRange range;  // other files are left alone
     std::size_t hashing_jobs = 0;
     u64 scrub_bytes_per_second = 0;
+    // The files found at the start are checked gently, but within about this time. Zero is no hurry.
+    Duration check_within{};
+    Queue look_up_queue = Queue::bulk_read;
   };
 
   SegmentStore(const Cluster& cluster, Runtime& runtime, Files& files, const Settings& settings,
@@ -47,15 +50,18 @@ class SegmentStore {
   // Unchecked. Its entries are empty if they cannot be read.
   void read_slice(SegmentNumber number, u32 index, std::function<void(Slice)> done);
 
-  // Checks what awaits a check, and otherwise scrubs the held segments from `scrub_from` on.
+  // Skims what the start found, then checks what awaits a check, and otherwise scrubs the held segments from
+  // `scrub_from` on. To be called at least every 100 ms.
   void poll(SegmentNumber scrub_from);
 
  private:
   static constexpr Duration shortest_scrub_pass = 5s;
+  static constexpr u64 least_check_bytes_per_second = 200 * mib;
 
   using Check = std::function<Shelf::Checked()>;
 
   Expected<> read_directory(Files& files);
+  void skim();
   void check_file(SegmentNumber number, const Digest& root);
   void check_then_write(SegmentNumber number, Check check, std::function<void(bool good)> done);
   void start_hashing();
@@ -79,6 +85,11 @@ class SegmentStore {
   std::size_t hashing_ = 0;
   std::size_t file_checks_ = 0;
 
+  std::vector<SegmentNumber> unskimmed_;  // the newest last
+  std::size_t skims_ = 0;
+  bool has_skimmed_ = false;  // and not forgotten it
+
+  Pace check_pace_{least_check_bytes_per_second};
   Pace scrub_pace_;
   std::optional<SegmentNumber> scrub_next_;
   Time next_scrub_pass_;

@@ -49,6 +49,18 @@ Expected<> Shelf::write_staged(SegmentNumber number) {
   return {};
 }
 
+void Shelf::skim(SegmentNumber number) {
+  if (skimmed_.rows() >= most_skimmed_rows) return;
+  const auto file = files_.open(segment_name(number));
+  if (!file) return;
+  if (const auto entries = (*file)->read(0, layout_.entry_bytes()))
+    skimmed_.add(number, id_spans_of(*entries));
+}
+
+void Shelf::forget_skimmed() {
+  skimmed_.forget_below(~SegmentNumber{0});
+}
+
 Shelf::Checked Shelf::check(SegmentNumber number, const Digest& root) {
   const auto file = files_.open(segment_name(number));
   if (!file) return {};
@@ -128,8 +140,14 @@ Shelf::Findings Shelf::seek(const ChainFrom& chain) {
 
 Shelf::Findings Shelf::seek(const VerdictOn& wanted) {
   for (const SegmentNumber number : newest_staged()) staged_image(number);
+  // In this order, so that a file which moves from the one directory to the other meanwhile is not missed.
+  const std::vector<SegmentNumber> unchecked = skimmed_.candidates(wanted);
+  std::vector<SegmentNumber> candidates = directory_.candidates(wanted);
+  for (const SegmentNumber number : unchecked) {
+    if (std::ranges::count(candidates, number) == 0) candidates.push_back(number);
+  }
   Findings findings;
-  for (const SegmentNumber number : directory_.candidates(wanted)) {
+  for (const SegmentNumber number : candidates) {
     ++findings.effort;
     const auto offset =
         open(number).and_then([&](const SegmentReader& reader) { return reader.find(wanted); });

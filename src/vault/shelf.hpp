@@ -34,6 +34,10 @@ class Shelf {
   void stage(SealedSegment segment);
   Expected<> write_staged(SegmentNumber number);
 
+  // Lets look_up() find the ids of a file that has not been checked, until forget_skimmed().
+  void skim(SegmentNumber number);
+  void forget_skimmed();
+
   // Compares the whole file with what the root implies, and syncs it.
   Checked check(SegmentNumber number, const Digest& root);
   Checked check(SegmentNumber number, const Digest& root, const std::vector<SharedBytes>& slices);
@@ -46,6 +50,8 @@ class Shelf {
  private:
   // A search waits for no more of the staged segments than this, however far the disk has fallen behind.
   static constexpr std::size_t staged_searched = 4;
+  // An unchecked file may name any number of gateways.
+  static constexpr std::size_t most_skimmed_rows = 2'000'000;
 
   struct Staged {
     SealedSegment segment;
@@ -64,6 +70,7 @@ class Shelf {
   SegmentLayout layout_;
   Files& files_;
   IdDirectory directory_;
+  IdDirectory skimmed_;  // apart, so that a false file leaves no trace
   std::mutex staged_mutex_;
   std::map<SegmentNumber, std::shared_ptr<Staged>> staged_;
 };

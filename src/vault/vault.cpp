@@ -9,9 +9,20 @@ constexpr Duration tick = 100ms;
 constexpr std::size_t hashing_jobs = 3;
 constexpr std::size_t parallel_downloads = 8;
 constexpr u64 scrub_bytes_per_second = 16 * mib;
+// A shard counts only once it has checked its disk, so that must leave most of its lease.
+constexpr int checks_per_lease = 4;
 constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 512 * mib, .look_ups_per_second = 20'000};
 // So many may have been sealed while a shard that was up to date restarted.
 constexpr SegmentNumber missed_in_a_restart = 2;
+
+// A gateway waits for each look-up and there are no votes here to delay, so it does not queue with hashing.
+SegmentStore::Settings store_settings(const Grant& grant, Time now) {
+  return {.range = grant.range,
+          .hashing_jobs = hashing_jobs,
+          .scrub_bytes_per_second = scrub_bytes_per_second,
+          .check_within = (grant.lease.terms.expires - now) / checks_per_lease,
+          .look_up_queue = Queue::compute};
+}
 
 }  // namespace
 
@@ -20,7 +31,7 @@ Vault::Vault(const Cluster& cluster, const Grant& grant, Runtime& runtime, Files
       range_(grant.range),
       neighbours_(cluster),
       roots_(cluster, peers, neighbours_, range_),
-      store_(cluster, runtime, files, {range_, hashing_jobs, scrub_bytes_per_second},
+      store_(cluster, runtime, files, store_settings(grant, runtime.now()),
              [this](SegmentNumber number) { return roots_.root(number); }),
       fetcher_(cluster, grant.lease.terms.seat, runtime, peers, neighbours_, store_, parallel_downloads),
       server_(cluster, runtime, peers, neighbours_, store_, serving_rates),

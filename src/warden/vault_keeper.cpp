@@ -178,7 +178,13 @@ void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
     status.alarms.push_back({name, fmt::format("shard {}: {}", shard, detail)});
   };
   if (!runs) alarm("shard_down", pool_.trouble(newest));
-  if (wants_new_copy(copies) && !fresh_place(shard))
+  // After a slow copy the next is due at once, and waits only for the old one's bay to be emptied.
+  const bool frees_a_bay = std::ranges::any_of(state_.shards, [&](const ShardDisk& copy) {
+    return copy.shard == shard && copy.disk.is_ordered_to<Wipe>() &&
+           (pool_.condition(copy.disk) == Condition::changing ||
+            pool_.condition(copy.disk) == Condition::wiped);
+  });
+  if (wants_new_copy(copies) && !fresh_place(shard) && !frees_a_bay)
     alarm("no_free_host", "no other vault host has a free bay");
   // A shard that has been restarted is incomplete until it has checked its disk again.
   const Time since = copies.size() > 1 ? newest.created : newest.ordered;

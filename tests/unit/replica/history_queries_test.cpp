@@ -112,6 +112,16 @@ TEST_F(Queries, OldEntriesComeFromWhicheverShardHasThem) {
   expect_all_answers(0);
 }
 
+TEST_F(Queries, VaultsThatAllRestartAnswerBeforeTheyHaveCheckedAnything) {
+  settle(30 * segment_entries + 3);
+  // With one replica left, no vault learns the roots to check its files against.
+  for (Seat seat = 1; seat < seats; ++seat) replicas[seat].reset();
+  start_vaults();
+  scheduler.run_for(1s);
+  expect_all_answers(0);
+  for (const auto& one : vaults) EXPECT_EQ(one->vault.report().held_below, 0U);
+}
+
 TEST_F(Queries, ALyingVaultIsFoundOutAndAvoided) {
   settle(30 * segment_entries + 3);
   u64 lies = 0;

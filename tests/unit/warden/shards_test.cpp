@@ -53,6 +53,17 @@ TEST(Shards, ASlowCopyDelaysTheWipeWhileProcessesStillDieOnTime) {
   EXPECT_TRUE(rig.run_until([&] { return rig.disks_in_use(Role::vault) == 1; }, 3s));
 }
 
+TEST(Shards, ASlowCopyIsNotTakenForALackOfHosts) {
+  SeatRig rig;
+  rig.sealed = 5;
+  rig.run_for(2s);
+  rig.vaults_copy = false;
+  rig.run_for(60s);
+  rig.vaults_copy = true;
+  EXPECT_FALSE(rig.run_until([&] { return rig.has_alarm("no_free_host"); }, 5s));
+  EXPECT_GT(rig.warden->status().shard_rebuilds, 0U);
+}
+
 TEST(Shards, AnOldCopyThatIsAheadOfTheAttestedJournalIsKept) {
   SeatRig rig;
   rig.sealed = 2;
