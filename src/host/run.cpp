@@ -6,6 +6,7 @@
 #include "host/config.hpp"
 #include "host/disks.hpp"
 #include "host/sandbox.hpp"
+#include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 #include "io/link.hpp"
 #include "io/logic_loop.hpp"
@@ -44,6 +45,7 @@ class Host final : public Machine {
   }
 
   Time poll() {
+    if (const auto clock = check_not_set_back(loop_.now()); !clock) loop_.halt(clock.error());
     if (loop_.now() >= next_refresh_) refresh_approval();
     return agent_.poll();
   }

@@ -2,6 +2,8 @@
 
 #include <ctime>
 
+#include "protocol/limits.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -25,6 +27,13 @@ Time Clock::advance(Time wall, Duration since_boot) {
   while (latest < boot_time && !latest_boot_time_.compare_exchange_weak(latest, boot_time)) {
   }
   return Time{std::max(latest, boot_time) + since_boot};
+}
+
+Expected<> check_not_set_back(Time own) {
+  const Duration lead = own - Time{read_clock(CLOCK_REALTIME)};
+  // A clock that keeps within the skew never steps further than this.
+  if (lead <= 2 * limits::clock_skew) return {};
+  return failure("the system's clock was set back by {:.0f} s", in_seconds(lead));
 }
 
 }  // namespace keelhold

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/error.hpp"
 #include "base/time.hpp"
 
 namespace keelhold {
@@ -18,5 +19,9 @@ class Clock {
  private:
   std::atomic<Duration> latest_boot_time_{Duration::min()};
 };
+
+// Fails if the system's clock has been set back far behind `own`, which a Clock has just shown. A process
+// that has no lease to end it must then end by itself, or a clock that was ahead once would be so for ever.
+Expected<> check_not_set_back(Time own);
 
 }  // namespace keelhold

@@ -133,8 +133,7 @@ void Pool::start(Disk& disk, const std::string& variant) {
 
 bool Pool::restart(Disk& disk) {
   const auto approved = variants(disk.place.host);
-  // A warden may come back with its clock behind the time that it saved.
-  const Duration ran = std::chrono::abs(runtime_.now() - disk.ordered);
+  const Duration ran = runtime_.now() - disk.ordered;
   if (approved.empty() || ran < retry_delay(disk.quick_restarts)) return false;
   disk.quick_restarts = ran < stable_run ? disk.quick_restarts + 1 : 0;
   // An image that fails again and again may itself be what is wrong.

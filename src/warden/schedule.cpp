@@ -12,7 +12,7 @@ Duration Schedule::slack() const {
 }
 
 Duration Schedule::drain() const {
-  return std::clamp<Duration>(period_ / seats_ / 4, 500ms, 3s);
+  return std::clamp<Duration>(period_ / seats_ / 4, 500ms, longest_drain);
 }
 
 Time Schedule::replica_turn_after(Time time) const {

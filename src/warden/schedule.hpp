@@ -10,6 +10,7 @@ class Schedule {
   static constexpr Duration promise = 20min;
   static constexpr Duration longest_period = 19min;  // leaves a minute for the rebuild itself
   static constexpr Duration shortest_turn = 2s;
+  static constexpr Duration longest_drain = 3s;
 
   Schedule(const WardenSettings& settings, Seat seats);
 

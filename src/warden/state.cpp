@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "warden/schedule.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -23,6 +25,21 @@ const ReplicaDisk* WardenState::replica(Incarnation incarnation) const {
 
 ReplicaDisk* WardenState::replica(Incarnation incarnation) {
   return const_cast<ReplicaDisk*>(std::as_const(*this).replica(incarnation));
+}
+
+void WardenState::forget_future(Time now) {
+  const auto limit = [now](Time& time) { time = std::min(time, now); };
+  for_each_disk(*this, [&](Disk& disk) {
+    limit(disk.created);
+    limit(disk.ordered);
+  });
+  for (ReplicaDisk& one : replicas) limit(one.passed_at);
+  if (!rebuild) return;
+  limit(rebuild->since);
+  limit(rebuild->last_start);
+  if (rebuild->killed_first_at) limit(*rebuild->killed_first_at);
+  if (rebuild->drain_ends)
+    rebuild->drain_ends = std::min(*rebuild->drain_ends, now + Schedule::longest_drain);
 }
 
 Expected<> save_state(const WardenState& state, Files& files) {

@@ -86,6 +86,9 @@ struct WardenState {
   ReplicaDisk* replica(Incarnation incarnation);
   const ReplicaDisk* replica(Incarnation incarnation) const;
 
+  // Moves to `now` whatever is said to have happened later, by a clock that was ahead.
+  void forget_future(Time now);
+
   // Calls `visit` with every Disk.
   template <class Self, class Visit>
   static void for_each_disk(Self& state, Visit visit) {

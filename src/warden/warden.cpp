@@ -131,6 +131,7 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   KEELHOLD_TRY(files.sync_names());
   std::unique_ptr<Parts> parts(
       new Parts{cluster, std::move(settings), key, runtime, files, links, std::move(*state)});
+  parts->state.forget_future(runtime.now());
   return std::unique_ptr<Warden>(new Warden(std::move(parts)));
 }
 

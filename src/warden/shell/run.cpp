@@ -1,5 +1,6 @@
 #include "warden/shell/run.hpp"
 
+#include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 #include "io/disk_files.hpp"
 #include "io/logic_loop.hpp"
@@ -35,6 +36,7 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
 
   loop.info("keeping seat {}", config->settings.seat);
   loop.run([&] {
+    if (const auto clock = check_not_set_back(loop.now()); !clock) loop.halt(clock.error());
     const Time wake = std::min((*warden)->poll(), network.poll());
     console.answer();
     return wake;

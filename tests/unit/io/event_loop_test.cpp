@@ -16,6 +16,11 @@ TEST(Clocks, FollowTheWallForwardsAndKeepGoingWhenItIsSetBack) {
   EXPECT_EQ(clock.advance(Time{2000s}, 14s), Time{2000s});
 }
 
+TEST(Clocks, OneThatIsFarAheadOfTheSystemsIsFoundOut) {
+  EXPECT_TRUE(check_not_set_back(Clock().now() + 3s));
+  EXPECT_FALSE(check_not_set_back(Clock().now() + 1h));
+}
+
 TEST(EventLoops, AnIdleLoopSleepsUntilTheTimeThatPollReturned) {
   EventLoop loop;
   const Time due = loop.now() + 100ms;

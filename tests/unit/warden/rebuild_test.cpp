@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "unit/warden/seat_rig.hpp"
+#include "warden/state.hpp"
 
 namespace keelhold {
 namespace {
@@ -269,6 +270,31 @@ TEST(Rebuild, TakesUpNewlyApprovedImagesWithinAPeriod) {
   for (const auto& host : rig.hosts) {
     for (const auto& [bay, process] : host->processes) EXPECT_TRUE(process.variant.starts_with("new"));
   }
+}
+
+TEST(Warden, DoesNotWaitForTimesThatItSavedWhileItsClockWasAhead) {
+  SeatRig rig;
+  rig.successors_get_ready = false;
+  ASSERT_TRUE(rig.run_until([&] { return rig.process_of(second) != nullptr; }, 10s));
+  rig.crash(second);
+  rig.run_for(200ms);
+  rig.kill_warden();
+  rig.run_for(1s);
+  rig.files.repair();
+  WardenState state = load_state(rig.settings, rig.files).value();
+  ASSERT_TRUE(state.rebuild && state.rebuild->failures == 1 && !state.rebuild->successor);
+  state.rebuild->last_start += 1h;
+  WardenState::for_each_disk(state, [](Disk& disk) {
+    disk.created += 1h;
+    disk.ordered += 1h;
+  });
+  ASSERT_TRUE(save_state(state, rig.files));
+
+  rig.successors_get_ready = true;
+  rig.start_warden();
+  EXPECT_TRUE(settles(rig, 5s));
+  rig.run_for(2 * rig.settings.period);
+  EXPECT_GE(rig.warden->status().shard_rebuilds, state.shard_rebuilds + 2);
 }
 
 TEST(Warden, WillNotRunOnADamagedOrMissingState) {
