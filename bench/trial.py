@@ -20,6 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "cluster"))
 
 from harness import KEELHOLD, Cluster, Process, Shape  # noqa: E402
+from harness.processes import families  # noqa: E402
 from harness.programs import CHECKER  # noqa: E402
 
 MARROWGATE = Shape(accounts=2_000_000, gateways=6000, institutions=40, opening_balance=1_000_000)
@@ -70,7 +71,7 @@ class Observer(threading.Thread):
 
     def run(self):
         while self.bench.poll() is None:
-            for process in self.cluster.processes() | {Process.of(self.bench.pid)} - {None}:
+            for process in self.cluster.processes() | families([self.bench.pid]):
                 self._measure(process)
             for seat in self.cluster.json("status", check=False).get("seats", []):
                 self._note(seat)

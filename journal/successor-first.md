@@ -16,6 +16,15 @@ with other work (load average 75 to 90), so compare the rows with each other onl
 
 Successor first includes 1.25 s of draining between the start and the first vote. Kill first drains before the start.
 
+**Again at peak,** 30,000 a second for 25 s on a quiet machine (commit f406b5b, one run each), with `attack silent` on seat 1:
+
+| Order | Another seat | Longest gap, ms | p99, ms | Start to first vote, s |
+|---|---|---|---|---|
+| Successor first | well | 74 | 105 | 2.2 |
+| Successor first | silent | 99 | 116 | 2.2 |
+| Kill first | well | 129 | 86 | 1.1 |
+| Kill first | silent | 1,417 | 2,163 | 1.6 |
+
 **What it shows.** With every other seat well, the order makes no difference that these runs can see. With one silent, killing
 first loses the quorum, and that is worse than a pause: the handover is itself a request that needs a quorum, so the successor
 can never be seated. Service came back only because the warden saw that too few seats served, and resumed the replica that it had

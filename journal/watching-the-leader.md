@@ -21,7 +21,8 @@ with or without it, and p99 was the same within noise, so it is kept on argument
 
 ## Passing over a silent seat
 With one seat silent on a machine whose disk was busy, every fourth false alarm handed the lead to that seat. Each such view
-took 50 to 140 ms to time out, and doubled the bound for the next. A view whose leader has sent nothing for four beats is now
+took 50 to 140 ms to time out, and doubled the bound for the next. Once, as the third view in a row, it took 750 ms and made a gap
+of a second. A view whose leader has sent nothing for four beats is now
 given up at once, and does not count as failed.
 
 ## A way to stop the watch for ever

@@ -1,0 +1,38 @@
+# Journal
+
+One file for each decision: the problem, what was tried, the numbers, and what we got wrong.
+
+## Ordering
+- [A view change that does not grow with the checkpoint interval](view-change-from-the-pipeline.md)
+- [When to give up on a leader](watching-the-leader.md)
+- [Who checks a gateway's signature](who-checks-a-signature.md)
+- [One log, and what a sync costs](log-writes.md)
+
+## The ledger and its gateways
+- [The live state is its own snapshot](ledger-pages.md)
+- [An unknown id is never dropped](an-unknown-id-is-never-dropped.md)
+- [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md)
+- [An audit that cannot be misled, and does not stop the cluster](auditing.md)
+
+## Rebuilds
+- [Start the successor first, or kill first?](successor-first.md)
+- [The warden decides, saves, and only then acts](warden-decides-saves-acts.md)
+- [Running exactly the approved bytes, and leaving nothing behind](sandbox.md)
+- [Three variants of one image](variants.md)
+
+## History
+- [What a segment's file stores besides its entries](segment-file.md)
+- [Finding an id among 35,000 segments](finding-old-verdicts.md)
+- [How a vault shard fills itself](copying-history.md)
+- [When all shards restart at once](when-all-shards-restart.md)
+
+## Processes
+- [Which thread does what](threads.md)
+- [Handshakes without certificates](handshakes.md)
+- [Checkpoints must not stall the vote log](background-writes.md)
+
+## Checking and measuring
+- [The baseline](baseline.md)
+- [The simulator, and what it found](simulator.md)
+- [Checking records from outside](checking-records.md)
+- [The attacks that won](attacks-that-won.md)
