@@ -52,7 +52,11 @@ Expected<Log::Votes> Log::read() {
   if (end == LogEnd::damaged) return failure("the log is damaged");
   if (end == LogEnd::torn) runtime_.info("the log's last write was torn; nobody was told of it");
   // After a kill, what was just read may still be only in the page cache.
-  KEELHOLD_TRY(handles_.back()->file->sync());
+  const Expected<> synced = handles_.back()->file->sync();
+  // No vote is known to be lost, so the next start may do better. Were the replica found unfit instead, a
+  // passing fault at more than f seats would leave nobody to commit their handovers.
+  if (!synced) runtime_.halt({"cannot sync the log: " + synced.error().message});
+  KEELHOLD_TRY(synced);
   return votes;
 }
 

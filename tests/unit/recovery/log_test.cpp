@@ -71,6 +71,13 @@ TEST_F(LogTest, DamageToAnySyncedVoteIsNotTakenForATornWrite) {
   }
 }
 
+TEST_F(LogTest, ASyncThatFailsAtTheStartHaltsBeforeTheVotesAreGivenUp) {
+  vote_and_sync(1);
+  files.fail_after(0, [] {});
+  EXPECT_FALSE(read_again());
+  EXPECT_TRUE(runtime.halted());
+}
+
 TEST_F(LogTest, AFailedWriteHaltsAndIsNeverReportedAsSynced) {
   vote_and_sync(1);
   files.fail_after(1);
