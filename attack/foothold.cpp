@@ -4,7 +4,7 @@ namespace keelhold::attack {
 
 SharedSummary Foothold::signed_summary(Summary summary) const {
   Endorsement endorsement = identity.endorse(cluster, digest_of(summary));
-  return std::make_shared<const SignedSummary>(SignedSummary{std::move(summary), std::move(endorsement)});
+  return std::make_shared<const SignedSummary>(SignedSummary{std::move(summary), endorsement});
 }
 
 Seat Foothold::seat_of(PeerId peer) const {

@@ -36,6 +36,7 @@ std::size_t divided_up(std::size_t total, std::size_t parts) {
                          handshaker, headers);
   }
   std::vector<std::thread> threads;
+  threads.reserve(drivers.size());
   for (Driver& driver : drivers)
     threads.push_back(start_thread("driver", Priority::normal, [&] { driver.run(); }));
   for (std::thread& thread : threads) thread.join();

@@ -15,7 +15,7 @@ Mob::Mob(LogicLoop& loop, const Cluster& cluster, std::vector<StolenGateway> gat
     : loop_(loop), cluster_(cluster), mischief_(mischief), wires_(loop, handshaker_, most_calls) {
   members_.reserve(gateways.size());
   for (StolenGateway& gateway : gateways) {
-    Member& member = members_.emplace_back(Member{std::move(gateway)});
+    Member& member = members_.emplace_back(Member{gateway});
     for (const SeatCharter& seat : cluster.genesis().seats) {
       for (const HostAddresses& host : seat.replica_hosts) member.lines.emplace_back().door = host.door;
     }

@@ -39,7 +39,7 @@ class Censor final : public Attack {
     const auto* own = as<SharedSummary>(message);
     if (own == nullptr) return Attack::to_peers(to, message);
     Summary summary = (*own)->summary;
-    for (Seat lane = 0; lane < summary.lanes.size(); ++lane) {
+    for (Seat lane = 0; lane < foothold_.cluster.seats(); ++lane) {
       if (!foothold_.is_victim(lane) || summary.lanes[lane].digests.empty()) continue;
       summary.lanes[lane].digests.clear();
       foothold_.count("denied having a batch");

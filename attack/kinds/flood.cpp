@@ -102,7 +102,7 @@ class Flood final : public Attack {
   void send_heavy_batch() {
     GatewayOrder order{.key = foothold_.identity.key.public_key()};
     order.operations.resize(limits::operations_per_request, ReadNextId{});
-    const GatewayRequest request{order, foothold_.sign(order)};
+    GatewayRequest request{order, foothold_.sign(order)};
     fill_batch("sent a batch of empty operations", [&] { return request; });
   }
 

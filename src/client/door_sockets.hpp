@@ -11,7 +11,7 @@ namespace keelhold {
 class DoorSockets final : public DoorLinks {
  public:
   DoorSockets(EventLoop& loop, Handshaker& handshaker, SigningKey key)
-      : loop_(loop), handshaker_(handshaker), key_(std::move(key)) {}
+      : loop_(loop), handshaker_(handshaker), key_(key) {}
 
   // Before the logic's first poll. `on_event` says that it needs another.
   void attach(DoorLogic& logic, std::function<void()> on_event = [] {});

@@ -108,7 +108,7 @@ void Agreement::record_prepare(PrepareVote vote) {
     if (known->ballot != vote.ballot) return context_.outlet.on_equivocation({*known, vote});
     if (known->endorsement.lease == vote.endorsement.lease) return;
   }
-  known = std::move(vote);
+  known = vote;
 }
 
 void Agreement::note_newest(const SignedBallot& vote) {
@@ -268,6 +268,7 @@ Height Agreement::accepted() const {
 
 std::vector<Lock> Agreement::locks() const {
   std::vector<Lock> locks;
+  locks.reserve(locks_.size());
   for (const auto& [height, lock] : locks_) locks.push_back(lock);
   return locks;
 }

@@ -88,17 +88,18 @@ std::vector<HashedBatch> Lanes::on_fetch(const FetchBatches& fetch) const {
 
 void Lanes::on_decided(const Block& block) {
   if (block.tips.size() != lanes_.size()) return;
-  for (Seat lane = 0; lane < lanes_.size(); ++lane) lanes_[lane].on_decided(block.tips[lane], context_.now());
+  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane)
+    lanes_[lane].on_decided(block.tips[lane], context_.now());
 }
 
 void Lanes::on_executed(const std::vector<Tip>& tips) {
-  for (Seat lane = 0; lane < lanes_.size(); ++lane) lanes_[lane].on_executed(tips[lane]);
+  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) lanes_[lane].on_executed(tips[lane]);
 }
 
 Time Lanes::fill_gaps() {
   const Time now = context_.now();
   Time wake = never;
-  for (Seat index = 0; index < lanes_.size(); ++index) {
+  for (Seat index = 0; index < context_.cluster.seats(); ++index) {
     Lane& lane = lanes_[index];
     u64 after = lane.executed().number;
     for (auto& [number, gap] : lane.gaps()) {
@@ -135,7 +136,7 @@ std::optional<Seat> Lanes::next_source(Seat lane, u64 number) {
 Time Lanes::vouch() {
   Time wake = never;
   shares_.advance_to(context_.now());
-  for (Seat lane = 0; lane < lanes_.size(); ++lane) {
+  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) {
     for (auto& [number, held] : lanes_[lane].held()) {
       if (held.logged == 0) {
         if (lane != context_.seat() && !held.decided && !shares_.has_room(lane)) {
@@ -161,7 +162,7 @@ Time Lanes::authenticate(Seat lane, u64 number, Lane::Held& held) {
   if (!held.untagged) held.untagged = find_untagged(*held.batch, context_.tag_keys);
   const Tip tip{number, held.digest};
   std::size_t have_it = 0;
-  for (Seat seat = 0; seat < lanes_.size(); ++seat) have_it += seat_lists(seat, lane, tip) ? 1 : 0;
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) have_it += seat_lists(seat, lane, tip) ? 1 : 0;
   if (held.untagged->empty() || have_it >= context_.cluster.weak_quorum()) {
     held.trust = std::make_shared<Lane::Trust>(Lane::Trust::authentic);
     return never;
@@ -241,7 +242,7 @@ Time Lanes::summarise() {
     return earliest;
   Summary summary{context_.terms.epoch, summary_serial_ + 1, now};
   std::vector<Tip> ends(lanes_.size());
-  for (Seat lane = 0; lane < lanes_.size(); ++lane) {
+  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) {
     const Holding& holding = summary.lanes.emplace_back(holding_of(lanes_[lane]));
     if (!holding.digests.empty())
       ends[lane] = {holding.first + holding.digests.size() - 1, holding.digests.back()};
@@ -253,7 +254,7 @@ Time Lanes::summarise() {
   last_summary_at_ = now;
   Endorsement endorsement = context_.endorse(digest_of(summary));
   const auto signed_summary =
-      std::make_shared<const SignedSummary>(SignedSummary{std::move(summary), std::move(endorsement)});
+      std::make_shared<const SignedSummary>(SignedSummary{std::move(summary), endorsement});
   summaries_.on_summary(context_.identity.lease, signed_summary);
   context_.broadcast(signed_summary);
   return now + beat;
@@ -273,7 +274,7 @@ void Lanes::resend_own() {
   const Seat own = context_.seat();
   const Time now = context_.now();
   const auto& held = lanes_[own].held();
-  for (Seat seat = 0; seat < lanes_.size(); ++seat) {
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
     const Summary* summary = summaries_.newest(seat);
     if (seat == own || summary == nullptr || summaries_.heard_at(seat) + 4 * beat < now) continue;
     const u64 lacks = summary->lanes[own].first + summary->lanes[own].digests.size();

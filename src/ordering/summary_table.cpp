@@ -22,7 +22,7 @@ const Summary* SummaryTable::newest(Seat seat) const {
 
 Summaries SummaryTable::all() const {
   Summaries summaries;
-  for (Seat seat = 0; seat < seats_.size(); ++seat) {
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
     if (newest(seat) != nullptr) summaries.push_back(seats_[seat].newest);
   }
   return summaries;

@@ -41,6 +41,7 @@ void Views::on_progress(Seat from, const Progress& progress) {
 
 View Views::nth_highest_wish(std::size_t rank) const {
   std::vector<View> wishes;
+  wishes.reserve(members_.size());
   for (const Member& member : members_) wishes.push_back(member.progress.wish);
   wishes[context_.seat()] = wish_;
   return nth_highest(std::move(wishes), rank);
@@ -67,7 +68,7 @@ void Views::send_view_change() {
     if (entry_logged_ != 0 && !context_.outlet.is_synced(entry_logged_)) return;
     ViewChange change{context_.terms.epoch, view_, agreement_.locks()};
     Endorsement endorsement = context_.endorse(digest_of(change));
-    own_change_ = SignedViewChange{std::move(change), std::move(endorsement)};
+    own_change_ = SignedViewChange{std::move(change), endorsement};
   }
   if (leader() == context_.seat()) {
     members_[leader()].change = own_change_;
@@ -115,6 +116,7 @@ void Views::start(const NewView& new_view) {
 
 Height Views::widely_decided() const {
   std::vector<Height> heights;
+  heights.reserve(members_.size());
   for (const Member& member : members_) heights.push_back(member.progress.decided);
   heights[context_.seat()] = agreement_.decided();
   return nth_highest(std::move(heights), context_.cluster.quorum());
@@ -144,7 +146,7 @@ void Views::resend() {
   self.progress.decided = agreement_.decided();
   self.heard_at = now;
   std::optional<Height> stuck_at;
-  for (Seat seat = 0; seat < members_.size(); ++seat) {
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
     Member& member = members_[seat];
     const Progress& progress = member.progress;
     if (member.heard_at + 4 * beat < now) continue;

@@ -36,6 +36,7 @@ bool Evidence::accuses(Seat seat, Incarnation incarnation) const {
 
 std::vector<Equivocation> Evidence::all() const {
   std::vector<Equivocation> proofs;
+  proofs.reserve(by_seat_.size());
   for (const auto& [seat, proof] : by_seat_) proofs.push_back(proof);
   return proofs;
 }

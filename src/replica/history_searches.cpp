@@ -172,6 +172,7 @@ void HistorySearches::on_reply(PeerId peer, const LookedUp& reply) {
       Queue::compute,
       [layout = store_.layout(), entries = reply.entries]() mutable {
         std::vector<Finding> findings;
+        findings.reserve(entries.size());
         for (ProvenEntry& proven : entries) findings.push_back(finding_of(layout, std::move(proven)));
         return findings;
       },

@@ -85,12 +85,13 @@ Time Intake::poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wan
 }
 
 void Intake::enter_window(const Item& item) {
-  if ((under_way_bytes_[*item.institution] += bytes_of(item)) >= window_bytes)
-    waiting_.hold(*item.institution);
+  under_way_bytes_[*item.institution] += bytes_of(item);
+  if (under_way_bytes_[*item.institution] >= window_bytes) waiting_.hold(*item.institution);
 }
 
 void Intake::leave_window(InstitutionId institution, std::size_t bytes) {
-  if ((under_way_bytes_[institution] -= bytes) < window_bytes) waiting_.release(institution);
+  under_way_bytes_[institution] -= bytes;
+  if (under_way_bytes_[institution] < window_bytes) waiting_.release(institution);
 }
 
 void Intake::drop(const Item& item) {

@@ -14,7 +14,7 @@ constexpr u64 serves_within_blocks = 256;
 
 Replica::Replica(const Cluster& cluster, Identity identity, bool first_start, Runtime& runtime, Files& files,
                  PeerLinks& peers, CallerLinks& callers)
-    : identity_(std::move(identity)),
+    : identity_(identity),
       verifier_(cluster),
       gauge_(cluster, identity_.seat()),
       tag_keys_(cluster, identity_, runtime),

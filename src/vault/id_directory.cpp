@@ -52,6 +52,7 @@ std::vector<SegmentNumber> IdDirectory::candidates(const VerdictOn& wanted) cons
   }
   std::ranges::sort(by_distance);
   std::vector<SegmentNumber> numbers;
+  numbers.reserve(by_distance.size());
   for (const auto& [distance, number] : by_distance) numbers.push_back(number);
   return numbers;
 }

@@ -23,6 +23,7 @@ const Neighbour* Neighbours::find(PeerId peer) const {
 
 std::vector<PeerId> Neighbours::ids() const {
   std::vector<PeerId> peers;
+  peers.reserve(all_.size());
   for (const auto& [peer, neighbour] : all_) peers.push_back(peer);
   return peers;
 }

@@ -40,7 +40,7 @@ TransferReply reply_to(const Transfer& asked, const TransferReply& last_word) {
 Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, DoorLinks& links,
                  Outbox& outbox)
     : id_(id),
-      key_(std::move(key)),
+      key_(key),
       cluster_(trust.cluster()),
       runtime_(runtime),
       outbox_(outbox),

@@ -20,6 +20,7 @@ void HostSearch::learn(const LeaseTerms& terms) {
 
 std::vector<Address> HostSearch::plan_sweep() {
   std::vector<Address> hosts;
+  hosts.reserve(charter_.replica_hosts.size());
   for (const HostAddresses& host : charter_.replica_hosts) hosts.push_back(host.door);
   // From a random one, so that a host that swallows connections does not hold up every gateway.
   if (!hosts.empty()) {
