@@ -20,16 +20,45 @@ DoorSource::DoorSource(const Cluster& cluster, const SigningKey& operator_key,
       trust_(cluster),
       operator_(*this, operator_key) {}
 
-Expected<BlockHeader> DoorSource::newest_header() {
-  bool answered = false;
-  operator_.courier.fetch_header([&](const AttestedHeader& attested) {
-    note(attested.header);
-    answered = true;
-  });
-  if (!run_until([&] { return answered; })) {
+Expected<AttestedHeader> DoorSource::fetch_header() {
+  std::optional<AttestedHeader> fetched;
+  operator_.courier.fetch_header([&](const AttestedHeader& attested) { fetched = attested; });
+  if (!run_until([&] { return fetched.has_value(); })) {
     return failure("could not get an attested header: {}", operator_.courier.trouble());
   }
+  return std::move(*fetched);
+}
+
+Expected<BlockHeader> DoorSource::newest_header() {
+  const auto attested = fetch_header();
+  KEELHOLD_TRY(attested);
+  note(attested->header);
   return newest_;
+}
+
+Expected<Receipt> DoorSource::receipt(Position position) {
+  const auto attested = fetch_header();
+  KEELHOLD_TRY(attested);
+  const BlockHeader& header = attested->header;
+  if (position >= header.journal_size) {
+    return failure("the newest journal that a door would show has only {} entries", header.journal_size);
+  }
+  std::optional<ProvenEntry> found;
+  auto examine = [&](const FromDoor& reply) {
+    const auto* run = std::get_if<JournalRun>(&reply);
+    if (run == nullptr) return Query::Finding::lie;
+    if (run->entries.empty()) return Query::Finding::not_here;
+    const auto entry = decode<JournalEntry>(run->entries);
+    if (!entry || !is_included({position, *entry, run->path}, header)) return Query::Finding::lie;
+    found = ProvenEntry{position, *entry, run->path};
+    return Query::Finding::answered;
+  };
+  const ReadJournal question{.start = position, .count = 1, .journal_size = header.journal_size};
+  operator_.courier.ask({question, examine, [] { return true; }});
+  if (!run_until([&] { return found.has_value(); })) {
+    return failure("no door could prove the entry at position {}", position);
+  }
+  return Receipt{cluster_.id(), std::move(*found), *attested};
 }
 
 Expected<> DoorSource::read_journal(Position start, const BlockHeader& header, const TakeSlice& take) {

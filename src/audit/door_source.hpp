@@ -2,6 +2,7 @@
 
 #include "audit/audit.hpp"
 #include "client/core/courier.hpp"
+#include "client/core/receipt.hpp"
 #include "client/door_sockets.hpp"
 #include "io/logic_loop.hpp"
 
@@ -19,6 +20,8 @@ class DoorSource final : public AuditSource {
   Expected<std::vector<OperationResult>> read_accounts(const std::vector<Reads>& orders) override;
   std::optional<PublicKey> key_of(GatewayId gateway) override;
 
+  Expected<Receipt> receipt(Position position);
+
  private:
   static constexpr u64 slices_ahead = 8;
   // Few enough to leave the lanes to the payments.
@@ -34,6 +37,7 @@ class DoorSource final : public AuditSource {
     Courier courier;
   };
 
+  Expected<AttestedHeader> fetch_header();
   Expected<> read_together(std::span<const Reads> orders, std::vector<OperationResult>& results);
   Caller& reader(GatewayId gateway);
   void note(const BlockHeader& header);

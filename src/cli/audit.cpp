@@ -3,8 +3,10 @@
 #include <fstream>
 
 #include "audit/door_source.hpp"
+#include "audit/net_positions.hpp"
 #include "cli/command.hpp"
 #include "cli/operator_keys.hpp"
+#include "client/text_forms.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold::cli {
@@ -15,6 +17,8 @@ struct Options {
   std::filesystem::path export_file;
   std::vector<std::filesystem::path> key_files;
   u32 timeout_s = 60;
+  std::string from;
+  std::string to;
 };
 
 // A row for each transfer's verdict. If the audit fails, the file ends before the entry that is wrong.
@@ -47,6 +51,52 @@ Expected<std::vector<KeySeed>> load_gateway_seeds(const std::filesystem::path& d
   return load_key_seeds(file);
 }
 
+Expected<> parse_mark(const char* flag, const std::string& text, JournalMark& mark) {
+  if (const auto position = parse_whole_number(text)) {
+    mark = *position;
+  } else if (const auto time = parse_time(text)) {
+    mark = *time;
+  } else if (!text.empty()) {
+    return failure("{} takes a journal position, or a time such as 2027-01-31 or 2027-01-31T18:30:00Z", flag);
+  }
+  return {};
+}
+
+Expected<JournalRange> parse_range(const Options& options) {
+  JournalRange range;
+  KEELHOLD_TRY(parse_mark("--from", options.from, range.from));
+  KEELHOLD_TRY(parse_mark("--to", options.to, range.to));
+  if (range.from.index() == range.to.index() && range.to < range.from)
+    return failure("--to is before --from");
+  return range;
+}
+
+// The sums are strings, since they may pass 64 bits.
+void print(const NetPositions& positions, bool is_closed, Output& output) {
+  auto rows = nlohmann::ordered_json::array();
+  constexpr std::string_view columns = "  {:>11} {:>17} {:>17} {:>17} {:>17} {:>17}";
+  output.say("Net positions for the entries from position {} up to {}{}:", positions.first(), positions.end(),
+             is_closed ? "" : ", where the journal ends so far");
+  output.say(columns, "institution", "received", "paid", "net", "within", "funded");
+  for (const auto& [institution, flows] : positions.flows()) {
+    output.say(columns, institution, flows.received, flows.paid, flows.net(), flows.within, flows.funded);
+    rows.push_back({{"institution", institution},
+                    {"received", fmt::format("{}", flows.received)},
+                    {"paid", fmt::format("{}", flows.paid)},
+                    {"net", fmt::format("{}", flows.net())},
+                    {"within", fmt::format("{}", flows.within)},
+                    {"funded", fmt::format("{}", flows.funded)}});
+  }
+  output.json["net_positions"] = {
+      {"from", positions.first()}, {"to", positions.end()}, {"closed", is_closed}, {"institutions", rows}};
+}
+
+// No entry can be added to the range any more.
+bool is_closed(const JournalRange& range, const BlockHeader& header) {
+  const auto* time = std::get_if<Time>(&range.to);
+  return time != nullptr ? *time <= header.time : std::get<Position>(range.to) <= header.journal_size;
+}
+
 void print(const AuditReport& report, Output& output) {
   const BlockHeader& header = report.header;
   const ReplayTotals& totals = report.totals;
@@ -75,6 +125,8 @@ void print(const AuditReport& report, Output& output) {
 
 Expected<> run_audit(const Options& options, Output& output) {
   output.json["ok"] = false;
+  const auto range = parse_range(options);
+  KEELHOLD_TRY(range);
   const auto cluster = load_cluster(options.directory / "genesis");
   KEELHOLD_TRY(cluster);
   const auto keys = load_operator_keys(*cluster, options.directory, options.key_files, 1);
@@ -82,17 +134,19 @@ Expected<> run_audit(const Options& options, Output& output) {
   auto seeds = load_gateway_seeds(options.directory);
   KEELHOLD_TRY(seeds);
   std::optional<Export> rows;
-  EntryObserver observer;
-  if (!options.export_file.empty()) {
-    KEELHOLD_TRY(rows.emplace(options.export_file).flush());
-    observer = [&](Position position, const JournalEntry& entry) { rows->add(position, entry); };
-  }
+  if (!options.export_file.empty()) KEELHOLD_TRY(rows.emplace(options.export_file).flush());
+  NetPositions positions(cluster->genesis().opening, *range);
+  const auto observer = [&](Position position, const JournalEntry& entry) {
+    positions.add(position, entry);
+    if (rows) rows->add(position, entry);
+  };
   DoorSource source(*cluster, keys->begin()->second, std::move(*seeds),
                     std::chrono::seconds(options.timeout_s));
   const auto report = audit(*cluster, source, observer);
   KEELHOLD_TRY(report);
   if (rows) KEELHOLD_TRY(rows->flush());
   print(*report, output);
+  print(positions, is_closed(*range, report->header), output);
   return {};
 }
 
@@ -103,6 +157,8 @@ Action audit_command(CLI::App& command) {
   command.add_option("--dir", options->directory, "The cluster's directory")->required();
   command.add_option("--export", options->export_file,
                      "Write every verdict here, as position,gateway,id,debit,credit,amount,outcome");
+  command.add_option("--from", options->from, "Net positions start at this journal position, or time in UTC");
+  command.add_option("--to", options->to, "Net positions end just before this one; all is audited anyway");
   command.add_option("--key", options->key_files,
                      "An operator's key file, instead of those in the directory");
   command.add_option("--timeout", options->timeout_s, "Give up after this many seconds without an answer")

@@ -1,16 +1,15 @@
 #include "cli/gateway_options.hpp"
 
-#include <charconv>
+#include "client/text_forms.hpp"
+#include "io/cluster_files.hpp"
 
 namespace keelhold::cli {
 
 CLI::Validator whole_number() {
   const auto check = [](std::string& text) -> std::string {
-    u64 value = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-    if (error != std::errc() || end != text.data() + text.size())
-      return text + " is not a whole number of 64 bits";
-    text = std::to_string(value);
+    const auto value = parse_whole_number(text);
+    if (!value) return text + " is not a whole number of 64 bits";
+    text = std::to_string(*value);
     return {};
   };
   return {check, ""};
@@ -21,6 +20,8 @@ void GatewayOptions::add_to(CLI::App& command) {
   command
       .add_option("--gateway", gateway, "The gateway to act as (default: one of the account's institution)")
       ->transform(whole_number());
+  command.add_option("--key", key_file, "That gateway's key file; --dir then needs only the genesis file")
+      ->needs("--gateway");
   command.add_option("--timeout", timeout_s, "Seconds to wait for the answer")
       ->check(CLI::Range(0.001, 86400.0))
       ->capture_default_str();
@@ -30,13 +31,20 @@ Duration GatewayOptions::timeout() const {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_s));
 }
 
+Expected<LocalGateways> GatewayOptions::open() const {
+  if (key_file.empty()) return LocalGateways::open(directory);
+  const auto key = load_key(key_file);
+  KEELHOLD_TRY(key);
+  return LocalGateways::open(directory, gateway.value_or(0), *key);
+}
+
 Expected<GatewayId> GatewayOptions::gateway_for(const LocalGateways& local, AccountId account) const {
   return gateway ? *gateway : local.default_for(account);
 }
 
 Expected<AccountReply> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,
                                     Output& output) {
-  const auto local = LocalGateways::open(options.directory);
+  const auto local = options.open();
   KEELHOLD_TRY(local);
   const auto id = options.gateway_for(*local, account);
   KEELHOLD_TRY(id);

@@ -11,10 +11,12 @@ namespace keelhold::cli {
 struct GatewayOptions {
   std::filesystem::path directory;
   std::optional<GatewayId> gateway;
+  std::filesystem::path key_file;
   double timeout_s = 10;
 
   void add_to(CLI::App& command);
   Duration timeout() const;
+  Expected<LocalGateways> open() const;
   Expected<GatewayId> gateway_for(const LocalGateways& local, AccountId account) const;
 };
 

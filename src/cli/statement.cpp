@@ -1,6 +1,5 @@
-#include <fmt/chrono.h>
-
 #include "cli/gateway_options.hpp"
+#include "client/text_forms.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -12,9 +11,7 @@ struct StatementOptions : GatewayOptions {
 
 void show(const StatementLine& line, AccountId account, Output& output) {
   const JournalEntry& entry = line.entry;
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(entry.time).time_since_epoch().count();
-  const std::string time =
-      fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(static_cast<std::time_t>(seconds)));
+  const std::string time = format_time(entry.time);
   output.json["transfers"].push_back({{"position", line.position},
                                       {"time", time},
                                       {"gateway", entry.gateway},
@@ -34,8 +31,8 @@ Expected<> run(const StatementOptions& options, Output& output) {
   KEELHOLD_TRY(reply);
   output.json["transfers"] = nlohmann::ordered_json::array();
   for (const StatementLine& line : reply->lines) show(line, options.account, output);
-  output.json["has_older"] = reply->has_older;
-  if (reply->has_older) output.say("There are older entries: ask for more with --count.");
+  output.json["has_older"] = reply->has_older();
+  if (reply->has_older()) output.say("There are older entries: ask for more with --count.");
   return {};
 }
 

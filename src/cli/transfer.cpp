@@ -1,5 +1,6 @@
 #include "cli/gateway_options.hpp"
 #include "client/sqlite_outbox.hpp"
+#include "client/text_forms.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -9,16 +10,6 @@ struct TransferOptions : GatewayOptions {
   std::optional<TransferId> id;
   std::string reference;
 };
-
-Expected<Reference> parse_reference(const std::string& text) {
-  Reference reference{};
-  if (text.size() <= reference.size()) {
-    std::ranges::copy(text, reference.begin());
-  } else if (!from_hex(text, reference)) {
-    return failure("--reference takes up to 16 bytes of text, or 32 hexadecimal digits");
-  }
-  return reference;
-}
 
 std::string_view outcome_of(const TransferReply& reply) {
   return reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate);
@@ -76,10 +67,10 @@ Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_vie
 
 Expected<> run(const TransferOptions& options, Output& output) {
   const auto reference = parse_reference(options.reference);
-  KEELHOLD_TRY(reference);
+  if (!reference) return failure("--reference takes up to 16 ASCII characters, or 32 hexadecimal digits");
   Payment payment = options.payment;
   payment.reference = *reference;
-  const auto local = LocalGateways::open(options.directory);
+  const auto local = options.open();
   KEELHOLD_TRY(local);
   const auto id = options.gateway_for(*local, payment.debit);
   KEELHOLD_TRY(id);
@@ -110,7 +101,8 @@ Action transfer_command(CLI::App& command) {
   add_number("from,--from,--debit", options->payment.debit, "The account to debit")->required();
   add_number("to,--to,--credit", options->payment.credit, "The account to credit")->required();
   add_number("amount,--amount", options->payment.amount, "In minor units")->required();
-  command.add_option("--reference", options->reference, "Up to 16 bytes of text, or 32 hexadecimal digits");
+  command.add_option("--reference", options->reference,
+                     "Up to 16 ASCII characters, or 32 hexadecimal digits");
   add_number("--id", options->id,
              "Ask again about an earlier transfer, with the same contents; never pays twice");
   options->add_to(command);

@@ -16,22 +16,38 @@ constexpr Duration free_id_patience = 30s;
 
 }  // namespace
 
-Expected<LocalGateways> LocalGateways::open(const std::filesystem::path& cluster_directory) {
-  auto cluster = load_cluster(cluster_directory / "genesis");
+Expected<LocalGateways> LocalGateways::open_without_keys(const std::filesystem::path& directory) {
+  auto cluster = load_cluster(directory / "genesis");
   KEELHOLD_TRY(cluster);
-  auto seeds = load_key_seeds(cluster_directory / "keys" / "gateways");
-  KEELHOLD_TRY(seeds);
-  const std::filesystem::path state_directory = cluster_directory / "gateways";
+  const std::filesystem::path state_directory = directory / "gateways";
   std::error_code error;
   std::filesystem::create_directories(state_directory, error);
   if (error) return failure("cannot create {}: {}", state_directory.string(), error.message());
-  return LocalGateways(std::move(*cluster), std::move(*seeds), state_directory);
+  return LocalGateways(std::move(*cluster), state_directory);
+}
+
+Expected<LocalGateways> LocalGateways::open(const std::filesystem::path& cluster_directory) {
+  auto local = open_without_keys(cluster_directory);
+  KEELHOLD_TRY(local);
+  auto seeds = load_key_seeds(cluster_directory / "keys" / "gateways");
+  KEELHOLD_TRY(seeds);
+  local->seeds_ = std::move(*seeds);
+  return local;
+}
+
+Expected<LocalGateways> LocalGateways::open(const std::filesystem::path& directory, GatewayId gateway,
+                                            const SigningKey& key) {
+  auto local = open_without_keys(directory);
+  KEELHOLD_TRY(local);
+  local->first_ = gateway;
+  local->seeds_ = {key.seed()};
+  return local;
 }
 
 Expected<SigningKey> LocalGateways::key(GatewayId gateway) const {
-  if (gateway >= count())
+  if (gateway < first_ || gateway - first_ >= count())
     return failure("there is no key for gateway {}: the directory has {}", gateway, count());
-  return SigningKey(seeds_[gateway]);
+  return SigningKey(seeds_[gateway - first_]);
 }
 
 Expected<GatewayId> LocalGateways::default_for(AccountId account) const {
@@ -66,7 +82,7 @@ Expected<Descriptor> LocalGateways::lock(u64 first_byte, u64 bytes, Duration pat
 Expected<Descriptor> LocalGateways::claim(GatewayId first, std::size_t count, Duration patience) const {
   auto held = lock(u64{first} + 1, count, patience);
   if (!held || *held) return held;
-  return failure("another `bench` or `transfer` is acting as {}: wait for it to end",
+  return failure("another `bench`, `transfer` or `gateway` is acting as {}: wait for it to end",
                  count == 1 ? fmt::format("gateway {}", first) : "one of these gateways");
 }
 

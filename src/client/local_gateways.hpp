@@ -17,6 +17,9 @@ class LocalGateways {
   static constexpr TransferId ids_per_block = 10'000'000'000;
 
   static Expected<LocalGateways> open(const std::filesystem::path& cluster_directory);
+  // On a member's own machine, where the directory need hold only the genesis file.
+  static Expected<LocalGateways> open(const std::filesystem::path& directory, GatewayId gateway,
+                                      const SigningKey& key);
 
   const Cluster& cluster() const { return cluster_; }
   std::size_t count() const { return seeds_.size(); }
@@ -39,15 +42,16 @@ class LocalGateways {
   Expected<> reserve_from(TransferId id) const;
 
  private:
-  LocalGateways(Cluster cluster, std::vector<KeySeed> seeds, std::filesystem::path state_directory)
-      : cluster_(std::move(cluster)),
-        seeds_(std::move(seeds)),
-        state_directory_(std::move(state_directory)) {}
+  LocalGateways(Cluster cluster, std::filesystem::path state_directory)
+      : cluster_(std::move(cluster)), state_directory_(std::move(state_directory)) {}
+
+  static Expected<LocalGateways> open_without_keys(const std::filesystem::path& directory);
 
   Expected<Descriptor> lock(u64 first_byte, u64 bytes, Duration patience) const;
   Expected<TransferId> raise_lowest_free_id(const std::function<TransferId(TransferId)>& raise) const;
 
   Cluster cluster_;
+  GatewayId first_ = 0;  // whose seed is the first
   std::vector<KeySeed> seeds_;
   std::filesystem::path state_directory_;
 };

@@ -17,8 +17,13 @@ constexpr const char* schema = R"(
   BEGIN IMMEDIATE;
   CREATE TABLE IF NOT EXISTS gateway (one INTEGER PRIMARY KEY, record BLOB NOT NULL);
   CREATE TABLE IF NOT EXISTS transfers (id INTEGER PRIMARY KEY, transfer BLOB NOT NULL);
+  CREATE TABLE IF NOT EXISTS keys (saved_us INTEGER NOT NULL, transfers BLOB NOT NULL, key BLOB NOT NULL UNIQUE);
   COMMIT;
 )";
+
+// Run for each new key, so that the file stops growing and no commit takes long.
+constexpr const char* expire_two_keys =
+    "DELETE FROM keys WHERE saved_us < ?1 AND rowid IN (SELECT rowid FROM keys ORDER BY rowid LIMIT 2)";
 
 struct GatewayRecord {
   Digest cluster{};
@@ -71,11 +76,29 @@ class SqliteOutbox::Database {
       record_.next_id = std::max(record_.next_id, transfer.id + 1);
     }
     for (const TransferId id : changes.to_forget) KEELHOLD_TRY(run(remove, id));
+    for (const Keyed& keyed : changes.keys) KEELHOLD_TRY(remember(keyed));
     KEELHOLD_TRY(run(update, 1, encode(record_)));
     return execute("COMMIT");
   }
 
+  Expected<std::vector<Transfer>> find(std::string_view key) {
+    const std::scoped_lock lock(mutex_);
+    if (handle_ == nullptr) return failure("outbox {} is closed", path_);
+    auto rows = select<std::vector<Transfer>>("SELECT transfers FROM keys WHERE key = ?1", bytes_of(key));
+    KEELHOLD_TRY(rows);
+    return rows->empty() ? std::vector<Transfer>() : std::move(rows->front());
+  }
+
  private:
+  Expected<> remember(const Keyed& keyed) {
+    const Statement insert = prepare("INSERT INTO keys VALUES (?1, ?2, ?3)");
+    const Statement expire = prepare(expire_two_keys);
+    if (!insert || !expire) return last_error();
+    sqlite3_bind_blob64(insert.get(), 3, keyed.key.data(), keyed.key.size(), SQLITE_STATIC);
+    KEELHOLD_TRY(run(insert, keyed.saved.time_since_epoch().count(), encode(keyed.transfers)));
+    return run(expire, (keyed.saved - key_lifetime).time_since_epoch().count());
+  }
+
   tl::unexpected<Error> last_error() const {
     return failure("outbox {}: {}", path_, sqlite3_errmsg(handle_));
   }
@@ -100,9 +123,11 @@ class SqliteOutbox::Database {
   }
 
   template <class T>
-  Expected<std::vector<T>> select(const char* sql) {
+  Expected<std::vector<T>> select(const char* sql, ByteView argument = {}) {
     const Statement statement = prepare(sql);
     if (!statement) return last_error();
+    if (!argument.empty())
+      sqlite3_bind_blob64(statement.get(), 1, argument.data(), argument.size(), SQLITE_STATIC);
     std::vector<T> values;
     for (int status = 0; (status = sqlite3_step(statement.get())) != SQLITE_DONE;) {
       if (status != SQLITE_ROW) return last_error();
@@ -141,6 +166,8 @@ SqliteOutbox::~SqliteOutbox() {
 
 void SqliteOutbox::save(std::span<const Transfer> transfers, std::function<void()> saved) {
   changes_.to_save.insert(changes_.to_save.end(), transfers.begin(), transfers.end());
+  if (key_)
+    changes_.keys.push_back({*std::exchange(key_, {}), runtime_.now(), {transfers.begin(), transfers.end()}});
   on_saved_.push_back(std::move(saved));
   commit_if_due();
 }
@@ -148,6 +175,23 @@ void SqliteOutbox::save(std::span<const Transfer> transfers, std::function<void(
 void SqliteOutbox::forget(TransferId id) {
   changes_.to_forget.push_back(id);
   commit_if_due();
+}
+
+Expected<> SqliteOutbox::save_under(std::string key, const std::function<Expected<>()>& call) {
+  key_ = std::move(key);
+  auto called = call();
+  key_.reset();
+  return called;
+}
+
+void SqliteOutbox::find(std::string key, std::function<void(std::vector<Transfer>)> found) {
+  runtime_.run(
+      Queue::log, [database = database_, key = std::move(key)] { return database->find(key); },
+      [this, is_alive = is_alive_, found = std::move(found)](Expected<std::vector<Transfer>> transfers) {
+        if (!*is_alive) return;
+        if (!transfers) return runtime_.halt(transfers.error());
+        found(std::move(*transfers));
+      });
 }
 
 void SqliteOutbox::commit_if_due() {

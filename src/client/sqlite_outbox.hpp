@@ -11,6 +11,9 @@ namespace keelhold {
 // commit share the next. A commit that fails halts the runtime.
 class SqliteOutbox final : public Outbox {
  public:
+  // An idempotency key is remembered for at least this long.
+  static constexpr Duration key_lifetime = 30 * 24h;
+
   // Creates the file if it is missing, and refuses one that is another gateway's. No id below `least_id` will
   // be given out.
   static Expected<std::unique_ptr<SqliteOutbox>> open(Runtime& runtime, const std::filesystem::path& path,
@@ -22,12 +25,25 @@ class SqliteOutbox final : public Outbox {
   void save(std::span<const Transfer> transfers, std::function<void()> saved) override;
   void forget(TransferId id) override;
 
+  // What `call` saves is also kept under a new idempotency key, by the same commit: after a crash there are
+  // both the key and its ids, or neither.
+  Expected<> save_under(std::string key, const std::function<Expected<>()>& call);
+  // The transfers of a save under `key` that has finished, forgotten or not. None if there was no such save.
+  void find(std::string key, std::function<void(std::vector<Transfer>)> found);
+
  private:
   class Database;
+
+  struct Keyed {
+    std::string key;
+    Time saved;
+    std::vector<Transfer> transfers;
+  };
 
   struct Changes {
     std::vector<Transfer> to_save;
     std::vector<TransferId> to_forget;
+    std::vector<Keyed> keys;
   };
 
   SqliteOutbox(Runtime& runtime, std::shared_ptr<Database> database, OutboxContents recovered)
@@ -39,6 +55,7 @@ class SqliteOutbox final : public Outbox {
   std::shared_ptr<Database> database_;
   OutboxContents recovered_;
   Changes changes_;
+  std::optional<std::string> key_;  // during save_under()
   std::vector<std::function<void()>> on_saved_;
   bool is_committing_ = false;
   std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);

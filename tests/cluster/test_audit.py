@@ -1,5 +1,8 @@
 """`keelhold audit` on a running cluster. Journals that are attested and yet wrong are in tests/unit/audit."""
 
+import csv
+from collections import Counter
+
 from harness import wait_until
 
 
@@ -48,3 +51,24 @@ def test_audit_fails_when_every_copy_of_an_entry_is_tampered_with(new_cluster):
     result = cluster.run("audit", "--timeout", 10, check=False)
     assert result.returncode != 0
     assert "from position 0 on" in result.stderr
+
+
+def test_net_positions_are_those_of_the_exported_rows(cluster):
+    load = cluster.start_load()
+    cluster.wait_for_progress()
+    load.finish()
+    first, end, export = 10, cluster.position() - 10, cluster.home / "export"
+    reported = cluster.json("audit", "--from", first, "--to", end, "--export", export)["net_positions"]
+
+    net = Counter()
+    for position, _, _, debit, credit, amount, outcome in csv.reader(export.read_text().splitlines()):
+        if first <= int(position) < end and outcome == "ok":
+            net[int(debit) % cluster.shape.institutions] -= int(amount)
+            net[int(credit) % cluster.shape.institutions] += int(amount)
+    assert any(net.values())
+    assert {row["institution"]: int(row["net"]) for row in reported["institutions"]} == dict(net)
+    assert (reported["from"], reported["to"], reported["closed"]) == (first, end, True)
+
+    assert cluster.json("audit", "--to", "2001-01-01")["net_positions"]["institutions"] == []
+    assert not cluster.json("audit", "--to", "2999-01-01")["net_positions"]["closed"]
+    assert "--from takes" in cluster.run("audit", "--from", "2027-02-31", check=False).stderr

@@ -179,6 +179,12 @@ void Gateway::ask_about(TransferId id, const std::optional<Transfer>& contents, 
 
 void Gateway::find_verdict(TransferId id, Attested attested, OnTransfer found,
                            std::function<bool()> is_wanted) {
+  auto tell = [id, found = std::move(found)](const ProvenEntry& proven) { found(last_word_in(proven, id)); };
+  find_entry(id, std::move(attested), std::move(tell), std::move(is_wanted));
+}
+
+void Gateway::find_entry(TransferId id, Attested attested, std::function<void(const ProvenEntry&)> found,
+                         std::function<bool()> is_wanted) {
   const FindVerdict question{.gateway = id_, .id = id, .journal_size = attested->header.journal_size};
   auto examine = [this, id, attested = std::move(attested), found = std::move(found)](const FromDoor& reply) {
     const auto* page = std::get_if<Entries>(&reply);
@@ -186,20 +192,39 @@ void Gateway::find_verdict(TransferId id, Attested attested, OnTransfer found,
     if (page->entries.empty()) return Query::Finding::not_here;
     const ProvenEntry& proven = page->entries.front();
     if (!proven.entry.decides(id_, id) || !is_included(proven, attested->header)) return Query::Finding::lie;
-    found(last_word_in(proven, id));
+    found(proven);
     return Query::Finding::answered;
   };
   courier_.ask({question, std::move(examine), std::move(is_wanted)});
+}
+
+Expected<> Gateway::receipt(TransferId id, Time deadline, OnReceipt done) {
+  KEELHOLD_TRY(check_room_to_ask());
+  auto waiter = Waiter<Expected<std::optional<Receipt>>>::make(deadlines_, deadline, {}, std::move(done));
+  auto is_wanted = [waiter] { return waiter->is_waiting(); };
+  auto on_result = [=, this](const OperationResult& result, const Attested& attested) {
+    if (result.outcome == Outcome::ok && (id == 0 || id >= result.value)) {
+      return waiter->tell(failure("the journal has no entry for id {} of gateway {}", id, id_));
+    }
+    auto found = [=, this](const ProvenEntry& proven) {
+      waiter->tell(Receipt{cluster_.id(), proven, *attested});
+    };
+    find_entry(id, attested, std::move(found), is_wanted);
+  };
+  ask({ReadNextId{}, std::move(on_result), is_wanted});
+  return {};
 }
 
 Expected<> Gateway::balance(AccountId account, Time deadline, OnAccount done) {
   return statement(account, 0, deadline, std::move(done));
 }
 
-Expected<> Gateway::statement(AccountId account, std::size_t lines, Time deadline, OnAccount done) {
+Expected<> Gateway::statement(AccountId account, std::size_t lines, Time deadline, OnAccount done,
+                              Position from) {
   KEELHOLD_TRY(check_room_to_ask());
   auto waiter = Waiter<std::optional<AccountReply>>::make(deadlines_, deadline, {}, std::move(done));
-  auto on_result = [=, this](const OperationResult& result, const Attested& attested) {
+  auto on_result = [=, this](OperationResult result, const Attested& attested) {
+    if (from != no_position) result.newest_entry = from;
     continue_walk(account, std::make_shared<StatementWalk>(account, result, attested->header, lines), waiter);
   };
   ask({ReadAccount{account}, std::move(on_result), [waiter] { return waiter->is_waiting(); }});

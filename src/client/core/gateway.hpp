@@ -5,6 +5,7 @@
 #include "client/core/courier.hpp"
 #include "client/core/deadlines.hpp"
 #include "client/core/outbox.hpp"
+#include "client/core/receipt.hpp"
 #include "client/core/replies.hpp"
 #include "client/core/tagger.hpp"
 
@@ -23,6 +24,7 @@ class Gateway final : public DoorLogic {
   // Nothing if the deadline passed.
   using OnAccount = std::function<void(std::optional<AccountReply>)>;
   using OnHeader = std::function<void(std::optional<AttestedHeader>)>;
+  using OnReceipt = std::function<void(Expected<std::optional<Receipt>>)>;
 
   // Once this many transfers, or as many reads, are waiting, further calls are refused.
   static constexpr std::size_t most_waiting = 4'000'000;
@@ -45,10 +47,15 @@ class Gateway final : public DoorLogic {
   Expected<> ask_again(const Transfer& transfer, Time deadline, OnTransfer done);
   // The same, for a caller that has only the id.
   Expected<> look_up(TransferId id, Time deadline, OnTransfer done);
+  // Proves the entry that decided the id against today's journal, and needs no start(). `done` gets an error
+  // if the cluster has seen no id as high, and nothing if the deadline passed.
+  Expected<> receipt(TransferId id, Time deadline, OnReceipt done);
 
   Expected<> balance(AccountId account, Time deadline, OnAccount done);
-  // The balance, and the newest `lines` transfers that led to it.
-  Expected<> statement(AccountId account, std::size_t lines, Time deadline, OnAccount done);
+  // The balance, and the newest `lines` transfers that led to it. To turn the page, give an earlier reply's
+  // `older` as `from`; any other position may yield another account's entry.
+  Expected<> statement(AccountId account, std::size_t lines, Time deadline, OnAccount done,
+                       Position from = no_position);
   // A header no older than this call.
   Expected<> fresh_header(Time deadline, OnHeader done);
 
@@ -99,6 +106,8 @@ class Gateway final : public DoorLogic {
   void ask_about(TransferId id, const std::optional<Transfer>& contents, OnTransfer found,
                  std::function<bool()> is_wanted);
   void find_verdict(TransferId id, Attested attested, OnTransfer found, std::function<bool()> is_wanted);
+  void find_entry(TransferId id, Attested attested, std::function<void(const ProvenEntry&)> found,
+                  std::function<bool()> is_wanted);
   void continue_walk(AccountId account, std::shared_ptr<StatementWalk> walk,
                      std::shared_ptr<Waiter<std::optional<AccountReply>>> waiter);
 

@@ -41,7 +41,9 @@ struct AccountReply {
   Position position = 0;
   Amount balance = 0;
   std::vector<StatementLine> lines;  // a statement's settled transfers, newest first
-  bool has_older = false;            // the account has entries before the last line
+  Position older = no_position;      // the account's next entry before the last line
+
+  bool has_older() const { return older != no_position; }
 };
 
 }  // namespace keelhold

@@ -32,7 +32,7 @@ bool StatementWalk::take(std::span<const ProvenEntry> page) {
 }
 
 AccountReply StatementWalk::finish() {
-  reply_.has_older = next_ != no_position;
+  reply_.older = next_;
   return std::move(reply_);
 }
 

@@ -117,11 +117,11 @@ TEST_F(OneGateway, AStatementIsPagedAndLeavesOutFundingAndDeclines) {
   EXPECT_EQ(whole->lines.front().entry.amount, 9U);
   EXPECT_EQ(whole->lines.back().position, 0U);
   EXPECT_EQ(whole->balance, opening_balance - 400 + 50 + 9);
-  EXPECT_FALSE(whole->has_older);
+  EXPECT_FALSE(whole->has_older());
   const auto newest = read(0, 2);
   ASSERT_EQ(newest->lines.size(), 2U);
   EXPECT_EQ(newest->lines.back().position, 399U);
-  EXPECT_TRUE(newest->has_older);
+  EXPECT_TRUE(newest->has_older());
 }
 
 TEST_F(OneGateway, ARevokedGatewayKeepsItsTransferUntilItIsAdmittedAgain) {

@@ -77,6 +77,46 @@ TEST_F(WithDirectory, WhatWasSavedSurvivesAKill) {
   EXPECT_EQ(contents.next_id, 9U);
 }
 
+TEST_F(WithDirectory, AKeyOutlivesItsTransfersAndARestartButNotItsLifetime) {
+  FakeRuntime runtime(service.scheduler);
+  FakeRuntime nearly(service.scheduler, {.skew = SqliteOutbox::key_lifetime - 1min});
+  FakeRuntime later(service.scheduler, {.skew = SqliteOutbox::key_lifetime + 1min});
+  auto outbox = std::move(open(runtime).value());
+  const auto reopen = [&](Runtime& next) {
+    outbox.reset();
+    outbox = std::move(open(next).value());
+  };
+  const auto save = [&](const std::string& key, const std::vector<Transfer>& transfers) {
+    EXPECT_TRUE(outbox->save_under(key, [&] {
+      outbox->save(transfers, [] {});
+      return Expected<>();
+    }));
+    run_for(1s);
+  };
+  const auto find = [&](const std::string& key) {
+    std::optional<std::vector<Transfer>> found;
+    outbox->find(key, [&](auto transfers) { found = std::move(transfers); });
+    return await({}, found);
+  };
+  const std::vector<Transfer> rent{{1, 0, 1, 5}, {2, 2, 3, 6}};
+  save("rent", rent);
+  outbox->forget(1);
+  EXPECT_FALSE(outbox->save_under("refused", [] { return failure("too many"); }));
+  outbox->save(std::vector<Transfer>{{3, 0, 1, 7}}, [] {});
+  run_for(1s);
+  reopen(runtime);
+  EXPECT_EQ(find("rent"), rent);
+  EXPECT_TRUE(find("refused").empty());
+
+  reopen(nearly);
+  save("water", {{4, 0, 1, 8}});
+  EXPECT_EQ(find("rent"), rent);
+  reopen(later);
+  save("power", {{5, 0, 1, 9}});
+  EXPECT_TRUE(find("rent").empty());
+  EXPECT_EQ(find("water").size(), 1U);
+}
+
 TEST_F(WithDirectory, RunsOfBenchAndTransfersNeverShareIdsOrAGateway) {
   ASSERT_TRUE(store_file(directory / "genesis", encode(service.cluster().genesis()), Readers::owner));
   ASSERT_TRUE(store_key_seeds(directory / "keys" / "gateways", std::vector<KeySeed>(2)));

@@ -1,0 +1,56 @@
+#pragma once
+
+// What the institutions owe one another for a range of the journal.
+
+#include <map>
+
+#include "protocol/journal_entry.hpp"
+
+namespace keelhold {
+
+// The journal's times never go back, so a time marks a place in it as a position does.
+using JournalMark = std::variant<Position, Time>;
+
+struct JournalRange {
+  JournalMark from = Position{0};
+  JournalMark to = no_position;  // not included
+};
+
+class NetPositions {
+ public:
+  // The same money may go to and fro, so 64 bits are too few.
+  __extension__ using Sum = __int128;
+
+  struct Flows {
+    Sum paid = 0;  // to other institutions
+    Sum received = 0;
+    Sum within = 0;  // between its own accounts
+    Sum funded = 0;  // by the operators
+
+    Sum net() const { return received - paid; }
+  };
+
+  NetPositions(const Opening& opening, JournalRange range) : opening_(opening), range_(range) {}
+
+  // Every entry of the journal, in order, once the replay has checked it.
+  void add(Position position, const JournalEntry& entry);
+
+  // The range as positions, as far as the journal has come.
+  Position first() const { return first_; }
+  Position end() const { return end_; }
+  // Of the institutions in whose accounts money moved.
+  const std::map<InstitutionId, Flows>& flows() const { return flows_; }
+
+ private:
+  InstitutionId owner(AccountId account) const;
+  void count(const JournalEntry& entry);
+
+  Opening opening_;
+  JournalRange range_;
+  std::map<AccountId, InstitutionId> opened_;  // by the first account of each order
+  Position first_ = 0;
+  Position end_ = 0;
+  std::map<InstitutionId, Flows> flows_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,179 @@
+#include "audit/door_source.hpp"
+#include "cli/gateway_options.hpp"
+#include "cli/operator_keys.hpp"
+#include "client/text_forms.hpp"
+#include "io/clock.hpp"
+#include "io/cluster_files.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+constexpr std::size_t most_receipt_bytes = 1 * mib;
+
+struct FetchOptions : GatewayOptions {
+  std::optional<TransferId> id;
+  std::optional<Position> position;
+  std::vector<std::filesystem::path> operator_keys;
+};
+
+struct VerifyOptions {
+  std::filesystem::path genesis;
+  std::filesystem::path file;
+  std::string held_since;
+};
+
+Expected<Receipt> fetch_by_id(const FetchOptions& options) {
+  const auto local = options.open();
+  KEELHOLD_TRY(local);
+  const auto key = local->key(*options.gateway);
+  KEELHOLD_TRY(key);
+  ClientLoop client(local->cluster(), *key);
+  ForgetfulOutbox outbox;
+  Gateway gateway(*options.gateway, *key, client.trust(), client.loop(), client.links(), outbox);
+  std::optional<Expected<std::optional<Receipt>>> told;
+  KEELHOLD_TRY(gateway.receipt(*options.id, client.now() + options.timeout(),
+                               [&](auto receipt) { told = std::move(receipt); }));
+  client.run_until(gateway, [&] { return told.has_value(); });
+  KEELHOLD_TRY(*told);
+  if (const std::optional<Receipt>& receipt = **told) return *receipt;
+  return failure("no proof in {} s, which says nothing about the transfer: {}", options.timeout_s,
+                 gateway.courier().trouble());
+}
+
+Expected<Receipt> fetch_by_position(const FetchOptions& options) {
+  const auto cluster = load_cluster(options.directory / "genesis");
+  KEELHOLD_TRY(cluster);
+  const auto keys = load_operator_keys(*cluster, options.directory, options.operator_keys, 1);
+  KEELHOLD_TRY(keys);
+  return DoorSource(*cluster, keys->begin()->second, {}, options.timeout()).receipt(*options.position);
+}
+
+Expected<> fetch(const FetchOptions& options, Output& output) {
+  if (!options.id && !options.position)
+    return failure("name the transfer by --gateway and --id, or by --position");
+  const auto receipt = options.id ? fetch_by_id(options) : fetch_by_position(options);
+  KEELHOLD_TRY(receipt);
+  output.json["receipt"] = to_text(*receipt);
+  output.say("{}", to_text(*receipt));
+  return {};
+}
+
+std::string_view advice(ReceiptFlaw flaw) {
+  switch (flaw) {
+    case ReceiptFlaw::malformed:
+      return "this is not a receipt, or not a whole one";
+    case ReceiptFlaw::other_cluster:
+      return "this receipt is not from the cluster of that genesis file";
+    case ReceiptFlaw::not_in_journal:
+      return "this receipt is false: its entry is not in the journal that it shows";
+    case ReceiptFlaw::not_attested:
+      return "this receipt is false: enough of the cluster's seats have not signed it";
+    case ReceiptFlaw::expired:
+      return "this receipt had expired, and a retired key may have been stolen: fetch it again, or, if you "
+             "have had this very file since it was fresh, say when with --held-since";
+    case ReceiptFlaw::premature:
+      return "this receipt cannot have existed yet at that time: check the clock, or --held-since";
+  }
+  return {};
+}
+
+std::string_view to_string(EntryKind kind) {
+  constexpr std::array<std::string_view, static_cast<std::size_t>(highest(EntryKind{})) + 1> names{
+      "transfer", "void_ids", "funding", "opening", "admission", "revocation"};
+  return names[static_cast<std::size_t>(kind)];
+}
+
+std::string in_words(const JournalEntry& entry) {
+  if (entry.kind == EntryKind::void_ids) {
+    return fmt::format("Nothing moved, or ever will, under gateway {}'s {} ids from {} on.", entry.gateway,
+                       entry.amount, entry.id);
+  }
+  if (entry.kind != EntryKind::transfer) {
+    return fmt::format("No transfer: the operators' order {} ({}) ended as {}.", entry.id,
+                       to_string(entry.kind), to_string(entry.outcome));
+  }
+  const std::string what =
+      fmt::format("{} from account {} to account {} (gateway {}, id {}, reference \"{}\")", entry.amount,
+                  entry.debit, entry.credit, entry.gateway, entry.id, format_reference(entry.reference));
+  if (entry.outcome == Outcome::ok) return fmt::format("Settled: {}.", what);
+  return fmt::format("Declined as {}, so nothing moved: {}.", to_string(entry.outcome), what);
+}
+
+void report(const Receipt& receipt, Time at, Output& output) {
+  const JournalEntry& entry = receipt.proven.entry;
+  const BlockHeader& header = receipt.attested.header;
+  std::vector<Seat> seats;
+  for (const Endorsement& endorsement : receipt.attested.endorsements) seats.push_back(endorsement.seat());
+  output.json = {{"proved", true},
+                 {"kind", to_string(entry.kind)},
+                 {"outcome", to_string(entry.outcome)},
+                 {"gateway", entry.gateway},
+                 {"id", entry.id},
+                 {"debit", entry.debit},
+                 {"credit", entry.credit},
+                 {"amount", entry.amount},
+                 {"reference", format_reference(entry.reference)},
+                 {"time", format_time(entry.time)},
+                 {"position", receipt.proven.position},
+                 {"journal_size", header.journal_size},
+                 {"journal_root", to_hex(header.journal_root)},
+                 {"seats", seats},
+                 {"as_of", format_time(at)},
+                 {"expires", format_time(expiry_of(receipt))}};
+  output.say("{}", in_words(entry));
+  output.say("  entry    at position {}, made at {}; it is final", receipt.proven.position,
+             format_time(entry.time));
+  output.say("  journal  {} entries with root {}, attested by seats {}", header.journal_size,
+             to_hex(header.journal_root), fmt::join(seats, ", "));
+  output.say("  as of    {}. It convinces only those who had it before {}", format_time(at),
+             format_time(expiry_of(receipt)));
+}
+
+Expected<> verify(const VerifyOptions& options, Output& output) {
+  output.json["proved"] = false;
+  const Time now = Clock().now();
+  const auto at = options.held_since.empty() ? now : parse_time(options.held_since);
+  if (!at || *at > now) return failure("--held-since takes a time in the past, such as {}", format_time(now));
+  const auto cluster = load_cluster(options.genesis);
+  KEELHOLD_TRY(cluster);
+  const auto text = load_file(options.file, most_receipt_bytes);
+  KEELHOLD_TRY(text);
+  const auto receipt = verify_receipt(*cluster, std::string(text->begin(), text->end()), *at);
+  if (!receipt) {
+    output.json["flaw"] = to_string(receipt.error());
+    return failure("{}", advice(receipt.error()));
+  }
+  report(*receipt, *at, output);
+  return {};
+}
+
+}  // namespace
+
+Action receipt_command(CLI::App& command) {
+  command.require_subcommand(1);
+  auto wanted = std::make_shared<FetchOptions>();
+  CLI::App* fetching = command.add_subcommand("fetch", "Print a fresh proof of a transfer of any age");
+  wanted->add_to(*fetching);
+  fetching->get_option("--gateway")->description("The gateway that sent the transfer");
+  fetching->add_option("--id", wanted->id, "The id that the gateway gave it")
+      ->transform(whole_number())
+      ->needs("--gateway");
+  fetching
+      ->add_option("--position", wanted->position,
+                   "Or its place in the journal; this takes an operator's key")
+      ->transform(whole_number())
+      ->excludes("--gateway");
+  fetching
+      ->add_option("--operator-key", wanted->operator_keys, "That key's file, if it is not in the directory")
+      ->needs("--position");
+
+  auto given = std::make_shared<VerifyOptions>();
+  CLI::App* verifying = command.add_subcommand("verify", "Check a receipt offline, and say what it proves");
+  verifying->add_option("file", given->file, "The receipt")->required();
+  verifying->add_option("--genesis", given->genesis, "The cluster's genesis file")->required();
+  verifying->add_option("--held-since", given->held_since,
+                        "When you yourself got this file, as 2027-01-31T18:30:00Z (default: now)");
+  return [=](Output& output) { return fetching->parsed() ? fetch(*wanted, output) : verify(*given, output); };
+}
+
+}  // namespace keelhold::cli

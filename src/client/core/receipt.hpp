@@ -1,0 +1,38 @@
+#pragma once
+
+// The proof that the journal holds an entry, for somebody who has nothing but the genesis file.
+
+#include "protocol/journal_entry.hpp"
+
+namespace keelhold {
+
+struct Receipt {
+  Digest cluster{};
+  ProvenEntry proven;
+  AttestedHeader attested;
+};
+
+// One line, without its end.
+std::string to_text(const Receipt& receipt);
+
+// In the order in which they are looked for.
+enum class ReceiptFlaw : u8 {
+  malformed,
+  other_cluster,
+  not_in_journal,
+  not_attested,  // too few seats, one of them twice, or a signature or lease that is not genuine
+  expired,       // all is genuine, but a lease had ended
+  premature,     // all is genuine, but a lease cannot have been granted yet
+};
+
+std::string_view to_string(ReceiptFlaw flaw);
+
+// Parses `text`, and checks it by the rules that a gateway applies to an answer at time `at`. A key that is
+// stolen after its lease can sign for any earlier time, so `at` must be a moment at which the caller itself
+// had this very text: never a time that the receipt or its bearer names.
+tl::expected<Receipt, ReceiptFlaw> verify_receipt(const Cluster& cluster, std::string_view text, Time at);
+
+// When the first of its leases ends.
+Time expiry_of(const Receipt& receipt);
+
+}  // namespace keelhold

@@ -1,0 +1,22 @@
+#pragma once
+
+// References and times as people, the command line and JSON write them.
+
+#include "protocol/request.hpp"
+
+namespace keelhold {
+
+// Up to 16 printable ASCII characters, or 32 hexadecimal digits.
+std::optional<Reference> parse_reference(std::string_view text);
+// In the first of those forms that can hold it.
+std::string format_reference(const Reference& reference);
+
+// "2027-01-04" or "2027-01-04T18:30:00Z", always UTC.
+std::optional<Time> parse_time(std::string_view text);
+// Rounded down to the second.
+std::string format_time(Time time);
+
+// Decimal digits and nothing else.
+std::optional<u64> parse_whole_number(std::string_view text);
+
+}  // namespace keelhold

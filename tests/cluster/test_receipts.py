@@ -1,0 +1,54 @@
+"""`keelhold receipt` on a running cluster. Forged receipts are in clients/receipt-vectors.json."""
+
+import json
+import time
+
+import pytest
+
+from harness import keelhold, wait_until
+
+
+def fetch(cluster, name, *arguments):
+    file = cluster.home / name
+    file.write_text(keelhold("receipt", "fetch", "--dir", cluster.dir, *arguments).stdout)
+    return file
+
+
+def verify(cluster, file, *arguments):
+    result = keelhold("receipt", "verify", "--genesis", cluster.dir / "genesis", file, "--json", *arguments, check=False)
+    said = json.loads(result.stdout)
+    assert said["proved"] == (result.returncode == 0)
+    return said
+
+
+def test_a_receipt_says_what_it_proves_with_the_cluster_down(cluster):
+    paid = cluster.transfer(0, 1, 25, "--reference", "rent")
+    declined = cluster.transfer(0, 1, 10**9)
+    by_id = fetch(cluster, "by-id", "--gateway", paid["gateway"], "--id", paid["id"])
+    by_position = fetch(cluster, "by-position", "--position", declined["position"])
+    for wanted in (["--gateway", paid["gateway"], "--id", declined["id"] + 1], ["--position", 10**9], []):
+        assert keelhold("receipt", "fetch", "--dir", cluster.dir, *wanted, check=False).returncode == 1
+    cluster.down()
+    del declined["error"]
+
+    assert verify(cluster, by_id).items() >= {**paid, "reference": "rent", "proved": True}.items()
+    assert verify(cluster, by_position).items() >= {**declined, "proved": True}.items()
+    in_words = keelhold("receipt", "verify", "--genesis", cluster.dir / "genesis", by_position).stdout
+    assert "nothing moved" in in_words and "as of" in in_words
+
+    amounts = [amount.to_bytes(8, "little").hex() for amount in (25, 2500)]
+    by_id.write_text(by_id.read_text().replace(*amounts, 1))
+    assert verify(cluster, by_id)["flaw"] == "not_in_journal"
+
+
+@pytest.mark.soak
+def test_a_receipt_expires_with_its_leases_and_is_fetched_afresh_from_the_vaults(new_cluster):
+    cluster = new_cluster(rebuild_period="20s", history="1MB", segment_bits=8)
+    old = fetch(cluster, "old", "--position", 3)
+    fetched_at = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    entry = verify(cluster, old)
+    wait_until("the receipt expires", lambda: verify(cluster, old).get("flaw") == "expired", interval_s=1)
+
+    assert verify(cluster, old, "--held-since", fetched_at)["as_of"] == fetched_at
+    fresh = verify(cluster, fetch(cluster, "fresh", "--gateway", entry["gateway"], "--id", entry["id"]))
+    assert (fresh["position"], fresh["amount"]) == (3, entry["amount"])
