@@ -67,6 +67,7 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                         },
                         [&](ReplicaReport& report) {
                           if (report.evidence.size() > limits::seats) report.evidence.clear();
+                          if (report.door.waits.counts.size() > WaitHistogram::buckets) report.door = {};
                           news_ = news_ || !known.replica || known.replica->phase != report.phase;
                           known.replica = std::move(report);
                         },

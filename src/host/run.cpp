@@ -5,6 +5,7 @@
 #include "host/agent.hpp"
 #include "host/config.hpp"
 #include "host/disks.hpp"
+#include "host/log_relay.hpp"
 #include "host/sandbox.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
@@ -12,11 +13,13 @@
 #include "io/logic_loop.hpp"
 #include "io/pipe_channel.hpp"
 #include "io/process_lock.hpp"
+#include "io/usage.hpp"
 
 namespace keelhold {
 namespace {
 
 constexpr Duration approval_beat = 1s;
+constexpr Duration measuring_beat = 1s;
 constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 1 * mib};
 
 // The real host under an Agent.
@@ -26,6 +29,7 @@ class Host final : public Machine {
       : config_(config),
         warden_key_(cluster.genesis().seats[config.seat].warden),
         loop_(loop),
+        home_(home),
         disks_(home),
         images_(cluster, config.images, home / "approved"),
         agent_(config.bays, loop, *this) {
@@ -47,6 +51,7 @@ class Host final : public Machine {
   Time poll() {
     if (const auto clock = check_not_set_back(loop_.now()); !clock) loop_.halt(clock.error());
     if (loop_.now() >= next_refresh_) refresh_approval();
+    if (loop_.now() >= next_measuring_) measure();
     return agent_.poll();
   }
 
@@ -69,7 +74,10 @@ class Host final : public Machine {
     KEELHOLD_TRY(input);
     auto output = Pipe::open();
     KEELHOLD_TRY(output);
-    const Cell cell{config_.genesis, disks_.path(bay), input->read.get(), output->write.get(), lock->get()};
+    auto errors = Pipe::open();
+    KEELHOLD_TRY(errors);
+    const Cell cell{config_.genesis,     disks_.path(bay), input->read.get(),
+                    output->write.get(), lock->get(),      errors->write.get()};
     auto inmate = sandbox_.start(*image, {"--genesis", cell.genesis, "--dir", cell.disk}, cell);
     KEELHOLD_TRY(inmate);
 
@@ -80,11 +88,26 @@ class Host final : public Machine {
         loop_, std::move(output->read), std::move(input->write),
         [this, bay](FromProcess message) { agent_.on_process_message(bay, std::move(message)); },
         [](const Error& /*reason*/) {});
+    process.log_fields = {{"bay", bay}, {"variant", variant}};
+    process.log.emplace(loop_, std::move(errors->read), [this, &process](std::string_view line) {
+      loop_.logger().relay(config_.role == Role::replica ? "replica" : "vault", line, process.log_fields);
+    });
     return image->digest;
   }
 
-  u32 pid(Bay bay) override { return processes_.at(bay).inmate.pid(); }
-  void tell(Bay bay, const ToProcess& message) override { processes_.at(bay).channel->send(message); }
+  u32 pid(Bay bay) override {
+    Process& process = processes_.at(bay);
+    return process.pid = process.inmate.pid();
+  }
+
+  void tell(Bay bay, const ToProcess& message) override {
+    Process& process = processes_.at(bay);
+    if (const auto* grant = std::get_if<Grant>(&message)) {
+      process.log_fields.emplace_back("incarnation", grant->lease.terms.incarnation.value);
+    }
+    process.channel->send(message);
+  }
+
   void kill(Bay bay) override { processes_.at(bay).inmate.kill(); }
 
   void wipe(Bay bay) override {
@@ -94,7 +117,14 @@ class Host final : public Machine {
   }
 
   void report_to_warden(const AgentReport& report) override {
-    if (warden_) warden_->send(report);
+    if (!warden_) return;
+    AgentReport measured = report;
+    measured.host = host_report_;
+    measured.host.clock = loop_.now();
+    for (BayReport& bay : measured.bays) {
+      if (bay.process) bay.process->usage = processes_.at(bay.bay).usage;
+    }
+    warden_->send(measured);
   }
 
  private:
@@ -106,7 +136,20 @@ class Host final : public Machine {
     Inmate inmate;
     std::optional<ChannelToProcess> channel;
     std::optional<Watch> ending;
+    std::optional<LogRelay> log;
+    LogFields log_fields;
+    pid_t pid = 0;
+    Usage usage;
   };
+
+  void measure() {
+    next_measuring_ = loop_.now() + measuring_beat;
+    std::error_code error;
+    const std::filesystem::space_info space = std::filesystem::space(home_, error);
+    host_report_ = {
+        .disk_bytes = space.capacity, .free_disk_bytes = space.available, .agent = usage_of(::getpid())};
+    for (auto& [bay, process] : processes_) process.usage = usage_of(process.pid);
+  }
 
   void refresh_approval() {
     next_refresh_ = loop_.now() + approval_beat;
@@ -129,6 +172,7 @@ class Host final : public Machine {
 
   void on_cell_empty(Bay bay, int status) {
     if (const auto& init = processes_.at(bay).inmate.init) init->reap();
+    processes_.at(bay).log->finish();
     processes_.erase(bay);
     agent_.on_exit(bay, describe_exit(status));
   }
@@ -136,11 +180,14 @@ class Host final : public Machine {
   const AgentConfig& config_;
   const PublicKey warden_key_;
   LogicLoop& loop_;
+  const std::filesystem::path home_;
   const HostDisks disks_;
   const Sandbox sandbox_;
   ApprovedImages images_;
   Time next_refresh_;
   bool approval_failed_ = false;
+  Time next_measuring_;
+  HostReport host_report_;
   std::map<Bay, Process> processes_;
   std::optional<WardenLink> warden_;
   Agent agent_;
@@ -162,7 +209,7 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
 
   // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
-  LogicLoop loop(config->name, 1);
+  LogicLoop loop(LogSource{"agent", {{"seat", config->seat}, {"host", config->name}}}, 1);
   Handshaker handshaker;
   Host host(*config, home, *cluster, loop);
   const auto listener = Listener::open(loop, handshaker, config->listen, {*key},

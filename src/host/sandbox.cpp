@@ -81,7 +81,7 @@ Expected<Inmate> start_confined(const Image& image, const std::vector<std::strin
   Launch launch{
       bubblewrap,
       bubblewrap_arguments(image, cell),
-      {cell.input, cell.output, STDERR_FILENO, program->get(), cell.lock, filter->get(), info->write.get()}};
+      {cell.input, cell.output, cell.errors, program->get(), cell.lock, filter->get(), info->write.get()}};
   launch.arguments.insert(launch.arguments.end(), arguments.begin(), arguments.end());
   auto child = spawn(launch);
   KEELHOLD_TRY(child);
@@ -99,7 +99,7 @@ Expected<Inmate> start_bare(const Image& image, const std::vector<std::string>& 
   KEELHOLD_TRY(program);
   Launch launch{fmt::format("/proc/self/fd/{}", program_descriptor),
                 {image.path},
-                {cell.input, cell.output, STDERR_FILENO, program->get(), cell.lock}};
+                {cell.input, cell.output, cell.errors, program->get(), cell.lock}};
   launch.arguments.insert(launch.arguments.end(), arguments.begin(), arguments.end());
   auto child = spawn(launch);
   KEELHOLD_TRY(child);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include "host/images.hpp"
 #include "io/spawn.hpp"
 
@@ -12,6 +14,7 @@ struct Cell {
   int input = -1;
   int output = -1;
   int lock = -1;  // stays open for as long as anything runs in the cell
+  int errors = STDERR_FILENO;
 };
 
 // The processes of one cell. They die with the thread that started them.

@@ -48,8 +48,6 @@ Expected<> check_lease(const Cluster& cluster, const Lease& lease, Role role, co
 }  // namespace
 
 struct LeasedProcess::State {
-  explicit State(Role role) : loop(role == Role::replica ? "replica" : "vault") {}
-
   Expected<> start(Role role, const Arguments& arguments) {
     auto loaded = load_cluster(arguments.genesis);
     KEELHOLD_TRY(loaded);
@@ -104,7 +102,7 @@ struct LeasedProcess::State {
     lease_timer->set(guard.loop().now() + (left_until - now));
   }
 
-  LogicLoop loop;
+  LogicLoop loop{LogSource{.through_agent = true}};
   std::optional<Cluster> cluster;
   Grant grant;
   std::optional<Identity> identity;
@@ -126,7 +124,7 @@ std::unique_ptr<LeasedProcess> LeasedProcess::start(Role role, int argc, char** 
   std::signal(SIGXFSZ, SIG_IGN);  // a write that is too large then fails like any other
   raise_open_file_limit();
 
-  auto state = std::make_unique<State>(role);
+  auto state = std::make_unique<State>();
   const auto arguments = parse_arguments({argv + 1, argv + argc});
   if (!arguments) state->loop.exit(exit_misused, arguments.error().message);
   if (const auto started = state->start(role, *arguments); !started)

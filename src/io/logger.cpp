@@ -4,6 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include <cstdlib>
+#include <nlohmann/json.hpp>
 
 #include "io/threads.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::size_t queued_lines = 2048;
 constexpr auto last_words_wait = 200ms;
+constexpr const char* json_pattern = R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l",%v)";
 
 spdlog::level::level_enum level_of(Severity severity) {
   if (severity == Severity::debug) return spdlog::level::debug;
@@ -21,29 +23,57 @@ spdlog::level::level_enum level_of(Severity severity) {
 }  // namespace
 
 struct Logger::State {
+  void log(spdlog::level::level_enum level, std::string_view process, std::string_view message,
+           const LogFields& more) const {
+    if (!logger->should_log(level)) return;
+    if (source.through_agent) return logger->log(level, message);
+    nlohmann::ordered_json object{{"process", process}};
+    for (const LogFields* fields : {&source.fields, &more}) {
+      for (const auto& field : *fields) {
+        std::visit([&](const auto& value) { object[std::string(field.first)] = value; }, field.second);
+      }
+    }
+    object["message"] = message;
+    // All in ASCII, so that nothing in a line means anything to a terminal. The pattern opens the object.
+    const std::string text = object.dump(-1, ' ', true, nlohmann::ordered_json::error_handler_t::replace);
+    logger->log(level, std::string_view(text).substr(1));
+  }
+
+  LogSource source;
   std::shared_ptr<spdlog::details::thread_pool> writer;
   std::shared_ptr<spdlog::async_logger> logger;
 };
 
-Logger::Logger(const std::string& name) : state_(std::make_unique<State>()) {
+Logger::Logger(LogSource source) : state_(new State{std::move(source)}) {
   const SignalsBlocked blocked;
   state_->writer = std::make_shared<spdlog::details::thread_pool>(
       queued_lines, 1, [] { pthread_setname_np(pthread_self(), "stderr"); });
   state_->logger =
-      std::make_shared<spdlog::async_logger>(name, std::make_shared<spdlog::sinks::stderr_sink_mt>(),
+      std::make_shared<spdlog::async_logger>("", std::make_shared<spdlog::sinks::stderr_sink_mt>(),
                                              state_->writer, spdlog::async_overflow_policy::overrun_oldest);
-  state_->logger->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %n: %v", spdlog::pattern_time_type::utc);
+  state_->logger->set_pattern(state_->source.through_agent ? "%l %v" : json_pattern,
+                              spdlog::pattern_time_type::utc);
   if (std::getenv("KEELHOLD_DEBUG") != nullptr) state_->logger->set_level(spdlog::level::debug);
 }
 
 Logger::~Logger() = default;
 
-void Logger::write(Severity severity, std::string_view line) {
-  state_->logger->log(level_of(severity), line);
+void Logger::write(Severity severity, std::string_view message, const LogFields& fields) {
+  state_->log(level_of(severity), state_->source.process, message, fields);
+}
+
+void Logger::relay(std::string_view process, std::string_view line, const LogFields& fields) {
+  for (const auto level :
+       {spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err}) {
+    const std::string prefix = fmt::format("{} ", spdlog::level::to_string_view(level));
+    if (line.starts_with(prefix)) return state_->log(level, process, line.substr(prefix.size()), fields);
+  }
+  // From a failed assertion, the C library or bubblewrap.
+  state_->log(spdlog::level::err, process, line, fields);
 }
 
 void Logger::exit(int status, std::string_view reason) {
-  state_->logger->log(status == 0 ? spdlog::level::info : spdlog::level::err, reason);
+  state_->log(status == 0 ? spdlog::level::info : spdlog::level::err, state_->source.process, reason, {});
   // The queue is empty only once the writer has taken the flush, and so has written the line before it.
   state_->logger->flush();
   const auto give_up = std::chrono::steady_clock::now() + last_words_wait;

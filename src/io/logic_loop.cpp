@@ -4,8 +4,8 @@
 
 namespace keelhold {
 
-LogicLoop::LogicLoop(const std::string& name, std::size_t compute_threads)
-    : logger_(name), compute_("compute", Priority::normal, compute_threads) {}
+LogicLoop::LogicLoop(LogSource source, std::size_t compute_threads)
+    : logger_(std::move(source)), compute_("compute", Priority::normal, compute_threads) {}
 
 u64 LogicLoop::random() {
   if (random_words_left_ == 0) {

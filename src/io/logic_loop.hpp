@@ -10,8 +10,9 @@ namespace keelhold {
 // it is cheap to have several.
 class LogicLoop final : public EventLoop, public Runtime {
  public:
-  // `name` appears in every line of the log.
-  explicit LogicLoop(const std::string& name, std::size_t compute_threads = available_cores());
+  explicit LogicLoop(LogSource source, std::size_t compute_threads = available_cores());
+  explicit LogicLoop(const std::string& process, std::size_t compute_threads = available_cores())
+      : LogicLoop(LogSource{process}, compute_threads) {}
 
   Time now() override { return EventLoop::now(); }
   // Fit for nonces.
@@ -22,6 +23,8 @@ class LogicLoop final : public EventLoop, public Runtime {
   [[noreturn]] void halt(const Error& reason) override;
 
   [[noreturn]] void exit(int status, std::string_view reason) { logger_.exit(status, reason); }
+
+  Logger& logger() { return logger_; }
 
   using EventLoop::run;
   using Runtime::run;

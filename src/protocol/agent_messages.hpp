@@ -36,6 +36,20 @@ struct Relay {
 
 using ToAgent = std::variant<BayOrder, Relay>;
 
+// What a process has cost, by the kernel's word. Nothing acts on it.
+struct Usage {
+  Duration processor{};
+  u64 resident_bytes = 0;
+};
+
+// Nothing acts on this either.
+struct HostReport {
+  Time clock;
+  u64 disk_bytes = 0;  // of the file system that holds the bays
+  u64 free_disk_bytes = 0;
+  Usage agent;
+};
+
 struct ProcessReport {
   Digest image{};
   u32 pid = 0;                   // as seen from outside the sandbox
@@ -46,6 +60,7 @@ struct ProcessReport {
   // Its own latest word.
   std::optional<ReplicaReport> replica;
   std::optional<VaultReport> vault;
+  Usage usage;
 };
 
 struct BayReport {
@@ -62,6 +77,7 @@ struct AgentReport {
   std::vector<std::string> variants;  // those that the operators approve
   bool sandboxed = false;
   std::vector<BayReport> bays;  // leaves out empty bays that have had no order
+  HostReport host;
 };
 
 }  // namespace keelhold

@@ -3,6 +3,7 @@
 // Between a host agent and a process that it started, over the process's standard input and output. Each
 // message is a u32 length and an encoding. The process exits when its input closes.
 
+#include "base/wait_histogram.hpp"
 #include "protocol/history_messages.hpp"
 #include "protocol/ordering_messages.hpp"
 
@@ -48,6 +49,12 @@ struct ArchiveReport {
   bool holds_the_rest = false;
 };
 
+// What a door has done since its process began. Nothing acts on it.
+struct DoorReport {
+  WaitHistogram waits;  // from a request's arrival to its answer
+  u64 shed = 0;         // requests that were refused as busy
+};
+
 struct ReplicaReport {
   ReplicaPhase phase = ReplicaPhase::fetching;
   Epoch epoch;
@@ -63,6 +70,7 @@ struct ReplicaReport {
   std::optional<Time> first_vote;
   ArchiveReport archive;
   std::vector<Equivocation> evidence;  // at most one for each seat
+  DoorReport door;
 };
 
 struct VaultReport {

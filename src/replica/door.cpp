@@ -99,13 +99,14 @@ void Door::on_submit(CallerId caller, Request request, const Ledger* ledger) {
   if (!sender) return refuse(RefusalReason::not_admitted);
   // A copy of one that is under way costs nothing more.
   if (!pending_.contains(digest) && !intake_.admit(*sender, std::move(request), digest)) {
+    ++report_.shed;
     return refuse(RefusalReason::busy);
   }
   if (!pending_.contains(timed_)) {
     timed_ = digest;
     timed_since_ = process_.now();
   }
-  pending_[digest] = caller;
+  pending_.try_emplace(digest, Pending{caller, process_.now()}).first->second.caller = caller;
 }
 
 Duration Door::wait() const {
@@ -117,8 +118,8 @@ Duration Door::wait() const {
 void Door::on_forged(const Digest& request) {
   const auto pending = pending_.extract(request);
   if (!pending) return;
-  links_.send(pending.mapped(), Refusal{request, RefusalReason::not_admitted});
-  links_.close(pending.mapped());
+  links_.send(pending.mapped().caller, Refusal{request, RefusalReason::not_admitted});
+  links_.close(pending.mapped().caller);
 }
 
 void Door::set_state(DoorState state) {
@@ -129,8 +130,8 @@ void Door::set_state(DoorState state) {
 }
 
 void Door::refuse_pending() {
-  for (const auto& [request, caller] : pending_) {
-    links_.send(caller, Refusal{request, RefusalReason::not_open});
+  for (const auto& [request, pending] : pending_) {
+    links_.send(pending.caller, Refusal{request, RefusalReason::not_open});
   }
   pending_.clear();
 }
@@ -175,18 +176,20 @@ Duration Door::attestation_patience() const {
 
 bool Door::try_answer(Height height, Answers& answers, Attestations& attestations) {
   if (height < attestations.oldest()) {
-    for (const auto& [caller, answer] : answers) {
-      links_.send(caller, Refusal{answer.result.request, RefusalReason::not_open});
+    for (const auto& [pending, answer] : answers) {
+      links_.send(pending.caller, Refusal{answer.result.request, RefusalReason::not_open});
     }
     return true;
   }
   auto attested = attestations.attested(height);
   if (!attested) return false;
   const auto shared = std::make_shared<const AttestedHeader>(std::move(*attested));
-  for (auto& [caller, answer] : answers) {
+  const Time now = process_.now();
+  for (auto& [pending, answer] : answers) {
     answer.attested = shared;
-    links_.send(caller, std::move(answer));
-    greet_if_members_changed(caller);
+    links_.send(pending.caller, std::move(answer));
+    greet_if_members_changed(pending.caller);
+    report_.waits.add(now - pending.since);
   }
   return true;
 }

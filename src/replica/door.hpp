@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
 #include "recovery/state_machine.hpp"
 #include "replica/attestations.hpp"
@@ -33,6 +34,7 @@ class Door {
   DoorState state_for(CallerId caller) const;
   // From a request's arrival to its execution, at present.
   Duration wait() const;
+  const DoorReport& report() const { return report_; }
 
   // Looks in every lane's results: a request may have come through another door first.
   void on_executed(Height height, Execution& execution);
@@ -52,7 +54,12 @@ class Door {
     u64 members_version = 0;
   };
 
-  using Answers = std::vector<std::pair<CallerId, Answer>>;
+  struct Pending {
+    CallerId caller = 0;
+    Time since;
+  };
+
+  using Answers = std::vector<std::pair<Pending, Answer>>;
 
   bool try_answer(Height height, Answers& answers, Attestations& attestations);
   std::optional<Intake::Sender> sender_of(CallerId caller, const Request& request,
@@ -68,7 +75,8 @@ class Door {
   Intake intake_;
   DoorState state_ = DoorState::joining;
   std::map<CallerId, Caller> callers_;
-  std::unordered_map<Digest, CallerId, DigestHash> pending_;
+  std::unordered_map<Digest, Pending, DigestHash> pending_;
+  DoorReport report_;
   // One request at a time is timed, as TCP times its segments.
   Digest timed_{};
   Time timed_since_;

@@ -214,6 +214,7 @@ ReplicaReport Replica::report() const {
       .first_vote = first_vote_,
       .archive = archive_.report(),
       .evidence = evidence_.all(),
+      .door = door_.report(),
   };
   if (!state_) return report;
   const Ordering& ordering = epochs_.current();

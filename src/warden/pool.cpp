@@ -24,7 +24,7 @@ Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const Signing
       hosts_(settings.hosts.size(), Host{{}, runtime.now()}) {}
 
 void Pool::on_report(HostId host, AgentReport report) {
-  if (host < hosts_.size()) hosts_[host] = {std::move(report), runtime_.now()};
+  if (host < hosts_.size()) hosts_[host] = {std::move(report), runtime_.now(), runtime_.now()};
 }
 
 void Pool::on_wake() {
@@ -229,8 +229,15 @@ DiskStatus Pool::status(const Disk& disk) const {
   if (const ProcessReport* running = process(disk)) {
     status.replica = running->replica;
     status.vault = running->vault;
+    status.usage = running->usage;
   }
   return status;
+}
+
+std::optional<HostStatus> Pool::status(HostId host) const {
+  const Host& known = hosts_[host];
+  if (is_silent(host) || !known.report) return {};
+  return HostStatus{known.report->host, std::max(known.report->host.clock, Time{}) - known.reported};
 }
 
 DiskStatus saved_disk_status(const Disk& disk) {

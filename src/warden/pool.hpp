@@ -60,11 +60,13 @@ class Pool {
 
   void add_alarms(std::vector<Alarm>& alarms) const;
   DiskStatus status(const Disk& disk) const;
+  std::optional<HostStatus> status(HostId host) const;
 
  private:
   struct Host {
     std::optional<AgentReport> report;
     Time heard;
+    Time reported;
   };
 
   struct Sent {

@@ -17,17 +17,24 @@ struct DiskStatus {
   // The process's own word.
   std::optional<ReplicaReport> replica;
   std::optional<VaultReport> vault;
+  Usage usage;
+};
+
+struct HostStatus {
+  HostReport report;
+  Duration clock_ahead{};  // of the warden's, less the time that the report took to come
 };
 
 struct Alarm {
-  std::string name;  // one of those in docs/operating.md
+  std::string name;  // one of those in docs/operator/runbook.md
   std::string detail;
 };
 
 struct WardenStatus {
   Seat seat = 0;
-  Epoch epoch;  // attested, as is the journal's size
+  Epoch epoch;  // attested, as are the next two
   u64 journal_size = 0;
+  Time block_time;
 
   DiskStatus incumbent;                 // the incarnation in the roster
   std::optional<DiskStatus> successor;  // during a rebuild
@@ -48,6 +55,10 @@ struct WardenStatus {
   Duration window_of_vulnerability{};
   std::vector<Alarm> alarms;
   std::vector<Equivocation> evidence;  // verified; the newest against each seat
+
+  Time clock;
+  Usage usage;
+  std::vector<std::optional<HostStatus>> hosts;  // by HostId; nothing for one that is silent
 };
 
 }  // namespace keelhold

@@ -86,16 +86,16 @@ struct Warden::Parts {
     watch.submit({*order, cluster.sign(key, digest_of(*order))});
   }
 
-  // A lease, unless a replica or a shard has already gone unreplaced for longer.
+  // A lease, unless some disk has already gone unwiped for longer.
   Duration window_of_vulnerability() const {
     Duration longest = Schedule(settings, cluster.seats()).lease();
     const auto count = [&](const Disk& disk) {
       if (disk.leased && !disk.is_ordered_to<Wipe>())
         longest = std::max(longest, runtime.now() - disk.created);
     };
-    if (const ReplicaDisk* incumbent = state.replica(state.seated)) count(incumbent->disk);
-    for (const ShardDisk& copy : state.shards) count(copy.disk);
-    return longest + limits::clock_skew;
+    WardenState::for_each_disk(state, count);
+    // The warden's clock may be ahead, and that of whoever checks a lease behind.
+    return longest + 2 * limits::clock_skew;
   }
 };
 
@@ -175,6 +175,11 @@ WardenStatus Warden::status() const {
   if (const auto& header = parts.watch.header()) {
     status.epoch = header->epoch;
     status.journal_size = header->journal_size;
+    status.block_time = header->time;
+  }
+  status.clock = parts.runtime.now();
+  for (HostId host = 0; host < static_cast<HostId>(parts.settings.hosts.size()); ++host) {
+    status.hosts.push_back(parts.pool.status(host));
   }
   const Time quiet_since = parts.runtime.now() - cluster_silence_limit;
   if (quiet_since > parts.opened && !parts.watch.is_fresh_since(quiet_since)) {

@@ -1,5 +1,9 @@
 #include "warden/shell/console.hpp"
 
+#include <unistd.h>
+
+#include "io/usage.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -61,7 +65,9 @@ void ConsoleServer::answer() {
   for (auto& [id, caller] : callers_) {
     if (!caller.question) continue;
     if (std::holds_alternative<AskRebuild>(*caller.question) && !warden_.is_saved()) continue;
-    caller.link->send(warden_.status());
+    WardenStatus status = warden_.status();
+    status.usage = usage_of(::getpid());
+    caller.link->send(status);
     caller.question.reset();
   }
 }

@@ -5,6 +5,7 @@
 #include "io/disk_files.hpp"
 #include "io/logic_loop.hpp"
 #include "io/process_lock.hpp"
+#include "warden/shell/alarm_log.hpp"
 #include "warden/shell/console.hpp"
 #include "warden/shell/network.hpp"
 
@@ -23,7 +24,7 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   const auto files = open_disk_files(home);
   KEELHOLD_TRY(files);
 
-  LogicLoop loop(fmt::format("warden-{}", config->settings.seat), 1);
+  LogicLoop loop(LogSource{"warden", {{"seat", config->settings.seat}}}, 1);
   Handshaker handshaker;
   WardenNetwork network(loop, handshaker, *key, config->agents);
   const auto warden = Warden::open(*cluster, config->settings, *key, loop, **files, network);
@@ -33,12 +34,14 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
                                        [&](Session session) { console.accept(std::move(session)); });
   KEELHOLD_TRY(listener);
+  AlarmLog alarm_log(**warden, loop.logger());
 
   loop.info("keeping seat {}", config->settings.seat);
   loop.run([&] {
     if (const auto clock = check_not_set_back(loop.now()); !clock) loop.halt(clock.error());
     const Time wake = std::min((*warden)->poll(), network.poll());
     console.answer();
+    alarm_log.poll(loop.now());
     return wake;
   });
   return {};

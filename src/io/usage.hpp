@@ -1,0 +1,12 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "protocol/agent_messages.hpp"
+
+namespace keelhold {
+
+// By the kernel's word, not the process's. Zeros if there is no such process.
+Usage usage_of(pid_t pid);
+
+}  // namespace keelhold

@@ -1,0 +1,23 @@
+#include "warden/shell/alarm_log.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration look_beat = 500ms;
+
+}  // namespace
+
+void AlarmLog::poll(Time now) {
+  if (now < next_look_) return;
+  next_look_ = now + look_beat;
+  std::set<std::string> raised;
+  for (const Alarm& alarm : warden_.status().alarms) {
+    if (!raised.insert(alarm.name).second || raised_.erase(alarm.name) > 0) continue;
+    logger_.write(Severity::warning, alarm.detail, {{"alarm", alarm.name}});
+  }
+  for (const std::string& name : std::exchange(raised_, std::move(raised))) {
+    logger_.write(Severity::info, "the alarm has ended", {{"alarm", name}});
+  }
+}
+
+}  // namespace keelhold

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+
+#include "io/logger.hpp"
+#include "warden/warden.hpp"
+
+namespace keelhold {
+
+// Writes a line when an alarm is raised and when it ends, so that the log tells of those that nobody saw.
+class AlarmLog {
+ public:
+  AlarmLog(const Warden& warden, Logger& logger) : warden_(warden), logger_(logger) {}
+
+  // After each of the warden's polls.
+  void poll(Time now);
+
+ private:
+  const Warden& warden_;
+  Logger& logger_;
+  std::set<std::string> raised_;
+  Time next_look_;
+};
+
+}  // namespace keelhold
