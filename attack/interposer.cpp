@@ -72,6 +72,7 @@ Time Interposer::poll() {
 }
 
 void Interposer::send(std::span<const PeerId> peers, const PeerMessage& message) {
+  if (peers.empty()) return;
   if (const auto* batch = as<SharedBatch>(message); batch && (*batch)->lane == foothold_.seat()) {
     SharedBatch& last = foothold_.last_batch_;
     const auto place = [](const SharedBatch& one) { return std::pair(one->epoch, one->number); };

@@ -21,6 +21,7 @@ class PeerLinks {
  public:
   virtual ~PeerLinks() = default;
 
+  // `peers` may be empty: a vote is cast, and counted by its own replica, even when no link is up.
   virtual void send(std::span<const PeerId> peers, const PeerMessage& message) = 0;
 
   void send_to(PeerId peer, const PeerMessage& message) { send({&peer, 1}, message); }

@@ -39,7 +39,7 @@ class ReplicaPeers {
     for (const auto& [id, peer] : peers_) {
       if (is_wanted(peer.lease)) ids.push_back(id);
     }
-    if (!ids.empty()) links_.send(ids, message);
+    links_.send(ids, message);
   }
 
  private:

@@ -67,9 +67,8 @@ void AgreementWatch::tally(const Lease& sender, const PeerMessage& message) {
   }
 }
 
-// A replica counts its own vote even if it had no link to send it on.
-bool AgreementWatch::is_quorum(Seats seats, const Lease& and_this) const {
-  return 3 * seats.set(and_this.terms.seat).count() > 2U * stage_.cluster().seats();
+bool AgreementWatch::is_quorum(Seats seats) const {
+  return 3 * seats.count() > 2U * stage_.cluster().seats();
 }
 
 void AgreementWatch::on_attestation(const Lease& sender, const BlockHeader& header) {
@@ -86,17 +85,17 @@ void AgreementWatch::on_attestation(const Lease& sender, const BlockHeader& head
 }
 
 void AgreementWatch::check_decided(const Lease& sender, const BlockHeader& header) {
-  const auto was_committed = [&](const auto& view) { return is_quorum(view.second.commits, sender); };
+  const auto was_committed = [&](const auto& view) { return is_quorum(view.second.commits); };
   if (std::ranges::any_of(tallies_[header.block], was_committed)) return;
   stage_.fail("{} executed block {} without a quorum of commits", name_of(sender), header.height);
 }
 
 void AgreementWatch::on_commit(const Lease& sender, const Ballot& ballot) {
   const Tally& votes = tallies_[ballot.block][ballot.view];
-  if (!is_quorum(votes.prepares, sender)) {
+  if (!is_quorum(votes.prepares)) {
     stage_.fail("{} commits block {} without a quorum of prepares", name_of(sender), ballot.height);
   }
-  if (is_quorum(votes.commits, sender)) decided_.try_emplace({ballot.epoch, ballot.height}, ballot);
+  if (is_quorum(votes.commits)) decided_.try_emplace({ballot.epoch, ballot.height}, ballot);
   View& latest = committed_[{{sender.terms.seat, sender.terms.incarnation}, ballot.epoch}][ballot.height];
   latest = std::max(latest, ballot.view);
 }

@@ -18,6 +18,8 @@ class AgreementWatch {
   explicit AgreementWatch(Stage& stage) : stage_(stage) {}
 
   void on_send(const Lease& sender, const PeerMessage& message);
+  // Only counts a vote. A replica counts its own even if it had no link to send it on.
+  void tally(const Lease& sender, const PeerMessage& message);
 
   // Nothing that is signed with this process's key is held against anyone.
   void note_stolen(const Lease& lease);
@@ -43,8 +45,7 @@ class AgreementWatch {
     Seats commits;
   };
 
-  void tally(const Lease& sender, const PeerMessage& message);
-  bool is_quorum(Seats seats, const Lease& and_this) const;
+  bool is_quorum(Seats seats) const;
   void on_attestation(const Lease& sender, const BlockHeader& header);
   void check_decided(const Lease& sender, const BlockHeader& header);
   void on_commit(const Lease& sender, const Ballot& ballot);

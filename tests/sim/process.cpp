@@ -29,8 +29,13 @@ Process::Process(Stage& stage, const SigningKey& key, const Grant& grant, Memory
 }
 
 void Process::send(std::span<const PeerId> peers, const PeerMessage& message) {
-  if (!hooks.send_to_peer) return node_.send(peers, message);
-  for (const PeerId peer : peers) hooks.send_to_peer(peer, message);
+  if (hooks.send_to_peer) {
+    for (const PeerId peer : peers) hooks.send_to_peer(peer, message);
+  } else if (!peers.empty()) {
+    node_.send(peers, message);
+  } else if (runtime_.running()) {
+    stage_.watch.tally(lease(), message);
+  }
 }
 
 void Process::send(CallerId caller, FromDoor message) {

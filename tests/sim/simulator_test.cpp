@@ -41,6 +41,27 @@ TEST(Simulator, ALostSegmentIsNoticedThoughEverySeatWasOnceFaulty) {
   EXPECT_NE(world.stage.failure().value_or("").find("was called safe"), std::string::npos);
 }
 
+// Seat 0 attests block 1 after these seats' commits.
+bool passes_after_commits(std::initializer_list<Seat> sent, std::initializer_list<Seat> unsent = {}) {
+  Stage stage(1, {}, Verbosity::quiet);
+  const Block block{.height = Height{1}};
+  const PeerMessage commit = OrderingMessage(Commit{{{}, {}, block.height, digest_of(block)}});
+  const PeerMessage prepare = OrderingMessage(Prepare{as<Commit>(commit)->ballot});
+  for (Seat seat = 0; seat < 4; ++seat) stage.watch.on_send(stage.keys.identity(seat).lease, prepare);
+  for (const Seat seat : sent) stage.watch.on_send(stage.keys.identity(seat).lease, commit);
+  for (const Seat seat : unsent) stage.watch.tally(stage.keys.identity(seat).lease, commit);
+  const BlockHeader header{.height = block.height, .block = digest_of(block), .roster = Roster(4)};
+  stage.watch.on_send(stage.keys.identity(0).lease, RecoveryMessage(Attestation{header, block}));
+  return !stage.failure();
+}
+
+TEST(Simulator, ABlockNeedsAQuorumOfCommitsThatWereCastWhetherOrNotTheyWereSent) {
+  EXPECT_TRUE(passes_after_commits({1, 2, 3}));
+  EXPECT_TRUE(passes_after_commits({0, 1}, {2}));
+  EXPECT_FALSE(passes_after_commits({0, 1}));
+  EXPECT_FALSE(passes_after_commits({1, 2})) << "the attester is not presumed to have committed";
+}
+
 // Two payments from account 0, the second declined, and then a statement. Each test spoils one thing.
 class RecordCheck : public testing::Test {
  protected:
