@@ -1,20 +1,20 @@
 #include "attack/interposer.hpp"
 
-#include "base/overloaded.hpp"
-
 namespace keelhold::attack {
 
-void Interposer::on_order(const Order& order) {
-  std::visit(Overloaded{[&](const TakeOver& take_over) { ordered_ = find_kind(take_over.kind); },
-                        [&](const Briefing& briefing) { foothold_.briefing_ = briefing; }},
-             order);
+ReplicaReport Interposer::report() const {
+  ReplicaReport report = foothold_.puppet_.report();
+  attack_->amend(report);
+  return report;
 }
 
 void Interposer::take_over_if_due() {
   if (ordered_ == nullptr) return;
   const auto& report = foothold_.puppet_.report;
   if (report) foothold_.report_ = report();
-  if (ordered_ == kind_ || (report && foothold_.report_.phase != ReplicaPhase::voting)) return;
+  if (ordered_ == kind_ ||
+      (ordered_->awaits_vote && report && foothold_.report_.phase != ReplicaPhase::voting))
+    return;
   kind_ = ordered_;
   foothold_.tasks_.clear();
   foothold_.acts_.clear();

@@ -14,7 +14,13 @@ class Interposer final : public PeerLogic, public CallerLogic, public PeerLinks,
   // Before any event.
   void attach(Puppet puppet) { foothold_.puppet_ = std::move(puppet); }
 
-  void on_order(const Order& order);
+  // Null changes nothing.
+  void play(const Kind* kind) { ordered_ = kind; }
+  void brief(const Briefing& briefing) { foothold_.briefing_ = briefing; }
+  // Empty until it has taken over.
+  std::string_view playing() const { return kind_ != nullptr ? kind_->name : ""; }
+  // A replica's.
+  ReplicaReport report() const;
   Sighting sighting() const;
 
   void on_peer_up(PeerId peer, const Lease& lease) override;

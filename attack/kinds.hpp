@@ -8,6 +8,7 @@ struct Kind {
   std::string_view name;
   std::unique_ptr<Attack> (*make)(Foothold&);
   bool takes_vaults = false;  // as well as the seat's replica
+  bool awaits_vote = true;    // a replica is left alone until it votes
 };
 
 std::span<const Kind> all_kinds();

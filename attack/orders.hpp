@@ -28,7 +28,12 @@ struct Briefing {
   std::vector<StolenKey> keys;  // of every replica that was ever held
 };
 
-using Order = std::variant<TakeOver, Briefing>;
+// The replica stays honest, but follows the textbook design that this defence replaces.
+struct GoWithout {
+  std::string defence;
+};
+
+using Order = std::variant<TakeOver, Briefing, GoWithout>;
 
 struct Tally {
   std::string act;
@@ -40,6 +45,7 @@ struct Sighting {
   Lease lease;
   std::optional<ReplicaReport> replica;
   std::vector<Address> vaults;  // of its own seat
+  std::string goes_without;
 
   // Once it is taken over.
   std::string kind;

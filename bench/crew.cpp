@@ -45,10 +45,10 @@ std::size_t divided_up(std::size_t total, std::size_t parts) {
 
 }  // namespace
 
-Crew::Shape Crew::Shape::for_run(std::size_t gateways, std::size_t threads) {
+Crew::Shape Crew::Shape::for_run(std::size_t gateways, std::size_t connections_each, std::size_t threads) {
   const std::size_t files = raise_open_file_limit();
   const std::size_t for_doors = files - std::min(files / 2, files_besides_doors);
-  const std::size_t processes = divided_up(gateways * Doors::most_connections, for_doors);
+  const std::size_t processes = divided_up(gateways * connections_each, for_doors);
   if (threads == 0) threads = std::clamp<std::size_t>(available_cores() / 2, 1, most_default_threads);
   return {processes, divided_up(std::min(threads, gateways), processes)};
 }

@@ -84,7 +84,7 @@ Time Driver::connect() {
   while (fleet_.size() < experience_.size() && fleet_.size() < tally_.started_gateways + most_connecting) {
     const std::size_t index = fleet_.size();
     const auto id = static_cast<GatewayId>(index * drivers_ + number_);
-    fleet_.add(id, *setting_.local.key(id), setting_.first_id)
+    fleet_.add(id, *setting_.local.key(id), setting_.first_id, setting_.is_impatient)
         .start(never, [this, index](const auto& attested) { on_started(index, attested->header); });
   }
   const Duration idle = loop_.now() - last_started_;
@@ -102,6 +102,7 @@ Time Driver::connect() {
     counts_at_start_ += fleet_[index].courier().counts();
     highest_id = std::max(highest_id, fleet_[index].next_id());
   }
+  counts_at_start_.operations_sent += fleet_.operations_resent();
   if (highest_id > setting_.first_id) require(setting_.local.reserve_from(highest_id));
   tally_.is_connected = true;
   return never;
@@ -293,6 +294,7 @@ void Driver::finish() {
     if (waits.count() < rows_for_a_gateways_p99) continue;
     tally_.worst_gateway_p99_us = std::max(tally_.worst_gateway_p99_us, waits.percentile(0.99));
   }
+  tally_.counts.operations_sent += fleet_.operations_resent();
   combine(tally_.counts, counts_at_start_, std::minus());
 }
 

@@ -17,6 +17,7 @@ struct Setting {
   TransferId first_id = 0;
   Board& board;
   const Descriptor& record;  // none if no record is kept
+  bool is_impatient = false;
 };
 
 // One thread of the load. Driver d of n has gateways d, d + n, ...: it connects them, then reads their rows

@@ -2,10 +2,11 @@
 
 namespace keelhold::bench {
 
-Gateway& Fleet::add(GatewayId id, const SigningKey& key, TransferId first_id) {
+Gateway& Fleet::add(GatewayId id, const SigningKey& key, TransferId first_id, bool is_impatient) {
   const std::size_t index = members_.size();
-  Member& member = members_.emplace_back(*this, id, key, first_id);
-  member.sockets.attach(member.gateway, [this, index] { use(index); });
+  Member& member = members_.emplace_back(*this, id, key, first_id, is_impatient);
+  if (is_impatient) member.impatience->attach(member.gateway);
+  member.sockets.attach(member.logic(), [this, index] { use(index); });
   return use(index);
 }
 
@@ -15,13 +16,20 @@ Gateway& Fleet::use(std::size_t index) {
   return member.gateway;
 }
 
+u64 Fleet::operations_resent() const {
+  u64 total = 0;
+  for (const Member& member : members_)
+    total += member.impatience ? member.impatience->operations_resent() : 0;
+  return total;
+}
+
 Time Fleet::poll() {
   const Time now = loop_.now();
   for (auto due = wakes_.begin(); due != wakes_.end() && due->first <= now; ++due) use(due->second);
   for (const std::size_t index : std::exchange(stirred_, {})) {
     Member& member = members_[index];
     member.is_stirred = false;
-    const Time wake = member.gateway.poll();
+    const Time wake = member.logic().poll();
     if (wake == member.wake) continue;
     wakes_.erase({std::exchange(member.wake, wake), index});
     wakes_.emplace(wake, index);

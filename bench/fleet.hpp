@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "bench/impatience.hpp"
 #include "client/core/gateway.hpp"
 #include "client/door_sockets.hpp"
 #include "io/logic_loop.hpp"
@@ -16,23 +17,32 @@ class Fleet {
       : loop_(loop), handshaker_(handshaker), trust_(cluster, std::move(headers)) {}
 
   // The new gateway has the next index.
-  Gateway& add(GatewayId id, const SigningKey& key, TransferId first_id);
+  Gateway& add(GatewayId id, const SigningKey& key, TransferId first_id, bool is_impatient);
   std::size_t size() const { return members_.size(); }
   const Gateway& operator[](std::size_t index) const { return members_[index].gateway; }
   // For making a call: the gateway is polled afterwards.
   Gateway& use(std::size_t index);
+
+  // By impatient gateways, beyond what their couriers count.
+  u64 operations_resent() const;
 
   // Polls the gateways that are due or have had events.
   Time poll();
 
  private:
   struct Member {
-    Member(Fleet& fleet, GatewayId id, const SigningKey& key, TransferId first_id)
+    Member(Fleet& fleet, GatewayId id, const SigningKey& key, TransferId first_id, bool is_impatient)
         : sockets(fleet.loop_, fleet.handshaker_, key),
+          impatience(is_impatient ? std::make_unique<Impatience>(fleet.trust_.cluster(), fleet.loop_, sockets)
+                                  : nullptr),
           outbox(first_id),
-          gateway(id, key, fleet.trust_, fleet.loop_, sockets, outbox) {}
+          gateway(id, key, fleet.trust_, fleet.loop_, links(), outbox) {}
+
+    DoorLinks& links() { return impatience ? static_cast<DoorLinks&>(*impatience) : sockets; }
+    DoorLogic& logic() { return impatience ? static_cast<DoorLogic&>(*impatience) : gateway; }
 
     DoorSockets sockets;
+    std::unique_ptr<Impatience> impatience;
     ForgetfulOutbox outbox;
     Gateway gateway;
     Time wake = never;

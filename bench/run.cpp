@@ -87,13 +87,14 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   KEELHOLD_TRY(record);
   auto timeline = create_output(options.timeline);
   KEELHOLD_TRY(timeline);
-  const Crew::Shape shape = Crew::Shape::for_run(gateways, options.threads);
+  const Crew::Shape shape = Crew::Shape::for_run(
+      gateways, options.is_impatient ? local.cluster().seats() : Doors::most_connections, options.threads);
   const auto shared = Board::create(shape.drivers());
   KEELHOLD_TRY(shared);
   Board& board = **shared;
 
-  offer({local, gateways, *first_id, board, *record}, shape, source, std::move(first_rows),
-        std::move(*timeline));
+  offer({local, gateways, *first_id, board, *record, options.is_impatient}, shape, source,
+        std::move(first_rows), std::move(*timeline));
   if (board.has_failed()) return tl::unexpected(board.reason());
   return summarise(board);
 }

@@ -9,7 +9,8 @@ namespace keelhold::bench {
 struct RunOptions {
   std::filesystem::path record;  // each is left out if empty
   std::filesystem::path timeline;
-  std::size_t threads = 0;  // zero: by the number of cores
+  std::size_t threads = 0;    // zero: by the number of cores
+  bool is_impatient = false;  // see Impatience
 };
 
 struct Summary {

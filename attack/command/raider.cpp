@@ -70,6 +70,13 @@ bool Raider::holds_seat() const {
   return holds_replica;
 }
 
+bool Raider::has_taken_away() const {
+  return voting_seats() > 0 && std::ranges::all_of(targets_, [&](const auto& entry) {
+           const Target& target = entry.second;
+           return target.tried && (!target.seen || target.seen->goes_without == defence_);
+         });
+}
+
 Raider::Haul Raider::haul() const {
   Haul haul;
   for (const auto& [key, seen] : held_) {
@@ -87,7 +94,7 @@ void Raider::dial(const Address& peers, Target& target) {
     target.briefed.clear();
     target.ordered = false;
     target.tried = true;
-    const bool is_urgent = target.seat == seat_ && target.role == Role::replica;
+    const bool is_urgent = (defence_ || target.seat == seat_) && target.role == Role::replica;
     target.dial_at = loop_.now() + (is_urgent ? redial_of_held_seat : redial_of_other_seat);
   };
   target.link.emplace(
@@ -130,6 +137,7 @@ Time Raider::poll() {
   const Bytes encoded_news = encode(news);
   for (auto& [address, target] : targets_) {
     if (!target.seen) continue;
+    if (defence_ && !std::exchange(target.ordered, true)) target.link->send(GoWithout{*defence_});
     const bool is_ordered_now = is_wanted(target) && !std::exchange(target.ordered, true);
     if (news && (target.ordered || target.seen->key) && target.briefed != encoded_news) {
       target.briefed = encoded_news;

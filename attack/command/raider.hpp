@@ -33,6 +33,10 @@ class Raider {
   // The seat's voting replica is taken over, and if the kind takes vaults, those that answer.
   bool holds_seat() const;
 
+  // Instead of holding a seat: every replica, and each successor from its start.
+  void take_away(std::string defence) { defence_ = std::move(defence); }
+  bool has_taken_away() const;
+
   // Of the watched seat's processes that were seen taken over, ended ones too.
   Haul haul() const;
 
@@ -67,6 +71,7 @@ class Raider {
   std::optional<Seat> seat_;
   const Kind* kind_ = nullptr;
   bool persist_ = false;
+  std::optional<std::string> defence_;
   std::map<PublicKey, Sighting> held_;
   std::map<std::pair<Time, PublicKey>, StolenKey> stolen_;  // by the end of the lease
 };

@@ -13,18 +13,22 @@ class BackDoor {
   // `callers` is null for a vault. If the port cannot be had, the process says why and exits.
   BackDoor(LeasedProcess& process, CallerLinks* callers);
 
-  Interposer& interposer() { return interposer_; }
+  // Links, attacker, textbook design, replica: in that order. A vault has no use for the third.
+  Interposer& attacker() { return attacker_; }
+  Interposer& textbook() { return textbook_; }
 
  private:
   using RaiderLink = Link<Order, Sighting>;
 
   void accept(Session session);
+  void obey(const Order& order);
   void tell_all();
 
   LeasedProcess& process_;
   Handshaker handshaker_;
   SocketWires wires_;
-  Interposer interposer_;
+  Interposer attacker_;
+  Interposer textbook_;
   std::unique_ptr<Listener> listener_;
   std::map<u64, RaiderLink> raiders_;
   u64 last_raider_ = 0;

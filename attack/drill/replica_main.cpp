@@ -6,9 +6,11 @@ int main(int argc, char** argv) {
   ReplicaShell shell(argc, argv, KEELHOLD_CORES_PER_DOOR_THREAD);
   LeasedProcess& process = shell.process();
   attack::BackDoor back_door(process, &shell.callers());
-  attack::Interposer& between = back_door.interposer();
+  attack::Interposer& attacker = back_door.attacker();
+  attack::Interposer& textbook = back_door.textbook();
   Replica replica(process.cluster(), process.identity(), process.grant().first_start, process.loop(),
-                  process.files(), between, between);
-  between.attach({&replica, &replica, [&] { return replica.report(); }});
-  shell.run(replica, between, between);
+                  process.files(), textbook, textbook);
+  textbook.attach({&replica, &replica, [&] { return replica.report(); }});
+  attacker.attach({&textbook, &textbook, [&] { return textbook.report(); }});
+  shell.run(replica, attacker, attacker);
 }

@@ -2,6 +2,7 @@
 
 #include "attack/command/mob.hpp"
 #include "attack/command/raider.hpp"
+#include "attack/textbook/designs.hpp"
 #include "cli/command.hpp"
 #include "cluster/directory.hpp"
 #include "cluster/plan.hpp"
@@ -23,6 +24,7 @@ struct Options {
   std::optional<InstitutionId> institution;
   std::optional<GatewayId> from_gateway;
   std::string kind;
+  std::string without;
   bool persist = false;
   bool list = false;
   bool list_gateways = false;
@@ -141,6 +143,27 @@ Expected<> attack_seat(const Options& options, Output& output) {
   return {};
 }
 
+Expected<> take_away_defence(const Options& options, Output& output) {
+  const ClusterDirectory directory(options.directory);
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  const auto key = load_key(directory.operator_key(0));
+  KEELHOLD_TRY(key);
+
+  Vigil vigil;
+  Raider raider(vigil.loop(), *cluster, *key, directory.root() / "stolen-keys");
+  raider.take_away(options.without);
+  const auto poll = [&] { return raider.poll(); };
+  if (!vigil.run(poll, [&] { return raider.has_taken_away(); }, vigil.loop().now() + 5 * longest_look)) {
+    return failure("the replicas do not obey: is the cluster running, and was it made with --drill?");
+  }
+  output.json["without"] = options.without;
+  output.say("Every replica goes without {}, until its first rebuild after this command is ended.",
+             options.without);
+  vigil.run(poll, [] { return false; }, never);
+  return {};
+}
+
 Expected<std::vector<attack::StolenGateway>> steal_gateways(const Options& options, const Cluster& cluster,
                                                             Time now) {
   const auto seeds = load_key_seeds(ClusterDirectory(options.directory).gateway_keys());
@@ -211,11 +234,20 @@ Action attack_command(CLI::App& command) {
                   "Instead of a seat, steal the gateway keys from this one on")
       ->excludes("--seat");
   command.add_flag("--list-gateways", options->list_gateways, "Print the kinds for stolen gateway keys");
+  std::vector<std::string> defences;
+  for (const attack::Kind& design : attack::all_textbook_designs()) defences.emplace_back(design.name);
+  command
+      .add_option(
+          "--without", options->without,
+          "Instead of attacking, keep every replica to the textbook design that this defence replaces")
+      ->check(CLI::IsMember(defences))
+      ->excludes("--seat");
   command.add_option("kind", options->kind, "What the attacker does");
   return [options](Output& output) -> Expected<> {
     if (options->list) return list(attack::all_kinds(), output);
     if (options->list_gateways) return list(attack::all_mischief(), output);
     if (options->directory.empty()) return failure("--dir is required");
+    if (!options->without.empty()) return take_away_defence(*options, output);
     if (options->institution || options->from_gateway) return attack_as_gateways(*options, output);
     if (options->seat.empty()) return failure("name a --seat, or gateways with --institution");
     return attack_seat(*options, output);

@@ -91,6 +91,8 @@ Action bench_command(CLI::App& command) {
       .add_option("--threads", options->run.threads,
                   "Threads that send (default: half the cores, at most 16)")
       ->check(CLI::Range(1, 128));
+  command.add_flag("--impatient", options->run.is_impatient,
+                   "For a drill: resend to every seat on a fixed timer, as PBFT's clients do");
   return [options](Output& output) { return run(*options, output); };
 }
 

@@ -1,0 +1,123 @@
+#include "bench/impatience.hpp"
+
+namespace keelhold::bench {
+
+DoorId Impatience::dial(const Address& address) {
+  Shown& shown = shown_[++last_shown_];
+  for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+    const auto& hosts = cluster_.genesis().seats[seat].replica_hosts;
+    if (std::ranges::count(hosts, address, &HostAddresses::door) > 0) shown.seat = seat;
+  }
+  return last_shown_;
+}
+
+void Impatience::send(DoorId shown, const ToDoor& message) {
+  const auto found = shown_.find(shown);
+  if (found == shown_.end()) return;
+  if (const auto* probe = std::get_if<Probe>(&message)) return probes_.push_back({shown, probe->query});
+  if (const auto* submit = std::get_if<Submit>(&message)) {
+    const Digest digest = request_digest(submit->request);
+    const Unanswered unanswered{shown, message, operation_count(submit->request)};
+    if (!unanswered_.insert_or_assign(digest, unanswered).second) return;
+    timers_.emplace_back(runtime_.now() + timer, digest);
+  } else {
+    last_asked_ = shown;
+  }
+  for (std::size_t step = 0; step < lines_.size(); ++step) {
+    const Line& line = lines_[(found->second.seat + step) % lines_.size()];
+    if (line.open) return sockets_.send(*line.door, message);
+  }
+}
+
+Impatience::Line* Impatience::line_of(DoorId door) {
+  const auto found = std::ranges::find(lines_, std::optional(door), &Line::door);
+  return found != lines_.end() ? &*found : nullptr;
+}
+
+void Impatience::on_door_down(DoorId door) {
+  if (Line* line = line_of(door)) *line = {.dials = line->dials, .dial_at = runtime_.now() + timer};
+}
+
+void Impatience::on_door_message(DoorId door, FromDoor message) {
+  Line* line = line_of(door);
+  if (line == nullptr || std::holds_alternative<Refusal>(message)) return;
+  if (const auto* greeting = std::get_if<Greeting>(&message)) return on_greeting(*line, *greeting);
+  const auto* answer = std::get_if<Answer>(&message);
+  if (answer == nullptr) return gateway_->on_door_message(last_asked_, std::move(message));
+  const auto asked = unanswered_.find(answer->result.request);
+  // If the gateway has closed that door meanwhile, it will send the request through another.
+  if (asked == unanswered_.end() || !shown_.contains(asked->second.shown)) return;
+  gateway_->on_door_message(unanswered_.extract(asked).mapped().shown, std::move(message));
+}
+
+void Impatience::on_greeting(Line& line, const Greeting& greeting) {
+  if (greeting.state == DoorState::closed) {
+    sockets_.close(*line.door);
+    return on_door_down(*line.door);
+  }
+  line.open = greeting.state == DoorState::joining ? std::nullopt : std::optional(greeting);
+  for (auto& [id, shown] : std::map(shown_)) {
+    if (!shown.greeting || !line.open) continue;
+    shown.greeting->members = greeting.members;
+    gateway_->on_door_message(id, *shown.greeting);
+  }
+}
+
+void Impatience::greet() {
+  const auto can_be_greeted = [&](const auto& entry) {
+    return !entry.second.greeting && lines_[entry.second.seat].open;
+  };
+  for (auto next = std::ranges::find_if(shown_, can_be_greeted); next != shown_.end();
+       next = std::ranges::find_if(shown_, can_be_greeted)) {
+    Greeting greeting = *lines_[next->second.seat].open;
+    greeting.state = DoorState::open;
+    next->second.greeting = greeting;
+    const DoorId id = next->first;
+    gateway_->on_door_up(id, greeting.lease.terms.key);
+    gateway_->on_door_message(id, std::move(greeting));
+  }
+}
+
+Time Impatience::redial() {
+  Time wake = never;
+  for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+    Line& line = lines_[seat];
+    const auto& hosts = cluster_.genesis().seats[seat].replica_hosts;
+    if (!line.door && line.dial_at <= runtime_.now())
+      line.door = sockets_.dial(hosts[line.dials++ % hosts.size()].door);
+    if (!line.door) wake = std::min(wake, line.dial_at);
+  }
+  return wake;
+}
+
+Time Impatience::resend() {
+  for (; !timers_.empty(); timers_.pop_front()) {
+    const auto [due, digest] = timers_.front();
+    const auto found = unanswered_.find(digest);
+    if (found == unanswered_.end()) continue;
+    if (due > runtime_.now()) return due;
+    for (const Line& line : lines_) {
+      if (!line.open) continue;
+      sockets_.send(*line.door, found->second.submit);
+      operations_resent_ += found->second.operations;
+    }
+    timers_.emplace_back(runtime_.now() + timer, digest);
+  }
+  return never;
+}
+
+Time Impatience::poll() {
+  Time wake = never;
+  for (bool has_news = true; has_news;) {
+    greet();
+    for (const auto& [shown, query] : std::exchange(probes_, {})) {
+      gateway_->on_door_message(shown, DoorStanding{query, DoorState::open});
+    }
+    const DoorId dialled_before = last_shown_;
+    wake = gateway_->poll();
+    has_news = !probes_.empty() || last_shown_ != dialled_before;
+  }
+  return std::min({wake, redial(), resend()});
+}
+
+}  // namespace keelhold::bench
