@@ -4,7 +4,7 @@
 Tests of real processes seldom get there, and cannot go back to look.
 
 **Choice.** Run the real cores, wardens and agents too, from a seed. A model of the protocol alone was rejected on paper, and
-three of the five bugs below were in the warden. A seed costs about 0.5 s of one core with a stand-in for signatures (300 seeds
+three of the bugs below were in the warden. A seed costs about 0.5 s of one core with a stand-in for signatures (300 seeds
 in 152 s), so 100,000 would be about 14 core-hours. The profile is flat: no function has more than 4%.
 
 ## Bugs found
@@ -15,9 +15,11 @@ in 152 s), so 100,000 would be about 14 core-hours. The profile is flat: no func
 | 2 of 2,000 | After a blackout the attested journal was shorter than before, and a restarted vault claims nothing until it knows the roots. Wardens wiped old copies that had more than the new ones. | A vault reports what its disk has, checked or not, and is asked before it is wiped. Only a later block disproves the claim. |
 | 1 of 6,000 | Every seat was handed over before a sealed segment had been copied. The disks were kept, as the rule says, but nothing ran on them, so the segment could never be fetched and rebuilds stopped. | After 5 s the warden starts a clean image on such a disk. |
 | 2 sieges | With f > 1, a gateway whose two doors were both faulty was passed between them for over 5 s, and a statement waited up to 4 s at each. | A shunned door is replaced when it is needed; requests leave it; queries time out sooner. |
+| 1 of 100,000 | Two faulty seats took a gateway's dials and never greeted, for 8 s each. That filled its spare connections, so a third had it alone and stretched its patience. | Up to f-1 slow dials do not count against the limit. |
+| 1 of 100,000 | After 19 minutes of blackouts each gateway had a backlog of statements, and got 130 a second: a door started 4 of a caller's 16 queries at a time, and each mostly waited for vaults. | A door that is not crowded starts all 16. |
 
-The last is eased, not gone. In 400 sieges of 7 seats, sampled every 100 ms, some request had waited over 1, 2, 3 and 4 s in 352, 73, 27
-and 7 samples before, and 342, 70, 22 and 4 after. Doors can still stretch a gateway's patience with slow answers.
+The fix for two faulty doors only eased it. In 400 sieges of 7 seats, sampled every 100 ms, some request had waited over 1, 2, 3 and 4 s in 352, 73, 27
+and 7 samples before, and 342, 70, 22 and 4 after. The rest is in [telling a bad door from a stall](telling-a-bad-door-from-a-stall.md).
 
 ## Wrong guess: that checking outcomes is enough
 The first version checked only that headers agree and answers are right, and passed its first 100 seeds at once. So we planted bugs.

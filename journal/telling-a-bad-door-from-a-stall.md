@@ -42,5 +42,16 @@ instant cancels whatever both suffer from. It costs 2.6% more requests.
 The first test of creeping passed without that last rule, because a regular race happened to come early. Taking the rule out
 to measure it showed that, and the third row became a test.
 
+**Doors that collude.** With f > 1 the witness and the sample's door may be faulty too, and only a further seat can tell. That costs a
+handshake, and in an overload every gateway would pay it at once. So the number of extra seats is tied to f, or to the logarithm
+of the slowdown, and never to time. Capping the patience before a scout was rejected on paper: in an overload every request would
+then be sent twice.
+
+| Longest wait | Before | After |
+|---|---|---|
+| Two doors that both slow by 10% with each request | 648 ms | 32 ms |
+| Three of ten that withhold and plead overload | 4,008 ms | 1,524 ms |
+| Two of ten that never greet, while a third withholds | 1,128 ms | 36 ms |
+
 **A rebuild.** Four rebuilds break 240 connections. Taking a third seat meanwhile and drifting back later cost 720 handshakes.
 Connecting to the joining successor, with the leaving door as the second until then, cost 240. Both leave the load as it was.

@@ -43,7 +43,7 @@ bool JournalQueries::admits(CallerId caller) const {
   const auto known = callers_.find(caller);
   if (known == callers_.end()) return true;
   const std::size_t open = known->second.started + known->second.waiting.size();
-  return open < (queries_.size() < most_queries / 2 ? queries_per_caller : started_per_caller);
+  return open < (queries_.size() < most_queries / 2 ? queries_per_caller : started_in_a_crowd);
 }
 
 void JournalQueries::add(CallerId caller, const Question& question) {
@@ -59,14 +59,15 @@ void JournalQueries::add(CallerId caller, const Question& question) {
 
 void JournalQueries::start_waiting(CallerId caller) {
   Caller& own = callers_.at(caller);
-  for (; own.started < started_per_caller && !own.waiting.empty(); ++own.started) {
+  const bool is_crowded = queries_.size() > crowd;
+  const std::size_t most_started = is_crowded ? started_in_a_crowd : started_per_caller;
+  for (; own.started < most_started && !own.waiting.empty(); ++own.started) {
     const Id id = own.waiting.extract(own.waiting.begin()).value();
     Query& query = queries_.at(id);
     query.started = true;
     if (const auto* walk = std::get_if<WalkAccount>(&query.question)) {
       query.next = walk->start;
-      query.wanted = std::min<u32>(walk->count,
-                                   queries_.size() > crowd ? entries_in_a_crowd : limits::entries_per_query);
+      query.wanted = std::min<u32>(walk->count, is_crowded ? entries_in_a_crowd : limits::entries_per_query);
     }
     ready_.push_back(id);
   }

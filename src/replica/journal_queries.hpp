@@ -27,7 +27,10 @@ class JournalQueries {
   static constexpr std::size_t steps_per_turn = 16;
   static constexpr std::size_t most_queries = 8192;
   static constexpr std::size_t queries_per_caller = 1024;
-  static constexpr std::size_t started_per_caller = 4;
+  // A search of old segments is mostly waiting, so a gateway's whole window starts at once, unless in a
+  // crowd.
+  static constexpr std::size_t started_per_caller = 16;
+  static constexpr std::size_t started_in_a_crowd = 4;
   // A walk holds its proofs until it replies, so with more queries than this new walks are cut short.
   static constexpr std::size_t crowd = 256;
   static constexpr u32 entries_in_a_crowd = 8;

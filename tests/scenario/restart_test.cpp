@@ -42,5 +42,21 @@ TEST_F(Restarts, ACheckpointThatOvertakesTheLogCostsALaggardNoBlocks) {
   EXPECT_GT(report(2).executed, checkpoint);
 }
 
+// The statements are in sealed segments, so each is several round trips from the door to a vault.
+TEST_F(Restarts, StatementsAskedForDuringABlackoutAreNotFetchedAFewAtATime) {
+  begin();
+  member().pay(std::vector(200, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  member().pay(std::vector(200, Payment{.debit = 2, .credit = 3, .amount = 1}));
+  ASSERT_TRUE(settles());
+  stage().run_for(5s);
+  stage().network.weather = {.shortest_delay = 15ms, .longest_delay = 15ms};
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  for (int reads = 0; reads < 2000; ++reads) member().read(0, 20);
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+  const Time back = stage().now();
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }, 5min));
+  EXPECT_LT(stage().now() - back, 12s);
+}
+
 }  // namespace
 }  // namespace keelhold::sim

@@ -220,14 +220,13 @@ void Courier::watch_oldest(WakeTime& wake) {
     };
     const Time ask_at = oldest.last_sent + bound(std::min(patience(), longest_wait_before_asking));
     if (runtime_.now() < ask_at) return wake.offer(ask_at);
-    inquiry_.emplace(
-        Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound(patience()), oldest.operations)});
+    inquiry_.emplace(Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound(patience()),
+                                                      oldest.operations, trust_.cluster().f())});
     doors_.replace_if_shunned(doors_.other_than(*oldest.door));
   }
   DoorWatch& watch = inquiry_->watch;
-  for (auto step = watch.next_step(); step != DoorWatch::Step::wait; step = watch.next_step()) {
-    inquire(oldest, step);
-  }
+  const auto next_step = [&] { return watch.next_step(doors_.other_than(*oldest.door)); };
+  for (auto step = next_step(); step != DoorWatch::Step::wait; step = next_step()) inquire(oldest, step);
   wake.offer(watch.next_step_at());
 }
 

@@ -12,6 +12,7 @@ constexpr u32 suspicion_per_loss = 2;
 constexpr u32 suspicion_to_shun = 6;
 constexpr u32 dawdles_to_shun = 3;
 constexpr u32 races_per_second_door = 12;
+constexpr int slowdown_per_second_door = 4;
 
 bool is_clearly_slower(Duration took, Duration other_took) {
   return took > other_took + std::max(least_margin, other_took / 2);
@@ -80,9 +81,18 @@ void DoorRace::judge() {
     suspicion_ = dawdles_ = 0;
     doors_.shun(race.first.door);
     patience_.restart(*race.second.took);
-  } else if (doors_may_collude_ && suspicion_ == 0 && ++races_ % races_per_second_door == 0) {
+  } else if (doors_may_collude_ && suspicion_ == 0 && wants_third_opinion(*race.second.took)) {
     doors_.rotate(race.second.door);
   }
+}
+
+// Two doors that creep together bear each other out. So another seat is asked now and then, and whenever
+// samples have become several times slower, which in an overload happens only a few times.
+bool DoorRace::wants_third_opinion(Duration sample_took) {
+  quickest_sample_ = std::min(quickest_sample_.value_or(sample_took), sample_took);
+  const bool has_slowed = sample_took > slowdown_per_second_door * std::max(*quickest_sample_, least_margin);
+  if (has_slowed) quickest_sample_ = sample_took;
+  return ++races_ % races_per_second_door == 0 || has_slowed;
 }
 
 void DoorRace::poll(WakeTime& wake) {

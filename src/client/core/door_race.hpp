@@ -43,6 +43,7 @@ class DoorRace {
   };
 
   void judge();
+  bool wants_third_opinion(Duration sample_took);
 
   Runtime& runtime_;
   Doors& doors_;
@@ -52,6 +53,7 @@ class DoorRace {
   u64 requests_until_next_;
   Time earliest_next_;
   std::optional<Duration> patience_at_last_;
+  std::optional<Duration> quickest_sample_;  // since samples last slowed
   u32 suspicion_ = 0;
   u32 dawdles_ = 0;
   u32 races_ = 0;

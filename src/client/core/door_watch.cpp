@@ -15,20 +15,31 @@ constexpr Duration overload_excuse_per_operation = 10ms;
 
 }  // namespace
 
-DoorWatch::DoorWatch(Runtime& runtime, Time sent, Duration patience, std::size_t operations)
+DoorWatch::DoorWatch(Runtime& runtime, Time sent, Duration patience, std::size_t operations, std::size_t f)
     : runtime_(runtime),
       sent_(sent),
       patience_(patience),
       probe_at_(runtime.now()),
       escalate_at_(sent + std::max(earliest_scout, 4 * patience) + between(runtime, 0s, earliest_scout / 2)),
-      overload_excuses_until_(sent + least_overload_excuse + overload_excuse_per_operation * operations) {}
+      overload_excuses_until_(sent + least_overload_excuse + overload_excuse_per_operation * operations),
+      quick_witnesses_left_(f) {}
 
-DoorWatch::Step DoorWatch::next_step() {
+void DoorWatch::note_witness(DoorId witness) {
+  if (std::exchange(witness_, witness) == witness || quick_witnesses_left_ == 0) return;
+  --quick_witnesses_left_;
+  if (!scout_sent_) return;
+  is_scout_next_ = true;
+  escalate_at_ = runtime_.now();
+}
+
+DoorWatch::Step DoorWatch::next_step(std::optional<DoorId> witness) {
+  if (witness) note_witness(*witness);
   const Time now = runtime_.now();
   if (now >= escalate_at_) {
-    const Duration gap = std::max(std::min(waited(), longest_escalation_gap), 4 * patience_);
-    escalate_at_ = now + jittered(runtime_, gap);
-    if (++escalations_ % 2 == 0) return Step::change_witness;
+    const Duration longest_gap =
+        quick_witnesses_left_ > 0 && witness ? earliest_scout : longest_escalation_gap;
+    escalate_at_ = now + jittered(runtime_, std::max(std::min(waited(), longest_gap), 4 * patience_));
+    if (!std::exchange(is_scout_next_, !is_scout_next_)) return Step::change_witness;
     scout_sent_ = now;
     return Step::send_scout;
   }

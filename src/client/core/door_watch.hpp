@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/ids.hpp"
+#include "client/core/door_links.hpp"
 #include "client/core/jitter.hpp"
 
 namespace keelhold {
@@ -11,14 +12,16 @@ namespace keelhold {
 // probes thin out.
 //
 // The witness may lie that nothing advances, and an idle cluster has no blocks to show. So now and then this
-// one request is sent through the witness as a scout, and in between the witness is changed.
+// one request is sent through the witness as a scout, and in between the witness is changed. Of f + 1 seats
+// one is honest, so the first f witnesses are tried in quick succession, and the rest ever more slowly.
 class DoorWatch {
  public:
   enum class Step : u8 { wait, probe, send_scout, change_witness };
 
-  DoorWatch(Runtime& runtime, Time sent, Duration patience, std::size_t operations);
+  DoorWatch(Runtime& runtime, Time sent, Duration patience, std::size_t operations, std::size_t f);
 
-  Step next_step();
+  // `witness` is the door that would be asked now.
+  Step next_step(std::optional<DoorId> witness);
   Time next_step_at() const { return std::min(probe_at_, escalate_at_); }
 
   // The witness has answered a probe with this attested height and its own wait. True if the door is to
@@ -30,6 +33,8 @@ class DoorWatch {
  private:
   Duration waited() const { return runtime_.now() - sent_; }
 
+  void note_witness(DoorId witness);
+
   Runtime& runtime_;
   Time sent_;
   Duration patience_;
@@ -37,7 +42,9 @@ class DoorWatch {
   Time escalate_at_;
   Time overload_excuses_until_;
   std::optional<Time> scout_sent_;
-  u32 escalations_ = 0;
+  bool is_scout_next_ = true;
+  std::optional<DoorId> witness_;
+  std::size_t quick_witnesses_left_;
   std::optional<Height> height_;
   u32 advances_ = 0;
 };

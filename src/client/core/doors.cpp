@@ -296,7 +296,12 @@ bool Doors::dial(Seat seat, Time now) {
 
 // Gives up a greeted connection that is neither the first nor the second door, if there is no other way.
 bool Doors::make_room(Seat seat) {
-  if (doors_.size() < most_connections) return true;
+  // Faulty seats may accept a connection and never greet, and f of them must not fill every place.
+  const auto is_slow_dial = [&](const Door& door) {
+    return !door.state && runtime_.now() >= door.dialled + slow_dial;
+  };
+  const auto slow_dials = static_cast<std::size_t>(std::ranges::count_if(doors_, is_slow_dial));
+  if (doors_.size() < most_connections + std::min(slow_dials, trust_.cluster().f() - 1)) return true;
   const auto warm = second();
   const auto spare = std::ranges::find_if(doors_, [&](const Door& door) {
     return door.state && door.id != first_ && door.id != warm && (door.awaited == 0 || !door.serves());

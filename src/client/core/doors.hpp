@@ -11,6 +11,7 @@ namespace keelhold {
 // requests, and the second is warm. A third connection is for changing over.
 class Doors {
  public:
+  // Beside these, up to f - 1 dials that are slow to be greeted.
   static constexpr std::size_t most_connections = 3;
 
   Doors(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key);

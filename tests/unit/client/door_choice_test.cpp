@@ -112,14 +112,14 @@ TEST_F(OneGateway, AfterSleepingThroughEveryRebuildItFindsTheCluster) {
 
 class SevenSeats : public OneGateway {
  protected:
-  SevenSeats() : OneGateway(7) {}
+  explicit SevenSeats(Seat seats = 7) : OneGateway(seats) {}
 
   // The first and the second door, which are the two that get any request.
   std::vector<Seat> both_seats() {
     std::ranges::fill(service.submits, 0);
     for (int payments = 0; payments < 70; ++payments) time_to_pay();
     std::vector<Seat> seats;
-    for (Seat seat = 0; seat < 7; ++seat) {
+    for (Seat seat = 0; seat < service.cluster().seats(); ++seat) {
       if (service.submits[seat] > 0) seats.push_back(seat);
     }
     EXPECT_EQ(seats.size(), 2U);
@@ -155,6 +155,49 @@ TEST_F(SevenSeats, TwoDoorsThatAreEquallySlowAreLeft) {
   for (const Seat seat : both_seats()) service.manners[seat].delay = 12ms;
   for (int payments = 0; payments < 1000; ++payments) time_to_pay();
   EXPECT_LT(time_to_pay(), 10ms);
+}
+
+TEST_F(SevenSeats, TwoDoorsCannotStretchThePatienceByCreepingTogether) {
+  const std::vector<Seat> colluders = both_seats();
+  Duration worst{};
+  for (Duration delay = 5ms; delay < 4s; delay = delay * 11 / 10) {
+    for (const Seat seat : colluders) service.manners[seat].delay = delay;
+    worst = std::max(worst, time_to_pay());
+  }
+  EXPECT_LT(worst, 150ms);
+}
+
+class TenSeats : public SevenSeats {
+ protected:
+  TenSeats() : SevenSeats(10) {}
+
+  // The seats that the gateway likes best, best first.
+  std::vector<Seat> favourites() {
+    const SeatRanking ranking(service.cluster(), gateway().runtime, TestCluster::gateway_key(0).public_key());
+    return ranking.in_order(service.scheduler.now());
+  }
+};
+
+TEST_F(TenSeats, TwoDoorsThatNeverGreetDoNotLeaveTheGatewayAloneWithAThird) {
+  const std::vector<Seat> seats = favourites();
+  for (const Seat mute : {seats[0], seats[1]}) service.manners[mute].tamper = [](FromDoor&) { return false; };
+  restart();
+  ASSERT_EQ(first_seat(), seats[2]);
+  EXPECT_TRUE(gateway()->courier().has_second_door());
+  service.manners[seats[2]].withholds = true;
+  EXPECT_LT(time_to_pay(), 100ms);
+}
+
+TEST_F(TenSeats, ThreeDoorsThatWithholdAndPleadOverloadAreLeft) {
+  const std::vector<Seat> seats = favourites();
+  for (const Seat seat : std::span(seats).first(3)) {
+    service.manners[seat].withholds = true;
+    service.manners[seat].tamper = [](FromDoor& message) {
+      if (auto* standing = std::get_if<DoorStanding>(&message)) standing->wait = Duration::max();
+      return true;
+    };
+  }
+  EXPECT_LT(time_to_pay(), 2s);
 }
 
 // Gateways that each pay five times a second, whatever became of earlier payments.
