@@ -21,6 +21,18 @@ class Auditor {
         slice_entries_(slice_entries(cluster)),
         replay_(cluster.genesis().opening) {}
 
+  // A last slice that is not whole is left to be fetched.
+  Expected<> replay_copy(std::istream& copy) {
+    HashedSlice slice{Bytes(slice_entries_ * entry_bytes)};
+    while (copy.read(reinterpret_cast<char*>(slice.entries.data()), std::ssize(slice.entries))) {
+      slice.root = root_of_run(slice.entries);
+      if (const auto replayed = replay(slice); !replayed)
+        return failure("in the copy, {}", replayed.error().message);
+    }
+    if (copy.bad()) return failure("cannot read the copy");
+    return {};
+  }
+
   // The replay stands still while a round of balances is read, so no read is ever behind it.
   Expected<AuditReport> run() {
     KEELHOLD_TRY(catch_up());
@@ -156,8 +168,11 @@ class Auditor {
 
 }  // namespace
 
-Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const EntryObserver& observer) {
-  return Auditor(cluster, source, observer).run();
+Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const EntryObserver& observer,
+                            std::istream* copy) {
+  Auditor auditor(cluster, source, observer);
+  if (copy != nullptr) KEELHOLD_TRY(auditor.replay_copy(*copy));
+  return auditor.run();
 }
 
 }  // namespace keelhold

@@ -3,6 +3,7 @@
 // Replays the whole journal of a running cluster, and holds the cluster's roots and balances to it.
 
 #include <functional>
+#include <istream>
 
 #include "audit/replay.hpp"
 #include "audit/slices.hpp"
@@ -45,6 +46,10 @@ struct AuditReport {
 using EntryObserver = std::function<void(Position, const JournalEntry&)>;
 
 // Fails at the first thing that is wrong. Its memory follows the number of accounts, not of entries.
-Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const EntryObserver& observer);
+//
+// `copy` has the journal's first entries, back to back, so that only the rest is fetched. It is not trusted:
+// it is replayed and hashed like the rest, before the cluster is asked anything.
+Expected<AuditReport> audit(const Cluster& cluster, AuditSource& source, const EntryObserver& observer,
+                            std::istream* copy = nullptr);
 
 }  // namespace keelhold

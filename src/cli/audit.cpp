@@ -15,6 +15,7 @@ namespace {
 struct Options {
   std::filesystem::path directory;
   std::filesystem::path export_file;
+  std::filesystem::path copy_file;
   std::vector<std::filesystem::path> key_files;
   u32 timeout_s = 60;
   std::string from;
@@ -142,7 +143,9 @@ Expected<> run_audit(const Options& options, Output& output) {
   };
   DoorSource source(*cluster, keys->begin()->second, std::move(*seeds),
                     std::chrono::seconds(options.timeout_s));
-  const auto report = audit(*cluster, source, observer);
+  std::ifstream copy(options.copy_file, std::ios::binary);
+  if (!options.copy_file.empty() && !copy) return failure("cannot open {}", options.copy_file.string());
+  const auto report = audit(*cluster, source, observer, copy ? &copy : nullptr);
   KEELHOLD_TRY(report);
   if (rows) KEELHOLD_TRY(rows->flush());
   print(*report, output);
@@ -159,6 +162,8 @@ Action audit_command(CLI::App& command) {
                      "Write every verdict here, as position,gateway,id,debit,credit,amount,outcome");
   command.add_option("--from", options->from, "Net positions start at this journal position, or time in UTC");
   command.add_option("--to", options->to, "Net positions end just before this one; all is audited anyway");
+  command.add_option("--copy", options->copy_file,
+                     "A file or pipe with the journal's first entries. They are checked, but not fetched");
   command.add_option("--key", options->key_files,
                      "An operator's key file, instead of those in the directory");
   command.add_option("--timeout", options->timeout_s, "Give up after this many seconds without an answer")

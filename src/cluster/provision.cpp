@@ -1,6 +1,7 @@
 #include "cluster/provision.hpp"
 
 #include <deque>
+#include <fstream>
 #include <future>
 #include <map>
 
@@ -43,7 +44,7 @@ class SegmentWriter {
     const auto shard = disks_.shards.find(segment.number / disks_.shard_segments);
     if (shard == disks_.shards.end()) return {};
     writes_.push_back(std::async(std::launch::async, [this, segment, shard]() -> Expected<> {
-      const SegmentImage image = derive_segment(layout_, segment.entries);
+      const SegmentImage image = derive_segment(layout_, segment);
       for (const auto& disk : shard->second) KEELHOLD_TRY(write_segment(*disk, segment.number, image));
       return {};
     }));
@@ -99,10 +100,12 @@ Expected<> write_disks(const Cluster& cluster, const HistoryPlan& history, const
   SegmentWriter writer(cluster, disks, threads);
   const SegmentSink sink = [&](const SealedSegment& segment) { return writer.write(segment); };
   if (disks.replicas.empty()) {
+    std::vector<SegmentRange> ranges;
+    ranges.reserve(disks.shards.size());
     for (const auto& [shard, copies] : disks.shards) {
-      const SegmentRange range{shard * disks.shard_segments, (shard + 1) * disks.shard_segments};
-      KEELHOLD_TRY(preload_range(cluster, history, range, threads, sink));
+      ranges.push_back({shard * disks.shard_segments, (shard + 1) * disks.shard_segments});
     }
+    KEELHOLD_TRY(preload_ranges(cluster, history, ranges, threads, sink));
     return writer.finish();
   }
   const auto keys =
@@ -117,7 +120,29 @@ Expected<> write_disks(const Cluster& cluster, const HistoryPlan& history, const
   return writer.finish();
 }
 
+HistoryPlan history_of(const Cluster& cluster, const ClusterPlan& plan) {
+  // Well before now, so that a slow clock cannot date the first real entry before the last invented one.
+  return {DigestHash()(cluster.id()), segments_for(cluster, plan.history_bytes), plan.created - 1h};
+}
+
 }  // namespace
+
+Expected<> export_history(const ClusterDirectory& directory, const fs::path& file) {
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  const auto plan = load_plan(directory.plan());
+  KEELHOLD_TRY(plan);
+  const HistoryPlan history = history_of(*cluster, *plan);
+  auto past = Past::begin(*cluster, history);
+  KEELHOLD_TRY(past);
+  std::ofstream out(file, std::ios::binary);
+  for (SegmentNumber number = 0; number < history.segments && out; ++number) {
+    const Bytes entries = past->next_segment();
+    out.write(reinterpret_cast<const char*>(entries.data()), std::ssize(entries));
+  }
+  if (!out.flush()) return failure("cannot write {}", file.string());
+  return {};
+}
 
 Expected<std::size_t> provision(const ClusterDirectory& directory, const std::vector<std::string>& hosts) {
   const auto configs = directory.load_warden_configs();
@@ -126,9 +151,7 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
   KEELHOLD_TRY(cluster);
   const auto plan = load_plan(directory.plan());
   KEELHOLD_TRY(plan);
-  // Well before now, so that a slow clock cannot date the first real entry before the last invented one.
-  const HistoryPlan history{DigestHash()(cluster->id()), segments_for(*cluster, plan->history_bytes),
-                            plan->created - 1h};
+  const HistoryPlan history = history_of(*cluster, *plan);
 
   FirstDisks disks;
   std::vector<std::string> chosen;

@@ -11,4 +11,7 @@ namespace keelhold {
 // A host is provisioned once: to do it again would roll its disk back.
 Expected<std::size_t> provision(const ClusterDirectory& directory, const std::vector<std::string>& hosts);
 
+// Writes the entries of the preloaded history, back to back, as `audit --copy` reads them.
+Expected<> export_history(const ClusterDirectory& directory, const std::filesystem::path& file);
+
 }  // namespace keelhold

@@ -48,14 +48,20 @@ Expected<Ledger> preload_history(const Cluster& cluster, std::span<const PublicK
   return std::move(*past).finish(gateway_keys, roots);
 }
 
-Expected<> preload_range(const Cluster& cluster, const HistoryPlan& plan, SegmentRange range,
-                         unsigned threads, const SegmentSink& sink) {
-  range.end = std::min(range.end, plan.segments);
-  if (range.first >= range.end) return {};
+Expected<> preload_ranges(const Cluster& cluster, const HistoryPlan& plan,
+                          const std::vector<SegmentRange>& ranges, unsigned threads,
+                          const SegmentSink& sink) {
+  if (ranges.empty() || plan.segments == 0) return {};
   auto past = Past::begin(cluster, plan);
   KEELHOLD_TRY(past);
-  for (SegmentNumber number = 0; number < range.first; ++number) past->skip_segment();
-  return seal_range(*past, range, threads, sink);
+  SegmentNumber next = 0;
+  for (const SegmentRange& range : ranges) {
+    if (range.first >= plan.segments) break;
+    for (; next < range.first; ++next) past->skip_segment();
+    next = std::min(range.end, plan.segments);
+    KEELHOLD_TRY(seal_range(*past, {range.first, next}, threads, sink));
+  }
+  return {};
 }
 
 }  // namespace keelhold

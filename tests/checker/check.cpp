@@ -23,10 +23,11 @@ class Check {
   explicit Check(const Options& options) : options_(options), answers_(options.rows_in_memory) {}
 
   Totals run() {
+    LineReader journal(options_.journal);
+    auto entry = options_.longest_statement ? replay_history(journal) : read_entry(journal);
     for (const auto& path : options_.records) read_record(path);
     answers_.finish_adding();
-    LineReader journal(options_.journal);
-    while (const auto entry = read_entry(journal)) {
+    for (; entry; entry = read_entry(journal)) {
       meet_answers_before({entry->position, true});
       replay(*entry);
       meet_senders(*entry);
@@ -56,14 +57,33 @@ class Check {
     fail("lost transfer", row, fmt::format("the journal has no entry at {}", row.position));
   }
 
-  void read_record(const std::string& path) {
-    LineReader reader(path);
+  // Returns the first entry that a record may speak of.
+  std::optional<Entry> replay_history(LineReader& journal) {
+    for (const auto& path : options_.records) {
+      LineReader reader(path);
+      take_header(reader);
+    }
+    for (uint64_t account = 0; account < shape_.accounts; ++account) {
+      model_->remember_newest(account, *options_.longest_statement + 1);
+    }
+    auto entry = read_entry(journal);
+    for (; entry && entry->position < recorded_from_; entry = read_entry(journal)) replay(*entry);
+    return entry;
+  }
+
+  RecordHeader take_header(LineReader& reader) {
     auto header = read_header(reader);
-    if (records_.empty()) model_.emplace(shape_ = header.shape);
+    if (!model_) model_.emplace(shape_ = header.shape);
     // A run may use only some of the gateways.
     header.shape.gateways = shape_.gateways = std::max(shape_.gateways, header.shape.gateways);
     if (header.shape != shape_) reader.fail("a record of another ledger");
     recorded_from_ = std::min(recorded_from_, options_.whole_journal ? 0 : header.first_position);
+    return header;
+  }
+
+  void read_record(const std::string& path) {
+    LineReader reader(path);
+    const auto header = take_header(reader);
     while (auto row = read_row(reader)) {
       row->record = static_cast<uint16_t>(records_.size());
       take(*row);
@@ -80,8 +100,14 @@ class Check {
       if (row.op == Op::transfer) unanswered_.emplace(std::pair{row.gateway, row.write.id}, row);
       return;
     }
+    if (row.op == Op::statement && row.statement.length > options_.longest_statement.value_or(UINT64_MAX)) {
+      throw BadInput(fmt::format("line {} lists more entries than --longest-statement", row.line));
+    }
     // One more than it lists, to see whether it left any out.
     if (row.op == Op::statement) model_->remember_newest(row.a, row.statement.length + 1);
+    if (last_position_ >= row.position) {
+      fail("not linearizable", row, "its position was taken before the run began");
+    }
     answers_.add(row);
   }
 

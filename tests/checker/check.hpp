@@ -20,6 +20,8 @@ struct Options {
   std::vector<std::string> records;
   // Without it, entries from before the earliest record are replayed but need no sender.
   bool whole_journal = false;
+  // With it, those entries are replayed before any record is read beyond its first line.
+  std::optional<uint64_t> longest_statement;
   size_t rows_in_memory = size_t{1} << 21;
 };
 

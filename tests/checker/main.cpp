@@ -9,7 +9,7 @@ namespace {
 constexpr size_t max_records = 1 << 16;
 
 constexpr std::string_view help =
-    R"(keelhold-check [--whole-journal] [--rows-in-memory N] --journal EXPORT RECORD...
+    R"(keelhold-check [--whole-journal] [--rows-in-memory N] [--longest-statement N] --journal EXPORT RECORD...
 
 Checks the files of `keelhold bench --record` against `keelhold audit --export`, taken after them, and against
 a model of the test ledger that shares no code with Keelhold:
@@ -21,6 +21,9 @@ a model of the test ledger that shares no code with Keelhold:
 
   --whole-journal     entries from before the earliest record need a sender too (not with `up --history`)
   --rows-in-memory N  sort this many rows at a time (default 2097152); $TMPDIR needs 72 bytes for each row
+  --longest-statement N
+                      no statement lists more. Entries from before the earliest record are then replayed first,
+                      so a long history can come through a pipe while bench still writes the record
 
 Give it every run's record. Operators' funding is not in the export, so a funded ledger fails.
 Exits with 0 if all is well, 1 at the first broken promise, and 2 if the input cannot be judged.
@@ -37,6 +40,8 @@ checker::Options parse(std::span<char*> arguments) {
       options.journal = arguments[++i];
     } else if (argument == "--rows-in-memory" && has_value) {
       options.rows_in_memory = std::strtoull(arguments[++i], nullptr, 10);
+    } else if (argument == "--longest-statement" && has_value) {
+      options.longest_statement = std::strtoull(arguments[++i], nullptr, 10);
     } else if (argument.starts_with("-")) {
       throw checker::BadInput(fmt::format("cannot understand {}; see --help", argument));
     } else {

@@ -4,9 +4,11 @@
 
 namespace checker {
 
-Model::Model(const Shape& shape) : shape_(shape), balances_(shape.accounts, shape.opening_balance) {}
+Model::Model(const Shape& shape)
+    : shape_(shape), balances_(shape.accounts, shape.opening_balance), pasts_(shape.accounts) {}
 
 void Model::remember_newest(uint64_t account, uint64_t entries) {
+  if (account >= shape_.accounts) return;
   auto& needed = pasts_[account].needed;
   needed = std::max(needed, entries);
 }
@@ -39,9 +41,8 @@ ListDigest Model::statement(uint64_t account, uint64_t entries) const {
 }
 
 void Model::note(uint64_t account, uint64_t position) {
-  const auto found = pasts_.find(account);
-  if (found == pasts_.end()) return;
-  auto& [needed, positions] = found->second;
+  auto& [needed, positions] = pasts_[account];
+  if (needed == 0) return;
   if (positions.size() >= 2 * needed) positions.erase(positions.begin(), positions.end() - needed);
   positions.push_back(position);
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
 #include "formats.hpp"
@@ -31,7 +30,7 @@ class Model {
 
   Shape shape_;
   std::vector<uint64_t> balances_;
-  std::unordered_map<uint64_t, Past> pasts_;
+  std::vector<Past> pasts_;
 };
 
 }  // namespace checker

@@ -53,6 +53,22 @@ def test_audit_fails_when_every_copy_of_an_entry_is_tampered_with(new_cluster):
     assert "from position 0 on" in result.stderr
 
 
+def test_audit_needs_no_vault_for_what_its_copy_has_and_does_not_trust_the_copy(new_cluster):
+    cluster = new_cluster(history="20MB")
+    copy = cluster.home / "copy"
+    cluster.run("provision", "--export-history", copy)
+    cluster.down()
+    tamper_with_the_first_segment(cluster)
+    cluster.up()
+    assert cluster.json("audit", "--copy", copy)["accounts_compared"] == cluster.shape.accounts
+    # No rule looks at a transfer's reference, so only the hashes can tell.
+    with open(copy, "r+b") as file:
+        file.seek(100 * 78 + 40)
+        file.write(b"altered")
+    result = cluster.run("audit", "--copy", copy, check=False)
+    assert result.returncode != 0 and "do not hash to the root" in result.stderr
+
+
 def test_net_positions_are_those_of_the_exported_rows(cluster):
     load = cluster.start_load()
     cluster.wait_for_progress()

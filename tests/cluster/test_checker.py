@@ -122,6 +122,14 @@ def test_rejects(judge, name):
     assert result.returncode == 1 and result.stderr.startswith(promise), result.stderr
 
 
+def test_replaying_history_first_changes_no_judgement(judge):
+    assert judge("--longest-statement", 3).stdout == judge().stdout
+    assert judge("--longest-statement", 2).returncode == 2
+    for promise, truth, lie in LIES.values():
+        result = judge("--longest-statement", 9, **planted(truth, lie))
+        assert result.returncode == 1 and result.stderr.startswith(promise), result.stderr
+
+
 @pytest.mark.parametrize("name", MALFORMED)
 def test_refuses_to_judge(judge, name):
     assert judge(**planted(*MALFORMED[name])).returncode == 2

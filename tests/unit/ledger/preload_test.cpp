@@ -58,7 +58,7 @@ TEST_F(Preload, MakesTheSameSegmentsForOneShardAlone) {
   std::vector<SealedSegment> all;
   std::vector<SealedSegment> shard;
   ASSERT_TRUE(preload(1, keep_in(all)));
-  ASSERT_TRUE(preload_range(world_.cluster(), plan_, {25, 1000}, 4, keep_in(shard)));
+  ASSERT_TRUE(preload_ranges(world_.cluster(), plan_, {{25, 27}, {27, 1000}}, 4, keep_in(shard)));
   ASSERT_EQ(shard.size(), 15U);
   for (const SealedSegment& segment : shard) EXPECT_EQ(*segment.entries, *all[segment.number].entries);
   EXPECT_EQ(shard.front().number, 25U);

@@ -1,0 +1,88 @@
+#!/usr/bin/python3
+"""Offers load to a cluster that already runs, on any number of machines, while one seat is attacked.
+
+It only takes notes, into --out. summarise_long_run.py turns them into tables, and plot_long_run.py draws those.
+"""
+
+import argparse
+import gzip
+import json
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+LOOK_EVERY_S = 2
+TAKEOVER_S = 2
+
+
+def note(file, **fields):
+    print(json.dumps({"time": time.time(), **fields}), file=file, flush=True)
+
+
+def watch(keelhold, path, done):
+    with gzip.open(path, "wt") as notes:
+        while not done.wait(LOOK_EVERY_S):
+            status = subprocess.run(keelhold("status"), stdout=subprocess.PIPE, check=False)
+            note(notes, **json.loads(status.stdout))
+
+
+def attack(keelhold, seat, schedule, path, done):
+    """Each kind for its seconds, and the last until the load ends."""
+    with open(path, "w") as notes:
+        for turn, (kind, seconds) in enumerate(schedule, start=1):
+            started = time.time()
+            command = keelhold("attack", "--seat", seat, "--persist", kind)
+            with subprocess.Popen(command, stdout=subprocess.PIPE) as attacker:
+                done.wait(seconds if turn < len(schedule) else None)
+                attacker.terminate()
+                note(notes, **{"started": started, "kind": kind} | json.loads(attacker.stdout.read()))
+            if done.is_set():
+                return
+
+
+def offer(keelhold, options):
+    command = keelhold("bench", "--rate", options.rate, "--seconds", options.seconds,
+                       "--timeline", options.out / "timeline.csv", *(["--record", options.record] if options.record else []))
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
+        with open(options.out / "progress.jsonl", "w") as notes:
+            for line in bench.stderr:
+                note(notes, line=line.strip())
+        figures = bench.stdout.read()
+    (options.out / "bench.json").write_text(figures)
+    print(figures, end="")
+    return bench.returncode
+
+
+def parse_schedule(text):
+    return [(kind, float(seconds)) for kind, seconds in (turn.split(":") for turn in text.split(","))]
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--keelhold", default=Path(__file__).resolve().parents[1] / "build/bin/keelhold")
+    parser.add_argument("--dir", required=True, help="the cluster's public files and keys")
+    parser.add_argument("--out", required=True, type=Path)
+    parser.add_argument("--rate", type=int, default=30_000)
+    parser.add_argument("--seconds", type=int, default=3600)
+    parser.add_argument("--record", metavar="FILE", help="for keelhold-check; 8 GB an hour at peak")
+    parser.add_argument("--seat", default="1", help="the hostile one")
+    parser.add_argument("--attacks", type=parse_schedule, default=[], metavar="KIND:SECONDS,...")
+    options = parser.parse_args()
+
+    def keelhold(command, *flags):
+        return [str(word) for word in (options.keelhold, command, "--dir", options.dir, "--json", *flags)]
+
+    options.out.mkdir(parents=True, exist_ok=True)
+    done = threading.Event()
+    threading.Thread(target=watch, args=(keelhold, options.out / "status.jsonl.gz", done)).start()
+    threading.Thread(target=attack, args=(keelhold, options.seat, options.attacks, options.out / "attacks.jsonl", done)).start()
+    try:
+        time.sleep(TAKEOVER_S)
+        return offer(keelhold, options)
+    finally:
+        done.set()
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
