@@ -9,6 +9,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
+from harness.gateway import HttpGateway  # noqa: E402
 
 # Even a light load then seals a segment every few seconds, so that the vaults have work.
 SMALL_SEGMENT_BITS = 8
@@ -49,3 +50,16 @@ def new_cluster(scratch, request):
 def cluster(new_cluster):
     """Four replicas on the default schedule."""
     return new_cluster()
+
+
+@pytest.fixture
+def new_gateway(request):
+    """new_gateway(cluster, flags...) starts `keelhold gateway` on a free port."""
+
+    def start(cluster, *flags, directory=None):
+        gateway = HttpGateway(directory or cluster.dir, cluster.home / "gateway.log", flags)
+        request.addfinalizer(lambda: gateway.process and gateway.kill())
+        gateway.start()
+        return gateway
+
+    return start

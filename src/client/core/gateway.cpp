@@ -27,14 +27,6 @@ TransferReply last_word_in(const ProvenEntry& proven, TransferId id) {
           proven.position};
 }
 
-// What the last word on an id means for one who asked with these contents.
-TransferReply reply_to(const Transfer& asked, const TransferReply& last_word) {
-  if (last_word.fate == Fate::decided && last_word.transfer != asked) {
-    return {asked, Fate::id_conflict, Outcome::invalid, last_word.position};
-  }
-  return {asked, last_word.fate, last_word.outcome, last_word.position};
-}
-
 }  // namespace
 
 Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, DoorLinks& links,

@@ -7,4 +7,11 @@ std::string_view to_string(Fate fate) {
   return names[static_cast<std::size_t>(fate)];
 }
 
+TransferReply reply_to(const Transfer& asked, const TransferReply& last_word) {
+  if (last_word.fate == Fate::decided && last_word.transfer != asked) {
+    return {asked, Fate::id_conflict, Outcome::invalid, last_word.position};
+  }
+  return {asked, last_word.fate, last_word.outcome, last_word.position};
+}
+
 }  // namespace keelhold

@@ -30,6 +30,9 @@ struct TransferReply {
   Position position = no_position;
 };
 
+// What the last word on an id means for one who asked with these contents.
+TransferReply reply_to(const Transfer& asked, const TransferReply& last_word);
+
 struct StatementLine {
   Position position = 0;
   JournalEntry entry;

@@ -6,7 +6,8 @@ from pathlib import Path
 
 from .waiting import PATIENCE_S
 
-BUILD = Path(os.environ.get("KEELHOLD_BUILD", Path(__file__).resolve().parents[3] / "build"))
+ROOT = Path(__file__).resolve().parents[3]
+BUILD = Path(os.environ.get("KEELHOLD_BUILD", ROOT / "build"))
 KEELHOLD = BUILD / "bin" / "keelhold"
 CHECKER = BUILD / "bin" / "keelhold-check"
 

@@ -1,0 +1,1 @@
+keelhold_layer(api USES keelhold_client keelhold_http)

@@ -1,0 +1,24 @@
+#pragma once
+
+// Every way in which the service says no. None is ever about the outcome of a transfer.
+
+#include "http/problem.hpp"
+
+namespace keelhold::problems {
+
+inline constexpr ProblemType bad_json{400, "bad-json", "The body is not JSON"};
+inline constexpr ProblemType bad_parameter{400, "bad-parameter", "A part of the URL is wrong"};
+inline constexpr ProblemType bad_key{400, "bad-idempotency-key",
+                                     "The Idempotency-Key is missing or malformed"};
+inline constexpr ProblemType unauthorized{401, "unauthorized", "The token is missing or wrong"};
+inline constexpr ProblemType forbidden{403, "forbidden", "This gateway may not read that"};
+inline constexpr ProblemType not_found{404, "not-found", "There is no such thing"};
+inline constexpr ProblemType wrong_method{405, "wrong-method", "This path takes another method"};
+inline constexpr ProblemType wrong_media_type{415, "wrong-media-type", "The body must be application/json"};
+inline constexpr ProblemType wrong_host{421, "wrong-host", "This gateway serves only its own machine"};
+inline constexpr ProblemType bad_field{422, "bad-field", "A field is missing, unknown or wrong"};
+inline constexpr ProblemType key_reused{422, "idempotency-key-reused",
+                                        "The Idempotency-Key stands for other transfers"};
+inline constexpr ProblemType unavailable{503, "unavailable", "Ask again later"};
+
+}  // namespace keelhold::problems

@@ -1,0 +1,214 @@
+#include "api/service.hpp"
+
+#include "api/responses.hpp"
+#include "client/text_forms.hpp"
+#include "io/metrics.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::string_view any_number = "{}";
+constexpr std::string_view no_route = "none";
+constexpr std::size_t cursor_tag_bytes = 8;
+
+HttpResponse refusal(const Problem& problem) {
+  if (problem.type.status == problems::unauthorized.status)
+    return problem.response({{"WWW-Authenticate", "Bearer"}});
+  if (problem.type.status == problems::unavailable.status) return problem.response({{"Retry-After", "1"}});
+  return problem.response();
+}
+
+bool matches(std::string_view pattern, std::string_view path) {
+  return std::ranges::equal(split(pattern, '/'), split(path, '/'), [](const auto& wanted, const auto& given) {
+    return wanted == any_number || wanted == given;
+  });
+}
+
+// Of a path that matches. 0 if the pattern has none.
+std::optional<u64> number_in(std::string_view pattern, std::string_view path) {
+  const std::size_t start = pattern.find(any_number);
+  if (start == std::string_view::npos) return 0;
+  return parse_whole_number(path.substr(start, path.find('/', start) - start));
+}
+
+Problem why_unreadable(AccountId account, Outcome outcome) {
+  if (outcome == Outcome::invalid)
+    return {problems::not_found, fmt::format("There is no account {}.", account)};
+  if (outcome == Outcome::forbidden) {
+    return {problems::forbidden,
+            fmt::format("Account {} is another institution's: ask its gateway.", account)};
+  }
+  return {problems::forbidden, "The cluster does not admit this gateway's key: ask its operators."};
+}
+
+}  // namespace
+
+const std::vector<Service::Route>& Service::routes() {
+  static const std::vector<Route> all{{"POST", "/v1/transfers", &Service::post_transfer},
+                                      {"POST", "/v1/batches", &Service::post_batch},
+                                      {"GET", "/v1/transfers/{}", &Service::get_transfer},
+                                      {"GET", "/v1/transfers/{}/receipt", &Service::get_receipt},
+                                      {"GET", "/v1/accounts/{}/balance", &Service::get_balance},
+                                      {"GET", "/v1/accounts/{}/statement", &Service::get_statement},
+                                      {"GET", "/v1/health", &Service::get_health},
+                                      {"GET", "/metrics", &Service::get_metrics}};
+  return all;
+}
+
+void Service::handle(const HttpRequest& request, const Respond& respond) {
+  if (const auto allowed = settings_.access.check(request); !allowed) {
+    return counted(no_route, respond)(refusal(allowed.error()));
+  }
+  std::vector<std::string> known;
+  for (const Route& route : routes()) {
+    if (matches(route.path, request.path)) return serve(route, request, counted(route.path, respond));
+    known.push_back(fmt::format("{} {}", route.method, route.path));
+  }
+  counted(no_route,
+          respond)(refusal({problems::not_found, fmt::format("Use one of: {}.", fmt::join(known, ", "))}));
+}
+
+Respond Service::counted(std::string_view path, Respond respond) {
+  return [this, path, arrived = runtime_.now(), respond = std::move(respond)](HttpResponse response) {
+    Traffic& traffic = traffic_[path];
+    ++traffic.responses[response.status];
+    traffic.waits.add(runtime_.now() - arrived);
+    respond(std::move(response));
+  };
+}
+
+void Service::serve(const Route& route, const HttpRequest& request, const Respond& respond) {
+  if (request.method != route.method) {
+    const Problem wrong{problems::wrong_method, fmt::format("Use {}.", route.method)};
+    return respond(wrong.response({{"Allow", std::string(route.method)}}));
+  }
+  const auto number = number_in(route.path, request.path);
+  if (!number)
+    return respond(refusal({problems::bad_parameter, "Write the account or id in decimal digits."}));
+  (this->*route.serve)({request, *number, runtime_.now() + settings_.timeout, respond});
+}
+
+void Service::post_transfer(const Call& call) {
+  pay(read_transfer(call.request), call,
+      [this](auto replies) { return transfer_response(replies.front(), trouble()); });
+}
+
+void Service::post_batch(const Call& call) {
+  pay(read_batch(call.request), call, [this](auto replies) { return batch_response(replies, trouble()); });
+}
+
+void Service::pay(OrProblem<KeyedPayments> keyed, const Call& call, Render render) {
+  if (!keyed) return call.respond(refusal(keyed.error()));
+  auto done = [this, render = std::move(render), respond = call.respond](const auto& replies) {
+    if (!replies) return respond(refusal(replies.error()));
+    HttpResponse response = render(replies->transfers);
+    if (replies->is_retry) {
+      response.headers["Idempotent-Replayed"] = "true";
+    } else {
+      for (const TransferReply& reply : replies->transfers) ++first_answers_[status_of(reply)];
+    }
+    respond(std::move(response));
+  };
+  transfers_.submit(std::move(*keyed), call.deadline, std::move(done));
+}
+
+void Service::get_transfer(const Call& call) {
+  const TransferId id = call.number;
+  if (id == 0 || (gateway_.is_started() && id >= gateway_.next_id())) {
+    return call.respond(
+        refusal({problems::not_found, fmt::format("This gateway has not given out id {}.", id)}));
+  }
+  const auto done = [this, respond = call.respond](const TransferReply& reply) {
+    respond(transfer_response(reply, trouble()));
+  };
+  if (!gateway_.look_up(id, call.deadline, done)) done({{.id = id}, Fate::unknown});
+}
+
+void Service::get_receipt(const Call& call) {
+  const auto done = [this, respond = call.respond](const Expected<std::optional<Receipt>>& receipt) {
+    if (!receipt) {
+      return respond(
+          refusal({problems::not_found, "That id has no verdict so far. If it is under way, ask again."}));
+    }
+    respond(*receipt ? HttpResponse{200, "text/plain", to_text(**receipt) + '\n'} : no_answer());
+  };
+  if (!gateway_.receipt(call.number, call.deadline, done)) call.respond(no_answer());
+}
+
+void Service::get_balance(const Call& call) {
+  read_account(call, 0, no_position,
+               [account = call.number](const auto& reply) { return balance_response(account, reply); });
+}
+
+void Service::get_statement(const Call& call) {
+  const AccountId account = call.number;
+  const auto page = read_statement_page(call.request);
+  if (!page) return call.respond(refusal(page.error()));
+  Position from = no_position;
+  if (const auto& cursor = page->cursor) {
+    from = parse_whole_number(cursor->substr(0, cursor->find('-'))).value_or(0);
+    if (sha256({bytes_of(*cursor)}) != sha256({bytes_of(cursor_for(account, from))})) {
+      return call.respond(
+          refusal({problems::bad_parameter, "Give as `cursor` a `next_cursor` of this account."}));
+    }
+  }
+  read_account(call, page->limit, from, [this, account](const AccountReply& reply) {
+    const auto next = reply.has_older() ? std::optional(cursor_for(account, reply.older)) : std::nullopt;
+    return statement_response(account, reply, next);
+  });
+}
+
+// A walk believes that its start is on the account's statement, so a cursor must show that it came from here.
+std::string Service::cursor_for(AccountId account, Position position) const {
+  const Digest tag = sha256({settings_.cursor_secret, encode(account), encode(position)});
+  return fmt::format("{}-{}", position, to_hex(ByteView(tag).first(cursor_tag_bytes)));
+}
+
+void Service::read_account(const Call& call, std::size_t lines, Position from,
+                           std::function<HttpResponse(const AccountReply&)> render) {
+  const auto done = [this, account = call.number, render = std::move(render),
+                     respond = call.respond](const std::optional<AccountReply>& reply) {
+    if (!reply) return respond(no_answer());
+    respond(reply->outcome == Outcome::ok ? render(*reply)
+                                          : refusal(why_unreadable(account, reply->outcome)));
+  };
+  if (!gateway_.statement(call.number, lines, call.deadline, done, from)) call.respond(no_answer());
+}
+
+void Service::get_health(const Call& call) {
+  const auto done = [this, respond = call.respond](const std::optional<AttestedHeader>& attested) {
+    if (!attested || !gateway_.is_started()) return respond(no_answer());
+    respond(health_response(settings_.cluster, settings_.gateway, attested->header, gateway_.unsettled()));
+  };
+  if (!gateway_.fresh_header(call.deadline, done)) call.respond(no_answer());
+}
+
+void Service::get_metrics(const Call& call) {
+  MetricsPage page;
+  for (const auto& [path, traffic] : traffic_) {
+    const std::pair<std::string_view, std::string> route{"route", path};
+    page.histogram("keelhold_gateway_wait_seconds", "From a request to its response", {route}, traffic.waits);
+    for (const auto& [status, count] : traffic.responses) {
+      page.counter("keelhold_gateway_responses_total", "HTTP responses",
+                   {route, {"code", std::to_string(status)}}, count);
+    }
+  }
+  for (const auto& [status, count] : first_answers_) {
+    page.counter("keelhold_gateway_transfers_total", "New transfers, by what their first answer said",
+                 {{"status", std::string(status)}}, count);
+  }
+  const CourierCounts& counts = gateway_.courier().counts();
+  page.gauge("keelhold_gateway_started", "1 once the cluster has answered", {}, gateway_.is_started());
+  page.gauge("keelhold_gateway_unsettled", "Transfers that wait for a verdict", {}, gateway_.unsettled());
+  page.counter("keelhold_gateway_refusals_total", "Requests that a door turned away", {}, counts.refusals);
+  page.counter("keelhold_gateway_doors_blamed_total", "Doors left for being late", {}, counts.doors_blamed);
+  page.counter("keelhold_gateway_false_answers_total", "Answers whose proof failed", {},
+               counts.false_answers);
+  call.respond({200, MetricsPage::content_type, page.text()});
+}
+
+HttpResponse Service::no_answer() const {
+  return refusal({problems::unavailable, fmt::format("The cluster gave no answer in time ({}).", trouble())});
+}
+
+}  // namespace keelhold

@@ -1,0 +1,118 @@
+#include "api/responses.hpp"
+#include "api/service.hpp"
+#include "cli/gateway_options.hpp"
+#include "cluster/signals.hpp"
+#include "http/server.hpp"
+#include "io/clock.hpp"
+#include "io/cluster_files.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+constexpr std::size_t most_token_bytes = 1 * kib;
+// A killed predecessor may take a moment to let go.
+constexpr Duration claim_patience = 2s;
+constexpr Duration clock_check_interval = 1s;
+
+struct ServeOptions : GatewayOptions {
+  std::string listen = "127.0.0.1:8470";
+  HttpsFiles https;
+  std::filesystem::path token_file;
+
+  bool has_tls() const { return !https.certificate_chain.empty(); }
+};
+
+Expected<Address> listen_address(const ServeOptions& options) {
+  const auto address = parse_address(options.listen);
+  if (!address) return failure("--listen: {}", address.error().message);
+  if (is_loopback(address->ip) || (options.has_tls() && !options.token_file.empty())) return *address;
+  return failure(
+      "whoever reaches {} could spend your money: add --tls-cert, --tls-key and --token-file, or "
+      "listen on 127.0.0.1",
+      options.listen);
+}
+
+Expected<Access> load_access(const std::filesystem::path& token_file) {
+  if (token_file.empty()) return Access();
+  const auto token = load_file(token_file, most_token_bytes);
+  KEELHOLD_TRY(token);
+  return Access::by_token(std::string(token->begin(), token->end()));
+}
+
+// Until a signal comes. Stopping is no different from a crash: all that matters is in the outbox.
+Expected<> run_until_stopped(ClientLoop& client, Gateway& gateway) {
+  HeldSignals signals({SIGINT, SIGTERM});
+  bool is_stopped = false;
+  const Watch watch(client.loop(), signals.descriptor(), [&] { is_stopped |= signals.take().has_value(); });
+  while (!client.run_until(gateway, [&] { return is_stopped; }, client.now() + clock_check_interval)) {
+    KEELHOLD_TRY(check_not_set_back(client.now()));
+  }
+  return {};
+}
+
+// Serves even if the cluster is silent, to tell retries that their outcome is unknown.
+void start(ClientLoop& client, Gateway& gateway, Duration patience) {
+  LogicLoop& loop = client.loop();
+  gateway.start(
+      never, [](const auto& /*header*/) {},
+      [&loop](const TransferReply& late) {
+        loop.info("transfer {}, whose outcome was unknown, is {}", late.transfer.id, status_of(late));
+      });
+  if (client.run_until(gateway, [&] { return gateway.is_started(); }, client.now() + patience)) return;
+  loop.warn("new payments are refused until the cluster answers: {}", gateway.courier().trouble());
+}
+
+Expected<> serve(const ServeOptions& options, Output& output) {
+  const auto address = listen_address(options);
+  KEELHOLD_TRY(address);
+  const auto access = load_access(options.token_file);
+  KEELHOLD_TRY(access);
+  const auto local = options.open();
+  KEELHOLD_TRY(local);
+  const Cluster& cluster = local->cluster();
+  const GatewayId id = options.gateway.value_or(0);
+  const auto key = local->key(id);
+  KEELHOLD_TRY(key);
+  const auto claim = local->claim(id, 1, claim_patience);
+  KEELHOLD_TRY(claim);
+  const auto least_id = local->lowest_free_id();
+  KEELHOLD_TRY(least_id);
+
+  ClientLoop client(cluster, *key);
+  const auto outbox = SqliteOutbox::open(client.loop(), local->outbox_file(id), cluster, id, *least_id);
+  KEELHOLD_TRY(outbox);
+  Gateway gateway(id, *key, client.trust(), client.loop(), client.links(), **outbox);
+  const Digest cursor_secret = sha256({bytes_of("keelhold/cursor"), cluster.id(), key->seed()});
+  Service service({cluster.id(), id, cursor_secret, options.timeout(), *access}, client.loop(), gateway,
+                  **outbox);
+  start(client, gateway, options.timeout());
+
+  const auto server = HttpServer::open(
+      client.loop(), *address, options.has_tls() ? std::optional(options.https) : std::nullopt,
+      [&](const HttpRequest& request, const Respond& respond) { service.handle(request, respond); });
+  KEELHOLD_TRY(server);
+  const std::string url =
+      fmt::format("http{}://{}", options.has_tls() ? "s" : "", to_string((*server)->address()));
+  output.json = {{"gateway", id}, {"url", url}};
+  output.say("Gateway {} serves at {}", id, url);
+  return run_until_stopped(client, gateway);
+}
+
+}  // namespace
+
+Action gateway_command(CLI::App& command) {
+  auto options = std::make_shared<ServeOptions>();
+  options->add_to(command);
+  command.get_option("--gateway")->description("The gateway to act as (default: 0)");
+  command.get_option("--timeout")->description("Seconds that a request waits for the cluster");
+  command.add_option("--listen", options->listen, "Anything but loopback needs TLS and a token")
+      ->capture_default_str();
+  command.add_option("--token-file", options->token_file,
+                     "Requests must carry this file's line as a bearer token");
+  auto* chain =
+      command.add_option("--tls-cert", options->https.certificate_chain, "Serve HTTPS with this PEM chain");
+  chain->needs(command.add_option("--tls-key", options->https.private_key, "Its private key")->needs(chain));
+  return [options](Output& output) { return serve(*options, output); };
+}
+
+}  // namespace keelhold::cli

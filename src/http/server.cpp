@@ -1,0 +1,223 @@
+#include "http/server.hpp"
+
+#include <fcntl.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl.hpp>
+
+#include "http/problem.hpp"
+#include "io/sockets.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::awaitable;
+using asio::use_awaitable;
+using Socket = asio::ip::tcp::socket;
+using Parser = http::request_parser<http::string_body>;
+
+constexpr auto without_throwing = asio::as_tuple(use_awaitable);
+constexpr Duration accept_pause = 20ms;
+constexpr Duration longest_linger = 2s;
+
+constexpr ProblemType bad_http{400, "bad-http", "The request is not HTTP/1.1"};
+constexpr ProblemType too_large{413, "too-large", "The request is too large"};
+
+HttpRequest convert(http::request<http::string_body> message) {
+  const std::string target(message.target());
+  const std::size_t mark = target.find('?');
+  HttpRequest request{.method = std::string(message.method_string()),
+                      .path = target.substr(0, mark),
+                      .query = mark == std::string::npos ? "" : target.substr(mark + 1),
+                      .body = std::move(message.body())};
+  for (const auto& field : message) {
+    std::string name(field.name_string());
+    for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
+    std::string& value = request.headers[name];
+    value += (value.empty() ? "" : ", ") + std::string(field.value());
+  }
+  return request;
+}
+
+// Nothing if the client has gone.
+std::optional<Problem> explain(const beast::error_code& error) {
+  if (error == http::error::body_limit || error == http::error::header_limit) {
+    return Problem{too_large, fmt::format("Keep the body within {} bytes, and the headers within {}.",
+                                          HttpServer::most_body_bytes, HttpServer::most_header_bytes)};
+  }
+  const bool is_from_parser = error.category() == make_error_code(http::error::bad_method).category();
+  if (!is_from_parser || error == http::error::end_of_stream) return std::nullopt;
+  return Problem{bad_http, fmt::format("It cannot be parsed: {}.", error.message())};
+}
+
+template <class Stream>
+awaitable<void> send(Stream& stream, HttpResponse response, bool keep_alive, bool has_body = true) {
+  http::response<http::string_body> message;
+  message.result(response.status);
+  message.set(http::field::content_type, response.content_type);
+  message.set(http::field::cache_control, "no-store");
+  for (const auto& [name, value] : response.headers) message.set(name, value);
+  message.keep_alive(keep_alive);
+  message.content_length(response.body.size());
+  if (has_body) message.body() = std::move(response.body);
+  beast::get_lowest_layer(stream).expires_after(HttpServer::patience);
+  co_await http::async_write(stream, message, use_awaitable);
+}
+
+template <class Stream>
+awaitable<beast::error_code> receive(Stream& stream, beast::flat_buffer& buffer, Parser& parser) {
+  parser.header_limit(HttpServer::most_header_bytes);
+  parser.body_limit(HttpServer::most_body_bytes);
+  beast::get_lowest_layer(stream).expires_after(HttpServer::patience);
+  const auto header = co_await http::async_read_header(stream, buffer, parser, without_throwing);
+  if (std::get<0>(header)) co_return std::get<0>(header);
+  if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+    http::response<http::empty_body> go_on(http::status::continue_, parser.get().version());
+    co_await http::async_write(stream, go_on, use_awaitable);
+  }
+  co_return std::get<0>(co_await http::async_read(stream, buffer, parser, without_throwing));
+}
+
+// Closing a socket with unread input resets it, and the client would never see the last response.
+awaitable<void> linger(beast::tcp_stream& stream) {
+  stream.socket().shutdown(Socket::shutdown_send);
+  stream.expires_after(longest_linger);
+  std::array<char, 4 * kib> ignored{};
+  while (true) {
+    const auto read = co_await stream.async_read_some(asio::buffer(ignored), without_throwing);
+    if (std::get<0>(read)) co_return;
+  }
+}
+
+Expected<asio::ssl::context> load_tls(const HttpsFiles& files) {
+  asio::ssl::context tls(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
+  beast::error_code error;
+  if (tls.use_certificate_chain_file(files.certificate_chain, error)) {
+    return failure("{} must hold a certificate chain in PEM: {}", files.certificate_chain.string(),
+                   error.message());
+  }
+  if (tls.use_private_key_file(files.private_key, asio::ssl::context::pem, error) ||
+      SSL_CTX_check_private_key(tls.native_handle()) != 1) {
+    return failure("{} must hold that certificate's private key in PEM", files.private_key.string());
+  }
+  return tls;
+}
+
+}  // namespace
+
+// A connection that fails throws, which ends its coroutine and nothing else.
+struct HttpServer::State : std::enable_shared_from_this<State> {
+  State(EventLoop& answering, Handler handle) : loop(answering), handler(std::move(handle)) {}
+
+  awaitable<void> accept_for_ever() {
+    asio::steady_timer pause(context);
+    while (true) {
+      if (connections < most_connections) {
+        auto accepted = co_await acceptor.async_accept(without_throwing);
+        if (!std::get<0>(accepted)) {
+          ++connections;
+          co_spawn(context, serve(std::move(std::get<1>(accepted))),
+                   [this](const std::exception_ptr& /*failure*/) { --connections; });
+          continue;
+        }
+      }
+      pause.expires_after(accept_pause);
+      co_await pause.async_wait(use_awaitable);
+    }
+  }
+
+  awaitable<void> serve(Socket socket) {
+    beast::tcp_stream plain(std::move(socket));
+    if (tls) {
+      beast::ssl_stream<beast::tcp_stream&> secure(plain, *tls);
+      plain.expires_after(patience);
+      co_await secure.async_handshake(asio::ssl::stream_base::server, use_awaitable);
+      co_await converse(secure);
+    } else {
+      co_await converse(plain);
+    }
+    co_await linger(plain);
+  }
+
+  template <class Stream>
+  awaitable<void> converse(Stream& stream) {
+    beast::flat_buffer buffer(most_header_bytes + most_body_bytes);
+    for (bool keep_alive = true; keep_alive;) {
+      Parser parser;
+      const beast::error_code error = co_await receive(stream, buffer, parser);
+      if (error) {
+        const auto reason = explain(error);
+        if (!reason) co_return;
+        HttpResponse refusal = reason->response();
+        co_return co_await send(stream, std::move(refusal), false);
+      }
+      keep_alive = parser.get().keep_alive() && parser.get().version() >= 11;
+      const bool has_body = parser.get().method() != http::verb::head;
+      HttpRequest request = convert(parser.release());
+      HttpResponse response = co_await ask_loop(std::move(request));
+      co_await send(stream, std::move(response), keep_alive, has_body);
+    }
+  }
+
+  awaitable<HttpResponse> ask_loop(HttpRequest request) {
+    HttpResponse response;
+    asio::steady_timer answered(context, asio::steady_timer::time_point::max());
+    // What is posted to the context runs only while this coroutine still waits.
+    Respond respond = [self = shared_from_this(), &response, &answered](HttpResponse given) {
+      asio::post(self->context, [&response, &answered, given = std::move(given)]() mutable {
+        response = std::move(given);
+        answered.cancel();
+      });
+    };
+    loop.post(
+        [this, request = std::move(request), respond = std::move(respond)] { handler(request, respond); });
+    co_await answered.async_wait(without_throwing);
+    co_return response;
+  }
+
+  EventLoop& loop;
+  Handler handler;
+  std::optional<asio::ssl::context> tls;
+  std::size_t connections = 0;
+  asio::io_context context{1};
+  asio::ip::tcp::acceptor acceptor{context};
+};
+
+Expected<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop, const Address& address,
+                                                       const std::optional<HttpsFiles>& https,
+                                                       Handler handler) {
+  auto state = std::make_shared<State>(loop, std::move(handler));
+  if (https) {
+    auto tls = load_tls(*https);
+    KEELHOLD_TRY(tls);
+    state->tls.emplace(std::move(*tls));
+  }
+  auto listener = listen_on(address);
+  KEELHOLD_TRY(listener);
+  const Address bound = local_address(*listener);
+  const int for_asio = ::fcntl(listener->get(), F_DUPFD_CLOEXEC, 0);
+  if (for_asio < 0) return system_failure("cannot listen on", to_string(bound));
+  state->acceptor.assign(asio::ip::tcp::v4(), for_asio);
+  return std::unique_ptr<HttpServer>(new HttpServer(std::move(state), bound));
+}
+
+HttpServer::HttpServer(std::shared_ptr<State> state, Address address)
+    : state_(std::move(state)), address_(address) {
+  co_spawn(state_->context, state_->accept_for_ever(), asio::detached);
+  thread_ = start_thread("http", Priority::normal, [this] { state_->context.run(); });
+}
+
+HttpServer::~HttpServer() {
+  state_->context.stop();
+  thread_.join();
+}
+
+}  // namespace keelhold

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+
+#include "http/messages.hpp"
+#include "io/event_loop.hpp"
+#include "protocol/genesis.hpp"
+
+namespace keelhold {
+
+// In PEM.
+struct HttpsFiles {
+  std::filesystem::path certificate_chain;
+  std::filesystem::path private_key;
+};
+
+// HTTP/1.1 on a thread of its own, so that no client's pace or handshakes hold up the loop that answers.
+class HttpServer {
+ public:
+  static constexpr std::size_t most_connections = 512;  // further ones wait in the kernel's queue
+  static constexpr std::size_t most_header_bytes = 8 * kib;
+  static constexpr std::size_t most_body_bytes = 512 * kib;
+  // For a handshake, for the whole of the next request, and for the client to take a response.
+  static constexpr Duration patience = 30s;
+
+  // Runs on the loop, and must call `respond` exactly once, sooner or later.
+  using Handler = std::function<void(const HttpRequest& request, Respond respond)>;
+
+  // Port 0 takes any that is free. The loop must not be running when the server is destroyed, nor run after.
+  static Expected<std::unique_ptr<HttpServer>> open(EventLoop& loop, const Address& address,
+                                                    const std::optional<HttpsFiles>& https, Handler handler);
+  ~HttpServer();
+
+  const Address& address() const { return address_; }
+
+ private:
+  struct State;
+
+  HttpServer(std::shared_ptr<State> state, Address address);
+
+  std::shared_ptr<State> state_;
+  Address address_;
+  std::thread thread_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,108 @@
+"""`keelhold gateway`, and a client that holds every exchange with it to clients/openapi.yaml."""
+
+import http.client
+import json
+import re
+import subprocess
+from typing import NamedTuple
+
+import jsonschema
+import yaml
+
+from .programs import KEELHOLD, ROOT
+from .waiting import PATIENCE_S
+
+OPENAPI = yaml.safe_load((ROOT / "clients" / "openapi.yaml").read_text())
+
+
+class Reply(NamedTuple):
+    code: int
+    headers: http.client.HTTPMessage
+    body: object
+
+
+class HttpGateway:
+    def __init__(self, directory, log, flags):
+        self._command = [KEELHOLD, "gateway", "--dir", directory, "--listen", "127.0.0.1:0", *map(str, flags)]
+        self._log = log
+        self.process = None
+        self.tls = None
+        self.token = None
+
+    def start(self):
+        with self._log.open("a") as log:
+            self.process = subprocess.Popen(self._command, stdout=subprocess.PIPE, stderr=log, text=True)
+        said = self.process.stdout.readline()
+        assert "serves at" in said, self._log.read_text()
+        self.url = said.split()[-1]
+        self.port = int(self.url.rsplit(":", 1)[1])
+
+    def kill(self):
+        self.process.kill()
+        self.process.communicate()
+
+    def send(self, method, target, body=None, headers=()):
+        """Anything at all, unchecked."""
+        if self.tls:
+            connection = http.client.HTTPSConnection("127.0.0.1", self.port, timeout=PATIENCE_S, context=self.tls)
+        else:
+            connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=PATIENCE_S)
+        token = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        try:
+            connection.request(method, target, body, {**token, **dict(headers)})
+            response = connection.getresponse()
+            text = response.read().decode()
+        finally:
+            connection.close()
+        is_json = text and response.headers["Content-Type"].endswith("json")
+        return Reply(response.status, response.headers, json.loads(text) if is_json else text)
+
+    def get(self, target, headers=()):
+        return _checked(operation_of("get", target), self.send("GET", target, headers=headers))
+
+    def post(self, target, key, body, headers=()):
+        """`body` is sent as it is if it is bytes. Otherwise the gateway must take it only if the schema does."""
+        operation = operation_of("post", target)
+        sent = {"Content-Type": "application/json", **({} if key is None else {"Idempotency-Key": key}), **dict(headers)}
+        reply = self.send("POST", target, body if isinstance(body, bytes) else json.dumps(body), sent)
+        if reply.code < 300 and not isinstance(body, bytes):
+            validate(body, operation["requestBody"]["content"]["application/json"]["schema"])
+        return _checked(operation, reply)
+
+    def pay(self, key, debit, credit, amount, **more):
+        return self.post("/v1/transfers", key, payment(debit, credit, amount, **more))
+
+    def balance(self, account):
+        return int(self.get(f"/v1/accounts/{account}/balance").body["balance"])
+
+
+def payment(debit, credit, amount, **more):
+    return {"debit": str(debit), "credit": str(credit), "amount": str(amount), **more}
+
+
+def validate(value, schema):
+    jsonschema.Draft202012Validator({**schema, "components": OPENAPI["components"]}).validate(value)
+
+
+def operation_of(method, target):
+    path = target.split("?")[0]
+    return next(item[method] for pattern, item in OPENAPI["paths"].items()
+                if re.fullmatch(re.sub(r"{\w+}", "[^/]+", pattern), path))
+
+
+def _resolved(item):
+    if "$ref" not in item:
+        return item
+    *_, kind, name = item["$ref"].split("/")
+    return OPENAPI["components"][kind][name]
+
+
+def _checked(operation, reply):
+    responses = operation["responses"]
+    promised = _resolved(responses.get(str(reply.code)) or responses[f"{reply.code // 100}XX"])
+    validate(reply.body, promised["content"][reply.headers.get_content_type()]["schema"])
+    for name, header in promised.get("headers", {}).items():
+        if name in reply.headers or _resolved(header).get("required"):
+            validate(reply.headers[name], _resolved(header)["schema"])
+    assert reply.code < 400 or reply.body["status"] == reply.code
+    return reply
