@@ -60,6 +60,7 @@ Expected<OperationResult> OperatorDesk::execute(const OperatorOrder& order) {
 Expected<Answer> OperatorDesk::submit(const OperatorOrder& order) {
   OperatorRequest request{order};
   for (const auto& [index, key] : keys_) {
+    if (order.serial == 0) break;
     request.signatures.push_back({index, cluster_.sign(key, digest_of(order))});
   }
   std::optional<Answer> answer;

@@ -150,7 +150,8 @@ Expected<std::unique_ptr<SqliteOutbox>> SqliteOutbox::open(Runtime& runtime,
                                                            const std::filesystem::path& path,
                                                            const Cluster& cluster, GatewayId gateway,
                                                            TransferId least_id) {
-  auto database = std::make_shared<Database>(path.string(), GatewayRecord{cluster.id(), gateway, least_id});
+  auto database =
+      std::make_shared<Database>(path.string(), GatewayRecord{cluster.ledger_id(), gateway, least_id});
   auto contents = database->open();
   KEELHOLD_TRY(contents);
   return std::unique_ptr<SqliteOutbox>(new SqliteOutbox(runtime, std::move(database), std::move(*contents)));

@@ -42,12 +42,24 @@ Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers
   return {};
 }
 
+Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directory) {
+  const std::filesystem::path file = directory / warden_list_name;
+  if (access(file.c_str(), F_OK) != 0) return SignedWardenList{};
+  const auto bytes = load_file(file, max_genesis_bytes);
+  KEELHOLD_TRY(bytes);
+  auto wardens = decode<SignedWardenList>(*bytes);
+  if (!wardens) return failure("{} is not a list of wardens: copy it here again", file.string());
+  return wardens;
+}
+
 Expected<Cluster> load_cluster(const std::filesystem::path& genesis_file) {
   const auto bytes = load_file(genesis_file, max_genesis_bytes);
   KEELHOLD_TRY(bytes);
   auto genesis = decode<Genesis>(*bytes);
   if (!genesis) return failure("{} is not a genesis file", genesis_file.string());
-  auto cluster = Cluster::from(std::move(*genesis));
+  auto wardens = load_warden_list(genesis_file.parent_path());
+  KEELHOLD_TRY(wardens);
+  auto cluster = Cluster::from(std::move(*genesis), std::move(*wardens));
   if (!cluster) return failure("{}: {}", genesis_file.string(), cluster.error().message);
   return cluster;
 }

@@ -15,6 +15,13 @@ enum class Readers : u8 { owner, everyone };
 // Creates missing directories. After a power cut the file holds all of `bytes`, or what it held before.
 Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers);
 
+// Once a warden has been replaced, the operators' signed list may lie beside the genesis file, under this
+// name.
+inline constexpr const char* warden_list_name = "warden-list";
+
+// Empty if there is no such file. Its signatures are not checked.
+Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directory);
+
 Expected<Cluster> load_cluster(const std::filesystem::path& genesis_file);
 
 // A key file holds 32-byte seeds back to back.

@@ -40,8 +40,7 @@ SharedBytes frame_of(const PeerMessage& message) {
 Credentials credentials_of(const Cluster& cluster, const Identity& identity, EventLoop& loop) {
   return {identity.key, encode(identity.lease), [&cluster, &loop](const PublicKey& key, ByteView hello) {
             const auto lease = decode<Lease>(hello);
-            return lease && lease->terms.key == key && is_live(cluster, *lease, loop.now()) &&
-                   Verifier(cluster).is_genuine(*lease);
+            return lease && lease->terms.key == key && Verifier(cluster).is_live(*lease, loop.now());
           }};
 }
 
@@ -54,6 +53,7 @@ struct Mesh::State {
         own_role(identity.lease.terms.role),
         credentials(credentials_of(cluster, identity, loop)),
         directory(cluster, identity.lease) {
+    verifier.learn(identity.lease.terms.wardens);
     const PeerCarrier::Handlers handlers{
         [this](PeerId peer, MeshFrame frame) { on_frame(peer, std::move(frame)); },
         [this](PeerId peer, const Error& reason) {
@@ -102,6 +102,8 @@ struct Mesh::State {
   void admit(Session session, bool dialled_here) {
     if (logic == nullptr) return;
     const Lease lease = lease_of(session);
+    if (!verifier.learn(lease.terms.wardens) || verifier.is_superseded(lease)) return;
+    drop_superseded();
     const auto [admitted, displaced] = directory.consider(lease, dialled_here, loop.now());
     if (!admitted) return;
     if (displaced) drop(*displaced, "a newer link takes its place");
@@ -113,6 +115,14 @@ struct Mesh::State {
     directory.on_up(peer, lease, dialled_here, loop.now());
     timer.set(directory.next_due());
     logic->on_peer_up(peer, lease);
+  }
+
+  void drop_superseded() {
+    std::vector<PeerId> superseded;
+    for (const auto& [id, peer] : directory.peers()) {
+      if (verifier.is_superseded(peer.lease)) superseded.push_back(id);
+    }
+    for (const PeerId peer : superseded) drop(peer, "its warden has been replaced");
   }
 
   void drop(PeerId peer, std::string_view reason) {
@@ -141,8 +151,9 @@ struct Mesh::State {
     for (const Lease& lease : std::span(news.leases).first(std::min(news.leases.size(), max_news))) {
       if (!is_live(verifier.cluster(), lease, loop.now())) continue;
       if (!verifier.is_genuine(lease)) break;
-      directory.learn(lease);
+      if (!verifier.is_superseded(lease)) directory.learn(lease);
     }
+    drop_superseded();
     timer.set(directory.next_due());
   }
 

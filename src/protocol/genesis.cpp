@@ -11,7 +11,7 @@ std::string to_string(const Address& address) {
   return fmt::format("{}.{}.{}.{}:{}", ip >> 24, (ip >> 16) & 255, (ip >> 8) & 255, ip & 255, address.port);
 }
 
-Expected<Cluster> Cluster::from(Genesis genesis) {
+Expected<Cluster> Cluster::from(Genesis genesis, SignedWardenList wardens) {
   const std::size_t seats = genesis.seats.size();
   if (seats < 4 || seats % 3 != 1 || seats > limits::seats) {
     return failure("a cluster has 3f+1 replicas (4, 7, 10, ... {}), not {}", limits::seats, seats);
@@ -38,7 +38,11 @@ Expected<Cluster> Cluster::from(Genesis genesis) {
   if (genesis.checkpoint_blocks == 0 || genesis.checkpoint_operations == 0) {
     return failure("checkpoint intervals must be positive");
   }
-  return Cluster(std::move(genesis));
+  Cluster cluster(std::move(genesis));
+  if (!is_authentic(cluster, wardens))
+    return failure("the list of wardens is not signed by this cluster's operators");
+  cluster.wardens_ = std::move(wardens);
+  return cluster;
 }
 
 std::array<u8, 64> Cluster::signed_bytes(const Digest& subject) const {

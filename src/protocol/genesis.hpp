@@ -4,6 +4,7 @@
 #include "base/ids.hpp"
 #include "base/signature.hpp"
 #include "base/time.hpp"
+#include "protocol/wardens.hpp"
 
 namespace keelhold {
 
@@ -40,6 +41,20 @@ struct Opening {
   Amount balance = 0;
 };
 
+// Where the ledger of a recovered cluster comes from. The operators who approve its first images sign this
+// too.
+struct Descent {
+  Digest origin{};  // the id of the cluster in which the ledger began
+  Digest parent{};  // the id of the cluster that was lost
+  Digest ledger{};  // of the manifest of its pages
+  Time time;        // of its last block
+  u64 journal_size = 0;
+  Digest journal_root{};
+  u64 proved_size = 0;  // the entries below this are the parent's, whatever f seats may claim
+  std::vector<Seat> survivors;
+  std::optional<Seat> trusted;  // believed without proof
+};
+
 // The root of all trust. The genesis file is this value's canonical encoding.
 struct Genesis {
   static constexpr std::string_view domain = "keelhold/genesis/1";
@@ -55,15 +70,23 @@ struct Genesis {
   // A block is a checkpoint once this many blocks, or operations, have been executed since the last.
   u64 checkpoint_blocks = 0;
   u64 checkpoint_operations = 0;
+  Digest gateway_keys{};  // SHA-256 of the encoded list of the opening's gateways' keys
+  // May bring signed orders to a door and read the journal, so that no operator's key need be online.
+  PublicKey clerk{};
+  std::optional<Descent> descent;
 };
 
 // A genesis that has been checked, and what follows from it. Immutable, so any thread may use it.
 class Cluster {
  public:
-  static Expected<Cluster> from(Genesis genesis);
+  static Expected<Cluster> from(Genesis genesis, SignedWardenList wardens = {});
 
   const Genesis& genesis() const { return genesis_; }
   const Digest& id() const { return id_; }
+  // A recovery makes another cluster of the same ledger.
+  const Digest& ledger_id() const { return genesis_.descent ? genesis_.descent->origin : id_; }
+  // What was known at the start. A Verifier learns of later replacements.
+  const SignedWardenList& wardens() const { return wardens_; }
 
   Seat seats() const { return static_cast<Seat>(genesis_.seats.size()); }
   std::size_t f() const { return (genesis_.seats.size() - 1) / 3; }
@@ -84,6 +107,7 @@ class Cluster {
 
   Genesis genesis_;
   Digest id_;
+  SignedWardenList wardens_;
 };
 
 }  // namespace keelhold

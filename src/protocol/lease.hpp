@@ -19,6 +19,7 @@ struct LeaseTerms {
   Digest image{};
   HostAddresses addresses;
   Time expires;
+  SignedWardenList wardens;  // the newest that the warden knew; it names that warden too
 
   bool operator==(const LeaseTerms&) const = default;
 };
@@ -33,7 +34,7 @@ struct Lease {
 
 Lease grant_lease(const Cluster& cluster, const SigningKey& warden, const LeaseTerms& terms);
 
-// Says nothing about the warden's signature: Verifier checks that.
+// Says nothing about the warden, or its signature: Verifier checks those.
 bool is_live(const Cluster& cluster, const Lease& lease, Time now);
 
 // A process's signature, with all that is needed to check it from the genesis file alone.

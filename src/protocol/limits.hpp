@@ -6,6 +6,8 @@
 namespace keelhold::limits {
 
 inline constexpr std::size_t seats = 31;
+// Every lease carries the signed list of replaced wardens: 38 bytes for each, and 66 for each signature.
+inline constexpr std::size_t warden_list_bytes = 768;
 
 inline constexpr u64 accounts = 1'000'000'000;
 inline constexpr u64 accounts_per_order = 65'536;

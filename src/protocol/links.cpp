@@ -9,6 +9,7 @@ std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
   // A certificate lists every lane for every seat, and a new view has a quorum of votes for each lock of a
   // quorum of seats.
   const std::size_t seats = cluster.seats();
+  const std::size_t leases = cluster.quorum() * (cluster.quorum() * limits::pipeline_depth + 1);
   const std::size_t vote_bytes = 16 * kib + 2 * kib * seats * seats;
   const auto limit = Overloaded{
       [](const SharedBatch& /*batch*/) { return limits::batch_bytes + kib; },
@@ -16,6 +17,7 @@ std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
       [](const Contents& /*reply*/) { return limits::peer_message_bytes; },
       [](const Manifest& /*reply*/) { return limits::peer_message_bytes; },
       [](const Piece& /*reply*/) { return limits::peer_message_bytes; },
+      [&](const NewView& /*view*/) { return vote_bytes + leases * limits::warden_list_bytes; },
       [&](const auto& /*other*/) { return vote_bytes; },
   };
   return std::visit(Overloaded{

@@ -11,13 +11,15 @@ bool is_signed(const Cluster& cluster, const GatewayRequest& request) {
 }
 
 bool is_signed(const Cluster& cluster, const OperatorRequest& request) {
+  if (request.order.serial == 0) return request.signatures.empty();
   return is_signed_by_operators(cluster, digest_of(request.order), request.signatures);
 }
 
 bool is_signed(const Cluster& cluster, const HandoverRequest& request) {
-  return request.order.seat < cluster.seats() &&
-         cluster.verify(cluster.genesis().seats[request.order.seat].warden, digest_of(request.order),
-                        request.signature);
+  if (request.order.seat >= cluster.seats() || !is_authentic(cluster, request.wardens)) return false;
+  const Appointment warden = warden_of(cluster, request.wardens.list, request.order.seat);
+  return term_of(request.order.to) == warden.term &&
+         cluster.verify(warden.key, digest_of(request.order), request.signature);
 }
 
 }  // namespace

@@ -80,13 +80,10 @@ using OperatorAction = std::variant<OpenAccounts, FundAccount, AdmitGateway, Rev
 struct OperatorOrder {
   static constexpr std::string_view domain = "keelhold/operator-order";
 
-  u64 serial = 0;  // 1, 2, 3, ...: each executes once, in this order
+  // 1, 2, 3, ...: each executes once, in this order. Serial 0 is never due, so it needs no signature: it only
+  // asks for the next.
+  u64 serial = 0;
   OperatorAction action;
-};
-
-struct OperatorSignature {
-  u16 index = 0;  // into Genesis::operators
-  Signature signature{};
 };
 
 // Enough of them have signed `subject`, and nobody else.
@@ -98,7 +95,8 @@ struct OperatorRequest {
   std::vector<OperatorSignature> signatures;  // by increasing index
 };
 
-// Does nothing unless `from` fills the seat, and `to` is greater.
+// Does nothing unless `from` fills the seat, and `to` is greater. But a new warden's first handover replaces
+// whatever an earlier warden has put there, so that a thief cannot dodge it by handing over again and again.
 struct HandoverOrder {
   static constexpr std::string_view domain = "keelhold/handover";
 
@@ -109,7 +107,8 @@ struct HandoverOrder {
 
 struct HandoverRequest {
   HandoverOrder order;
-  Signature signature{};  // the seat's warden's
+  Signature signature{};     // of the seat's warden in the term of `to`
+  SignedWardenList wardens;  // names that warden
 };
 
 using Request = std::variant<GatewayRequest, OperatorRequest, HandoverRequest>;

@@ -6,9 +6,45 @@
 
 namespace keelhold {
 
+Verifier::Verifier(const Cluster& cluster) : cluster_(cluster), wardens_(cluster.wardens()) {
+  for (Seat seat = 0; seat < cluster.seats(); ++seat)
+    latest_.push_back(warden_of(cluster, wardens_.list, seat));
+}
+
 bool Verifier::is_genuine(const Lease& lease) {
-  return lease.terms.seat < cluster_.seats() &&
-         verify(cluster_.genesis().seats[lease.terms.seat].warden, digest_of(lease.terms), lease.signature);
+  const LeaseTerms& terms = lease.terms;
+  if (terms.seat >= cluster_.seats()) return false;
+  const Appointment signer = warden_of(cluster_, terms.wardens.list, terms.seat);
+  return term_of(terms.incarnation) == signer.term && verify(signer.key, digest_of(terms), lease.signature) &&
+         learn(terms.wardens);
+}
+
+bool Verifier::is_superseded(const Lease& lease) const {
+  return term_of(lease.terms.incarnation) < latest_[lease.terms.seat].term;
+}
+
+bool Verifier::is_live(const Lease& lease, Time now) {
+  return keelhold::is_live(cluster_, lease, now) && is_genuine(lease) && !is_superseded(lease);
+}
+
+bool Verifier::learn(const SignedWardenList& wardens) {
+  if (wardens == wardens_) return true;
+  if (!check(wardens)) return false;
+  for (const Appointment& appointment : wardens.list.appointments) {
+    if (appointment.term > latest_[appointment.seat].term) latest_[appointment.seat] = appointment;
+  }
+  if (wardens.list.replacements() > wardens_.list.replacements()) wardens_ = wardens;
+  return true;
+}
+
+bool Verifier::check(const SignedWardenList& wardens) {
+  if (wardens.signatures.empty()) return is_authentic(cluster_, wardens);
+  const Digest fingerprint = sha256({bytes_of(WardenList::domain), encode(wardens)});
+  if (recent_.contains(fingerprint)) return true;
+  checks_ += std::min(wardens.signatures.size(), cluster_.genesis().operators.size());
+  if (!is_authentic(cluster_, wardens)) return false;
+  insert(fingerprint);
+  return true;
 }
 
 bool Verifier::is_genuine(const Endorsement& endorsement, const Digest& subject) {
@@ -17,7 +53,8 @@ bool Verifier::is_genuine(const Endorsement& endorsement, const Digest& subject)
 }
 
 bool Verifier::is_live(const Endorsement& endorsement, const Digest& subject, Time now) {
-  return keelhold::is_live(cluster_, endorsement.lease, now) && is_genuine(endorsement, subject);
+  return keelhold::is_live(cluster_, endorsement.lease, now) && is_genuine(endorsement, subject) &&
+         !is_superseded(endorsement.lease);
 }
 
 bool Verifier::attests(const std::vector<Endorsement>& endorsements, const Digest& subject,
@@ -28,7 +65,8 @@ bool Verifier::attests(const std::vector<Endorsement>& endorsements, const Diges
     if (!is_live(endorsement, subject, now) || seen[endorsement.seat()]) return false;
     seen.set(endorsement.seat());
   }
-  return true;
+  // A later lease may have brought news of an earlier one's warden.
+  return std::ranges::none_of(endorsements, [&](const Endorsement& one) { return is_superseded(one.lease); });
 }
 
 void Verifier::remember(const Endorsement& own, const Digest& subject) {

@@ -10,12 +10,23 @@ namespace keelhold {
 // verification however often it is shown. For one thread.
 class Verifier {
  public:
-  explicit Verifier(const Cluster& cluster) : cluster_(cluster) {}
+  explicit Verifier(const Cluster& cluster);
 
   const Cluster& cluster() const { return cluster_; }
 
-  // The seat's warden signed it. It may have ended.
+  // The seat's warden in the term of its incarnation signed it. It may have ended, and that warden may have
+  // been replaced since. Learns the list that it carries.
   bool is_genuine(const Lease& lease);
+  // Its warden is known to have been replaced, which ends it.
+  bool is_superseded(const Lease& lease) const;
+  // Genuine, live, and not superseded.
+  bool is_live(const Lease& lease, Time now);
+
+  // False if the list is not authentic. An older one changes nothing.
+  bool learn(const SignedWardenList& wardens);
+  const SignedWardenList& wardens() const { return wardens_; }
+  // The seat's latest in any list that was learned.
+  const Appointment& warden(Seat seat) const { return latest_[seat]; }
 
   // A replica with a genuine lease signed `subject`. The lease may have ended, so this is enough only for
   // view-change evidence and for proofs of misbehaviour.
@@ -37,9 +48,12 @@ class Verifier {
   static constexpr std::size_t generation_size = 4096;
 
   bool verify(const PublicKey& key, const Digest& subject, const Signature& signature);
+  bool check(const SignedWardenList& wardens);
   void insert(const Digest& fingerprint);
 
   const Cluster& cluster_;
+  SignedWardenList wardens_;
+  std::vector<Appointment> latest_;  // by seat
   u64 checks_ = 0;
   std::unordered_set<Digest, DigestHash> recent_;
   std::unordered_set<Digest, DigestHash> older_;

@@ -41,8 +41,10 @@ Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
 
 Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
   const Roster roster(cluster.seats(), first_incarnation);
+  const auto& descent = cluster.genesis().descent;
   const Chain chain{
       .header = {.parent = cluster.id(),
+                 .time = descent ? descent->time : Time{},
                  .journal_size = ledger.journal().size(),
                  .journal_root = ledger.journal().root(),
                  .roster = roster},
@@ -140,10 +142,11 @@ std::vector<OperationResult> StateMachine::execute(const Request& request) {
 Outcome StateMachine::hand_over(const HandoverOrder& order) {
   BlockHeader& header = chain_.header;
   if (order.seat >= cluster_->seats() || order.to <= order.from) return Outcome::invalid;
-  if (header.roster[order.seat] != order.from) return Outcome::decided_earlier;
+  const bool begins_term = term_of(order.to) > term_of(header.roster[order.seat]);
+  if (!begins_term && header.roster[order.seat] != order.from) return Outcome::decided_earlier;
   // So that a faulty warden cannot end epochs without pause.
   Time& last = chain_.handed_over_at[order.seat];
-  if (header.time < last + cluster_->genesis().min_handover_gap) return Outcome::too_early;
+  if (!begins_term && header.time < last + cluster_->genesis().min_handover_gap) return Outcome::too_early;
   last = header.time;
   header.roster[order.seat] = order.to;
   return Outcome::ok;

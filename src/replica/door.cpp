@@ -65,7 +65,8 @@ std::optional<InstitutionId> Door::institution_of(CallerId caller, GatewayId gat
 }
 
 bool Door::is_operator(CallerId caller) const {
-  return std::ranges::any_of(process_.cluster.genesis().operators,
+  return has_key(caller, process_.cluster.genesis().clerk) ||
+         std::ranges::any_of(process_.cluster.genesis().operators,
                              [&](const PublicKey& key) { return has_key(caller, key); });
 }
 
@@ -82,9 +83,9 @@ std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& re
                           return is_operator(caller) ? Sender({staff, operators}) : Sender();
                         },
                         [&](const HandoverRequest& kind) {
-                          const auto& seats = process_.cluster.genesis().seats;
                           const Seat seat = kind.order.seat;
-                          const bool is_warden = seat < seats.size() && has_key(caller, seats[seat].warden);
+                          const bool is_warden = seat < process_.cluster.seats() &&
+                                                 has_key(caller, process_.verifier.warden(seat).key);
                           return is_warden ? Sender({staff, seat}) : Sender();
                         },
                     },

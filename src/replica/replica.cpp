@@ -29,6 +29,7 @@ Replica::Replica(const Cluster& cluster, Identity identity, bool first_start, Ru
       attestations_(process_),
       door_(process_, callers),
       supplier_(process_, peers_, log_, checkpoints_) {
+  verifier_.learn(identity_.lease.terms.wardens);
   read_disk(first_start);
 }
 

@@ -18,6 +18,7 @@ const NewView* new_view_in(const PeerMessage& message) {
 }  // namespace
 
 void Replica::on_peer_up(PeerId peer, const Lease& lease) {
+  if (!verifier_.learn(lease.terms.wardens) || verifier_.is_superseded(lease)) return;
   archive_.on_peer_up(peer, lease);
   if (lease.terms.role != Role::replica) return;
   peers_.add(peer, lease);
@@ -37,6 +38,7 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
   if (const auto* history = std::get_if<HistoryMessage>(&message)) return archive_.on_message(from, *history);
   Peer* peer = peers_.find(from);
   if (peer == nullptr || peer->lease.terms.expires <= process_.now()) return;
+  if (verifier_.is_superseded(peer->lease)) return peers_.remove(from);
   const Seat seat = peer->lease.terms.seat;
   const auto account =
       CheckBudget::account_for(message, state_ && seat == epochs_.current().views().leader());

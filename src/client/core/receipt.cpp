@@ -28,6 +28,8 @@ ReceiptFlaw explain(Verifier& verifier, const Receipt& receipt, Time at) {
       return ReceiptFlaw::not_attested;
     }
   }
+  const auto is_superseded = [&](const Endorsement& one) { return verifier.is_superseded(one.lease); };
+  if (std::ranges::any_of(receipt.attested.endorsements, is_superseded)) return ReceiptFlaw::not_attested;
   if (seats.size() < verifier.cluster().weak_quorum()) return ReceiptFlaw::not_attested;
   return at >= expiry_of(receipt) ? ReceiptFlaw::expired : ReceiptFlaw::premature;
 }

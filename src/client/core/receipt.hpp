@@ -20,7 +20,7 @@ enum class ReceiptFlaw : u8 {
   malformed,
   other_cluster,
   not_in_journal,
-  not_attested,  // too few seats, one of them twice, or a signature or lease that is not genuine
+  not_attested,  // too few seats, one twice, a signature or lease that is not genuine, or a replaced warden
   expired,       // all is genuine, but a lease had ended
   premature,     // all is genuine, but a lease cannot have been granted yet
 };

@@ -19,7 +19,7 @@ VerifiedHeader HeaderCache::verify(Verifier& verifier, const AttestedHeader& att
 }
 
 bool Trust::believes(const Lease& lease, Time now) {
-  return lease.terms.role == Role::replica && is_live(cluster(), lease, now) && verifier_.is_genuine(lease);
+  return lease.terms.role == Role::replica && verifier_.is_live(lease, now);
 }
 
 VerifiedHeader Trust::verify(const AttestedHeader& attested, Time now) {

@@ -36,6 +36,9 @@ class Trust {
 
   const Cluster& cluster() const { return verifier_.cluster(); }
 
+  // The newest list that any lease has shown.
+  const SignedWardenList& wardens() const { return verifier_.wardens(); }
+
   // A replica's lease, genuine and live.
   bool believes(const Lease& lease, Time now);
   // The header, if f + 1 seats endorse it under live leases. Only what this returns may be handed on: the

@@ -1,0 +1,41 @@
+#include "protocol/wardens.hpp"
+
+#include "protocol/limits.hpp"
+#include "protocol/request.hpp"
+
+namespace keelhold {
+
+u64 WardenList::replacements() const {
+  u64 total = 0;
+  for (const Appointment& appointment : appointments) total += appointment.term;
+  return total;
+}
+
+WardenList WardenList::with_next(Seat seat, const PublicKey& key) const {
+  WardenList next = *this;
+  auto place = std::ranges::lower_bound(next.appointments, seat, {}, &Appointment::seat);
+  if (place == next.appointments.end() || place->seat != seat)
+    place = next.appointments.insert(place, {seat});
+  *place = {seat, place->term + 1, key};
+  return next;
+}
+
+Appointment warden_of(const Cluster& cluster, const WardenList& list, Seat seat) {
+  const auto found = std::ranges::find(list.appointments, seat, &Appointment::seat);
+  return found != list.appointments.end() ? *found
+                                          : Appointment{seat, 0, cluster.genesis().seats[seat].warden};
+}
+
+bool is_authentic(const Cluster& cluster, const SignedWardenList& wardens) {
+  if (wardens.list.appointments.empty()) return wardens.signatures.empty();
+  if (encoded_size(wardens) > limits::warden_list_bytes) return false;
+  std::size_t lowest_unused = 0;
+  for (const Appointment& appointment : wardens.list.appointments) {
+    if (appointment.seat < lowest_unused || appointment.seat >= cluster.seats() || appointment.term == 0)
+      return false;
+    lowest_unused = appointment.seat + 1U;
+  }
+  return is_signed_by_operators(cluster, digest_of(wardens.list), wardens.signatures);
+}
+
+}  // namespace keelhold
