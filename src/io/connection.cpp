@@ -12,7 +12,7 @@ constexpr std::size_t read_bytes = 64 * kib;
 // Shared by a thread's connections, so that an idle one holds no buffer.
 struct Scratch {
   Bytes ciphertext = Bytes(read_bytes);
-  Bytes plaintext = Bytes(Tls::record_bytes);
+  Bytes plaintext;
 };
 
 Scratch& scratch() {
@@ -47,10 +47,10 @@ struct Connection::State : std::enable_shared_from_this<State> {
     KEELHOLD_TRY(received);
     session.tls->feed({ciphertext.data(), *received});
     while (is_open()) {
-      const auto size = session.tls->decrypt(plaintext);
-      KEELHOLD_TRY(size);
-      if (*size == 0) break;
-      KEELHOLD_TRY(deliver({plaintext.data(), *size}));
+      const auto record = session.tls->decrypt(plaintext);
+      KEELHOLD_TRY(record);
+      if (record->empty()) break;
+      KEELHOLD_TRY(deliver(*record));
     }
     return {};
   }
@@ -87,7 +87,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
 
   Expected<> write() {
     Bytes& output = session.tls->output();
-    if (written == 0 && !queued.empty()) KEELHOLD_TRY(session.tls->encrypt(std::exchange(queued, {})));
+    if (written == 0 && !queued.empty()) session.tls->encrypt(std::exchange(queued, {}));
     if (output.empty()) return {};
     const auto sent = send_some(session.socket, ByteView(output).subspan(written));
     KEELHOLD_TRY(sent);
@@ -142,8 +142,7 @@ void Connection::set_reading(bool reading) {
 }
 
 std::size_t Connection::buffered_bytes() const {
-  return state_->reader.buffered_bytes() + state_->queued.capacity() +
-         state_->session.tls->output().capacity();
+  return state_->reader.buffered_bytes() + state_->queued.capacity() + state_->session.tls->buffered_bytes();
 }
 
 }  // namespace keelhold

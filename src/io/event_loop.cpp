@@ -1,12 +1,10 @@
 #include "io/event_loop.hpp"
 
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/basic_stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
-#include <optional>
+#include <map>
 
 #include "io/clock.hpp"
 #include "io/descriptor.hpp"
@@ -14,40 +12,141 @@
 namespace keelhold {
 namespace {
 
-namespace asio = boost::asio;
-using Executor = asio::io_context::executor_type;
 using Tasks = std::vector<std::function<void()>>;
 
-// Timers run on the steady clock. Looking at the wall clock this often notices when it has jumped ahead.
+// The alarm runs on the steady clock. Looking at the wall clock this often notices when it has jumped ahead.
 constexpr Duration longest_sleep = 10s;
+constexpr std::size_t events_per_turn = 256;
 
 }  // namespace
 
+struct Timer::State : std::enable_shared_from_this<State> {
+  using Schedule = std::multimap<Time, State*>;
+
+  State(Schedule& loop_schedule, std::function<void()> handler)
+      : schedule(loop_schedule), on_due(std::move(handler)) {}
+
+  void set(Time time) {
+    if (time == due) return;
+    if (due != never) schedule.erase(place);
+    due = time;
+    if (due != never) place = schedule.emplace(due, this);
+  }
+
+  Schedule& schedule;
+  std::function<void()> on_due;
+  Time due = never;
+  Schedule::iterator place;  // unless it is never due
+};
+
+struct Watch::State : std::enable_shared_from_this<State> {
+  State(EventLoop& event_loop, const Descriptor& loop_epoll, int watched)
+      : loop(event_loop), epoll(loop_epoll), descriptor(watched) {}
+
+  // One that is not wanted leaves the set altogether, or its end would be reported in every turn.
+  void want(u32 events) {
+    if (events == wanted) return;
+    const int change = wanted == 0 ? EPOLL_CTL_ADD : events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+    epoll_event event{.events = events, .data = {.ptr = this}};
+    if (epoll_ctl(epoll.get(), change, descriptor, &event) != 0 && change == EPOLL_CTL_ADD) keep_trying();
+    wanted = events;
+  }
+
+  // For what epoll does not take, such as a plain file: it counts as always ready.
+  void keep_trying() {
+    loop.post([self = shared_from_this()] {
+      self->on_ready(EPOLLERR);
+      if (self->wanted != 0) self->keep_trying();
+    });
+  }
+
+  void on_ready(u32 events) {
+    const bool has_ended = (events & (EPOLLERR | EPOLLHUP)) != 0;
+    const auto is_due = [&](u32 kind) { return (wanted & kind) != 0 && (has_ended || (events & kind) != 0); };
+    if (is_due(EPOLLIN)) on_readable();
+    if (!is_due(EPOLLOUT)) return;
+    want(wanted & ~EPOLLOUT);
+    on_writable();
+  }
+
+  EventLoop& loop;
+  const Descriptor& epoll;
+  int descriptor;
+  u32 wanted = 0;
+  std::function<void()> on_readable;
+  std::function<void()> on_writable;
+};
+
 struct EventLoop::State {
-  // Only the loop's own thread touches the context. Other threads come in through `posted`, and ring the
-  // bell after they have let go of the mutex, so that a background thread cannot be descheduled holding it.
-  asio::io_context context{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
-  Clock clock;
-  Tasks deferred;
-
-  std::mutex mutex;
-  Tasks posted;
-  Descriptor bell{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
-  std::optional<Watch> bell_watch;
-  std::atomic<std::thread::id> runner;
-  bool stopping = false;
-  Duration least_turn{};
-  std::chrono::steady_clock::time_point turn_began;
-
-  void run_posted() {
-    eventfd_t rings = 0;
-    eventfd_read(bell.get(), &rings);
-    Tasks tasks;
-    {
-      const std::lock_guard lock(mutex);
-      tasks.swap(posted);
+  State() {
+    // Neither is ever read: each ring is an edge of its own.
+    for (Descriptor* own : {&bell, &alarm}) {
+      epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = own}};
+      KEELHOLD_ASSERT(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, own->get(), &event) == 0);
     }
-    for (const auto& task : tasks) task();
+  }
+
+  // Waits for an event, then handles all that were ready with it, and none that come later.
+  void handle_events() {
+    if (least_turn > 0s) std::this_thread::sleep_until(turn_began + least_turn);
+    await_events();
+    if (least_turn > 0s) turn_began = std::chrono::steady_clock::now();
+    for (const auto& task : take_posted()) task();
+    for (const auto& [watch, events] : ready) watch->on_ready(events);
+    ready.clear();
+    fire_timers();
+  }
+
+  void await_events() {
+    const bool sleeps = set_alarm() && fall_asleep();
+    std::array<epoll_event, events_per_turn> events;
+    const int count = epoll_wait(epoll.get(), events.data(), events.size(), sleeps ? -1 : 0);
+    for (const epoll_event& event : std::span(events).first(static_cast<std::size_t>(std::max(count, 0)))) {
+      if (event.data.ptr == &alarm) {
+        alarm_at = never;
+      } else if (event.data.ptr != &bell) {
+        ready.emplace_back(static_cast<Watch::State*>(event.data.ptr)->shared_from_this(), u32{event.events});
+      }
+    }
+  }
+
+  // False if a timer is due already. When timers are put off the alarm stays as it is, which saves a system
+  // call in most turns.
+  bool set_alarm() {
+    if (timers.empty()) return true;
+    const Time due = timers.begin()->first;
+    const Time now = clock.now();
+    if (due <= now) return false;
+    if (due >= alarm_at) return true;
+    alarm_at = std::min(due, now + longest_sleep);
+    const Duration delay = alarm_at - now;
+    const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count() * 1000}};
+    timerfd_settime(alarm.get(), 0, &setting, nullptr);
+    return true;
+  }
+
+  bool fall_asleep() {
+    const std::lock_guard lock(mutex);
+    return is_asleep = posted.empty();
+  }
+
+  Tasks take_posted() {
+    const std::lock_guard lock(mutex);
+    is_asleep = false;
+    return std::exchange(posted, {});
+  }
+
+  void fire_timers() {
+    const Time now = clock.now();
+    for (auto next = timers.begin(); next != timers.end() && next->first <= now; ++next) {
+      due_timers.push_back(next->second->shared_from_this());
+    }
+    for (const auto& timer : due_timers) {
+      if (timer->due > now) continue;
+      timer->set(never);
+      timer->on_due();
+    }
+    due_timers.clear();
   }
 
   void run_deferred() {
@@ -56,20 +155,30 @@ struct EventLoop::State {
     }
   }
 
-  // Waits for an event, then handles all that were ready with it, and none that come later.
-  void handle_events() {
-    if (least_turn > 0s) std::this_thread::sleep_until(turn_began + least_turn);
-    context.run_one();
-    turn_began = std::chrono::steady_clock::now();
-    bool reached_end = false;
-    asio::post(context, [&reached_end] { reached_end = true; });
-    while (!reached_end) context.run_one();
-  }
+  // These come first, since a task that is left over may own a watch or a timer.
+  Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
+  Timer::State::Schedule timers;
+
+  Clock clock;
+  Descriptor alarm{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)};
+  Time alarm_at = never;
+  std::vector<std::pair<std::shared_ptr<Watch::State>, u32>> ready;
+  std::vector<std::shared_ptr<Timer::State>> due_timers;
+  Tasks deferred;
+  bool stopping = false;
+  Duration least_turn{};
+  std::chrono::steady_clock::time_point turn_began;
+
+  // Other threads come in through `posted`. They ring the bell only if the loop sleeps, and after they have
+  // let go of the mutex, so that a background thread cannot be descheduled holding it.
+  std::mutex mutex;
+  Tasks posted;
+  bool is_asleep = false;
+  Descriptor bell{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  std::atomic<std::thread::id> runner;
 };
 
-EventLoop::EventLoop() : state_(std::make_unique<State>()) {
-  state_->bell_watch.emplace(*this, state_->bell.get(), [this] { state_->run_posted(); });
-}
+EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
 
 EventLoop::~EventLoop() = default;
 
@@ -98,13 +207,13 @@ Time EventLoop::now() {
 }
 
 void EventLoop::post(std::function<void()> task) {
-  bool first = false;
+  bool was_asleep = false;
   {
     const std::lock_guard lock(state_->mutex);
-    first = state_->posted.empty();
     state_->posted.push_back(std::move(task));
+    was_asleep = std::exchange(state_->is_asleep, false);
   }
-  if (first) eventfd_write(state_->bell.get(), 1);
+  if (was_asleep) eventfd_write(state_->bell.get(), 1);
 }
 
 void EventLoop::stop() {
@@ -115,100 +224,35 @@ void EventLoop::stop() {
   }
 }
 
-struct Timer::State : std::enable_shared_from_this<State> {
-  State(EventLoop::State& loop, std::function<void()> handler)
-      : clock(loop.clock), timer(loop.context.get_executor()), on_due(std::move(handler)) {}
-
-  // A timer that is put off stays armed for the earlier time, which saves a system call in most turns.
-  void arm() {
-    if (due >= armed_for) return;
-    armed_for = due;
-    const Time now = clock.now();
-    timer.expires_after(std::clamp(due, now, now + longest_sleep) - now);
-    timer.async_wait([self = shared_from_this()](boost::system::error_code error) {
-      if (!error) self->on_expiry();
-    });
-  }
-
-  void on_expiry() {
-    armed_for = never;
-    if (clock.now() < due) return arm();
-    due = never;
-    on_due();
-  }
-
-  Clock& clock;
-  asio::basic_waitable_timer<std::chrono::steady_clock, asio::wait_traits<std::chrono::steady_clock>,
-                             Executor>
-      timer;
-  std::function<void()> on_due;
-  Time due = never;
-  Time armed_for = never;
-};
-
 Timer::Timer(EventLoop& loop, std::function<void()> on_due)
-    : state_(std::make_shared<State>(*loop.state_, std::move(on_due))) {}
+    : state_(std::make_shared<State>(loop.state_->timers, std::move(on_due))) {}
 
 Timer::~Timer() {
-  state_->due = never;
-  state_->timer.cancel();
+  state_->set(never);
 }
 
 void Timer::set(Time due) {
-  state_->due = due;
-  state_->arm();
+  state_->set(due);
 }
-
-struct Watch::State : std::enable_shared_from_this<State> {
-  using Stream = asio::posix::basic_stream_descriptor<Executor>;
-
-  State(EventLoop::State& loop, int descriptor) : stream(loop.context.get_executor(), descriptor) {}
-
-  void await_readable() {
-    if (!reading || std::exchange(awaiting_readable, true)) return;
-    stream.async_wait(Stream::wait_read, [self = shared_from_this()](boost::system::error_code /*error*/) {
-      self->awaiting_readable = false;
-      if (self->reading) self->on_readable();
-      self->await_readable();
-    });
-  }
-
-  void await_writable() {
-    if (std::exchange(awaiting_writable, true)) return;
-    stream.async_wait(Stream::wait_write, [self = shared_from_this()](boost::system::error_code /*error*/) {
-      self->awaiting_writable = false;
-      if (self->stream.is_open()) self->on_writable();
-    });
-  }
-
-  Stream stream;
-  std::function<void()> on_readable;
-  std::function<void()> on_writable;
-  bool reading = false;
-  bool awaiting_readable = false;
-  bool awaiting_writable = false;
-};
 
 Watch::Watch(EventLoop& loop, int descriptor, std::function<void()> on_readable,
              std::function<void()> on_writable)
-    : state_(std::make_shared<State>(*loop.state_, descriptor)) {
+    : state_(std::make_shared<State>(loop, loop.state_->epoll, descriptor)) {
   state_->on_readable = std::move(on_readable);
   state_->on_writable = std::move(on_writable);
   set_reading(static_cast<bool>(state_->on_readable));
 }
 
 Watch::~Watch() {
-  state_->reading = false;
-  state_->stream.release();
+  state_->want(0);
 }
 
 void Watch::set_reading(bool reading) {
-  state_->reading = reading;
-  state_->await_readable();
+  state_->want(reading ? state_->wanted | EPOLLIN : state_->wanted & ~EPOLLIN);
 }
 
 void Watch::await_writable() {
-  state_->await_writable();
+  state_->want(state_->wanted | EPOLLOUT);
 }
 
 LoopThread::LoopThread(std::string name, Priority priority, std::function<Time()> poll)

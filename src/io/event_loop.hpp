@@ -52,6 +52,7 @@ class Timer {
   void set(Time due);
 
  private:
+  friend class EventLoop;
   struct State;
   std::shared_ptr<State> state_;
 };
@@ -71,6 +72,7 @@ class Watch {
   void await_writable();
 
  private:
+  friend class EventLoop;
   struct State;
   std::shared_ptr<State> state_;
 };

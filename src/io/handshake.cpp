@@ -22,32 +22,29 @@ Expected<bool> Handshake::advance(ByteView input) {
   if (!binding_) {
     auto complete = session_.tls->handshake();
     if (!complete || !*complete) return complete;
-    const auto binding = session_.tls->binding();
-    KEELHOLD_TRY(binding);
-    binding_ = *binding;
-    if (side_ == Side::dialler) KEELHOLD_TRY(send_proof());
+    binding_ = session_.tls->binding();
+    if (side_ == Side::dialler) send_proof();
   }
   auto proved = receive_proof();
-  if (proved && *proved && side_ == Side::listener) KEELHOLD_TRY(send_proof());
+  if (proved && *proved && side_ == Side::listener) send_proof();
   return proved;
 }
 
-Expected<> Handshake::send_proof() {
+void Handshake::send_proof() {
   const SigningKey& key = credentials_->key;
   Bytes frame;
   append_frame(frame, encode(KeyProof{key.public_key(), key.sign(proof_subject(side_, *binding_)),
                                       credentials_->hello}));
-  return session_.tls->encrypt(frame);
+  session_.tls->encrypt(frame);
 }
 
 Expected<bool> Handshake::receive_proof() {
   Bytes plaintext;
-  std::array<u8, 1 * kib> chunk{};
-  while (true) {
-    const auto size = session_.tls->decrypt(chunk);
-    KEELHOLD_TRY(size);
-    if (*size == 0) break;
-    plaintext.insert(plaintext.end(), chunk.data(), chunk.data() + *size);
+  for (Bytes scratch;;) {
+    const auto chunk = session_.tls->decrypt(scratch);
+    KEELHOLD_TRY(chunk);
+    if (chunk->empty()) break;
+    plaintext.insert(plaintext.end(), chunk->begin(), chunk->end());
   }
   ByteView rest = plaintext;
   const auto frame = reader_.next(rest);

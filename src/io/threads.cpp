@@ -52,15 +52,18 @@ WorkerPool::~WorkerPool() {
   for (std::thread& thread : threads_) thread.join();
 }
 
+// Waking a thread costs as much as a small job, so the caller wakes one at most, and that one wakes the next.
 void WorkerPool::submit(std::function<void()> job) {
+  bool is_first = false;
   {
     const std::lock_guard lock(mutex_);
+    is_first = jobs_.empty();
     jobs_.push_back(std::move(job));
     if (jobs_.size() > idle_ && threads_.size() < max_threads_) {
       threads_.push_back(start_thread(name_, priority_, [this] { work(); }));
     }
   }
-  wake_.notify_one();
+  if (is_first) wake_.notify_one();
 }
 
 void WorkerPool::work() {
@@ -72,7 +75,9 @@ void WorkerPool::work() {
     if (stopping_) return;
     std::function<void()> job = std::move(jobs_.front());
     jobs_.pop_front();
+    const bool has_more = !jobs_.empty();
     lock.unlock();
+    if (has_more) wake_.notify_one();
     job();
     job = nullptr;
     lock.lock();

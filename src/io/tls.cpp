@@ -13,7 +13,6 @@ constexpr std::array<u8, 32> shared_key{};
 constexpr std::array<u8, 2> aes_128_gcm_sha256{0x13, 0x01};
 
 constexpr std::string_view binding_label = "EXPORTER-keelhold-binding";
-constexpr std::size_t record_overhead = 32;
 
 SSL_SESSION* shared_key_session(SSL* ssl) {
   SSL_SESSION* session = SSL_SESSION_new();
@@ -67,6 +66,7 @@ TlsContext::TlsContext() {
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_keylog_callback(context_, Tls::on_secret);
   BIO_meth_set_read_ex(memory_io_, Tls::read_input);
   BIO_meth_set_write_ex(memory_io_, Tls::write_output);
   BIO_meth_set_ctrl(memory_io_, control_memory_io);
@@ -92,40 +92,60 @@ Tls::~Tls() {
 }
 
 Expected<bool> Tls::handshake() {
+  if (ssl_ == nullptr) return true;
   const int status = SSL_do_handshake(ssl_);
-  if (status == 1) return true;
-  KEELHOLD_TRY(check_wants_input(status));
+  if (status == 1) return take_over().map([] { return true; });
+  if (SSL_get_error(ssl_, status) != SSL_ERROR_WANT_READ) return tls_failure();
   return false;
 }
 
-Expected<Digest> Tls::binding() {
-  Digest binding{};
-  if (SSL_export_keying_material(ssl_, binding.data(), binding.size(), binding_label.data(),
+// OpenSSL has read no further than the handshake, and has sent nothing under the traffic keys.
+Expected<> Tls::take_over() {
+  if (!sending_ || !receiving_ || SSL_has_pending(ssl_) != 0 ||
+      SSL_export_keying_material(ssl_, binding_.data(), binding_.size(), binding_label.data(),
                                  binding_label.size(), nullptr, 0, 0) != 1) {
     return tls_failure();
   }
-  return binding;
-}
-
-Expected<std::size_t> Tls::decrypt(std::span<u8> plaintext) {
-  if (input_.empty() && SSL_pending(ssl_) == 0) return 0;
-  std::size_t done = 0;
-  const int status = SSL_read_ex(ssl_, plaintext.data(), plaintext.size(), &done);
-  if (status != 1) KEELHOLD_TRY(check_wants_input(status));
-  return done;
-}
-
-Expected<> Tls::encrypt(ByteView plaintext) {
-  output_.reserve(output_.size() + plaintext.size() +
-                  (plaintext.size() / record_bytes + 1) * record_overhead);
-  std::size_t done = 0;
-  if (SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &done) != 1) return tls_failure();
+  SSL_free(std::exchange(ssl_, nullptr));
   return {};
 }
 
-Expected<> Tls::check_wants_input(int status) {
-  if (SSL_get_error(ssl_, status) != SSL_ERROR_WANT_READ) return tls_failure();
-  return {};
+// OpenSSL 3.0 tells its secrets in no other way. A line is a label, the client's random, and the secret.
+void Tls::on_secret(const SSL* ssl, const char* line) {
+  const std::string_view text = line;
+  const bool is_clients = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (!is_clients && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+  Digest secret{};
+  if (!from_hex(text.substr(text.rfind(' ') + 1), secret)) return;
+  Tls& tls = *static_cast<Tls*>(BIO_get_data(SSL_get_rbio(ssl)));
+  (is_clients == (SSL_is_server(ssl) == 0) ? tls.sending_ : tls.receiving_).emplace(secret);
+}
+
+Expected<ByteView> Tls::decrypt(Bytes& scratch) {
+  while (true) {
+    auto record = next_record();
+    if (!record || record->empty()) return record;
+    auto plaintext = receiving_->open(*record, scratch);
+    partial_ = Bytes();
+    if (!plaintext || !plaintext->empty()) return plaintext;
+  }
+}
+
+// Empty if it has not all arrived. Only then is it copied.
+Expected<ByteView> Tls::next_record() {
+  const bool in_place = partial_.empty() && input_.size() >= TlsRecords::header_bytes;
+  if (!in_place && !gather(TlsRecords::header_bytes)) return ByteView();
+  const auto size = TlsRecords::size_of(in_place ? input_ : ByteView(partial_));
+  KEELHOLD_TRY(size);
+  if (in_place && input_.size() >= *size) return std::exchange(input_, input_.subspan(*size)).first(*size);
+  return gather(*size) ? ByteView(partial_) : ByteView();
+}
+
+bool Tls::gather(std::size_t size) {
+  const ByteView taken = input_.first(std::min(input_.size(), size - std::min(size, partial_.size())));
+  partial_.insert(partial_.end(), taken.begin(), taken.end());
+  input_ = input_.subspan(taken.size());
+  return partial_.size() >= size;
 }
 
 int Tls::read_input(BIO* io, char* buffer, std::size_t size, std::size_t* done) {

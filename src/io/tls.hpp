@@ -6,7 +6,7 @@
 
 #include <memory>
 
-#include "base/hash.hpp"
+#include "io/tls_records.hpp"
 
 struct ssl_st;
 struct ssl_ctx_st;
@@ -32,8 +32,6 @@ class TlsContext {
 
 class Tls {
  public:
-  static constexpr std::size_t record_bytes = 16 * kib;
-
   Tls(std::shared_ptr<const TlsContext> context, Side side);
   Tls(const Tls&) = delete;
   ~Tls();
@@ -43,26 +41,36 @@ class Tls {
 
   // True once it is complete, false if it needs more input.
   Expected<bool> handshake();
-  Expected<Digest> binding();
 
-  // Zero if it needs more input.
-  Expected<std::size_t> decrypt(std::span<u8> plaintext);
-  Expected<> encrypt(ByteView plaintext);
+  // The next three are for a complete handshake.
+  const Digest& binding() const { return binding_; }
+  // The next record's contents, which lie in `scratch`. Empty if it needs more input.
+  Expected<ByteView> decrypt(Bytes& scratch);
+  void encrypt(ByteView plaintext) { sending_->seal(plaintext, output_); }
 
   // Ciphertext for the other end, which the caller takes from here.
   Bytes& output() { return output_; }
+  std::size_t buffered_bytes() const { return partial_.capacity() + output_.capacity(); }
 
  private:
   friend class TlsContext;
   static int read_input(bio_st* io, char* buffer, std::size_t size, std::size_t* done);
   static int write_output(bio_st* io, const char* bytes, std::size_t size, std::size_t* done);
 
-  Expected<> check_wants_input(int status);
+  static void on_secret(const ssl_st* ssl, const char* line);
 
-  std::shared_ptr<const TlsContext> context_;
-  ssl_st* ssl_;
+  Expected<> take_over();
+  Expected<ByteView> next_record();
+  bool gather(std::size_t size);
+
   ByteView input_;
+  Bytes partial_;  // of a record that has not all arrived
   Bytes output_;
+  std::optional<TlsRecords> sending_;
+  std::optional<TlsRecords> receiving_;
+  Digest binding_{};
+  std::shared_ptr<const TlsContext> context_;
+  ssl_st* ssl_;  // until the handshake is complete
 };
 
 }  // namespace keelhold

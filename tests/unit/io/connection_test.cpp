@@ -172,19 +172,19 @@ class Impostor {
       EXPECT_EQ(honest_.advance(std::exchange(tls_.output(), {})), false);
       const Bytes received = honest_.take_output();
       tls_.feed(received);
-      EXPECT_TRUE(tls_.handshake());
-      Bytes plaintext(1 * kib);
-      const std::size_t size = tls_.decrypt(plaintext).value();
-      if (size > 0) overheard = decode<KeyProof>(ByteView(plaintext).subspan(4, size - 4)).value();
+      if (!tls_.handshake().value()) continue;
+      Bytes scratch;
+      const ByteView plaintext = tls_.decrypt(scratch).value();
+      if (!plaintext.empty()) overheard = decode<KeyProof>(plaintext.subspan(4)).value();
     }
   }
 
-  Digest binding() { return tls_.binding().value(); }
+  Digest binding() { return tls_.binding(); }
 
   bool is_believed(const KeyProof& proof) {
     Bytes frame;
     append_frame(frame, encode(proof));
-    EXPECT_TRUE(tls_.encrypt(frame));
+    tls_.encrypt(frame);
     return honest_.advance(tls_.output()).value_or(false);
   }
 
