@@ -37,7 +37,8 @@ TEST_F(Verifiers, EveryByteOfALeaseIsCoveredEvenOnceItIsRemembered) {
   for (std::size_t place = 0; place < encoded_size(lease); ++place) {
     Bytes changed = encode(lease);
     changed[place] ^= 1;
-    EXPECT_FALSE(verifier.is_genuine(decode<Lease>(changed).value())) << place;
+    const auto decoded = decode<Lease>(changed);
+    EXPECT_FALSE(decoded && verifier.is_genuine(*decoded)) << place;
   }
 }
 
