@@ -18,3 +18,5 @@ foreach(folder
     src/audit src/vault src/replica src/replica/shell src/warden src/host src/cluster attack bench src/cli tests)
   add_subdirectory(${folder})
 endforeach()
+
+include(cmake/ClientPackage.cmake)

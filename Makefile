@@ -13,7 +13,7 @@ CLUSTERS ?= $(shell echo $$((($(CORES) + 3) / 4)))
 SEEDS ?= 1..100000
 
 VARIANTS := gcc-jemalloc clang-tcmalloc
-SOURCES = $(shell find $(wildcard src tests bench attack cmake) -name '*.[ch]pp')
+SOURCES = $(shell find $(wildcard src tests bench attack clients cmake) -name '*.[ch]pp')
 
 .PHONY: all demo test soak lint format packages configure programs test-programs $(VARIANTS)
 

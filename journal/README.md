@@ -11,6 +11,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## The ledger and its gateways
 - [The live state is its own snapshot](ledger-pages.md)
 - [An unknown id is never dropped](an-unknown-id-is-never-dropped.md)
+- [A key stands for ids, not for an answer](idempotency-keys.md)
+- [A receipt expires](receipts-expire.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md)
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)
 

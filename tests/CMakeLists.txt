@@ -20,6 +20,7 @@ endforeach()
 target_link_libraries(unit_audit PRIVATE keelhold_ledger)
 # The gateway's tests put fake doors in front of a real ledger.
 target_link_libraries(unit_client PRIVATE keelhold_ledger)
+target_compile_definitions(unit_client PRIVATE RECEIPT_VECTORS="${CMAKE_SOURCE_DIR}/clients/receipt-vectors.json")
 
 # The warden is tested with real agents, and the sandbox with a program that tries to get out of it.
 target_link_libraries(unit_warden PRIVATE keelhold_host)

@@ -67,7 +67,7 @@ std::string_view advice(ReceiptFlaw flaw) {
     case ReceiptFlaw::not_in_journal:
       return "this receipt is false: its entry is not in the journal that it shows";
     case ReceiptFlaw::not_attested:
-      return "this receipt is false: enough of the cluster's seats have not signed it";
+      return "too few seats have signed this receipt, or the warden of one has been replaced";
     case ReceiptFlaw::expired:
       return "this receipt had expired, and a retired key may have been stolen: fetch it again, or, if you "
              "have had this very file since it was fresh, say when with --held-since";

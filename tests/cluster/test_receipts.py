@@ -6,6 +6,7 @@ import time
 import pytest
 
 from harness import keelhold, wait_until
+from harness.programs import ROOT
 
 
 def fetch(cluster, name, *arguments):
@@ -39,6 +40,17 @@ def test_a_receipt_says_what_it_proves_with_the_cluster_down(cluster):
     amounts = [amount.to_bytes(8, "little").hex() for amount in (25, 2500)]
     by_id.write_text(by_id.read_text().replace(*amounts, 1))
     assert verify(cluster, by_id)["flaw"] == "not_in_journal"
+
+
+def test_an_old_receipt_is_believed_only_as_of_when_its_holder_got_it(scratch):
+    vectors = json.loads((ROOT / "clients" / "receipt-vectors.json").read_text())
+    good = vectors["receipts"][0]
+    (scratch / "genesis").write_bytes(bytes.fromhex(vectors["genesis"][good["genesis"]]))
+    (scratch / "receipt").write_text(good["receipt"])
+    command = ["receipt", "verify", "--genesis", scratch / "genesis", scratch / "receipt"]
+    refused = keelhold(*command, check=False)
+    assert refused.returncode == 1 and "expired" in refused.stderr and refused.stdout == ""
+    assert f"as of    {good['at']}" in keelhold(*command, "--held-since", good["at"]).stdout
 
 
 @pytest.mark.soak

@@ -122,7 +122,7 @@ void Gateway::settle(TransferId id, const TransferReply& last_word) {
     if (late_) late_(reply);
     outbox_.forget(id);
   }
-  for (const OnTransfer& asker : settled.askers) asker(last_word);
+  for (const Asker& asker : settled.askers) asker.found(last_word);
 }
 
 Expected<> Gateway::ask_again(const Transfer& transfer, Time deadline, OnTransfer done) {
@@ -143,13 +143,16 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
   OnTransfer found = [waiter, contents](TransferReply last_word) {
     waiter->tell(contents ? reply_to(*contents, last_word) : last_word);
   };
+  auto is_wanted = [waiter] { return waiter->is_waiting(); };
   // Other contents could win the id from the transfer that it was given to, and none may overtake it.
   const auto pending = unsettled_.find(id);
   if (pending != unsettled_.end() &&
       (contents != pending->second.transfer || std::ranges::binary_search(unsent_, id))) {
-    pending->second.askers.push_back(std::move(found));
+    // Or a caller that retries all through a stall would make them pile up.
+    std::erase_if(pending->second.askers, [](const Asker& asker) { return !asker.is_wanted(); });
+    pending->second.askers.push_back({std::move(found), std::move(is_wanted)});
   } else {
-    ask_about(id, contents, std::move(found), [waiter] { return waiter->is_waiting(); });
+    ask_about(id, contents, std::move(found), std::move(is_wanted));
   }
   return {};
 }

@@ -84,10 +84,15 @@ class Gateway final : public DoorLogic {
     Deadlines::Handle deadline;
   };
 
+  struct Asker {
+    OnTransfer found;
+    std::function<bool()> is_wanted;
+  };
+
   struct Unsettled {
     Transfer transfer;
     std::shared_ptr<Batch> batch;  // none if recovered
-    std::vector<OnTransfer> askers;
+    std::vector<Asker> askers;
   };
 
   // Any operation but an unsettled transfer.

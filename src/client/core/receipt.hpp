@@ -27,8 +27,8 @@ enum class ReceiptFlaw : u8 {
 
 std::string_view to_string(ReceiptFlaw flaw);
 
-// Parses `text`, and checks it by the rules that a gateway applies to an answer at time `at`. A key that is
-// stolen after its lease can sign for any earlier time, so `at` must be a moment at which the caller itself
+// Parses `text`, and checks it by the rules that a gateway applies to an answer at time `at`. A thief
+// keeps stolen keys, and can date a forgery as it likes, so `at` must be a moment at which the caller itself
 // had this very text: never a time that the receipt or its bearer names.
 tl::expected<Receipt, ReceiptFlaw> verify_receipt(const Cluster& cluster, std::string_view text, Time at);
 

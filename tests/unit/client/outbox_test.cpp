@@ -117,6 +117,33 @@ TEST_F(WithDirectory, AKeyOutlivesItsTransfersAndARestartButNotItsLifetime) {
   EXPECT_EQ(find("water").size(), 1U);
 }
 
+TEST_F(WithDirectory, WhereverAPowerCutEndsTheLogAKeyAndItsIdsAreBothThereOrNeither) {
+  namespace fs = std::filesystem;
+  FakeRuntime runtime(service.scheduler);
+  const auto outbox = std::move(open(runtime).value());
+  EXPECT_TRUE(outbox->save_under("rent", [&] {
+    outbox->save(std::vector<Transfer>{{1, 0, 1, 5}, {2, 2, 3, 6}}, [] {});
+    return Expected<>();
+  }));
+  run_for(1s);
+
+  std::set<std::size_t> outcomes;
+  for (auto left = static_cast<long>(fs::file_size(directory / "outbox-wal")); left >= 0; left -= 2000) {
+    fs::copy_file(directory / "outbox", directory / "cut", fs::copy_options::overwrite_existing);
+    fs::copy_file(directory / "outbox-wal", directory / "cut-wal", fs::copy_options::overwrite_existing);
+    fs::resize_file(directory / "cut-wal", left);
+    const auto survivor =
+        std::move(SqliteOutbox::open(runtime, directory / "cut", service.cluster(), 0).value());
+    const OutboxContents contents = survivor->recover();
+    std::optional<std::vector<Transfer>> keyed;
+    survivor->find("rent", [&](auto transfers) { keyed = std::move(transfers); });
+    EXPECT_EQ(await({}, keyed), contents.transfers) << left << " bytes of the log were left";
+    EXPECT_EQ(contents.next_id, 1 + contents.transfers.size());
+    outcomes.insert(contents.transfers.size());
+  }
+  EXPECT_EQ(outcomes, (std::set<std::size_t>{0, 2}));
+}
+
 TEST_F(WithDirectory, RunsOfBenchAndTransfersNeverShareIdsOrAGateway) {
   ASSERT_TRUE(store_file(directory / "genesis", encode(service.cluster().genesis()), Readers::owner));
   ASSERT_TRUE(store_key_seeds(directory / "keys" / "gateways", std::vector<KeySeed>(2)));

@@ -1,0 +1,161 @@
+// A client of `keelhold gateway`, as ../openapi.yaml describes it.
+
+/** Amounts are in minor units. */
+export interface Payment {
+  debit: bigint;
+  credit: bigint;
+  amount: bigint;
+  /** Up to 16 ASCII characters, or 32 hexadecimal digits. */
+  reference?: string;
+}
+
+interface Decided extends Required<Payment> {
+  id: bigint;
+  position: bigint;
+}
+
+export type Outcome =
+  | ({ status: "settled" } & Decided)
+  | ({ status: "declined"; reason: "invalid" | "forbidden" | "insufficient_funds" } & Decided)
+  /** Nothing moved, or ever will. To pay, use a new key. */
+  | { status: "void"; id: bigint; detail: string }
+  /** No failure: it may have settled, or yet settle. Call again with the same key. */
+  | { status: "unknown"; id?: bigint; detail: string };
+
+export interface Balance {
+  account: bigint;
+  balance: bigint;
+  /** The balance is that after exactly the journal's entries below this. */
+  position: bigint;
+}
+
+export interface StatementLine extends Decided {
+  gateway: number;
+  time: Date;
+}
+
+/** The gateway refused a request, and nothing came of it. The message says what to change. */
+export class ProblemError extends Error {
+  constructor(readonly problem: { type: string; title: string; status: number; detail: string; pointer?: string }) {
+    super(`${problem.title}. ${problem.detail}`);
+  }
+}
+
+export interface GatewayOptions {
+  token?: string;
+  /** How long a call keeps retrying. The default is a minute. */
+  patienceMs?: number;
+}
+
+interface Reply {
+  status: number;
+  body: any;
+}
+
+const FIRST_PAUSE_MS = 50;
+const LONGEST_PAUSE_MS = 2000;
+const LINES_PER_PAGE = 200;
+const BIG_FIELDS = new Set(["id", "debit", "credit", "amount", "position", "account", "balance"]);
+
+export class Gateway {
+  constructor(private readonly url = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {}
+
+  /**
+   * Pays at most once for each `key`. Store the key with the order before calling, and after `unknown` or a
+   * crash call again with it. Throws only if this call is sure to have paid nothing, which says nothing about an
+   * earlier call with the key.
+   */
+  async transfer(key: string, payment: Payment): Promise<Outcome> {
+    const { reply, trouble } = await this.pay("/v1/transfers", key, payment);
+    return reply?.body ?? { status: "unknown", detail: trouble };
+  }
+
+  /** The same for up to 1,000 payments. They execute in order, and each has its own outcome. */
+  async batch(key: string, payments: Payment[]): Promise<Outcome[]> {
+    const { reply, trouble } = await this.pay("/v1/batches", key, { transfers: payments });
+    return reply?.body.transfers ?? payments.map(() => ({ status: "unknown", detail: trouble }));
+  }
+
+  lookUp(id: bigint): Promise<Outcome> {
+    return this.read(`/v1/transfers/${id}`);
+  }
+
+  /** A fresh proof of the transfer's verdict, for verifyReceipt(). */
+  receipt(id: bigint): Promise<string> {
+    return this.read(`/v1/transfers/${id}/receipt`);
+  }
+
+  balance(account: bigint): Promise<Balance> {
+    return this.read(`/v1/accounts/${account}/balance`);
+  }
+
+  /** The account's settled transfers, newest first, fetched as they are needed. */
+  async *statement(account: bigint): AsyncGenerator<StatementLine, void> {
+    for (let cursor = ""; ; ) {
+      const page = await this.read(`/v1/accounts/${account}/statement?limit=${LINES_PER_PAGE}${cursor}`);
+      yield* page.transfers;
+      if (page.next_cursor === undefined) return;
+      cursor = `&cursor=${page.next_cursor}`;
+    }
+  }
+
+  private async read(path: string): Promise<any> {
+    const { reply, refusal, trouble } = await this.insist(path, "GET", {});
+    if (reply) return reply.body;
+    throw refusal ?? new Error(`No answer from ${this.url}: ${trouble}`);
+  }
+
+  private async pay(path: string, key: string, body: unknown) {
+    const text = JSON.stringify(body, (_, value) => (typeof value === "bigint" ? String(value) : value));
+    const result = await this.insist(path, "POST", { "Idempotency-Key": key, "Content-Type": "application/json" }, text);
+    // A refusal speaks for its own attempt alone. One before it may have got through.
+    if (result.refusal && result.attempts === 1) throw result.refusal;
+    return result;
+  }
+
+  /** Repeats a request until it is answered with 200 or refused, or patience ends. `reply` is the last 2xx. */
+  private async insist(path: string, method: string, fields: Record<string, string>, body?: string) {
+    const { token, patienceMs = 60_000 } = this.options;
+    const url = new URL(this.url + path);
+    const headers = new Headers(token === undefined ? fields : { ...fields, Authorization: `Bearer ${token}` });
+    const deadline = performance.now() + patienceMs;
+    const result: { attempts: number; trouble: string; reply?: Reply; refusal?: ProblemError } = {
+      attempts: 0,
+      trouble: "",
+    };
+    for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+      ++result.attempts;
+      try {
+        result.reply = await exchange(url, { method, headers, body }, deadline - performance.now());
+        if (result.reply.status === 200) return result;
+      } catch (error) {
+        result.trouble = String((error as Error).cause ?? error);
+        if (error instanceof ProblemError && error.problem.status < 500) return { ...result, refusal: error };
+      }
+      if (performance.now() + pauseMs >= deadline) return result;
+      await new Promise((resume) => setTimeout(resume, pauseMs * (0.5 + Math.random() / 2)));
+    }
+  }
+}
+
+/** Throws a ProblemError only for the gateway's own word. What a proxy says tells nothing about a payment. */
+async function exchange(url: URL, request: RequestInit, timeoutMs: number): Promise<Reply> {
+  const abort = new AbortController();
+  const timer = setTimeout(() => abort.abort(), Math.max(timeoutMs, 1));
+  const [response, text] = await fetch(url, { ...request, signal: abort.signal })
+    .then(async (head) => [head, await head.text()] as const)
+    .finally(() => clearTimeout(timer));
+  const type = response.headers.get("Content-Type");
+  if (type === "application/problem+json") {
+    const problem = JSON.parse(text);
+    if (String(problem.type).startsWith("urn:keelhold:")) throw new ProblemError(problem);
+  }
+  if (response.ok && type === "application/json") return { status: response.status, body: JSON.parse(text, revive) };
+  if (response.ok && text.startsWith("keelhold-receipt")) return { status: response.status, body: text };
+  throw new Error(`HTTP ${response.status}, and not from a gateway`);
+}
+
+function revive(name: string, value: any) {
+  if (BIG_FIELDS.has(name)) return BigInt(value);
+  return name === "time" ? new Date(value) : value;
+}

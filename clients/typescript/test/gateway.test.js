@@ -1,0 +1,57 @@
+// What the client makes of a gateway that fails. tests/cluster/test_clients.py runs it against a real one.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import test from "node:test";
+
+import { Gateway, ProblemError } from "keelhold";
+
+const payment = { debit: 0n, credit: 1n, amount: 2n ** 62n + 1n };
+
+const answer = (status, type, body) => (response) =>
+  response.writeHead(status, { "Content-Type": type, Connection: "close" }).end(JSON.stringify(body));
+const problem = (status) => answer(status, "application/problem+json", { type: "urn:keelhold:problem:x", status });
+const settled = answer(200, "application/json", { id: "7", status: "settled", amount: String(payment.amount) });
+const unknown = answer(202, "application/json", { id: "7", status: "unknown" });
+const hangUp = (response) => response.destroy();
+const silence = () => {};
+
+/** Runs `call` against a server that answers as `script` says, and repeats the last answer. */
+async function against(script, call, patienceMs = 60_000) {
+  const seen = [];
+  const server = createServer(async (request, response) => {
+    let body = "";
+    for await (const piece of request) body += piece;
+    seen.push(`${request.headers["idempotency-key"]} ${body}`);
+    script[Math.min(seen.length, script.length) - 1](response);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  try {
+    return [await call(new Gateway(`http://127.0.0.1:${server.address().port}`, { patienceMs })), seen];
+  } finally {
+    server.close();
+    server.closeAllConnections();
+  }
+}
+
+const pay = (gateway) => gateway.transfer("rent", payment);
+
+test("it retries the very same request until the outcome is final, and loses no digit", async () => {
+  const [outcome, seen] = await against([hangUp, problem(503), answer(408, "text/html", ""), unknown, settled], pay);
+  assert.deepEqual(outcome, { id: 7n, status: "settled", amount: payment.amount });
+  assert.deepEqual(seen, Array(5).fill('rent {"debit":"0","credit":"1","amount":"4611686018427387905"}'));
+});
+
+test("when its patience ends the outcome is unknown, and nothing is thrown", async () => {
+  for (const fault of [hangUp, silence, unknown, problem(503), answer(200, "text/html", "Please log in")]) {
+    assert.equal((await against([fault], pay, 200))[0].status, "unknown");
+  }
+  const [outcomes] = await against([hangUp], (gateway) => gateway.batch("payroll", [payment, payment]), 200);
+  assert.deepEqual(outcomes.map((outcome) => outcome.status), ["unknown", "unknown"]);
+});
+
+test("a refusal is thrown only if no attempt before it can have paid", async () => {
+  await assert.rejects(against([problem(401)], pay), ProblemError);
+  assert.equal((await against([hangUp, problem(401)], pay))[0].status, "unknown");
+});

@@ -1,0 +1,75 @@
+// Makes one transfer as gateway 0, using nothing but docs/developer/wire-protocol.md, and prints a receipt for it.
+// It verifies nothing itself: the test gives the receipt to `keelhold receipt verify`.
+//
+//   node wire_client.mjs D/genesis D/keys/gateways
+
+import assert from "node:assert/strict";
+import { createHash, createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { connect } from "node:tls";
+
+const join = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
+const u64 = (value) => Buffer.from(BigUint64Array.of(BigInt(value)).buffer);
+const u32 = (value) => u64(value).subarray(0, 4);
+const digestOf = (domain, encoding) => createHash("sha256").update(join(domain, [0], encoding)).digest();
+
+const genesis = readFileSync(process.argv[2]);
+const cluster = digestOf("keelhold/genesis/1", genesis);
+const seed = readFileSync(process.argv[3]).subarray(0, 32);
+const key = createPrivateKey({ key: join(Buffer.from("302e020100300506032b657004220420", "hex"), seed), format: "der", type: "pkcs8" });
+const publicKey = createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32);
+
+// In a new cluster the first seat's replica is on its first host.
+const door = genesis.subarray(32 + 4 + 32 + 4 + 6);
+const socket = connect({
+  host: [3, 2, 1, 0].map((index) => door[index]).join("."),
+  port: door.readUInt16LE(4),
+  minVersion: "TLSv1.3",
+  ciphers: "TLS_AES_128_GCM_SHA256",
+  pskCallback: () => ({ identity: "keelhold/1", psk: Buffer.alloc(32) }),
+  checkServerIdentity: () => undefined,
+});
+await once(socket, "secureConnect");
+
+async function* frames() {
+  let rest = Buffer.alloc(0);
+  for await (const piece of socket) {
+    for (rest = join(rest, piece); rest.length >= 4 && rest.length >= 4 + rest.readUInt32LE(); ) {
+      const end = 4 + rest.readUInt32LE();
+      yield rest.subarray(4, end);
+      rest = rest.subarray(end);
+    }
+  }
+}
+const incoming = frames();
+const send = (...parts) => socket.write(join(u32(join(...parts).length), ...parts));
+
+/** The next message that is no Greeting, which must be of this kind. */
+async function receive(kind) {
+  const frame = (await incoming.next()).value;
+  if (frame[0] === 0) return receive(kind);
+  assert.equal(frame[0], kind);
+  return frame.subarray(1);
+}
+
+const binding = socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding");
+send(publicKey, sign(null, join("keelhold/dialler", binding), key), u32(0));
+assert.equal((await incoming.next()).value.length, 32 + 64 + 4);
+
+const transfer = join([0], u64(1), u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"));
+const order = join(u32(0), publicKey, randomBytes(16), u64(1), u32(1), transfer);
+const request = digestOf("keelhold/gateway-order", order);
+send([0, 0], order, sign(null, join(cluster, request), key), u32(0));
+
+const answer = await receive(1);
+assert.deepEqual(answer.subarray(0, 32 + 4 + 1), join(request, u32(1), [0]));
+const path = answer.subarray(32 + 4 + 25 + 4);
+const attested = path.subarray(4 + 32 * path.readUInt32LE());
+const journalSize = attested.subarray(8 + 32 + 32 + 8 + 4 + 32).subarray(0, 8);
+
+send([3], u64(7), u32(0), u64(1), journalSize);
+const entries = await receive(4);
+assert.deepEqual(entries.subarray(0, 12), join(u64(7), u32(1)));
+console.log(`keelhold-receipt-1:${join(cluster, entries.subarray(12), attested).toString("hex")}`);
+socket.destroy();

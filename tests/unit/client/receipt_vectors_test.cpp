@@ -1,0 +1,273 @@
+// Holds the verifier to clients/receipt-vectors.json, as the TypeScript one is held. After a change of
+// format, KEELHOLD_WRITE_VECTORS=1 makes this test write that file anew.
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "client/core/receipt.hpp"
+#include "client/text_forms.hpp"
+#include "fakes/test_cluster.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Time granted{std::chrono::seconds(1'700'000'000)};
+constexpr Time expires = granted + 20min;
+constexpr Position journal_size = 11;
+
+JournalEntry entry_at(Position position) {
+  if (position == 1)
+    return {.kind = EntryKind::void_ids, .gateway = 3, .id = 1, .amount = 9, .time = granted};
+  return {.outcome = position == 2 ? Outcome::insufficient_funds : Outcome::ok,
+          .gateway = 3,
+          .id = 10 + position,
+          .debit = 1,
+          .credit = 2,
+          .amount = limits::money - position,
+          .reference = *parse_reference(position == 5 ? "rent" : "00ff00ff00ff00ff00ff00ff00ff00ff"),
+          .time = granted};
+}
+
+// Makes receipts with every key of a cluster in hand.
+class Forge {
+ public:
+  explicit Forge(Genesis genesis) : cluster_(Cluster::from(std::move(genesis)).value()) {
+    for (Position position = 0; position < journal_size; ++position)
+      journal_.append(digest_of(entry_at(position)));
+    header_ = {.height = {9}, .time = granted, .journal_size = journal_size, .journal_root = journal_.root()};
+    header_.roster.assign(cluster_.seats(), {1});
+  }
+
+  const Cluster& cluster() const { return cluster_; }
+
+  Endorsement endorse(LeaseTerms terms, const SigningKey& warden) const {
+    const SigningKey key = test_key("replica", terms.seat);
+    terms.key = key.public_key();
+    if (terms.expires == Time()) terms.expires = expires;
+    return Identity{key, grant_lease(cluster_, warden, terms)}.endorse(cluster_, digest_of(header_));
+  }
+  Endorsement endorse(const LeaseTerms& terms) const {
+    return endorse(terms, TestCluster::warden_key(terms.seat));
+  }
+  Endorsement seat(Seat number) const { return endorse({.seat = number}); }
+
+  SignedWardenList appoint(const WardenList& list, const std::vector<u16>& operators = {0, 2}) const {
+    SignedWardenList wardens{list};
+    for (const u16 index : operators) {
+      wardens.signatures.push_back({index, cluster_.sign(TestCluster::operator_key(index), digest_of(list))});
+    }
+    return wardens;
+  }
+
+  Receipt receipt(std::vector<Endorsement> endorsements, Position position = 5) const {
+    return {cluster_.id(),
+            {position, entry_at(position), journal_.path(position)},
+            {header_, std::move(endorsements)}};
+  }
+  Receipt good(Position position = 5) const { return receipt({seat(0), seat(1)}, position); }
+
+ private:
+  Cluster cluster_;
+  MerkleTree journal_;
+  BlockHeader header_;
+};
+
+Genesis genesis_of(Seat seats, std::optional<Descent> descent = {}) {
+  Genesis genesis = TestCluster({.seats = seats, .replica_hosts = 1, .vault_hosts = 1}).cluster().genesis();
+  genesis.descent = std::move(descent);
+  return genesis;
+}
+
+Json what_it_proves(const ProvenEntry& proven) {
+  const JournalEntry& entry = proven.entry;
+  return {{"position", std::to_string(proven.position)}, {"outcome", to_string(entry.outcome)},
+          {"gateway", std::to_string(entry.gateway)},    {"id", std::to_string(entry.id)},
+          {"debit", std::to_string(entry.debit)},        {"credit", std::to_string(entry.credit)},
+          {"amount", std::to_string(entry.amount)},      {"reference", format_reference(entry.reference)}};
+}
+
+// The same number plus the order of Ed25519's group, which a lax verifier takes for the same signature.
+Signature stretched(Signature signature) {
+  std::array<u8, 32> order{};
+  from_hex("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010", order);
+  unsigned carry = 0;
+  for (std::size_t index = 0; index < order.size(); ++index, carry >>= 8) {
+    carry += signature[32 + index] + order[index];
+    signature[32 + index] = static_cast<u8>(carry);
+  }
+  return signature;
+}
+
+class VectorWriter {
+ public:
+  Json write() {
+    add_good_ones();
+    add_wrong_texts();
+    add_wrong_entries();
+    add_wrong_signers();
+    add_wrong_times();
+    add_replaced_wardens();
+    Json genesis;
+    for (const auto& [name, forge] :
+         {std::pair("four", &four_), {"seven", &seven_}, {"recovered", &recovered_}}) {
+      genesis[name] = to_hex(encode(forge->cluster().genesis()));
+    }
+    return {{"genesis", genesis}, {"receipts", receipts_}};
+  }
+
+ private:
+  Json& add(const char* name, const char* verdict, const std::string& text) {
+    return receipts_.emplace_back(Json{{"name", name},
+                                       {"verdict", verdict},
+                                       {"genesis", "four"},
+                                       {"at", format_time(granted)},
+                                       {"receipt", text}});
+  }
+
+  Json& add(const char* name, const char* verdict, const Receipt& receipt) {
+    Json& vector = add(name, verdict, to_text(receipt));
+    if (vector["verdict"] == "proved") vector["proves"] = what_it_proves(receipt.proven);
+    return vector;
+  }
+
+  void add_changed(const char* name, const char* verdict, const std::function<void(Receipt&)>& change) {
+    Receipt receipt = four_.good();
+    change(receipt);
+    add(name, verdict, receipt);
+  }
+
+  // The second seat's endorsement is good.
+  Json& add_signed_by(const char* name, const char* verdict, const Endorsement& first) {
+    return add(name, verdict, four_.receipt({first, four_.seat(1)}));
+  }
+
+  void add_good_ones() {
+    add("a settled transfer", "proved", four_.good());
+    add("void ids", "proved", four_.good(1));
+    add("a decline", "proved", four_.good(2));
+    add("the last entry, which lacks siblings", "proved", four_.good(journal_size - 1));
+    add("more seats than needed", "proved", four_.receipt({four_.seat(3), four_.seat(0), four_.seat(2)}));
+    add("three of seven", "proved",
+        seven_.receipt({seven_.seat(0), seven_.seat(4), seven_.seat(6)}))["genesis"] = "seven";
+    add("a recovered cluster", "proved", recovered_.good())["genesis"] = "recovered";
+  }
+
+  void add_wrong_texts() {
+    const std::string text = to_text(four_.good());
+    add("nothing", "malformed", "");
+    add("cut short", "malformed", text.substr(0, text.size() - 2));
+    add("half a byte more", "malformed", text + "0");
+    add("a byte more", "malformed", text + "00");
+    add("another version", "malformed", "keelhold-receipt-2" + text.substr(text.find(':')));
+    add_changed("an unknown kind", "malformed", [](Receipt& r) { r.proven.entry.kind = EntryKind{6}; });
+    add("from before a recovery", "other_cluster", four_.good())["genesis"] = "recovered";
+  }
+
+  void add_wrong_entries() {
+    const char* flaw = "not_in_journal";
+    add_changed("another amount", flaw, [](Receipt& r) { --r.proven.entry.amount; });
+    add_changed("another position", flaw, [](Receipt& r) { r.proven.position = 4; });
+    add_changed("a position beyond the end", flaw, [](Receipt& r) { r.proven.position += 16; });
+    add_changed("a short path", flaw, [](Receipt& r) { r.proven.path.pop_back(); });
+    add_changed("a long path", flaw, [](Receipt& r) { r.proven.path.emplace_back(); });
+    add_changed("a journal of the forger's own", "not_attested", [](Receipt& r) {
+      r.proven = {0, r.proven.entry, {}};
+      r.attested.header.journal_size = 1;
+      r.attested.header.journal_root = digest_of(r.proven.entry);
+    });
+  }
+
+  void add_wrong_signers() {
+    const char* flaw = "not_attested";
+    add("nobody", flaw, four_.receipt({}));
+    add("one of four", flaw, four_.receipt({four_.seat(0)}));
+    add("two of seven", flaw, seven_.good())["genesis"] = "seven";
+    add_signed_by("two processes of one seat", flaw, four_.endorse({.seat = 1, .incarnation = {2}}));
+    add_signed_by("a seat that there is not", flaw, four_.seat(4));
+    add_signed_by("a vault", flaw, four_.endorse({.role = Role::vault}));
+    add_signed_by("a lease from another seat's warden", flaw, four_.endorse({}, TestCluster::warden_key(1)));
+    add_signed_by("an endorsement for another cluster", flaw, recovered_.seat(0));
+    add("enough, and a false one", flaw, four_.receipt({four_.seat(0), four_.seat(1), recovered_.seat(2)}));
+    add_changed("a prolonged lease", flaw,
+                [](Receipt& r) { r.attested.endorsements[0].lease.terms.expires += 1s; });
+    add_changed("a signature that is not canonical", flaw, [](Receipt& r) {
+      r.attested.endorsements[0].signature = stretched(r.attested.endorsements[0].signature);
+    });
+  }
+
+  void add_wrong_times() {
+    add("just in time", "proved", four_.good())["at"] = format_time(expires - 1s);
+    add("as its leases end", "expired", four_.good())["at"] = format_time(expires);
+    add_signed_by("one retired key", "expired", four_.endorse({.expires = granted - 1h}));
+    add("by a clock that is a little behind", "proved", four_.good())["at"] = format_time(granted - 4s);
+    add("by a clock that is further behind", "premature", four_.good())["at"] = format_time(granted - 5s);
+    add_signed_by("a lease without end", "premature", four_.endorse({.expires = never}));
+  }
+
+  void add_replaced_wardens() {
+    const char* flaw = "not_attested";
+    const SigningKey second = test_key("second warden");
+    const WardenList list = WardenList().with_next(0, second.public_key());
+    const SignedWardenList wardens = four_.appoint(list);
+    const auto under = [&](const SignedWardenList& shown, Term term = 1) {
+      return four_.endorse({.incarnation = start_of_term(term) + 1, .wardens = shown}, second);
+    };
+    add_signed_by("a new warden", "proved", under(wardens));
+    add_signed_by("a new warden that one operator appointed", flaw, under(four_.appoint(list, {0})));
+    add_signed_by("a new warden that one operator appointed twice", flaw, under(four_.appoint(list, {0, 0})));
+    add_signed_by("a new warden that a stranger helped appoint", flaw, under(four_.appoint(list, {0, 3})));
+    add_signed_by("a new warden of another cluster", flaw, under(recovered_.appoint(list)));
+    add_signed_by("a new warden that claims a later term", flaw, under(wardens, 2));
+    add_signed_by("an old warden that claims the next term", flaw,
+                  four_.endorse({.incarnation = start_of_term(1)}));
+    add("an old warden beside a lease that knows better", flaw,
+        four_.receipt({four_.seat(0), four_.endorse({.seat = 1, .wardens = wardens})}));
+    add("an old warden, for one who has the list", flaw, four_.good())["warden_list"] =
+        to_hex(encode(wardens));
+    add_signed_by("a new warden, for one who has the list", "proved", under(wardens))["warden_list"] =
+        to_hex(encode(wardens));
+  }
+
+  Forge four_{genesis_of(4)};
+  Forge seven_{genesis_of(7)};
+  Forge recovered_{genesis_of(4, Descent{.origin = four_.cluster().id(), .survivors = {0, 2}, .trusted = 2})};
+  Json receipts_ = Json::array();
+};
+
+template <class T>
+T decode_hex(const std::string& text) {
+  Bytes bytes(text.size() / 2);
+  EXPECT_TRUE(from_hex(text, bytes));
+  return decode<T>(bytes).value();
+}
+
+TEST(ReceiptVectors, EachGetsItsVerdict) {
+  const Json fresh = VectorWriter().write();
+  if (std::getenv("KEELHOLD_WRITE_VECTORS") != nullptr)
+    std::ofstream(RECEIPT_VECTORS) << fresh.dump(1) << '\n';
+  const Json vectors = Json::parse(std::ifstream(RECEIPT_VECTORS));
+  ASSERT_TRUE(vectors == fresh)
+      << "Run this with KEELHOLD_WRITE_VECTORS=1, and mend clients/typescript to match";
+
+  for (const Json& vector : vectors["receipts"]) {
+    SCOPED_TRACE(vector["name"].get<std::string>());
+    const auto wardens = vector.contains("warden_list") ? decode_hex<SignedWardenList>(vector["warden_list"])
+                                                        : SignedWardenList();
+    const auto genesis = decode_hex<Genesis>(vectors["genesis"][vector["genesis"].get<std::string>()]);
+    const auto receipt =
+        verify_receipt(Cluster::from(genesis, wardens).value(), vector["receipt"].get<std::string>(),
+                       parse_time(vector["at"].get<std::string>()).value());
+    EXPECT_EQ(receipt ? "proved" : to_string(receipt.error()), vector["verdict"].get<std::string>());
+    if (receipt && vector.contains("proves")) {
+      EXPECT_EQ(what_it_proves(receipt->proven), vector["proves"]);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace keelhold::fakes
