@@ -79,7 +79,8 @@ Expected<> check_unchanged(const ClusterPlan& made, const ClusterPlan& asked) {
 Expected<ClusterPlan> reopen(const UpOptions& options, const ClusterDirectory& directory) {
   const auto made = load_plan(directory.plan());
   KEELHOLD_TRY(made);
-  if (!made->one_machine) return failure("this cluster is deployed on many machines: see docs/operating.md");
+  if (!made->one_machine)
+    return failure("this cluster is deployed on many machines: see docs/operator/operating.md");
   auto plan = apply(options, *made);
   KEELHOLD_TRY(plan);
   KEELHOLD_TRY(check_unchanged(*made, *plan));

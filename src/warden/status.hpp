@@ -26,7 +26,7 @@ struct HostStatus {
 };
 
 struct Alarm {
-  std::string name;  // one of those in docs/operator/runbook.md
+  std::string name;  // one of those in docs/operator/operating.md
   std::string detail;
 };
 
@@ -51,7 +51,7 @@ struct WardenStatus {
   u64 history_bytes = 0;
   bool history_complete = false;
 
-  // How long a seat that was broken into may count as faulty: see docs/threat-model.md.
+  // How long a seat that was broken into may count as faulty: see docs/auditor/threat-model.md.
   Duration window_of_vulnerability{};
   std::vector<Alarm> alarms;
   std::vector<Equivocation> evidence;  // verified; the newest against each seat

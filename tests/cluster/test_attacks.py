@@ -1,4 +1,4 @@
-"""An attacker who holds f seats, or gateways' keys, cannot mint, drop or stall. docs/attacks.md has the kinds."""
+"""An attacker who holds f seats, or gateways' keys, cannot mint, drop or stall. docs/internals/attacks.md has the kinds."""
 
 import random
 import re

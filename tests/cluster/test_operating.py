@@ -45,7 +45,7 @@ def write_plan(path):
 
 
 def hand_out(origin, part, machine):
-    """What docs/operating.md says to copy: the public files, and one machine's own home."""
+    """What docs/operator/operating.md says to copy: the public files, and one machine's own home."""
     shutil.copytree(origin, machine, ignore=shutil.ignore_patterns("keys", "hosts", "images", "key", "state"))
     (machine / "images").symlink_to(origin / "images")
     shutil.copytree(origin / part, machine / part, dirs_exist_ok=True)

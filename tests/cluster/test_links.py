@@ -1,0 +1,50 @@
+"""No page, and no comment, points at a file or a heading that is not there."""
+
+import os
+import re
+from pathlib import Path
+
+from harness.programs import ROOT
+
+GENERATED = {"build", "dist", "node_modules", "__pycache__"}
+
+
+def source_files():
+    for folder, folders, names in os.walk(ROOT):
+        folders[:] = [name for name in folders if name not in GENERATED and not name.startswith(".")]
+        yield from (Path(folder) / name for name in names)
+
+
+def prose(page):
+    return re.sub(r"```.*?```", "", page.read_text(), flags=re.DOTALL)
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", prose(page), re.MULTILINE)
+    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def links(page):
+    for target in re.findall(r"\]\(([^)\s]+)\)", prose(page)):
+        if "://" not in target:
+            path, _, anchor = target.partition("#")
+            yield (page.parent / path).resolve() if path else page, anchor
+
+
+def test_no_relative_link_is_broken():
+    found = [(page, *link) for page in source_files() if page.suffix == ".md" for link in links(page)]
+    assert found
+    assert [f"{page}: {target}#{anchor}" for page, target, anchor in found
+            if not target.exists() or anchor and anchor not in anchors(target)] == []
+
+
+def test_the_pages_that_code_and_messages_name_exist():
+    named = {(file, name) for file in source_files()
+             for name in re.findall(rb"\b(?:docs|journal)/[\w/-]+\.md", file.read_bytes())}
+    assert named
+    assert [f"{file}: {name}" for file, name in named if not (ROOT / name.decode()).exists()] == []
+
+
+def test_every_page_is_in_its_index():
+    for index in (ROOT / "docs" / "README.md", ROOT / "journal" / "README.md"):
+        assert set(index.parent.rglob("*.md")) - {index} - {target for target, _ in links(index)} == set()
