@@ -1,6 +1,7 @@
 #include "attack/mischief.hpp"
 
 #include "protocol/limits.hpp"
+#include "protocol/tags.hpp"
 
 namespace keelhold::attack {
 namespace {
@@ -39,6 +40,21 @@ void bad_signatures(const Turn& turn) {
   for (std::size_t count = 0; count < forgeries_per_turn; ++count) {
     ++std::get<Transfer>(request.order.operations.front()).amount;
     send_to_all(turn, Submit{request}, "sent a bad signature");
+  }
+}
+
+// A false signature, and a good tag for the door alone. The door packs it, and nobody else can vouch for it.
+void bad_tags(const Turn& turn) {
+  for (std::size_t door = 0; door < turn.doors.size(); ++door) {
+    const LeaseTerms& replica = turn.greetings[door]->lease.terms;
+    const TransferId id = turn.gateway.next_id++;
+    GatewayRequest request = signed_request(turn, id, {payment(turn, id, 1)});
+    ++std::get<Transfer>(request.order.operations.front()).amount;
+    request.tags.resize(turn.cluster.seats());
+    const TagKey key = derive_tag_key(turn.cluster, turn.gateway.key, replica.key).value_or(TagKey{});
+    request.tags.at(replica.seat) = tag_of(key, digest_of(request.order));
+    turn.send(door, Submit{request});
+    turn.count("sent a tag for the door alone");
   }
 }
 
@@ -86,6 +102,7 @@ void idle_connections(const Turn& turn) {
 
 constexpr Mischief kinds[] = {
     {"bad-signatures", bad_signatures, 1000},
+    {"bad-tags", bad_tags, 1000},
     {"two-contents", two_contents, 250},
     {"far-ids", far_ids, 250},
     {"flood", flood, 2000},

@@ -4,6 +4,7 @@
 
 #include "attack/wires.hpp"
 #include "base/runtime.hpp"
+#include "protocol/door_messages.hpp"
 
 namespace keelhold::attack {
 
@@ -19,7 +20,8 @@ struct Turn {
   Runtime& runtime;
   Wires& wires;
   StolenGateway& gateway;
-  std::span<const Address> doors;  // those that it is connected to
+  std::span<const Address> doors;              // those that it is connected to
+  std::span<const Greeting* const> greetings;  // theirs
   std::function<void(std::size_t door, const ToDoor& message)> send;
   std::function<void(std::string_view act)> count;
 };

@@ -6,6 +6,7 @@ Gateway& Fleet::add(GatewayId id, const SigningKey& key, TransferId first_id, bo
   const std::size_t index = members_.size();
   Member& member = members_.emplace_back(*this, id, key, first_id, is_impatient);
   if (is_impatient) member.impatience->attach(member.gateway);
+  wakes_.push_back(never);
   member.sockets.attach(member.logic(), [this, index] { use(index); });
   return use(index);
 }
@@ -25,16 +26,23 @@ u64 Fleet::operations_resent() const {
 
 Time Fleet::poll() {
   const Time now = loop_.now();
-  for (auto due = wakes_.begin(); due != wakes_.end() && due->first <= now; ++due) use(due->second);
+  if (earliest_wake_ <= now) {
+    earliest_wake_ = never;
+    for (std::size_t index = 0; index < wakes_.size(); ++index) {
+      if (wakes_[index] <= now) {
+        use(index);
+      } else {
+        earliest_wake_ = std::min(earliest_wake_, wakes_[index]);
+      }
+    }
+  }
   for (const std::size_t index : std::exchange(stirred_, {})) {
     Member& member = members_[index];
     member.is_stirred = false;
-    const Time wake = member.logic().poll();
-    if (wake == member.wake) continue;
-    wakes_.erase({std::exchange(member.wake, wake), index});
-    wakes_.emplace(wake, index);
+    wakes_[index] = member.gateway.poll();
+    earliest_wake_ = std::min(earliest_wake_, wakes_[index]);
   }
-  return wakes_.empty() ? never : wakes_.begin()->first;
+  return earliest_wake_;
 }
 
 }  // namespace keelhold::bench

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "bench/impatience.hpp"
 #include "client/core/gateway.hpp"
 #include "client/door_sockets.hpp"
@@ -45,7 +43,6 @@ class Fleet {
     std::unique_ptr<Impatience> impatience;
     ForgetfulOutbox outbox;
     Gateway gateway;
-    Time wake = never;
     bool is_stirred = false;
   };
 
@@ -54,7 +51,10 @@ class Fleet {
   Trust trust_;
   std::deque<Member> members_;
   std::vector<std::size_t> stirred_;
-  std::set<std::pair<Time, std::size_t>> wakes_;
+  // Each call and answer moves one, so looking through them all now and then is cheaper than keeping an
+  // order.
+  std::vector<Time> wakes_;
+  Time earliest_wake_ = never;  // or earlier
 };
 
 }  // namespace keelhold::bench

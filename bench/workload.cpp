@@ -5,28 +5,32 @@
 namespace keelhold::bench {
 namespace {
 
-// A tenth of each second's rows come in a twentieth of it.
-constexpr double burst_rows = 0.10;
-constexpr double burst_length = 0.05;
-
 constexpr u32 gateways_per_hot_one = 500;
 constexpr u64 hot_gateway_percent = 10;
-constexpr std::size_t hot_account_count = 16;
-constexpr u64 hot_account_percent = 20;
-constexpr u64 balance_percent = 6;
+constexpr u64 payroll_transfers = 5000;
 constexpr u64 statement_percent = 1;
 constexpr u64 resend_percent = 1;
 constexpr u64 longest_statement = 20;
 
 }  // namespace
 
+double Load::rows_until(double second) const {
+  return rate * second + (surge.rate - rate) * std::clamp(second - surge.from_second, 0.0, surge.seconds);
+}
+
+double Load::second_of(double rows) const {
+  if (surge.seconds == 0) return rows / rate;
+  const double in_surge = std::clamp(rows - rate * surge.from_second, 0.0, surge.rate * surge.seconds);
+  return (rows - in_surge) / rate + in_surge / surge.rate;
+}
+
 Workload::Workload(const Opening& opening, const Load& load, u64 seed)
     : opening_(opening),
       load_(load),
       random_(seed),
-      total_rows_(static_cast<u64>(std::llround(load.rate * load.seconds))),
+      total_rows_(static_cast<u64>(std::llround(load.rows_until(load.seconds)))),
       hot_gateways_(opening.gateways / gateways_per_hot_one + 1),
-      hot_accounts_(hot_account_count),
+      hot_accounts_(load.traffic.hot_accounts),
       transfers_(opening.gateways) {
   for (GatewayId& gateway : hot_gateways_) gateway = static_cast<GatewayId>(below(opening.gateways));
   for (AccountId& account : hot_accounts_) account = below(opening.accounts);
@@ -40,14 +44,19 @@ std::string Workload::first_line() const {
 // Spaces rows evenly but for a random shift, then squeezes one stretch of each second into the burst.
 u64 Workload::next_time_us() {
   std::uniform_real_distribution<double> unit;
-  const double even = (static_cast<double>(rows_made_) + unit(random_)) / load_.rate;
+  const double burst_rows = load_.traffic.burst_rows;
+  const double burst_length = load_.traffic.burst_length;
+  // A payroll file leaves no hole in the stream of other calls.
+  const u64 paced_rows = load_.traffic.has_payrolls ? 2 * (rows_made_ - payroll_rows_made_) : rows_made_;
+  const double even = load_.second_of(static_cast<double>(paced_rows) + unit(random_));
   const auto second = static_cast<u64>(even);
   if (burst_second_ != second) burst_start_ = unit(random_) * (1 - burst_rows);
   burst_second_ = second;
   const double share = even - static_cast<double>(second);
   const double in_burst = std::clamp(share - burst_start_, 0.0, burst_rows);
-  const double time = static_cast<double>(second) + in_burst * burst_length / burst_rows +
-                      (share - in_burst) * (1 - burst_length) / (1 - burst_rows);
+  const double calm_pace = burst_rows < 1 ? (1 - burst_length) / (1 - burst_rows) : 0;
+  const double time =
+      static_cast<double>(second) + in_burst * burst_length / burst_rows + (share - in_burst) * calm_pace;
   return last_at_us_ = std::max(last_at_us_, static_cast<u64>(time * 1e6));
 }
 
@@ -60,8 +69,8 @@ AccountId Workload::own_account(GatewayId gateway) {
 
 Row Workload::transfer(u64 at_us, GatewayId gateway) {
   Row row{at_us, gateway, Op::transfer, own_account(gateway)};
-  row.b =
-      percent(hot_account_percent) ? hot_accounts_[below(hot_accounts_.size())] : below(opening_.accounts);
+  row.b = percent(load_.traffic.hot_account_percent) ? hot_accounts_[below(hot_accounts_.size())]
+                                                     : below(opening_.accounts);
   row.amount = 1 + below(opening_.balance / 100 + 1);
   // About three in a hundred are meant to be declined.
   const u64 flaw = below(200);
@@ -76,6 +85,7 @@ void Workload::add_arrival(std::vector<Row>& rows) {
   const GatewayId gateway = percent(hot_gateway_percent) ? hot_gateways_[below(hot_gateways_.size())]
                                                          : static_cast<GatewayId>(below(opening_.gateways));
   const u64 kind = below(100);
+  const u64 balance_percent = load_.traffic.balance_percent;
   u64 count = 1;
   if (kind < balance_percent) {
     rows.push_back({at_us, gateway, Op::balance, own_account(gateway)});
@@ -87,9 +97,12 @@ void Workload::add_arrival(std::vector<Row>& rows) {
   } else if (kind < balance_percent + statement_percent + resend_percent && transfers_[gateway] > 0) {
     rows.push_back({at_us, gateway, Op::resend, percent(50) ? 1 : 1 + below(transfers_[gateway])});
   } else {
-    count = std::min(load_.batch, total_rows_ - rows_made_);
+    const bool is_payroll =
+        load_.traffic.has_payrolls && rows_made_ >= 2 * payroll_rows_made_ + payroll_transfers / 2;
+    count = std::min(is_payroll ? payroll_transfers : load_.batch, total_rows_ - rows_made_);
     for (u64 made = 0; made < count; ++made) rows.push_back(transfer(at_us, gateway));
     transfers_[gateway] += count;
+    if (is_payroll) payroll_rows_made_ += count;
   }
   rows_made_ += count;
 }

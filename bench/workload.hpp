@@ -6,10 +6,42 @@
 
 namespace keelhold::bench {
 
+// What sets one kind of traffic apart from another.
+struct Traffic {
+  std::string_view name;
+  // This share of each second's rows comes in this share of it.
+  double burst_rows = 0.10;
+  double burst_length = 0.05;
+  std::size_t hot_accounts = 16;
+  u64 hot_account_percent = 20;  // of credits
+  u64 balance_percent = 6;       // of calls
+  bool has_payrolls = false;     // which then make half of the rows
+};
+
+inline constexpr std::array<Traffic, 5> all_traffic{{
+    {.name = "mixed"},
+    {.name = "hot-account", .hot_accounts = 1, .hot_account_percent = 90},
+    {.name = "reads", .balance_percent = 74},
+    {.name = "payroll", .has_payrolls = true},
+    {.name = "bursts", .burst_rows = 1, .burst_length = 0.2},
+}};
+
+// A stretch of a run at another rate.
+struct Surge {
+  double rate = 0;
+  double from_second = 0;
+  double seconds = 0;
+};
+
 struct Load {
   double rate = 0;  // rows a second
   double seconds = 0;
   u64 batch = 1;  // transfers that a gateway sends at once
+  Traffic traffic = all_traffic.front();
+  Surge surge;
+
+  double rows_until(double second) const;
+  double second_of(double rows) const;
 };
 
 // The built-in uneven workload: exactly rate x seconds rows, with a burst in every second, a few hot gateways
@@ -37,6 +69,7 @@ class Workload final : public RowSource {
   std::mt19937_64 random_;
   u64 total_rows_;
   u64 rows_made_ = 0;
+  u64 payroll_rows_made_ = 0;
   u64 last_at_us_ = 0;
   std::optional<u64> burst_second_;
   double burst_start_ = 0;

@@ -39,6 +39,7 @@ void Mob::dial(const Member& member, Line& line) {
 void Mob::on_message(Line& line, const FromDoor& message) {
   if (const auto* greeting = std::get_if<Greeting>(&message)) {
     line.is_open = greeting->state == DoorState::open || greeting->state == DoorState::leaving;
+    line.greeting = *greeting;
   }
   if (std::holds_alternative<Refusal>(message)) ++replies_["refused"];
   if (const auto* answer = std::get_if<Answer>(&message); answer && !answer->result.operations.empty()) {
@@ -48,15 +49,17 @@ void Mob::on_message(Line& line, const FromDoor& message) {
 
 void Mob::play(Member& member) {
   std::vector<Address> doors;
+  std::vector<const Greeting*> greetings;
   std::vector<DoorConnection*> connections;
   for (Line& line : member.lines) {
     if (!line.connection && line.dial_at <= loop_.now()) dial(member, line);
     if (!line.is_open) continue;
     doors.push_back(line.door);
+    greetings.push_back(&line.greeting);
     connections.push_back(&*line.connection);
   }
   if (doors.empty()) return;
-  mischief_.play({cluster_, loop_, wires_, member.gateway, doors,
+  mischief_.play({cluster_, loop_, wires_, member.gateway, doors, greetings,
                   [&](std::size_t door, const ToDoor& message) { connections[door]->send(message); },
                   [this](std::string_view act) { ++acts_[std::string(act)]; }});
 }

@@ -24,6 +24,7 @@ class Mob {
     Address door;
     std::optional<DoorConnection> connection;
     bool is_open = false;
+    Greeting greeting;
     Time dial_at;
   };
 

@@ -76,12 +76,26 @@ Action bench_command(CLI::App& command) {
   command.add_option("--dir", options->directory, "The cluster's directory")->required();
   auto* trace = command.add_option("--trace", options->trace, "A trace to replay, or - for standard input");
   const auto add_load = [&](const char* name, auto& value, const char* help, auto least, auto most) {
-    command.add_option(name, value, help)->check(CLI::Range(least, most))->excludes(trace);
+    return command.add_option(name, value, help)->check(CLI::Range(least, most))->excludes(trace);
   };
   add_load("--rate", options->load.rate, "Rows a second of the built-in workload", 0.001, 1e8);
   add_load("--seconds", options->load.seconds, "How long to offer them", 0.001, 1e8);
   add_load("--batch", options->load.batch, "Transfers that a gateway sends at once (default 1)", 1,
            1'000'000);
+  bench::Surge& surge = options->load.surge;
+  auto* surge_rate =
+      add_load("--surge-rate", surge.rate, "Another rate, for a stretch of the run", 0.001, 1e8);
+  add_load("--surge-from", surge.from_second, "The second at which that stretch begins", 0.0, 1e8)
+      ->needs(surge_rate);
+  surge_rate->needs(add_load("--surge-seconds", surge.seconds, "Its length", 0.001, 1e8)->needs(surge_rate));
+  std::map<std::string, bench::Traffic> kinds;
+  for (const bench::Traffic& traffic : bench::all_traffic) kinds.emplace(traffic.name, traffic);
+  command
+      .add_option_function<std::string>(
+          "--traffic", [=](const std::string& name) { options->load.traffic = kinds.at(name); },
+          "The built-in workload's shape (default: mixed)")
+      ->check(CLI::IsMember(kinds))
+      ->excludes(trace);
   add_load("--gateways", options->gateways, "Use only this many, and leave the rest to `transfer`", 1,
            1'000'000);
   command.add_option("--record", options->run.record, "Write every request and its answer to this file");

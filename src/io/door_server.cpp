@@ -67,8 +67,17 @@ struct DoorServer::State {
     const auto oldest = by_key.lower_bound({key, 0});
     const auto count = std::distance(oldest, by_key.lower_bound({key, next_caller}));
     if (static_cast<std::size_t>(count) >= limits.connections_per_key) drop(oldest->second);
-    if (callers.size() >= limits.connections && !unanswered.empty()) drop(*unanswered.begin());
+    if (callers.size() >= limits.connections) drop_least_useful();
     return callers.size() < limits.connections;
+  }
+
+  // A key is looked up this late because a replica that has just started knows none.
+  void drop_least_useful() {
+    while (!unanswered.empty() && is_known(callers.at(*unanswered.begin()).key)) {
+      unanswered_but_known.insert(unanswered.extract(unanswered.begin()));
+    }
+    const auto& candidates = unanswered.empty() ? unanswered_but_known : unanswered;
+    if (!candidates.empty()) drop(*candidates.begin());
   }
 
   bool forget(CallerId caller) {
@@ -76,6 +85,7 @@ struct DoorServer::State {
     if (gone.empty()) return false;
     by_key.erase({gone.mapped().key, caller});
     unanswered.erase(caller);
+    unanswered_but_known.erase(caller);
     carrier_of(caller).close(caller);
     return true;
   }
@@ -87,11 +97,13 @@ struct DoorServer::State {
   LogicLoop& loop;
   DoorLimits limits;
   CallerLogic* logic = nullptr;
+  IsKnown is_known;
 
   CallerId next_caller = 1;
   std::unordered_map<CallerId, Caller> callers;
   std::set<std::pair<PublicKey, CallerId>> by_key;
   std::set<CallerId> unanswered;
+  std::set<CallerId> unanswered_but_known;
 
   std::vector<std::unique_ptr<CallerCarrier>> carriers;
   Handshaker handshaker;
@@ -118,7 +130,8 @@ DoorServer::DoorServer(std::unique_ptr<State> state) : state_(std::move(state)) 
 
 DoorServer::~DoorServer() = default;
 
-void DoorServer::start(CallerLogic& logic) {
+void DoorServer::start(CallerLogic& logic, IsKnown is_known) {
+  state_->is_known = std::move(is_known);
   state_->logic = &logic;
 }
 
@@ -131,6 +144,7 @@ void DoorServer::send(CallerId caller, FromDoor message) {
   if (found == state_->callers.end()) return;
   if (std::holds_alternative<Answer>(message) && !std::exchange(found->second.answered, true)) {
     state_->unanswered.erase(caller);
+    state_->unanswered_but_known.erase(caller);
   }
   state_->carrier_of(caller).send(caller, std::move(message));
 }

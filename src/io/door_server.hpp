@@ -12,7 +12,8 @@ struct DoorLimits {
 };
 
 // The network side of a door. Reading, decoding, encoding and writing happen on its own threads.
-// When it is full, the oldest caller that has never been sent an Answer makes room for a new one.
+// When it is full, the oldest caller that has never been sent an Answer makes room for a new one: a stranger
+// if there is any, since a gateway's second connection is idle by design.
 class DoorServer final : public CallerLinks {
  public:
   // `loop` outlives the server.
@@ -20,8 +21,9 @@ class DoorServer final : public CallerLinks {
                                                     const SigningKey& key, DoorLimits limits = {});
   ~DoorServer() override;
 
-  // Starts taking callers. `logic` is called on `loop`.
-  void start(CallerLogic& logic);
+  // Starts taking callers. Both are called on `loop`.
+  using IsKnown = std::function<bool(const PublicKey&)>;
+  void start(CallerLogic& logic, IsKnown is_known = [](const PublicKey& /*key*/) { return false; });
 
   const Address& address() const;
 

@@ -10,7 +10,8 @@ constexpr u64 highest_batch_number = u64{1} << 62;
 
 const Digest* digest_at(const Holding& holding, u64 number) {
   if (number < holding.first || number - holding.first >= holding.digests.size()) return nullptr;
-  return &holding.digests[number - holding.first];
+  const Digest& digest = holding.digests[number - holding.first];
+  return digest != Digest{} ? &digest : nullptr;
 }
 
 Tip certified_tip(const Summaries& summaries, Seat lane, std::size_t quorum) {

@@ -1,5 +1,7 @@
 #include "ordering/lane.hpp"
 
+#include <ranges>
+
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -51,6 +53,8 @@ Lane::Held& Lane::store(const HashedBatch& batch, Time now) {
   Held& held = held_[batch.batch->number];
   held_bytes_ += batch.bytes - held.bytes;
   held = Held{batch, now};
+  Withdrawals withdrawals;
+  for (auto& [number, one] : held_ | std::views::reverse) one.withdrawn = withdrawals.covers(*one.batch);
   return held;
 }
 

@@ -16,6 +16,20 @@ struct HashedBatch {
   static HashedBatch from(SharedBatch batch);
 };
 
+// Says which of a lane's batches are withdrawn, when it is shown them from the newest down.
+class Withdrawals {
+ public:
+  bool covers(const Batch& batch) {
+    const bool is_covered = batch.number >= lowest_;
+    if (batch.withdraws > 0)
+      lowest_ = std::min(lowest_, batch.number - std::min<u64>(batch.withdraws, batch.number));
+    return is_covered;
+  }
+
+ private:
+  u64 lowest_ = ~u64{0};
+};
+
 // What one replica holds of one lane.
 //
 // It keeps the first batch that the lane's owner sends for each number, and lets another take its place only
@@ -29,8 +43,10 @@ class Lane {
     Time arrived;
     LogMark logged = 0;  // 0 while the replica does not vote
     bool decided = false;
+    bool withdrawn = false;                    // by a later batch that is held
     std::optional<std::vector<u32>> untagged;  // the requests that no tag authenticates, once looked for
     // Shared with the job that checks the signatures.
+    std::shared_ptr<u32> forged_index = std::make_shared<u32>();
     std::shared_ptr<Trust> trust = std::make_shared<Trust>(Trust::unchecked);
   };
 

@@ -13,9 +13,17 @@ constexpr Duration least_fetch_retry = 5ms;
 std::vector<u32> find_untagged(const Batch& batch, const TagKeys& keys) {
   std::vector<u32> untagged;
   for (u32 index = 0; index < batch.requests.size(); ++index) {
-    if (!keys.authenticates(batch.requests[index])) untagged.push_back(index);
+    const Request& request = batch.requests[index];
+    if (!keys.authenticates(request, request_digest(request))) untagged.push_back(index);
   }
   return untagged;
+}
+
+std::optional<Forgery> first_forgery_in(const Lane& lane) {
+  for (const auto& [number, held] : lane.held()) {
+    if (!held.withdrawn && *held.trust == Lane::Trust::forged) return Forgery{number, *held.forged_index};
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -26,6 +34,7 @@ Lanes::Lanes(const Context& context, SummaryTable& summaries, const std::vector<
       lanes_(executed.begin(), executed.end()),
       shares_(context.cluster),
       vouched_(executed),
+      forgery_heard_in_(executed.size()),
       excused_until_(executed.size()),
       check_time_(std::make_shared<Duration>()) {}
 
@@ -42,30 +51,68 @@ void Lanes::append_records(std::vector<OrderingRecord>& records) const {
 Time Lanes::next_batch_at() const {
   const Lane& own = lanes_[context_.seat()];
   const u64 unexecuted = own.end().number - own.executed().number;
-  if (unexecuted >= limits::lane_batches || own.held_bytes() >= limits::lane_bytes) return never;
+  // The last place is kept for a withdrawal.
+  if (unexecuted + 1 >= limits::lane_batches || own.held_bytes() >= limits::lane_bytes) return never;
   if (!shares_.has_room(context_.seat())) return shares_.next_change();
   // Batches grow as the credit runs out, so that it lasts through a long round trip.
   return last_batch_at_ + Cadence(context_.cluster).batches * (1 + unexecuted / 8);
 }
 
 void Lanes::add_own(std::vector<Request> requests) {
+  append_own(std::move(requests), 0);
+}
+
+void Lanes::append_own(std::vector<Request> requests, u32 withdraws) {
   Lane& own = lanes_[context_.seat()];
   const Tip end = own.end();
   last_batch_at_ = context_.now();
-  own.restore(HashedBatch::from(std::make_shared<const Batch>(Batch{
-                  context_.terms.epoch, context_.seat(), end.number + 1, end.digest, std::move(requests)})),
+  own.restore(HashedBatch::from(
+                  std::make_shared<const Batch>(Batch{context_.terms.epoch, context_.seat(), end.number + 1,
+                                                      end.digest, std::move(requests), withdraws})),
               last_batch_at_);
   *own.held().at(end.number + 1).trust = Lane::Trust::authentic;
 }
 
 std::vector<SharedBatch> Lanes::unexecuted_own() const {
   std::vector<SharedBatch> batches;
-  for (const auto& [number, held] : lanes_[context_.seat()].held()) batches.push_back(held.batch);
+  for (const auto& [number, held] : lanes_[context_.seat()].held()) {
+    if (!held.withdrawn) batches.push_back(held.batch);
+  }
   return batches;
 }
 
+std::vector<SharedBatch> Lanes::withdraw_if_held_up() {
+  const Lane& own = lanes_[context_.seat()];
+  if (!first_forgery_in(own)) return {};
+  std::vector<SharedBatch> batches = unexecuted_own();
+  append_own({}, static_cast<u32>(own.end().number - own.executed().number));
+  return batches;
+}
+
+// The door took the request on its own tag. A complaint costs it one signature check, so a faulty seat can
+// cause one for each batch.
+void Lanes::hear_of_forgeries() {
+  const auto& own = lanes_[context_.seat()].held();
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
+    const Summary* summary = summaries_.newest(seat);
+    const auto forgery = summary != nullptr ? summary->lanes[context_.seat()].forgery : std::nullopt;
+    if (!forgery || forgery->batch <= forgery_heard_in_[seat]) continue;
+    const auto held = own.find(forgery->batch);
+    if (held == own.end() || forgery->index >= held->second.batch->requests.size()) continue;
+    forgery_heard_in_[seat] = forgery->batch;
+    context_.runtime.run(
+        Queue::compute,
+        [&cluster = context_.cluster, batch = held->second.batch, index = forgery->index] {
+          return is_authentic(cluster, batch->requests[index]);
+        },
+        [trust = held->second.trust](bool authentic) {
+          if (!authentic) *trust = Lane::Trust::forged;
+        });
+  }
+}
+
 void Lanes::on_batch(const Lease& from, const SharedBatch& batch) {
-  if (batch->lane >= lanes_.size() || batch->requests.empty()) return;
+  if (batch->lane >= lanes_.size() || (batch->requests.empty() && batch->withdraws == 0)) return;
   Lane& lane = lanes_[batch->lane];
   const bool from_owner = from.terms.seat == batch->lane && context_.terms.has_member(from);
   if (lane.could_use(batch->number, from_owner))
@@ -146,10 +193,12 @@ Time Lanes::vouch() {
         shares_.charge(*held.batch);
         held.logged = context_.outlet.persist(held.batch);
       }
+      if (held.withdrawn) continue;
       if (*held.trust == Lane::Trust::forged) break;
       if (*held.trust != Lane::Trust::authentic) wake = std::min(wake, authenticate(lane, number, held));
     }
   }
+  hear_of_forgeries();
   send_own();
   if (resend_at_ <= context_.now()) resend_own();
   return std::min({wake, summarise(), resend_at_});
@@ -208,12 +257,14 @@ void Lanes::check_signatures(Lane::Held& held) {
     context_.runtime.run(
         Queue::compute,
         [&cluster = context_.cluster, batch = held.batch, indexes = std::vector(share.begin(), share.end())] {
-          return std::ranges::all_of(
+          const auto forged = std::ranges::find_if_not(
               indexes, [&](u32 index) { return is_authentic(cluster, batch->requests[index]); });
+          return forged != indexes.end() ? std::optional(*forged) : std::nullopt;
         },
-        [&runtime = context_.runtime, trust = held.trust, jobs_left, check_time = check_time_,
-         started = context_.now()](bool authentic) {
-          if (!authentic) *trust = Lane::Trust::forged;
+        [&runtime = context_.runtime, trust = held.trust, forged_index = held.forged_index, jobs_left,
+         check_time = check_time_, started = context_.now()](std::optional<u32> forged) {
+          if (forged) *trust = Lane::Trust::forged;
+          if (forged) *forged_index = *forged;
           if (--*jobs_left > 0) return;
           if (*trust == Lane::Trust::checking) *trust = Lane::Trust::authentic;
           *check_time += (runtime.now() - started - *check_time) / 8;
@@ -222,17 +273,20 @@ void Lanes::check_signatures(Lane::Held& held) {
 }
 
 Holding Lanes::holding_of(const Lane& lane) const {
-  Holding holding{lane.executed().number + 1};
+  Holding holding{.first = lane.executed().number + 1, .forgery = first_forgery_in(lane)};
   Tip end = lane.executed();
   std::size_t bytes = 0;
   for (const auto& [number, held] : lane.held()) {
-    if (holding.digests.size() == limits::lane_batches || bytes >= limits::lane_bytes) break;
+    if (holding.digests.size() == limits::lane_batches) break;
+    if (bytes >= limits::lane_bytes && !held.batch->requests.empty()) break;
     if (number != end.number + 1 || held.batch->parent != end.digest) break;
-    if (*held.trust != Lane::Trust::authentic || !context_.outlet.is_synced(held.logged)) break;
-    holding.digests.push_back(held.digest);
+    if (!held.withdrawn && *held.trust != Lane::Trust::authentic) break;
+    if (!context_.outlet.is_synced(held.logged)) break;
+    holding.digests.push_back(held.withdrawn ? Digest{} : held.digest);
     end = {number, held.digest};
     bytes += held.bytes;
   }
+  while (!holding.digests.empty() && holding.digests.back() == Digest{}) holding.digests.pop_back();
   return holding;
 }
 

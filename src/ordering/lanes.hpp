@@ -17,9 +17,12 @@ class Lanes {
 
   // When the own lane takes its next batch: `never` while its credit is used up.
   Time next_batch_at() const;
-  // The requests are authentic, and fit in one batch.
+  // The requests fit in one batch, and each has a good signature, or a good tag for this replica.
   void add_own(std::vector<Request> requests);
+  // Those that are not withdrawn.
   std::vector<SharedBatch> unexecuted_own() const;
+  // If a forgery holds up the own lane, withdraws what unexecuted_own() would return, and returns it.
+  std::vector<SharedBatch> withdraw_if_held_up();
   // Places in the own lane. They only grow, from one epoch to the next too.
   using Place = std::pair<Epoch, u64>;
   Place own_end() const { return {context_.terms.epoch, lanes_[context_.seat()].end().number}; }
@@ -39,6 +42,8 @@ class Lanes {
   Time vouch();
 
  private:
+  void append_own(std::vector<Request> requests, u32 withdraws);
+  void hear_of_forgeries();
   Time authenticate(Seat lane, u64 number, Lane::Held& held);
   std::vector<Seat> checkers_of(Seat lane) const;
   bool seat_lists(Seat seat, Seat lane, const Tip& tip) const;
@@ -63,6 +68,7 @@ class Lanes {
   u64 summary_serial_ = 0;
   Time last_summary_at_;
 
+  std::vector<u64> forgery_heard_in_;     // by seat: the last own batch that it has complained of
   std::vector<Time> excused_until_;       // by seat: it failed to check a batch in time
   std::shared_ptr<Duration> check_time_;  // smoothed, queueing included; jobs update it
   Seat last_source_ = 0;

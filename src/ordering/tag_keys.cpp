@@ -7,12 +7,12 @@ constexpr std::size_t gateways_per_sweep = 64;
 
 }  // namespace
 
-bool TagKeys::authenticates(const Request& request) const {
+bool TagKeys::authenticates(const Request& request, const Digest& digest) const {
   const auto* tagged = std::get_if<GatewayRequest>(&request);
   if (tagged == nullptr || tagged->order.gateway >= by_gateway_.size()) return false;
   const Shared& shared = by_gateway_[tagged->order.gateway];
   return shared.key && shared.gateway == tagged->order.key &&
-         is_tagged(cluster_, *tagged, identity_.seat(), *shared.key);
+         is_tagged(cluster_, *tagged, digest, identity_.seat(), *shared.key);
 }
 
 void TagKeys::sweep(u64 gateways, const KeyOf& key_of) {
@@ -38,7 +38,11 @@ void TagKeys::sweep(u64 gateways, const KeyOf& key_of) {
       },
       [this](const Fresh& derived) {
         deriving_ = false;
-        for (const auto& [gateway, shared] : derived) by_gateway_[gateway] = shared;
+        for (const auto& [gateway, shared] : derived) {
+          known_.erase(by_gateway_[gateway].gateway);
+          known_.insert(shared.gateway);
+          by_gateway_[gateway] = shared;
+        }
       });
 }
 

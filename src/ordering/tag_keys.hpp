@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_set>
+
 #include "base/runtime.hpp"
 #include "protocol/lease.hpp"
 #include "protocol/tags.hpp"
@@ -16,7 +18,10 @@ class TagKeys {
       : cluster_(cluster), identity_(identity), runtime_(runtime) {}
 
   // False says nothing about the request: its signature decides.
-  bool authenticates(const Request& request) const;
+  bool authenticates(const Request& request, const Digest& digest) const;
+
+  // It is, or last was, an admitted gateway's.
+  bool knows(const PublicKey& key) const { return known_.contains(key); }
 
   // Looks over a few more of the gateways for keys that are new.
   void sweep(u64 gateways, const KeyOf& key_of);
@@ -33,6 +38,7 @@ class TagKeys {
   const Identity& identity_;
   Runtime& runtime_;
   std::vector<Shared> by_gateway_;
+  std::unordered_set<PublicKey, DigestHash> known_;
   GatewayId next_ = 0;
   bool deriving_ = false;
   bool warm_ = false;

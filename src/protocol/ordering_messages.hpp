@@ -24,14 +24,24 @@ struct Batch {
   u64 number = 0;
   Digest parent{};  // so a tip vouches for the whole lane below it
   std::vector<Request> requests;
+  // This many batches before it are withdrawn: a block that takes them in along with this one skips them.
+  u32 withdraws = 0;
 };
 
 using SharedBatch = std::shared_ptr<const Batch>;
 
-// The unexecuted batches of one lane that a replica has: numbers first, first + 1, ...
+// A request with neither a good tag nor a good signature.
+struct Forgery {
+  u64 batch = 0;
+  u32 index = 0;
+};
+
+// The unexecuted batches of one lane that a replica has: numbers first, first + 1, ... A withdrawn one is
+// listed as zeros, so that no block can end with it.
 struct Holding {
   u64 first = 1;
   std::vector<Digest> digests;
+  std::optional<Forgery> forgery;  // holds up the rest, until the lane's owner withdraws it
 };
 
 struct Summary {

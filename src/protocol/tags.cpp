@@ -20,9 +20,10 @@ Tag tag_of(const TagKey& key, const Digest& order) {
   return tag;
 }
 
-bool is_tagged(const Cluster& cluster, const GatewayRequest& request, Seat seat, const TagKey& key) {
+bool is_tagged(const Cluster& cluster, const GatewayRequest& request, const Digest& order, Seat seat,
+               const TagKey& key) {
   return is_within_limits(cluster, request) && seat < request.tags.size() &&
-         crypto_verify_16(request.tags[seat].data(), tag_of(key, digest_of(request.order)).data()) == 0;
+         crypto_verify_16(request.tags[seat].data(), tag_of(key, order).data()) == 0;
 }
 
 }  // namespace keelhold

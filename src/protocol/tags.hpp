@@ -1,8 +1,8 @@
 #pragma once
 
 // A cheap second proof that a gateway wrote an order: one MAC for each replica, under a key that only the
-// two of them can derive. Tags are only ever a short cut. A replica whose tag is missing or wrong checks the
-// signature instead, and an honest door has checked that already, so no gateway can stall a lane with them.
+// two of them can derive. A replica whose tag is missing or wrong checks the signature instead. If that is
+// false too, the door withdraws the batch (ordering/lanes), so no gateway can stall a lane.
 
 #include "protocol/request.hpp"
 
@@ -16,6 +16,7 @@ std::optional<TagKey> derive_tag_key(const Cluster& cluster, const SigningKey& o
 Tag tag_of(const TagKey& key, const Digest& order);
 
 // Like is_authentic(), but convincing only to the replica of `seat`, which shares `key` with the order's key.
-bool is_tagged(const Cluster& cluster, const GatewayRequest& request, Seat seat, const TagKey& key);
+bool is_tagged(const Cluster& cluster, const GatewayRequest& request, const Digest& order, Seat seat,
+               const TagKey& key);
 
 }  // namespace keelhold

@@ -1,5 +1,7 @@
 #include "recovery/state_machine.hpp"
 
+#include <ranges>
+
 #include "base/overloaded.hpp"
 #include "ordering/cut.hpp"
 #include "protocol/limits.hpp"
@@ -29,6 +31,16 @@ bool is_sound(const Cluster& cluster, const Chain& chain) {
              chain.tips, [](const Tip& tip) { return tip.number < largest_count; }) &&
          chain.handed_over_at.size() == cluster.seats() &&
          std::ranges::all_of(chain.handed_over_at, is_date) && is_date(chain.header.time);
+}
+
+std::vector<const Batch*> without_withdrawn(const std::vector<SharedBatch>& batches) {
+  std::map<Seat, Withdrawals> by_lane;
+  std::vector<const Batch*> standing;
+  for (const SharedBatch& batch : batches | std::views::reverse) {
+    if (!by_lane[batch->lane].covers(*batch)) standing.push_back(batch.get());
+  }
+  std::ranges::reverse(standing);
+  return standing;
 }
 
 Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
@@ -96,7 +108,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   header.time = std::max(header.time, block.time);
 
   Execution execution;
-  for (const SharedBatch& batch : batches) {
+  for (const Batch* batch : without_withdrawn(batches)) {
     for (const Request& request : batch->requests) {
       const u64 entries_before = ledger_.journal().size();
       const Result& result =

@@ -13,7 +13,7 @@ constexpr std::size_t gateway_share = 2 * mib;
 
 // Past the fair queue it is first come, first served, so little is let past at a time.
 constexpr std::size_t most_checking = 128;
-constexpr std::size_t most_checked_bytes = 2 * limits::batch_bytes;
+constexpr std::size_t most_let_in_bytes = 2 * limits::batch_bytes;
 // All wait behind what is in the lane. An institution that floods keeps its own backlog in the queue instead.
 constexpr std::size_t window_bytes = 128 * kib;
 constexpr std::size_t requests_per_job = 8;
@@ -34,18 +34,38 @@ std::size_t bytes_of(const Intake::Item& item) {
 
 bool Intake::admit(Sender sender, Request request, const Digest& digest) {
   const std::size_t cost = cost_of(request);
-  if (cost > limits::to_door_bytes + signature_cost) return false;
-  if (const auto* institution = waiting_.find(sender.institution)) {
-    // One share is always left over for an institution that has nothing waiting yet.
-    const std::size_t share = door_share / (waiting_.flow_count() + 1);
-    const std::size_t own = institution->cost_of(sender.gateway);
-    const bool is_full = waiting_.cost() >= 2 * door_share || institution->cost() >= 2 * share;
-    const bool takes_more_than_its_part =
-        institution->cost() >= share && own >= share / institution->flow_count();
-    if (is_full || takes_more_than_its_part || own >= gateway_share) return false;
+  if (cost > limits::to_door_bytes + signature_cost || !has_share(sender)) return false;
+  Item item{std::move(request), digest, cost, sender.institution};
+  if (waiting_.empty() && has_room() && under_way_bytes_[sender.institution] < window_bytes) {
+    let_in(std::move(item));
+  } else {
+    waiting_.push(std::move(item), sender.institution, sender.gateway);
   }
-  waiting_.push({std::move(request), digest, cost, sender.institution}, sender.institution, sender.gateway);
   return true;
+}
+
+bool Intake::has_share(Sender sender) const {
+  const auto* institution = waiting_.find(sender.institution);
+  if (institution == nullptr) return true;
+  // One share is always left over for an institution that has nothing waiting yet.
+  const std::size_t share = door_share / (waiting_.flow_count() + 1);
+  const std::size_t own = institution->cost_of(sender.gateway);
+  const bool is_full = waiting_.cost() >= 2 * door_share || institution->cost() >= 2 * share;
+  const bool takes_more_than_its_part =
+      institution->cost() >= share && own >= share / institution->flow_count();
+  return !is_full && !takes_more_than_its_part && own < gateway_share;
+}
+
+bool Intake::has_room() const {
+  return unchecked_.size() + checking_ < most_checking && let_in_bytes_ < most_let_in_bytes;
+}
+
+void Intake::let_in(Item item) {
+  let_in_bytes_ += bytes_of(item);
+  enter_window(item);
+  const bool is_authentic =
+      !suspects_.contains(*item.institution) && process_.tag_keys.authenticates(item.request, item.digest);
+  (is_authentic ? ready_ : unchecked_).push_back(std::move(item));
 }
 
 void Intake::repack(const std::vector<SharedBatch>& batches) {
@@ -53,65 +73,84 @@ void Intake::repack(const std::vector<SharedBatch>& batches) {
   for (const SharedBatch& batch : batches) {
     for (const Request& request : batch->requests) {
       ready_.push_back({request, request_digest(request), cost_of(request)});
-      checked_bytes_ += bytes_of(ready_.back());
+      let_in_bytes_ += bytes_of(ready_.back());
     }
   }
   std::ranges::move(later, std::back_inserter(ready_));
 }
 
+// All that was taken on a tag has its signature checked, which finds every forgery and whose it is.
+void Intake::take_back(const std::vector<SharedBatch>& withdrawn) {
+  std::map<Digest, InstitutionId> senders;
+  for (const Packed& packed : packed_) senders[packed.digest] = packed.institution;
+  repack(withdrawn);
+  for (Item& item : std::exchange(ready_, {})) {
+    if (const auto sender = senders.find(item.digest); !item.institution && sender != senders.end()) {
+      item.institution = sender->second;
+      enter_window(item);
+    }
+    unchecked_.push_back(std::move(item));
+  }
+}
+
 Time Intake::poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted) {
+  if (const auto withdrawn = lanes.withdraw_if_held_up(); !withdrawn.empty()) take_back(withdrawn);
   for (; !packed_.empty() && packed_.front().place <= lanes.own_executed(); packed_.pop_front()) {
     leave_window(packed_.front().institution, packed_.front().bytes);
   }
-  if (!ready_.empty() && lanes.next_batch_at() <= process_.now()) {
-    std::vector<Request> requests;
-    Lanes::Place place = lanes.own_end();
-    ++place.second;
-    std::size_t bytes = batch_overhead_bytes;
-    for (; !ready_.empty() && bytes + bytes_of(ready_.front()) <= limits::batch_bytes; ready_.pop_front()) {
-      Item& item = ready_.front();
-      if (!is_wanted(item.digest)) {
-        drop(item);
-        continue;
-      }
-      checked_bytes_ -= bytes_of(item);
-      if (item.institution) packed_.push_back({place, *item.institution, bytes_of(item)});
-      bytes += bytes_of(item);
-      requests.push_back(std::move(item.request));
-    }
-    if (!requests.empty()) lanes.add_own(std::move(requests));
-  }
+  while (waiting_.can_pop() && has_room()) let_in(waiting_.pop());
+  if (!ready_.empty() && lanes.next_batch_at() <= process_.now()) pack(lanes, is_wanted);
+  while (waiting_.can_pop() && has_room()) let_in(waiting_.pop());
   return std::min(start_checks(), ready_.empty() ? never : lanes.next_batch_at());
 }
 
+void Intake::pack(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted) {
+  std::vector<Request> requests;
+  requests.reserve(ready_.size());
+  Lanes::Place place = lanes.own_end();
+  ++place.second;
+  std::size_t bytes = batch_overhead_bytes;
+  for (; !ready_.empty() && bytes + bytes_of(ready_.front()) <= limits::batch_bytes; ready_.pop_front()) {
+    Item& item = ready_.front();
+    if (!is_wanted(item.digest)) {
+      drop(item);
+      continue;
+    }
+    let_in_bytes_ -= bytes_of(item);
+    if (item.institution) packed_.push_back({place, item.digest, *item.institution, bytes_of(item)});
+    bytes += bytes_of(item);
+    requests.push_back(std::move(item.request));
+  }
+  if (!requests.empty()) lanes.add_own(std::move(requests));
+}
+
 void Intake::enter_window(const Item& item) {
-  under_way_bytes_[*item.institution] += bytes_of(item);
-  if (under_way_bytes_[*item.institution] >= window_bytes) waiting_.hold(*item.institution);
+  std::size_t& under_way = under_way_bytes_[*item.institution];
+  under_way += bytes_of(item);
+  if (under_way >= window_bytes) waiting_.hold(*item.institution);
 }
 
 void Intake::leave_window(InstitutionId institution, std::size_t bytes) {
-  under_way_bytes_[institution] -= bytes;
-  if (under_way_bytes_[institution] < window_bytes) waiting_.release(institution);
+  std::size_t& under_way = under_way_bytes_[institution];
+  under_way -= bytes;
+  if (under_way < window_bytes) waiting_.release(institution);
 }
 
 void Intake::drop(const Item& item) {
-  checked_bytes_ -= bytes_of(item);
+  let_in_bytes_ -= bytes_of(item);
   if (item.institution) leave_window(*item.institution, bytes_of(item));
 }
 
 Time Intake::start_checks() {
-  const auto has_room = [&] {
-    return waiting_.can_pop() && checking_ < most_checking && checked_bytes_ < most_checked_bytes;
-  };
-  if (!has_room()) return never;
+  if (unchecked_.empty()) return never;
   if (process_.now() < checks_started_at_ + check_gap) return checks_started_at_ + check_gap;
   checks_started_at_ = process_.now();
-  while (has_room()) {
+  while (!unchecked_.empty()) {
     std::vector<Item> items;
-    for (; has_room() && items.size() < requests_per_job; ++checking_) {
-      checked_bytes_ += bytes_of(items.emplace_back(waiting_.pop()));
-      enter_window(items.back());
+    for (; !unchecked_.empty() && items.size() < requests_per_job; unchecked_.pop_front()) {
+      items.push_back(std::move(unchecked_.front()));
     }
+    checking_ += items.size();
     check(std::move(items));
   }
   return never;
@@ -135,6 +174,7 @@ void Intake::check(std::vector<Item> items) {
           if (authentic) {
             ready_.push_back(std::move(item));
           } else {
+            if (item.institution) suspects_.insert(*item.institution);
             drop(item);
             on_forged_(item.digest);
           }

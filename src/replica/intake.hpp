@@ -1,12 +1,17 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "ordering/lanes.hpp"
 #include "replica/fair_queue.hpp"
 
 namespace keelhold {
 
-// The way from a door into its lane: wait fairly, have the signature checked, be packed into a batch.
-// Load is shed at the entrance, before any costly work.
+// The way from a door into its lane: wait fairly, be authenticated, be packed into a batch. Load is shed at
+// the entrance, before any costly work.
+//
+// A good tag is enough, until an institution has been caught sending one with a false signature. That holds
+// up the lane for a few round trips, so from then on this door checks all of that institution's signatures.
 class Intake {
  public:
   struct Item {
@@ -36,10 +41,16 @@ class Intake {
  private:
   struct Packed {
     Lanes::Place place;
+    Digest digest{};
     InstitutionId institution = 0;
     std::size_t bytes = 0;
   };
 
+  bool has_room() const;
+  bool has_share(Sender sender) const;
+  void let_in(Item item);
+  void take_back(const std::vector<SharedBatch>& withdrawn);
+  void pack(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted);
   void enter_window(const Item& item);
   void leave_window(InstitutionId institution, std::size_t bytes);
   void drop(const Item& item);
@@ -49,12 +60,14 @@ class Intake {
   const Process& process_;
   std::function<void(const Digest&)> on_forged_;
   FairQueue<Item, FairQueue<Item, FifoQueue<Item>>> waiting_;
+  std::set<InstitutionId> suspects_;
+  std::deque<Item> unchecked_;
   std::size_t checking_ = 0;
-  std::size_t checked_bytes_ = 0;  // being checked, or ready
   Time checks_started_at_;
   std::deque<Item> ready_;
-  std::deque<Packed> packed_;                             // and not yet executed
-  std::map<InstitutionId, std::size_t> under_way_bytes_;  // from leaving the queue until execution
+  std::size_t let_in_bytes_ = 0;                                    // unchecked, being checked, or ready
+  std::deque<Packed> packed_;                                       // and not yet executed
+  std::unordered_map<InstitutionId, std::size_t> under_way_bytes_;  // from leaving the queue until execution
 };
 
 }  // namespace keelhold

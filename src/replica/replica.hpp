@@ -33,6 +33,8 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_caller_down(CallerId caller) override { door_.on_caller_down(caller); }
   void on_caller_message(CallerId caller, ToDoor message) override;
 
+  bool is_gateway(const PublicKey& key) const { return tag_keys_.knows(key); }
+
   void on_drain(const Drain& drain) { door_.drain(drain.within); }
 
   Time poll() override;

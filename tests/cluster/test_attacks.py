@@ -49,6 +49,7 @@ KINDS = {
 # What stolen gateways must have done, and been told.
 MISCHIEF = {
     "bad-signatures": ("sent a bad signature", "told: refused"),
+    "bad-tags": ("a tag for the door alone", "told: refused"),
     "two-contents": ("two contents", "told: decided_earlier"),
     "far-ids": ("sent a far id", "told: too_early"),
     "flood": ("the largest request", "sent a query", "told: ok"),
@@ -140,7 +141,7 @@ def test_honest_gateways_do_not_pay_for_a_stolen_institution(new_cluster, kind):
     journal = cluster.home / "journal"
     cluster.run("audit", "--export", journal)
     thefts = record_thefts(cluster, journal, stolen)
-    if kind == "bad-signatures":
+    if kind in ("bad-signatures", "bad-tags"):
         assert not thefts.read_text().splitlines()[1:]
     check_records(journal, [load.record, thefts], "--whole-journal")
 

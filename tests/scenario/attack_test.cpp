@@ -1,6 +1,7 @@
 // One faulty seat against gateways, history and the leader. Attacks on handovers are in handover_test.cpp.
 
 #include "protocol/limits.hpp"
+#include "protocol/tags.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/audit.hpp"
 #include "sim/mutation.hpp"
@@ -66,6 +67,107 @@ TEST_F(Attacks, AGatewaySendsAnAbsurdIdAndAnAbsurdFloor) {
   EXPECT_EQ(ask_as_other_gateway(1, {ReadNextId{}}, absurd).operations[0].value, absurd);
   EXPECT_EQ(report(1).journal_size, 1U);
   EXPECT_TRUE(settles());
+}
+
+// A false signature, with good tags for some seats only.
+class HalfForgedRequests : public Attacks {
+ protected:
+  GatewayRequest tagged_for(std::initializer_list<Seat> seats, GatewayRequest request) {
+    request.tags.resize(4);
+    const SigningKey own = TestCluster::gateway_key(request.order.gateway);
+    for (const Seat seat : seats) {
+      const auto key = derive_tag_key(stage().cluster(), own, replica(seat).identity().key.public_key());
+      request.tags[seat] = tag_of(key.value(), digest_of(request.order));
+    }
+    return request;
+  }
+
+  GatewayRequest half_forged(std::initializer_list<Seat> seats) {
+    GatewayRequest request = stage().keys.request(other_gateway, {ReadNextId{}});
+    request.signature = {};
+    return tagged_for(seats, std::move(request));
+  }
+
+  void count_withdrawals() {
+    stage().on_send = [this](const FakeNode& /*from*/, const PeerMessage& message) {
+      const auto* batch = as<SharedBatch>(message);
+      if (batch != nullptr && (*batch)->withdraws > 0) withdrawals.insert((*batch)->number);
+    };
+  }
+
+  static constexpr GatewayId honest_gateway = 0;
+  std::set<u64> withdrawals;
+};
+
+TEST_F(HalfForgedRequests, HoldUpALaneOnlyOnceAndTheirNeighboursAreAnswered) {
+  begin();
+  stage().run_for(200ms);
+  count_withdrawals();
+  for (int round = 0; round < 5; ++round) {
+    const Request forged = half_forged({1});
+    const Request honest = tagged_for({0, 1, 2, 3}, stage().keys.request(honest_gateway, {ReadNextId{}}));
+    submit(1, TestCluster::gateway_key(other_gateway), forged);
+    submit(1, TestCluster::gateway_key(honest_gateway), honest);
+    EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
+    stage().run_for(200ms);
+    EXPECT_FALSE(result_of(forged));
+  }
+  EXPECT_EQ(withdrawals.size(), 1U);
+  stage().on_send = nullptr;
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(HalfForgedRequests, AreNotExecutedThoughOnlySomeSeatsHearOfTheWithdrawal) {
+  begin();
+  stage().run_for(200ms);
+  count_withdrawals();
+  drop([](Seat /*from*/, Seat to, const PeerMessage& message) {
+    const auto* batch = as<SharedBatch>(message);
+    return to != 0 && batch != nullptr && (*batch)->withdraws > 0;
+  });
+  const Request forged = half_forged({1});
+  submit(1, TestCluster::gateway_key(other_gateway), forged);
+  stage().run_for(500ms);
+  EXPECT_EQ(withdrawals.size(), 1U);
+  heal();
+  ask_as_other_gateway(1, {ReadNextId{}});
+  EXPECT_FALSE(result_of(forged));
+  stage().on_send = nullptr;
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(HalfForgedRequests, ThatAllButOneSeatTakeDoNotStallTheLaneWhileAnotherIsSilent) {
+  begin();
+  stage().run_for(200ms);
+  silence(3);
+  submit(1, TestCluster::gateway_key(other_gateway), half_forged({0, 1, 3}));
+  stage().run_for(5ms);
+  const Request honest = stage().keys.request(honest_gateway, {ReadNextId{}});
+  submit(1, TestCluster::gateway_key(honest_gateway), honest);
+  EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
+}
+
+TEST_F(Attacks, AFalseComplaintOfAForgeryWithdrawsNothing) {
+  begin();
+  Process& liar = take_over(3);
+  int complaints = 0;
+  liar.hooks.send_to_peer = [&](PeerId peer, PeerMessage message) {
+    if (const auto* honest = as<SharedSummary>(message)) {
+      SignedSummary lie = **honest;
+      for (Holding& lane : lie.summary.lanes) lane.forgery = Forgery{lane.first, 0};
+      message = OrderingMessage(std::make_shared<const SignedSummary>(lie));
+      sign_again(message, stage().cluster(), liar.identity());
+      ++complaints;
+    }
+    liar.node().send_to(peer, message);
+  };
+  stage().on_send = [](const FakeNode& /*from*/, const PeerMessage& message) {
+    if (const auto* batch = as<SharedBatch>(message)) {
+      EXPECT_EQ((*batch)->withdraws, 0U);
+    }
+  };
+  for (int count = 0; count < 20; ++count) ask_as_other_gateway(1, {ReadNextId{}});
+  EXPECT_GT(complaints, 0);
 }
 
 TEST_F(Attacks, ADoorStartsAStatementAtAnOlderEntry) {

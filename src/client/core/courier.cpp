@@ -47,6 +47,13 @@ void Courier::fetch_header(std::function<void(const AttestedHeader&)> done) {
   ask({Probe{}, std::move(examine), [] { return true; }});
 }
 
+bool Courier::is_backed_up() const {
+  if (in_flight_.size() < 2) return false;
+  const Errand& oldest = in_flight_.front();
+  return runtime_.now() - oldest.last_sent >
+         patience_.backlog_bound() + Patience::allowance(oldest.operations);
+}
+
 std::string_view Courier::trouble() const {
   if (!doors_.first()) return "no open door was found";
   if (last_refusal_ == RefusalReason::not_admitted) return "doors say that the key is not admitted";

@@ -42,6 +42,8 @@ class Courier final : public DoorLogic {
 
   // A request submitted now would go out at once.
   bool has_room() const { return waiting_.empty() && doors_.first() && window_.allows(in_flight_.size()); }
+  // Requests are piling up on the way, so that one more would only wait behind them.
+  bool is_backed_up() const;
   std::span<const PublicKey> members() const { return doors_.members(); }
   bool has_second_door() const { return doors_.second().has_value(); }
   // What seems to be holding up answers, for a person to read. Doors are not trusted, so it is only a hint.

@@ -275,9 +275,11 @@ TransferId Gateway::floor() const {
 }
 
 // A call goes out at once if the courier has room. Otherwise calls wait here, and share a signature later.
+// That is what ends an overload: most of the cost is for each request, whatever it holds.
 void Gateway::send_orders() {
   while (!(asks_.empty() && unsent_.empty()) && courier_.has_room() && runtime_.now() >= held_until_) {
-    if (!send_order()) return;
+    const bool fills_a_request = asks_.size() + unsent_.size() >= limits::operations_per_request;
+    if ((!fills_a_request && courier_.is_backed_up()) || !send_order()) return;
   }
 }
 

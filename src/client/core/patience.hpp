@@ -24,7 +24,12 @@ class Patience {
     return measured_bound();
   }
 
+  // A wait beyond this means that requests queue up somewhere. Unlike the bound, it does not get used to
+  // that.
+  Duration backlog_bound() const { return 2 * quickest_ + least_backlog; }
+
   void observe(Duration took) {
+    quickest_ = std::min(quickest_, took);
     if (!usual_) return restart(took);
     // One stall of the whole cluster says little about the next answer.
     took = std::min(took, 2 * measured_bound());
@@ -46,6 +51,7 @@ class Patience {
 
  private:
   static constexpr int most_times_other = 3;
+  static constexpr Duration least_backlog = 40ms;
 
   Duration measured_bound() const {
     return std::clamp(*usual_ + std::max(4 * deviation_, *usual_ / 2), least, most);
@@ -53,6 +59,7 @@ class Patience {
 
   std::optional<Duration> usual_;
   Duration deviation_{};
+  Duration quickest_ = most;
 };
 
 }  // namespace keelhold

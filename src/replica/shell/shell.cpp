@@ -19,7 +19,7 @@ ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thr
 
 void ReplicaShell::run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic) {
   process_->mesh().start(peer_logic);
-  door_->start(caller_logic);
+  door_->start(caller_logic, [&](const PublicKey& key) { return replica.is_gateway(key); });
   ReplicaPhase reported = replica.phase();
   const auto poll = [&] {
     const Time next = peer_logic.poll();

@@ -31,7 +31,7 @@ class DoorServers : public testing::Test, public CallerLogic {
 
   void open(DoorLimits limits = {}) {
     door = DoorServer::open(loop, any_loopback_port, door_key, limits).value();
-    door->start(*this);
+    door->start(*this, [this](const PublicKey& key) { return key == known_key.public_key(); });
   }
 
   Caller& dial(const SigningKey& key) {
@@ -67,6 +67,7 @@ class DoorServers : public testing::Test, public CallerLogic {
   LogicLoop loop{"test"};
   Handshaker handshaker;
   SigningKey door_key = fresh_key();
+  SigningKey known_key = fresh_key();
   std::unique_ptr<DoorServer> door;
   std::map<CallerId, PublicKey> keys;
   CallerId newest = 0;
@@ -120,6 +121,14 @@ TEST_F(DoorServers, StrangersCannotPushOutACallerThatWasAnswered) {
   for (int count = 0; count < 10; ++count) connect();
   EXPECT_EQ(keys.size(), 3U);
   EXPECT_TRUE(keys.contains(customer.id));
+}
+
+TEST_F(DoorServers, StrangersCannotPushOutAGatewaysIdleConnection) {
+  open({.connections = 3});
+  const Caller& idle = connect(known_key);
+  for (int count = 0; count < 10; ++count) connect();
+  EXPECT_EQ(keys.size(), 3U);
+  EXPECT_TRUE(keys.contains(idle.id));
 }
 
 TEST_F(DoorServers, CloseSendsWhatCameBeforeAndTellsTheLogicLater) {
