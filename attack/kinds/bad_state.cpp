@@ -76,6 +76,7 @@ class BadState final : public Attack {
   void spoil(ArchiveStanding& standing) {
     standing.sealed += exaggeration;
     standing.offered = {0, standing.sealed};
+    standing.safe_below = standing.sealed;
     foothold_.count("advertised false history");
   }
 

@@ -20,7 +20,7 @@ constexpr u64 checkpoint_blocks = 4096;
 constexpr u64 checkpoint_operations = 300'000;
 constexpr u64 least_default_copy_rate = 50'000'000;
 // On one machine, all seats' copies share their cores and their disk with the replicas.
-constexpr u64 one_machine_copy_rate = 300'000'000;
+constexpr u64 one_machine_copy_rate = 200'000'000;
 constexpr u64 least_one_machine_shard_rate = 5'000'000;
 constexpr u64 most_accounts = 1'000'000'000;
 constexpr u32 most_gateways = 1'000'000;
@@ -39,6 +39,9 @@ Time whole_seconds_now() {
 
 u64 default_copy_rate(const ClusterPlan& plan, const WardenSettings& settings) {
   if (plan.one_machine) {
+    // Shards take turns, so the machine's rate has to be shared only if the period is too short for that.
+    const auto period_s = static_cast<u64>(plan.rebuild_period / 1s);
+    if (plan.seats.size() * plan.history_bytes <= one_machine_copy_rate * period_s) return least_default_copy_rate;
     const u64 shards = plan.seats.size() * (plan.history_bytes / std::max<u64>(plan.shard_bytes, 1) + 1);
     return std::clamp(one_machine_copy_rate / std::max<u64>(shards, 1), least_one_machine_shard_rate,
                       least_default_copy_rate);

@@ -81,6 +81,7 @@ struct VaultReport {
   SegmentNumber stored_below = 0;  // no file is of a later segment, verified yet or not
   u64 bytes = 0;
   u64 repaired = 0;
+  SegmentNumber present_below = 0;  // all of the range below this has a file that is not known to be damaged
 };
 
 // Reports come ten times a second, and at once when a replica's phase changes.

@@ -28,6 +28,7 @@ struct VaultStanding {
 struct ArchiveStanding {
   SegmentNumber sealed = 0;
   SegmentRange offered;
+  SegmentNumber safe_below = 0;
 
   bool operator==(const ArchiveStanding&) const = default;
 };

@@ -76,7 +76,7 @@ void Archive::on_message(PeerId peer, const HistoryMessage& message) {
                    neighbours_.on_standing(peer, standing);
                    count_holders();
                  },
-                 [&](const ArchiveStanding& standing) { neighbours_.on_standing(peer, standing); },
+                 [&](const ArchiveStanding& standing) { neighbours_.on_standing(peer, standing); count_holders(); },
                  [&](const FetchRoots& request) { send_roots(peer, request); },
                  [&](const FetchSlice& request) { server_.on_request(peer, request); },
                  [&](const LookUp& request) { server_.on_request(peer, request); },
@@ -90,9 +90,15 @@ void Archive::on_message(PeerId peer, const HistoryMessage& message) {
              message);
 }
 
+// What an honest replica has found safe need not be verified again for this one to know it. It is enough that
+// the vaults are still there.
 void Archive::count_holders() {
-  const auto reach = [&](const Neighbour& neighbour) {
-    return neighbour.held.contains(safe_below_) ? std::optional(neighbour.held.end) : std::nullopt;
+  const SegmentNumber vouched = neighbours_.reached_by(cluster_.weak_quorum(), [](const Neighbour& neighbour) { return neighbour.safe_below; }).value_or(0);
+  const auto reach = [&](const Neighbour& neighbour) -> std::optional<u64> {
+    const bool offers = neighbour.role == Role::vault && neighbour.offered.contains(safe_below_);
+    const SegmentNumber end = std::max(neighbour.held.contains(safe_below_) ? neighbour.held.end : 0,
+                                       offers ? std::min(neighbour.offered.end, vouched) : 0);
+    return end > safe_below_ ? std::optional(end) : std::nullopt;
   };
   while (const auto end = neighbours_.reached_by(cluster_.quorum(), reach)) safe_below_ = *end;
 }
@@ -136,7 +142,7 @@ Time Archive::poll() {
     store_.poll(safe_below_);
     fetcher_.expire(now);
     fetch_unsafe();
-    wake = std::min(wake, announcer_.poll(now, {sealed(), store_.stored().bounds()}));
+    wake = std::min(wake, announcer_.poll(now, {sealed(), store_.stored().bounds(), safe_below_}));
   }
   // Queries start searches, and a search that ends lets a query go on.
   queries_.work();

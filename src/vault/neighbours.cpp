@@ -6,6 +6,7 @@ void Neighbours::on_standing(PeerId peer, const VaultStanding& standing) {
   const auto found = all_.find(peer);
   if (found == all_.end() || found->second.role != Role::vault) return;
   found->second.offered = standing.offered;
+  found->second.range = standing.range;
   found->second.held = {standing.range.first, std::min(standing.held_below, standing.range.end)};
 }
 
@@ -14,6 +15,7 @@ void Neighbours::on_standing(PeerId peer, const ArchiveStanding& standing) {
   if (found == all_.end() || found->second.role != Role::replica) return;
   found->second.offered = standing.offered;
   found->second.sealed = standing.sealed;
+  found->second.safe_below = standing.safe_below;
 }
 
 const Neighbour* Neighbours::find(PeerId peer) const {

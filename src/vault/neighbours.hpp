@@ -10,16 +10,19 @@ namespace keelhold {
 struct Neighbour {
   Seat seat = 0;
   Role role = Role::replica;
+  Incarnation incarnation;
   SegmentRange offered;
+  SegmentRange range;  // a vault's
   SegmentRange held;                    // a vault's
   std::optional<SegmentNumber> sealed;  // a replica's, once it has live state
+  SegmentNumber safe_below = 0;  // a replica's
 };
 
 class Neighbours {
  public:
   explicit Neighbours(const Cluster& cluster) : seats_(cluster.seats()) {}
 
-  void on_up(PeerId peer, const Lease& lease) { all_[peer] = {lease.terms.seat, lease.terms.role}; }
+  void on_up(PeerId peer, const Lease& lease) { all_[peer] = {lease.terms.seat, lease.terms.role, lease.terms.incarnation}; }
   void on_down(PeerId peer) { all_.erase(peer); }
   void on_standing(PeerId peer, const VaultStanding& standing);
   void on_standing(PeerId peer, const ArchiveStanding& standing);

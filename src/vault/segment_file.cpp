@@ -3,6 +3,7 @@
 #include <charconv>
 #include <limits>
 #include <numeric>
+#include <unordered_map>
 
 #include "protocol/limits.hpp"
 
@@ -79,6 +80,7 @@ void sort_rows(std::vector<Row>& rows) {
     const auto digit = [&](const Row& row) { return static_cast<u8>(row.key.gateway >> shift); };
     std::array<u32, 256> next{};
     for (const Row& row : rows) ++next[digit(row)];
+    if (next[0] == rows.size()) continue;
     std::exclusive_scan(next.begin(), next.end(), next.begin(), u32{0});
     for (const Row& row : rows) sorted[next[digit(row)]++] = row;
     rows.swap(sorted);
@@ -92,15 +94,16 @@ void sort_rows(std::vector<Row>& rows) {
   }
 }
 
+Row row_at(ByteView entries, u32 offset) {
+  // What does not decode cannot have the agreed root, so any key will do for it.
+  const JournalEntry entry = entry_at(entries, offset).value_or(JournalEntry{});
+  return {key_of(entry), entry.kind == EntryKind::void_ids ? entry.id + entry.amount - 1 : entry.id, offset};
+}
+
 std::vector<Row> sorted_rows(ByteView entries) {
   std::vector<Row> rows;
   rows.reserve(entries.size() / entry_size);
-  for (u32 offset = 0; offset < entries.size() / entry_size; ++offset) {
-    // What does not decode cannot have the agreed root, so any key will do for it.
-    const JournalEntry entry = entry_at(entries, offset).value_or(JournalEntry{});
-    const TransferId last_id = entry.kind == EntryKind::void_ids ? entry.id + entry.amount - 1 : entry.id;
-    rows.push_back({key_of(entry), last_id, offset});
-  }
+  for (u32 offset = 0; offset < entries.size() / entry_size; ++offset) rows.push_back(row_at(entries, offset));
   sort_rows(rows);
   return rows;
 }
@@ -176,7 +179,19 @@ SegmentImage derive_segment(const SegmentLayout& layout, const SealedSegment& se
 }
 
 std::vector<IdSpan> id_spans_of(ByteView entries) {
-  return spans_of(sorted_rows(entries));
+  std::unordered_map<GatewayId, IdSpan> by_gateway;
+  for (u32 offset = 0; offset < entries.size() / entry_size; ++offset) {
+    const auto [key, last_id, place] = row_at(entries, offset);
+    if (key.gateway == no_gateway) continue;
+    IdSpan& span = by_gateway.try_emplace(key.gateway, IdSpan{key.gateway, key.id, last_id}).first->second;
+    span.lowest = std::min(span.lowest, key.id);
+    span.highest = std::max(span.highest, last_id);
+  }
+  std::vector<IdSpan> spans;
+  spans.reserve(by_gateway.size());
+  for (const auto& [gateway, span] : by_gateway) spans.push_back(span);
+  std::ranges::sort(spans, {}, &IdSpan::gateway);
+  return spans;
 }
 
 Expected<> write_segment(Files& files, SegmentNumber number, const SegmentImage& image) {

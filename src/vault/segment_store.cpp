@@ -171,12 +171,13 @@ void SegmentStore::poll(SegmentNumber scrub_from) {
   skim();
   if (skims_ > 0) return;
   const Time now = runtime_.now();
-  while (file_checks_ < settings_.hashing_jobs && check_pace_.allows(now)) {
+  Pace& pace = at_leisure_ ? scrub_pace_ : check_pace_;
+  while (file_checks_ < settings_.hashing_jobs && pace.allows(now)) {
     const auto number = unchecked_.next_present(0);
     const auto root = number ? root_of_(*number) : std::nullopt;
     if (!root) break;
     unchecked_.erase(*number);
-    check_pace_.spend(now, layout().file_bytes);
+    pace.spend(now, layout().file_bytes);
     check_file(*number, *root);
   }
   if (file_checks_ > 0) return;

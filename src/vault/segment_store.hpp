@@ -50,6 +50,8 @@ class SegmentStore {
   // Unchecked. Its entries are empty if they cannot be read.
   void read_slice(SegmentNumber number, u32 index, std::function<void(Slice)> done);
 
+  // While nothing would come of finishing, the files found at the start are checked only at the scrubbing rate.
+  void set_at_leisure(bool at_leisure) { at_leisure_ = at_leisure; }
   // Skims what the start found, then checks what awaits a check, and otherwise scrubs the held segments from
   // `scrub_from` on. To be called at least every 100 ms.
   void poll(SegmentNumber scrub_from);
@@ -89,6 +91,7 @@ class SegmentStore {
   std::size_t skims_ = 0;
   bool has_skimmed_ = false;  // and not forgotten it
 
+  bool at_leisure_ = false;
   Pace check_pace_{least_check_bytes_per_second};
   Pace scrub_pace_;
   std::optional<SegmentNumber> scrub_next_;

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration tick = 100ms;
 constexpr std::size_t hashing_jobs = 3;
 constexpr std::size_t parallel_downloads = 8;
-constexpr u64 scrub_bytes_per_second = 16 * mib;
+constexpr u64 scrub_bytes_per_second = 4 * mib;
 // A shard counts only once it has checked its disk, so that must leave most of its lease.
 constexpr int checks_per_lease = 4;
 constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 512 * mib, .look_ups_per_second = 20'000};
@@ -28,6 +28,8 @@ SegmentStore::Settings store_settings(const Grant& grant, Time now) {
 
 Vault::Vault(const Cluster& cluster, const Grant& grant, Runtime& runtime, Files& files, PeerLinks& peers)
     : runtime_(runtime),
+      terms_(grant.lease.terms),
+      copy_bytes_per_second_(grant.copy_bytes_per_second),
       range_(grant.range),
       neighbours_(cluster),
       roots_(cluster, peers, neighbours_, range_),
@@ -71,6 +73,7 @@ void Vault::on_peer_message(PeerId peer, PeerMessage message) {
 Time Vault::poll() {
   const Time now = runtime_.now();
   roots_.poll(now);
+  store_.set_at_leisure(is_being_replaced() || !can_fill_within_lease(now));
   store_.poll(range_.first);
   fetcher_.expire(now);
   fill();
@@ -88,13 +91,31 @@ void Vault::fill() {
   fetcher_.fetch({range_.first, split}, backfill_pace_);
 }
 
+// The new copy checks every byte that it takes from this one.
+bool Vault::is_being_replaced() const {
+  return std::ranges::any_of(neighbours_.all(), [&](const auto& one) {
+    const Neighbour& other = one.second;
+    return other.seat == terms_.seat && other.range == range_ && other.incarnation > terms_.incarnation;
+  });
+}
+
+// If it cannot, the next process on this disk has to check everything again before the copy counts.
+bool Vault::can_fill_within_lease(Time now) const {
+  if (copy_bytes_per_second_ == 0 || !new_from_) return true;
+  const u64 wanted = roots_.known_below() - range_.first;
+  const u64 missing = wanted - std::min(wanted, store_.stored().size() + missed_in_a_restart);
+  return missing * store_.layout().entry_bytes() / copy_bytes_per_second_ <=
+         static_cast<u64>(std::max<Duration>(terms_.expires - now, 0s) / 1s);
+}
+
 VaultReport Vault::report() const {
   return {.range = range_,
           .sealed = roots_.sealed(),
           .held_below = held_below(),
           .stored_below = store_.stored().bounds().end,
-          .bytes = store_.held().size() * store_.layout().file_bytes,
-          .repaired = store_.repaired()};
+          .bytes = store_.stored().size() * store_.layout().file_bytes,
+          .repaired = store_.repaired(),
+.present_below = store_.stored().next_absent(range_.first)};
 }
 
 }  // namespace keelhold

@@ -26,8 +26,12 @@ class Vault final : public PeerLogic {
  private:
   SegmentNumber held_below() const { return store_.held().next_absent(range_.first); }
   void fill();
+  bool is_being_replaced() const;
+  bool can_fill_within_lease(Time now) const;
 
   Runtime& runtime_;
+  LeaseTerms terms_;
+  u64 copy_bytes_per_second_;
   SegmentRange range_;
   Neighbours neighbours_;
   RootList roots_;

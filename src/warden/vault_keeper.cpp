@@ -149,6 +149,11 @@ bool VaultKeeper::holds(const ShardDisk& copy, SegmentNumber sealed) const {
          std::max(report->held_below, range.first) >= std::min(sealed, range.end);
 }
 
+bool VaultKeeper::has_files(const ShardDisk& copy, SegmentNumber sealed) const {
+  const VaultReport* report = report_of(copy);
+  return report != nullptr && report->present_below >= std::min(sealed, settings_.range_of(copy.shard).end);
+}
+
 void VaultKeeper::describe(WardenStatus& status) const {
   status.history_complete =
       has_vault_hosts_ && watch_.header() && watch_.sealed() <= state_.shard_count * settings_.shard_segments;
@@ -167,7 +172,7 @@ void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
   bool runs = false;
   for (const ShardDisk* copy : copies) {
     if (const VaultReport* report = report_of(*copy)) bytes = std::max(bytes, report->bytes);
-    complete = complete || holds(*copy, expected);
+    complete = complete || holds(*copy, expected) || (copy != copies.back() && has_files(*copy, expected));
     runs = runs || report_of(*copy) != nullptr || pool_.condition(copy->disk) == Condition::changing;
   }
   status.history_bytes += bytes;

@@ -31,6 +31,8 @@ class VaultKeeper {
   const VaultReport* report_of(const ShardDisk& copy) const;
   // It has verified and synced its share of the first `sealed` segments.
   bool holds(const ShardDisk& copy, SegmentNumber sealed) const;
+  // Checked or not. An old copy leaves checking to the new one, so this is all that it can show.
+  bool has_files(const ShardDisk& copy, SegmentNumber sealed) const;
   void describe_shard(u32 shard, WardenStatus& status) const;
 
   const WardenSettings& settings_;

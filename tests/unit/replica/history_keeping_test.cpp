@@ -81,6 +81,27 @@ TEST_F(Keeping, ASuccessorDoesNotCopyAllHistoryBecauseVaultsAreDown) {
   EXPECT_EQ(replica_disks[0].names().size(), 4U);
 }
 
+TEST_F(Keeping, ASuccessorTakesTheWordOfEnoughReplicasForWhatVaultsHaveNotCheckedAgain) {
+  settle(100);
+  for (Seat seat = 0; seat < seats; ++seat) {
+    vaults[seat]->tamper = [](HistoryMessage& message) {
+      if (auto* standing = std::get_if<VaultStanding>(&message)) standing->held_below = 0;
+      return Duration{};
+    };
+  }
+  replicas[3]->tamper = [](HistoryMessage& message) {
+    if (auto* standing = std::get_if<ArchiveStanding>(&message)) standing->safe_below = 1'000'000;
+    return Duration{};
+  };
+  grow_to_segments(110);
+  scheduler.run_for(2s);
+  replace_replica(0);
+  scheduler.run_for(5s);
+  EXPECT_EQ(archive(0).safe_below, 100U);
+  EXPECT_TRUE(archive(0).holds_the_rest);
+  expect_whole(replica_disks[0], {100, 110});
+}
+
 TEST_F(Keeping, ARestartedReplicaChecksItsSegmentsAndFetchesTheDamaged) {
   grow_to_segments(10);
   scheduler.run_for(1s);
@@ -243,6 +264,19 @@ TEST_F(KeepingLarge, AHostileSourceIsDroppedEvenInTheShardsOwnSeat) {
     EXPECT_GT(asked, 0U);
     EXPECT_LE(asked, slices_of_one_round);
   }
+}
+
+TEST_F(KeepingLarge, ARestartedShardLeavesCheckingToTheCopyThatReplacesIt) {
+  settle(24);
+  start_vault(0);
+  fakes::MemoryFiles disk;
+  std::optional<VaultProcess> successor(std::in_place, *this, 0, disk, everything, 1);
+  start_vault(1);
+  ASSERT_TRUE(vault_fills(1, 500ms));
+  EXPECT_LT(vault(0).held_below, 12U);
+  EXPECT_EQ(vault(0).present_below, 24U);
+  successor.reset();
+  EXPECT_TRUE(vault_fills(0, 500ms));
 }
 
 TEST_F(KeepingLarge, AGreedySeatGetsItsRateAndDelaysNoOther) {
