@@ -67,6 +67,12 @@ void AgreementWatch::tally(const Lease& sender, const PeerMessage& message) {
   }
 }
 
+void AgreementWatch::note_intercepted(const Lease& sender, const PeerMessage& message) {
+  if (const auto* commit = as<Commit>(message)) {
+    tallies_[commit->ballot.block][commit->ballot.view].intercepted_commits.set(sender.terms.seat);
+  }
+}
+
 bool AgreementWatch::is_quorum(Seats seats) const {
   return 3 * seats.count() > 2U * stage_.cluster().seats();
 }
@@ -85,7 +91,11 @@ void AgreementWatch::on_attestation(const Lease& sender, const BlockHeader& head
 }
 
 void AgreementWatch::check_decided(const Lease& sender, const BlockHeader& header) {
-  const auto was_committed = [&](const auto& view) { return is_quorum(view.second.commits); };
+  // An honest process may have resumed on a disk that an attacker held.
+  const Seats own = Seats().set(sender.terms.seat);
+  const auto was_committed = [&](const auto& view) {
+    return is_quorum(view.second.commits | (view.second.intercepted_commits & own));
+  };
   if (std::ranges::any_of(tallies_[header.block], was_committed)) return;
   stage_.fail("{} executed block {} without a quorum of commits", name_of(sender), header.height);
 }

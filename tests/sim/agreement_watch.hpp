@@ -20,6 +20,8 @@ class AgreementWatch {
   void on_send(const Lease& sender, const PeerMessage& message);
   // Only counts a vote. A replica counts its own even if it had no link to send it on.
   void tally(const Lease& sender, const PeerMessage& message);
+  // An attacker has the message, and may withhold it. If it is a commit, only its own seat may rely on it.
+  void note_intercepted(const Lease& sender, const PeerMessage& message);
 
   // Nothing that is signed with this process's key is held against anyone.
   void note_stolen(const Lease& lease);
@@ -43,6 +45,7 @@ class AgreementWatch {
   struct Tally {
     Seats prepares;
     Seats commits;
+    Seats intercepted_commits;
   };
 
   bool is_quorum(Seats seats) const;

@@ -30,6 +30,7 @@ Process::Process(Stage& stage, const SigningKey& key, const Grant& grant, Memory
 
 void Process::send(std::span<const PeerId> peers, const PeerMessage& message) {
   if (hooks.send_to_peer) {
+    stage_.watch.note_intercepted(lease(), message);
     for (const PeerId peer : peers) hooks.send_to_peer(peer, message);
   } else if (!peers.empty()) {
     node_.send(peers, message);

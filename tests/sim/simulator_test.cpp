@@ -42,7 +42,8 @@ TEST(Simulator, ALostSegmentIsNoticedThoughEverySeatWasOnceFaulty) {
 }
 
 // Seat 0 attests block 1 after these seats' commits.
-bool passes_after_commits(std::initializer_list<Seat> sent, std::initializer_list<Seat> unsent = {}) {
+bool passes_after_commits(std::initializer_list<Seat> sent, std::initializer_list<Seat> unsent = {},
+                          std::initializer_list<Seat> withheld = {}) {
   Stage stage(1, {}, Verbosity::quiet);
   const Block block{.height = Height{1}};
   const PeerMessage commit = OrderingMessage(Commit{{{}, {}, block.height, digest_of(block)}});
@@ -50,6 +51,7 @@ bool passes_after_commits(std::initializer_list<Seat> sent, std::initializer_lis
   for (Seat seat = 0; seat < 4; ++seat) stage.watch.on_send(stage.keys.identity(seat).lease, prepare);
   for (const Seat seat : sent) stage.watch.on_send(stage.keys.identity(seat).lease, commit);
   for (const Seat seat : unsent) stage.watch.tally(stage.keys.identity(seat).lease, commit);
+  for (const Seat seat : withheld) stage.watch.note_intercepted(stage.keys.identity(seat).lease, commit);
   const BlockHeader header{.height = block.height, .block = digest_of(block), .roster = Roster(4)};
   stage.watch.on_send(stage.keys.identity(0).lease, RecoveryMessage(Attestation{header, block}));
   return !stage.failure();
@@ -58,6 +60,8 @@ bool passes_after_commits(std::initializer_list<Seat> sent, std::initializer_lis
 TEST(Simulator, ABlockNeedsAQuorumOfCommitsThatWereCastWhetherOrNotTheyWereSent) {
   EXPECT_TRUE(passes_after_commits({1, 2, 3}));
   EXPECT_TRUE(passes_after_commits({0, 1}, {2}));
+  EXPECT_TRUE(passes_after_commits({1, 2}, {}, {0}));
+  EXPECT_FALSE(passes_after_commits({0, 1}, {}, {2}));
   EXPECT_FALSE(passes_after_commits({0, 1}));
   EXPECT_FALSE(passes_after_commits({1, 2})) << "the attester is not presumed to have committed";
 }
