@@ -30,7 +30,9 @@ class PagedTable {
       for (Row row{}; !reader.at_end();) {
         if (!reader.read(row)) return failure("a page holds a malformed row");
       }
-      table.pages_.push_back({.bytes = page, .data = page->data()});
+      table.pages_.push_back(page);
+      table.starts_.push_back(page->data());
+      table.is_own_.push_back(false);
       table.size_ += count;
       unread = unread.subspan(1);
     }
@@ -64,18 +66,21 @@ class PagedTable {
 
   void set(u64 index, const Row& row) {
     KEELHOLD_ASSERT(index < size_);
-    Page& page = pages_[index / rows_per_page];
-    if (page.own == nullptr) copy(page);
+    make_own(index / rows_per_page);
     encode_at(const_cast<u8*>(address_of(index)), row);
   }
 
   void push_back(const Row& row) {
-    if (size_ % rows_per_page == 0) pages_.emplace_back();
-    Page& page = pages_.back();
-    if (page.own == nullptr) copy(page);
+    if (size_ % rows_per_page == 0) {
+      pages_.emplace_back();
+      starts_.emplace_back();
+      is_own_.push_back(false);
+    }
+    make_own(pages_.size() - 1);
+    auto& page = const_cast<Bytes&>(*pages_.back());
     std::array<u8, row_bytes> encoded;
     encode_at(encoded.data(), row);
-    page.own->insert(page.own->end(), encoded.begin(), encoded.end());
+    page.insert(page.end(), encoded.begin(), encoded.end());
     ++size_;
   }
 
@@ -85,35 +90,35 @@ class PagedTable {
     constexpr std::size_t lookahead = 16;
     for (std::size_t index = 0; index < pages_.size(); ++index) {
       // The reference count lies beside the Bytes, and missing it in the cache is most of the cost.
-      if (index + lookahead < pages_.size()) __builtin_prefetch(pages_[index + lookahead].bytes.get(), 1);
-      pages_[index].own = nullptr;
-      snapshot.push_back(pages_[index].bytes);
+      if (index + lookahead < pages_.size()) __builtin_prefetch(pages_[index + lookahead].get(), 1);
+      snapshot.push_back(pages_[index]);
     }
+    is_own_.assign(pages_.size(), false);
   }
 
  private:
   static constexpr u64 rows_per_page = 4 * kib / row_bytes;
 
-  struct Page {
-    SharedBytes bytes;
-    const u8* data = nullptr;  // bytes->data(), one cache miss nearer
-    // Set until a snapshot shares the page. A use count would not do: another thread's dropping its pointer
-    // does not order that thread's reads before our writes.
-    Bytes* own = nullptr;
-  };
-
   const u8* address_of(u64 index) const {
-    return pages_[index / rows_per_page].data + index % rows_per_page * row_bytes;
+    return starts_[index / rows_per_page] + index % rows_per_page * row_bytes;
   }
 
-  static void copy(Page& page) {
+  void make_own(std::size_t page) {
+    if (is_own_[page]) return;
     auto fresh = std::make_shared<Bytes>();
     fresh->reserve(rows_per_page * row_bytes);  // so that push_back() never moves it
-    if (page.bytes) fresh->assign(page.bytes->begin(), page.bytes->end());
-    page = {.bytes = fresh, .data = fresh->data(), .own = fresh.get()};
+    if (pages_[page]) fresh->assign(pages_[page]->begin(), pages_[page]->end());
+    starts_[page] = fresh->data();
+    pages_[page] = std::move(fresh);
+    is_own_[page] = true;
   }
 
-  std::vector<Page> pages_;
+  std::vector<SharedBytes> pages_;
+  // These two are all that reading or writing a row needs, and are small enough to stay in the cache.
+  std::vector<const u8*> starts_;
+  // Set until a snapshot shares the page. A use count would not do: another thread's dropping its pointer
+  // does not order that thread's reads before our writes.
+  std::vector<bool> is_own_;
   u64 size_ = 0;
 };
 
