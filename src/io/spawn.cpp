@@ -28,7 +28,7 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
 
 std::vector<std::string> passed_environment() {
   std::vector<std::string> passed;
-  for (const char* name : {"PATH", "KEELHOLD_DEBUG", "KEELHOLD_EXPERIMENT"}) {
+  for (const char* name : {"PATH", "KEELHOLD_DEBUG"}) {
     if (const char* value = std::getenv(name)) passed.push_back(fmt::format("{}={}", name, value));
   }
   return passed;

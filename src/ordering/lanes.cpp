@@ -1,6 +1,5 @@
 #include "ordering/lanes.hpp"
 
-#include "base/experiment.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -213,10 +212,6 @@ Time Lanes::authenticate(Seat lane, u64 number, Lane::Held& held) {
   const Tip tip{number, held.digest};
   std::size_t have_it = 0;
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) have_it += seat_lists(seat, lane, tip) ? 1 : 0;
-  if (is_experiment("all-check") && !held.untagged->empty()) {
-    if (*held.trust != Lane::Trust::checking) check_signatures(held);
-    return never;
-  }
   if (held.untagged->empty() || have_it >= context_.cluster.weak_quorum()) {
     held.trust = std::make_shared<Lane::Trust>(Lane::Trust::authentic);
     return never;

@@ -1,7 +1,5 @@
 #include "ordering/tag_keys.hpp"
 
-#include "base/experiment.hpp"
-
 namespace keelhold {
 namespace {
 
@@ -10,7 +8,6 @@ constexpr std::size_t gateways_per_sweep = 64;
 }  // namespace
 
 bool TagKeys::authenticates(const Request& request, const Digest& digest) const {
-  if (is_experiment("all-check") || is_experiment("some-check")) return false;
   const auto* tagged = std::get_if<GatewayRequest>(&request);
   if (tagged == nullptr || tagged->order.gateway >= by_gateway_.size()) return false;
   const Shared& shared = by_gateway_[tagged->order.gateway];

@@ -1,6 +1,5 @@
 #include "replica/intake.hpp"
 
-#include "base/experiment.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -64,8 +63,8 @@ bool Intake::has_room() const {
 void Intake::let_in(Item item) {
   let_in_bytes_ += bytes_of(item);
   enter_window(item);
-  const bool is_authentic = !is_experiment("door-checks") && !suspects_.contains(*item.institution) &&
-                            process_.tag_keys.authenticates(item.request, item.digest);
+  const bool is_authentic =
+      !suspects_.contains(*item.institution) && process_.tag_keys.authenticates(item.request, item.digest);
   (is_authentic ? ready_ : unchecked_).push_back(std::move(item));
 }
 

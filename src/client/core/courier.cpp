@@ -1,6 +1,5 @@
 #include "client/core/courier.hpp"
 
-#include "base/experiment.hpp"
 #include "base/overloaded.hpp"
 
 namespace keelhold {
@@ -196,10 +195,9 @@ void Courier::send_waiting() {
     errand.last_sent = runtime_.now();
     doors_.count_awaited(*errand.door, +1);
     send(errand, *errand.door);
-    if (is_experiment("two-doors") && doors_.second()) send(errand, *doors_.second());
     if (errand.first_sent) continue;
     errand.first_sent = errand.last_sent;
-    if (!is_experiment("two-doors") && make_sample_ && race_.wants_sample(patience())) start_race(errand);
+    if (make_sample_ && race_.wants_sample(patience())) start_race(errand);
   }
 }
 
