@@ -15,7 +15,7 @@ namespace keelhold {
 namespace {
 
 // At most two steps of one file wait in front of anybody else's sync.
-constexpr std::size_t writeback_step = 1 * mib;
+constexpr std::size_t writeback_step = 256 * kib;
 constexpr off_t shrink_step = 8 * mib;
 constexpr Duration shrink_pause = 2ms;
 

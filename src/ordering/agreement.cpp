@@ -10,6 +10,8 @@ namespace {
 // Above: votes may arrive while execution here waits for a batch.
 constexpr u64 window_below = 2 * limits::pipeline_depth;
 constexpr u64 window_above = 4 * limits::pipeline_depth;
+// A reservation is renewed when half of it is left.
+constexpr u64 reserved_ahead = 8;
 
 }  // namespace
 
@@ -21,8 +23,8 @@ Agreement::Agreement(const Context& context, Height executed)
       executed_(executed),
       newest_votes_(context.cluster.seats()) {}
 
-void Agreement::restore(const Ballot& own_vote) {
-  if (in_window(own_vote.height)) slot_at(own_vote.height).own_vote = own_vote;
+void Agreement::restore(const Reservation& reservation) {
+  before_restart_ = reservation_ = std::max(reservation_, reservation);
 }
 
 void Agreement::restore(const Lock& lock) {
@@ -33,9 +35,7 @@ void Agreement::restore(const Lock& lock) {
 }
 
 void Agreement::append_records(std::vector<OrderingRecord>& records) const {
-  for (const auto& [height, slot] : slots_) {
-    if (slot.own_vote) records.emplace_back(*slot.own_vote);
-  }
+  if (reservation_ != Reservation{}) records.emplace_back(reservation_);
   for (const auto& [height, lock] : locks_) records.emplace_back(lock);
 }
 
@@ -145,6 +145,7 @@ void Agreement::show_leader_if_contradicted(Slot& slot) const {
 }
 
 void Agreement::poll() {
+  reserve();
   for (auto& [height, slot] : slots_) {
     if (!slot.round) continue;
     Round& round = *slot.round;
@@ -158,16 +159,21 @@ void Agreement::poll() {
   advance_decided();
 }
 
-void Agreement::try_prepare(Slot& slot, Round& round) {
-  if (round.prepare_sent) return;
-  if (round.vote_logged == 0) {
-    if (round.ballot.height > executed_ + limits::pipeline_depth) return;
-    // After a restart, the leader may offer another block than the one this replica prepared before.
-    if (slot.own_vote && slot.own_vote->view == view_ && slot.own_vote != round.ballot) return;
-    slot.own_vote = round.ballot;
-    round.vote_logged = context_.outlet.persist(round.ballot);
+void Agreement::reserve() {
+  if (context_.outlet.is_synced(reservation_logged_)) {
+    synced_reservation_ = reservation_;
+  } else if (reservation_logged_ != 0 && reservation_.view == view_) {
+    return;
   }
-  if (!context_.outlet.is_synced(round.vote_logged)) return;
+  const Height needed = std::clamp(accepted_, executed_, executed_ + limits::pipeline_depth);
+  if (reservation_.view == view_ && needed + reserved_ahead / 2 <= reservation_.through) return;
+  reservation_ = {context_.terms.epoch, view_, needed + reserved_ahead};
+  reservation_logged_ = context_.outlet.persist(reservation_);
+}
+
+void Agreement::try_prepare(Slot& slot, Round& round) {
+  if (round.prepare_sent || round.ballot.height > executed_ + limits::pipeline_depth) return;
+  if (!synced_reservation_.covers(round.ballot) || before_restart_.covers(round.ballot)) return;
   round.prepare_sent = true;
   slot.prepares[context_.seat()] =
       PrepareVote{{round.ballot, context_.endorse(digest_of(round.ballot))}, true};
@@ -276,8 +282,7 @@ std::vector<Lock> Agreement::locks() const {
 bool Agreement::has_forgotten(const Ballot& ballot) const {
   if (ballot.view > view_) return true;
   if (ballot.height <= executed_) return false;
-  const auto found = slots_.find(ballot.height);
-  return found == slots_.end() || !found->second.own_vote || found->second.own_vote->view < ballot.view;
+  return ballot.view >= reservation_.view && !reservation_.covers(ballot);
 }
 
 }  // namespace keelhold

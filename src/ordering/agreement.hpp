@@ -12,13 +12,15 @@ namespace keelhold {
 // Invariants:
 // - This replica prepares at most one block for each view and height, and none in a view that it has left.
 // - It prepares height h only when it has executed h - pipeline_depth.
-// - A prepare vote, and the lock behind a commit vote, are synced before the vote is sent or counted.
+// - A prepare vote lies within a synced Reservation. After a restart the replica does not know which of those
+//   votes it cast, so it casts none of them. If that leaves no quorum, the view changes.
+// - The lock behind a commit vote is synced before the vote is sent or counted.
 // - A vote counts only while the lease of the process that cast it is live.
 class Agreement {
  public:
   Agreement(const Context& context, Height executed);
 
-  void restore(const Ballot& own_vote);
+  void restore(const Reservation& reservation);
   void restore(const Lock& lock);
   void append_records(std::vector<OrderingRecord>& records) const;
 
@@ -53,7 +55,7 @@ class Agreement {
   std::vector<Lock> locks() const;
 
   const std::optional<SignedBallot>& newest_vote_of(Seat seat) const { return newest_votes_[seat]; }
-  // This replica's own vote, as a peer recalls it, is for a height still open and is not in the log.
+  // This replica's own vote, as a peer recalls it, is for a height still open, and the log does not cover it.
   bool has_forgotten(const Ballot& ballot) const;
 
  private:
@@ -71,7 +73,6 @@ class Agreement {
     Block block;
     Ballot ballot;
     std::optional<Summaries> certificate;  // if this replica proposed it
-    LogMark vote_logged = 0;
     LogMark lock_logged = 0;
     bool prepare_sent = false;
     bool commit_sent = false;
@@ -80,7 +81,6 @@ class Agreement {
 
   struct Slot {
     std::optional<Round> round;
-    std::optional<Ballot> own_vote;                    // the latest, from any view
     std::vector<std::optional<PrepareVote>> prepares;  // each seat's latest
     std::vector<std::optional<CommitVote>> commits;
     std::optional<Block> decided;
@@ -92,6 +92,7 @@ class Agreement {
   void record_prepare(PrepareVote vote);
   void note_newest(const SignedBallot& vote);
   void show_leader_if_contradicted(Slot& slot) const;
+  void reserve();
   void try_prepare(Slot& slot, Round& round);
   void send_prepare(const Slot& slot, const Round& round) const;
   void try_lock(Slot& slot, Round& round);
@@ -107,6 +108,10 @@ class Agreement {
   Height decided_;
   Height executed_;
   std::vector<Tip> decided_tips_;
+  Reservation before_restart_;
+  Reservation synced_reservation_;
+  Reservation reservation_;
+  LogMark reservation_logged_ = 0;
   std::map<Height, Slot> slots_;
   std::map<Height, Lock> locks_;  // a lock is dropped only for one that is a pipeline's depth higher
   std::vector<std::optional<SignedBallot>> newest_votes_;

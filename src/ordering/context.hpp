@@ -33,9 +33,20 @@ struct EnteredView {
   View view;
 };
 
-// What a replica must never forget, because it has told others: batches that it has, its prepare votes, the
-// locks behind its commit votes, and the view that it has reached.
-using OrderingRecord = std::variant<SharedBatch, Ballot, Lock, EnteredView>;
+// "I may have prepared blocks up to this height in this view." It is written ahead of the votes, so that no
+// prepare vote waits for a sync.
+struct Reservation {
+  Epoch epoch;
+  View view;
+  Height through;
+
+  auto operator<=>(const Reservation&) const = default;
+  bool covers(const Ballot& ballot) const { return ballot.view == view && ballot.height <= through; }
+};
+
+// What a replica must never forget, because it has told others: batches that it has, where it may have cast
+// prepare votes, the locks behind its commit votes, and the view that it has reached.
+using OrderingRecord = std::variant<SharedBatch, Reservation, Lock, EnteredView>;
 
 // Counts the records of the log, from 1.
 using LogMark = u64;

@@ -11,32 +11,46 @@ constexpr std::size_t largest_piece_bytes = piece_bytes + 2 * limits::page_bytes
 
 }  // namespace
 
-Expected<CheckpointFile> CheckpointFile::write(Files& files, Height height, const Snapshot& pages) {
-  const std::string name = numbered_name(checkpoint_prefix, height.value);
-  auto file = files.create(name + std::string(partial_suffix));
-  KEELHOLD_TRY(file);
-  Index index{{height}};
-  u64 offset = 0;
-  Bytes bytes;
-  for (auto page = pages.begin(); page != pages.end();) {
-    Snapshot run;
-    for (std::size_t size = 0; page != pages.end() && size < piece_bytes; ++page) {
-      size += encoded_size(*page);
-      run.push_back(*page);
-    }
-    bytes.resize(encoded_size(run));
-    encode_at(bytes.data(), run);
-    KEELHOLD_TRY((*file)->write(offset, bytes));
-    offset += bytes.size();
-    index.manifest.pieces.push_back(sha256({bytes}));
-    index.piece_ends.push_back(offset);
+std::string CheckpointFile::Writer::name() const {
+  return numbered_name(checkpoint_prefix, index_.manifest.height.value);
+}
+
+Expected<std::optional<CheckpointFile>> CheckpointFile::Writer::write_piece() {
+  if (!file_) {
+    auto created = files_.create(name() + std::string(partial_suffix));
+    KEELHOLD_TRY(created);
+    file_ = std::move(*created);
   }
-  if (index.piece_ends.size() > most_pieces) return failure("the live state has outgrown a checkpoint");
-  bytes = encode(index);
+  Snapshot run;
+  for (std::size_t size = 0; pages_written_ < pages_.size() && size < piece_bytes; ++pages_written_) {
+    size += encoded_size(run.emplace_back(std::move(pages_[pages_written_])));
+  }
+  buffer_.resize(encoded_size(run));
+  encode_at(buffer_.data(), run);
+  KEELHOLD_TRY(file_->write(size_, buffer_));
+  size_ += buffer_.size();
+  index_.manifest.pieces.push_back(sha256({buffer_}));
+  index_.piece_ends.push_back(size_);
+  if (pages_written_ < pages_.size()) return std::nullopt;
+  KEELHOLD_TRY(finish());
+  return CheckpointFile(std::move(file_), std::move(index_));
+}
+
+Expected<> CheckpointFile::Writer::finish() {
+  if (index_.piece_ends.size() > most_pieces) return failure("the live state has outgrown a checkpoint");
+  Bytes bytes = encode(index_);
   append_encoded(bytes, static_cast<u32>(bytes.size()));
-  KEELHOLD_TRY((*file)->write(offset, bytes));
-  KEELHOLD_TRY(publish(files, **file, name));
-  return CheckpointFile(std::move(*file), std::move(index));
+  KEELHOLD_TRY(file_->write(size_, bytes));
+  return publish(files_, *file_, name());
+}
+
+Expected<CheckpointFile> CheckpointFile::write(Files& files, Height height, Snapshot pages) {
+  Writer writer(files, height, std::move(pages));
+  while (true) {
+    auto file = writer.write_piece();
+    KEELHOLD_TRY(file);
+    if (*file) return std::move(**file);
+  }
 }
 
 Expected<CheckpointFile> CheckpointFile::open(Files& files, Height height) {

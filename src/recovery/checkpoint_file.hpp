@@ -16,7 +16,9 @@ inline constexpr std::size_t most_pieces = 16 * 1024;
 // Immutable. Its methods block, and any thread may call them.
 class CheckpointFile {
  public:
-  static Expected<CheckpointFile> write(Files& files, Height height, const Snapshot& pages);
+  class Writer;
+
+  static Expected<CheckpointFile> write(Files& files, Height height, Snapshot pages);
   static Expected<CheckpointFile> open(Files& files, Height height);
 
   const CheckpointName& name() const { return name_; }
@@ -39,6 +41,28 @@ class CheckpointFile {
   std::shared_ptr<File> file_;
   Index index_;
   CheckpointName name_;
+};
+
+// Writes a checkpoint a piece at a time, and lets go of each page as soon as it is written.
+class CheckpointFile::Writer {
+ public:
+  Writer(Files& files, Height height, Snapshot pages)
+      : files_(files), pages_(std::move(pages)), index_{{height}} {}
+
+  // The finished file, after the last piece.
+  Expected<std::optional<CheckpointFile>> write_piece();
+
+ private:
+  std::string name() const;
+  Expected<> finish();
+
+  Files& files_;
+  Snapshot pages_;
+  std::size_t pages_written_ = 0;
+  std::shared_ptr<File> file_;
+  Index index_;
+  u64 size_ = 0;
+  Bytes buffer_;
 };
 
 // The pages of a piece, if it has this digest.

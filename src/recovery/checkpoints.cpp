@@ -3,6 +3,13 @@
 #include "recovery/numbered_files.hpp"
 
 namespace keelhold {
+namespace {
+
+constexpr Duration longest_writing_time = 3s;
+constexpr Duration longest_piece_gap = 20ms;
+constexpr std::size_t usual_page_bytes = 4 * kib;
+
+}  // namespace
 
 std::optional<StateMachine> Checkpoints::read() {
   std::optional<StateMachine> newest;
@@ -31,27 +38,32 @@ std::optional<StateMachine> Checkpoints::read() {
 }
 
 void Checkpoints::save(Height height, Snapshot pages, LogMark logged) {
-  ++being_written_;
-  awaiting_log_.push_back({height, std::move(pages), logged});
+  // It must be finished well before the next, which will probably take as long to come as this one did.
+  const Time now = runtime_.now();
+  const Duration writing_time = std::min((now - std::exchange(frozen_at_, now)) / 3, longest_writing_time);
+  const auto pieces = static_cast<Duration::rep>(1 + pages.size() * usual_page_bytes / piece_bytes);
+  frozen_.push_back({std::make_shared<CheckpointFile::Writer>(files_, height, std::move(pages)), logged,
+                     std::min(writing_time / pieces, longest_piece_gap)});
 }
 
-void Checkpoints::on_log_synced(LogMark mark) {
-  for (; !awaiting_log_.empty() && awaiting_log_.front().logged <= mark; awaiting_log_.pop_front()) {
-    write(awaiting_log_.front().height, std::move(awaiting_log_.front().pages));
-  }
+Time Checkpoints::poll(LogMark synced) {
+  if (writing_ || frozen_.empty() || frozen_.front().logged > synced) return never;
+  if (!is_congested() && runtime_.now() < next_piece_at_) return next_piece_at_;
+  next_piece_at_ = runtime_.now() + frozen_.front().piece_gap;
+  write_piece();
+  return never;
 }
 
-void Checkpoints::write(Height height, Snapshot pages) {
+void Checkpoints::write_piece() {
+  writing_ = true;
   runtime_.run(
-      Queue::bulk_write,
-      // The pages that execution has replaced meanwhile are freed here too, off the logic's thread.
-      [&files = files_, height, pages = std::move(pages)]() mutable {
-        return CheckpointFile::write(files, height, std::exchange(pages, {}));
-      },
-      [this](Expected<CheckpointFile> file) {
+      Queue::bulk_write, [writer = frozen_.front().writer] { return writer->write_piece(); },
+      [this](Expected<std::optional<CheckpointFile>> file) {
         if (!file) return runtime_.halt({"cannot write a checkpoint: " + file.error().message});
-        --being_written_;
-        add(std::move(*file));
+        writing_ = false;
+        if (!*file) return;
+        frozen_.pop_front();
+        add(std::move(**file));
       });
 }
 

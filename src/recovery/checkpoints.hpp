@@ -8,7 +8,8 @@
 
 namespace keelhold {
 
-// The checkpoints on a replica's disk. Hashing and writing run beside execution, on frozen pages.
+// The checkpoints on a replica's disk. Hashing and writing run beside execution, on frozen pages, and
+// at a pace that leaves the disk to the log.
 class Checkpoints {
  public:
   Checkpoints(const Cluster& cluster, Runtime& runtime, Files& files)
@@ -20,12 +21,12 @@ class Checkpoints {
   // Written only once the block's own record, `logged`, is synced. Were the checkpoint to outrun the log, a
   // power cut would leave blocks that lead up to nothing, and a laggard might find too few seats for either.
   void save(Height height, Snapshot pages, LogMark logged);
-  void on_log_synced(LogMark mark);
+  Time poll(LogMark synced);
   // For pages fetched from peers: `done` gets their state once they are on disk.
   void install(Height height, Snapshot pages, std::function<void(StateMachine)> done);
 
   // Frozen pages take memory, and no checkpoint may be skipped: execute no more for now.
-  bool is_congested() const { return being_written_ >= most_being_written; }
+  bool is_congested() const { return frozen_.size() >= most_frozen; }
 
   std::vector<CheckpointName> names() const;
   std::shared_ptr<const CheckpointFile> find(const CheckpointName& name) const;
@@ -35,17 +36,17 @@ class Checkpoints {
   Height prune(std::optional<Height> in_use);
 
  private:
-  static constexpr std::size_t most_being_written = 2;
+  static constexpr std::size_t most_frozen = 2;
   static constexpr std::size_t kept = 3;
   static constexpr std::size_t kept_for_peers = 12;
 
   struct Frozen {
-    Height height;
-    Snapshot pages;
+    std::shared_ptr<CheckpointFile::Writer> writer;
     LogMark logged = 0;
+    Duration piece_gap{};
   };
 
-  void write(Height height, Snapshot pages);
+  void write_piece();
   void add(CheckpointFile file);
   void remove(Height height, std::shared_ptr<const CheckpointFile> file);
 
@@ -53,8 +54,10 @@ class Checkpoints {
   Runtime& runtime_;
   Files& files_;
   std::map<Height, std::shared_ptr<const CheckpointFile>> on_disk_;
-  std::deque<Frozen> awaiting_log_;
-  std::size_t being_written_ = 0;  // those too
+  std::deque<Frozen> frozen_;
+  Time frozen_at_;
+  bool writing_ = false;
+  Time next_piece_at_;
 };
 
 }  // namespace keelhold

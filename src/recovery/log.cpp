@@ -1,5 +1,6 @@
 #include "recovery/log.hpp"
 
+#include "base/overloaded.hpp"
 #include "recovery/numbered_files.hpp"
 
 namespace keelhold {
@@ -10,9 +11,17 @@ constexpr Duration lazy_sync_after = 10ms;
 // A sync that need not grow the file skips the file system's own bookkeeping.
 constexpr std::size_t zeros_ahead = 256 * kib;
 
+// Far more than every lane's credit.
+constexpr std::size_t largest_block_bytes = 256 * mib;
+
 // The first byte of a record is its index in LogRecord.
-constexpr u8 executed_block_tag = 2;
-static_assert(std::is_same_v<std::variant_alternative_t<executed_block_tag, LogRecord>, ExecutedBlock>);
+constexpr u8 logged_block_tag = 2;
+static_assert(std::is_same_v<std::variant_alternative_t<logged_block_tag, LogRecord>, LoggedBlock>);
+
+// A batch follows the indexes of the variants that hold it.
+Extent batch_in(Extent record, u32 variants) {
+  return {record.offset + variants, record.size - variants};
+}
 
 Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
   if (handle.file) {
@@ -34,8 +43,21 @@ Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
 
 }  // namespace
 
+std::size_t Log::StoredBlock::batch_bytes() const {
+  std::size_t bytes = 0;
+  for (const Extent& extent : batches) bytes += extent.size;
+  return bytes;
+}
+
 Expected<ExecutedBlock> Log::StoredBlock::read() const {
-  return handle->file->read(extent.offset + 1, extent.size - 1).and_then(decode<ExecutedBlock>);
+  if (batch_bytes() > largest_block_bytes) return failure("a logged block is too large");
+  ExecutedBlock executed{block};
+  for (const Extent& extent : batches) {
+    auto batch = handle->file->read(extent.offset, extent.size).and_then(decode<SharedBatch>);
+    KEELHOLD_TRY(batch);
+    executed.batches.push_back(std::move(*batch));
+  }
+  return executed;
 }
 
 Expected<Log::Votes> Log::read() {
@@ -61,21 +83,17 @@ Expected<Log::Votes> Log::read() {
 }
 
 LogEnd Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
-  return read_frames(*handle->file, [&](ByteView bytes, Extent extent) {
-    if (bytes.front() == executed_block_tag) {
-      StoredBlock stored{{}, handle, extent};
-      if (!codec::Reader(bytes.subspan(1)).read(stored.block)) return false;
-      remember(std::move(stored));
-      return true;
-    }
-    if (votes == nullptr) return true;
+  return read_frames(*handle->file, [&](ByteView bytes) {
+    if (votes == nullptr && bytes.front() != logged_block_tag) return true;
     auto record = decode<LogRecord>(bytes);
     if (!record) return false;
-    if (const auto* start = std::get_if<LogStart>(&*record)) {
-      votes->start = *start;
-    } else {
-      votes->records.push_back(std::get<OrderingRecord>(std::move(*record)));
-    }
+    std::visit(Overloaded{
+                   [&](LogStart& start) { votes->start = start; },
+                   [&](OrderingRecord& vote) { votes->records.push_back(std::move(vote)); },
+                   [&](LoggedBlock& block) { remember({std::move(block), handle}); },
+                   [](FetchedBatch& /*found through its block*/) {},
+               },
+               *record);
     return true;
   });
 }
@@ -90,20 +108,34 @@ void Log::start_file(const LogStart& start, const std::vector<OrderingRecord>& r
   handles_.push_back(std::make_shared<Handle>(Handle{handles_.empty() ? 1 : handles_.back()->number + 1}));
   open_frame_.emplace(runtime_.random() | 1U, 0);
   open_frame_->add(start);
-  for (const OrderingRecord& record : records) open_frame_->add(record);
+  batches_.clear();
+  for (const OrderingRecord& record : records) add(record);
   newest_file_mark_ = ++appended_;
   close_frame();
 }
 
-LogMark Log::append(OrderingRecord record) {
-  open_frame_->add(std::move(record));
+void Log::add(const OrderingRecord& record) {
+  const Extent extent = open_frame_->add(record);
+  if (const auto* batch = std::get_if<SharedBatch>(&record)) batches_[*batch] = batch_in(extent, 2);
+}
+
+Extent Log::take_extent_of(const SharedBatch& batch) {
+  const auto logged = batches_.find(batch);
+  if (logged == batches_.end()) return batch_in(open_frame_->add(FetchedBatch{batch}), 1);
+  return batches_.extract(logged).mapped();
+}
+
+LogMark Log::append(const OrderingRecord& record) {
+  add(record);
   close_frame_at_ = Time{};
   return ++appended_;
 }
 
-LogMark Log::append(ExecutedBlock executed) {
-  Block block = executed.block;
-  remember({std::move(block), handles_.back(), open_frame_->add(std::move(executed)), ++appended_});
+LogMark Log::append(const ExecutedBlock& executed) {
+  LoggedBlock logged{executed.block};
+  for (const SharedBatch& batch : executed.batches) logged.batches.push_back(take_extent_of(batch));
+  open_frame_->add(logged);
+  remember({std::move(logged), handles_.back(), ++appended_});
   close_frame_at_ = std::min(close_frame_at_, runtime_.now() + lazy_sync_after);
   return appended_;
 }

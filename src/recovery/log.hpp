@@ -1,10 +1,16 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "recovery/log_format.hpp"
 
 namespace keelhold {
+
+struct ExecutedBlock {
+  Block block;
+  std::vector<SharedBatch> batches;
+};
 
 // A replica's votes and executed blocks, on disk. Whatever is appended while one sync runs shares the next.
 class Log {
@@ -16,12 +22,11 @@ class Log {
     u64 written_to = 0;
   };
 
-  struct StoredBlock {
-    Block block;
+  struct StoredBlock : LoggedBlock {
     std::shared_ptr<Handle> handle;
-    Extent extent;
     LogMark mark = 0;
 
+    std::size_t batch_bytes() const;
     // Blocks. The batches are not checked: whoever uses them finds them by their digests.
     Expected<ExecutedBlock> read() const;
   };
@@ -39,9 +44,9 @@ class Log {
 
   // Must come before the first append().
   void start_file(const LogStart& start, const std::vector<OrderingRecord>& records);
-  LogMark append(OrderingRecord record);
+  LogMark append(const OrderingRecord& record);
   // A block is safe without this record, in the locks of f + 1 honest replicas, so it starts no sync itself.
-  LogMark append(ExecutedBlock executed);
+  LogMark append(const ExecutedBlock& executed);
 
   LogMark last_mark() const { return appended_; }
   LogMark synced() const { return synced_; }
@@ -69,6 +74,8 @@ class Log {
 
   LogEnd read_file(const std::shared_ptr<Handle>& handle, Votes* votes);
   void remember(StoredBlock stored);
+  void add(const OrderingRecord& record);
+  Extent take_extent_of(const SharedBatch& batch);
   void close_frame();
   void write_next();
 
@@ -76,6 +83,8 @@ class Log {
   Files& files_;
   std::deque<std::shared_ptr<Handle>> handles_;
   std::deque<StoredBlock> blocks_;  // consecutive heights
+  // Those in the newest file that have not been executed.
+  std::map<std::weak_ptr<const Batch>, Extent, std::owner_less<>> batches_;
 
   std::optional<FrameBuilder> open_frame_;
   Time close_frame_at_ = never;

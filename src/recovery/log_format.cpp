@@ -48,15 +48,13 @@ bool was_followed(File& file, u64 salt, u64 bad_offset, u64 file_size) {
   return false;
 }
 
-bool visit_records(ByteView records, u64 offset, const std::function<bool(ByteView, Extent)>& visit) {
+bool visit_records(ByteView records, const std::function<bool(ByteView)>& visit) {
   while (!records.empty()) {
     if (records.size() < sizeof(u32)) return false;
     const u32 size = *decode<u32>(records.first(sizeof(u32)));
     records = records.subspan(sizeof(u32));
-    offset += sizeof(u32);
-    if (size == 0 || size > records.size() || !visit(records.first(size), {offset, size})) return false;
+    if (size == 0 || size > records.size() || !visit(records.first(size))) return false;
     records = records.subspan(size);
-    offset += size;
   }
   return true;
 }
@@ -79,7 +77,7 @@ ByteView FrameBuilder::finish() {
   return bytes_;
 }
 
-LogEnd read_frames(File& file, const std::function<bool(ByteView, Extent)>& visit) {
+LogEnd read_frames(File& file, const std::function<bool(ByteView)>& visit) {
   const auto size = file.size();
   if (!size) return LogEnd::damaged;
   std::optional<u64> salt;
@@ -90,9 +88,8 @@ LogEnd read_frames(File& file, const std::function<bool(ByteView, Extent)>& visi
       return !salt || was_followed(file, *salt, offset, *size) ? LogEnd::damaged : LogEnd::torn;
     }
     salt = frame->salt;
-    offset += FrameHeader::encoded_bytes;
-    if (!visit_records(frame->records, offset, visit)) return LogEnd::damaged;
-    offset += frame->records.size();
+    if (!visit_records(frame->records, visit)) return LogEnd::damaged;
+    offset += FrameHeader::encoded_bytes + frame->records.size();
   } while (offset < *size);
   return LogEnd::whole;
 }

@@ -31,18 +31,24 @@ struct LogStart {
   bool unfit = false;
 };
 
-struct ExecutedBlock {
-  Block block;
-  std::vector<SharedBatch> batches;
-};
-
-using LogRecord = std::variant<LogStart, OrderingRecord, ExecutedBlock>;
-
-// Where one record's encoding lies in its file.
+// Where an encoding lies in its file.
 struct Extent {
   u64 offset = 0;
   u32 size = 0;
 };
+
+// A batch that was executed here without having been vouched for.
+struct FetchedBatch {
+  SharedBatch batch;
+};
+
+// An executed block. Its batches lie earlier in the same file, each at the end of a record.
+struct LoggedBlock {
+  Block block;
+  std::vector<Extent> batches;
+};
+
+using LogRecord = std::variant<LogStart, OrderingRecord, LoggedBlock, FetchedBatch>;
 
 class FrameBuilder {
  public:
@@ -68,6 +74,6 @@ enum class LogEnd : u8 { whole, torn, damaged };
 
 // Hands `visit` each record of each good frame, up to the first bad one. It returns false for a record that
 // it cannot use, which counts as damage.
-LogEnd read_frames(File& file, const std::function<bool(ByteView record, Extent extent)>& visit);
+LogEnd read_frames(File& file, const std::function<bool(ByteView record)>& visit);
 
 }  // namespace keelhold

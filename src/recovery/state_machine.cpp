@@ -10,7 +10,10 @@
 namespace keelhold {
 namespace {
 
-constexpr u64 idle_operations_per_count = 8;
+// A checkpoint is due after so much work to replay. A transfer among many in a request is little of that.
+// One that changes nothing counts for less still, or a faulty lane could order checkpoints for free.
+constexpr u64 entries_per_count = 6;
+constexpr u64 idle_operations_per_count = 12;
 // Far beyond any real count or date, and far enough from the end of the range that nothing overflows.
 constexpr u64 largest_count = u64{1} << 62;
 
@@ -26,7 +29,7 @@ bool is_sound(const Cluster& cluster, const Chain& chain) {
          (!chain.previous_terms || is_sound(cluster, *chain.previous_terms)) &&
          chain.header.roster == chain.terms.roster && chain.header.epoch == chain.terms.epoch &&
          chain.header.height.value < largest_count && chain.terms.start <= chain.header.height &&
-         chain.last_checkpoint == chain.header.height && chain.tips.size() == cluster.seats() &&
+         chain.last_checkpoint <= chain.header.height && chain.tips.size() == cluster.seats() &&
          std::ranges::all_of(
              chain.tips, [](const Tip& tip) { return tip.number < largest_count; }) &&
          chain.handed_over_at.size() == cluster.seats() &&
@@ -114,9 +117,8 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
       const Result& result =
           execution.results.emplace_back(Result{request_digest(request), execute(request)});
       execution.tree.append(digest_of(result));
-      // Operations that change nothing count for little, or a faulty lane could order checkpoints for free.
-      execution.operations += std::max(ledger_.journal().size() - entries_before,
-                                       1 + result.operations.size() / idle_operations_per_count);
+      execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
+                                           result.operations.size() / idle_operations_per_count);
     }
   }
   header.result_count = static_cast<u32>(execution.results.size());
@@ -130,7 +132,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   if (execution.ends_epoch) begin_epoch(block);
 
   chain_.operations_since_checkpoint += execution.operations;
-  execution.is_checkpoint = execution.ends_epoch || is_checkpoint_due();
+  execution.is_checkpoint = is_checkpoint_due();
   if (execution.is_checkpoint) {
     chain_.last_checkpoint = header.height;
     chain_.operations_since_checkpoint = 0;

@@ -110,7 +110,7 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchContents& fetch
     const Log::StoredBlock* stored = log_.find(height);
     if (stored == nullptr || !log_.is_readable(*stored)) break;
     blocks.push_back(*stored);
-    bytes += stored->extent.size;
+    bytes += stored->batch_bytes();
   }
   if (!blocks.empty()) note_use(customer, fetch.first - 1);
   charge(customer, bytes);

@@ -47,7 +47,7 @@ Time Replica::poll() {
     if (const auto overdue = door_.send_answers(attestations_))
       peers_.send_to_all(FetchAttestations{*overdue});
     wake = std::min(wake, log_.poll());
-    checkpoints_.on_log_synced(log_.synced());
+    wake = std::min(wake, checkpoints_.poll(log_.synced()));
   }
   if (beat_at_ <= process_.now()) on_beat();
   door_.set_state(door_state());

@@ -51,7 +51,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void send(const EpochTerms& terms, Seat member, OrderingMessage message) override;
   void send_to_members(const EpochTerms& terms, OrderingMessage message) override;
   void send_to_all(OrderingMessage message) override { peers_.send_to_all(std::move(message)); }
-  LogMark persist(OrderingRecord record) override { return log_.append(std::move(record)); }
+  LogMark persist(OrderingRecord record) override { return log_.append(record); }
   bool is_synced(LogMark mark) const override { return log_.is_synced(mark); }
   void on_decided(const Block& block) override { catch_up_.on_decided(block); }
   void on_equivocation(const Equivocation& proof) override;

@@ -221,9 +221,9 @@ TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   ASSERT_TRUE(next_from<Prepare>(1));
   Process& leader = take_over(0);
   leader.hooks.send_to_peer = [](PeerId, const PeerMessage&) {};
-  restart({1, 2, 3});
+  restart({1, 3});
   heal();
-  ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && machines(2).is_voting(); }));
+  ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && machines(3).is_voting(); }));
   ASSERT_EQ(report(1).view, first.view);
 
   leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));

@@ -16,7 +16,7 @@ class LogTest : public testing::Test {
   }
 
   LogMark vote(u64 height) {
-    const LogMark mark = log.append(Ballot{.height = {height}});
+    const LogMark mark = log.append(Reservation{.through = {height}});
     runtime.wake();
     return mark;
   }

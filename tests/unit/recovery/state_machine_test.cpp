@@ -31,9 +31,9 @@ class StateMachineTest : public testing::Test {
   StateMachine state = first_state();
 };
 
-TEST_F(StateMachineTest, AHandoverEndsTheEpochWithACheckpoint) {
+TEST_F(StateMachineTest, AHandoverEndsTheEpoch) {
   const Execution execution = execute(keys.request(HandoverOrder{3, {1}, {2}}), 0s);
-  EXPECT_TRUE(execution.ends_epoch && execution.is_checkpoint);
+  EXPECT_TRUE(execution.ends_epoch);
   EXPECT_EQ(state.chain().header.epoch, Epoch{1});
   EXPECT_EQ(state.chain().header.roster[3], Incarnation{2});
   EXPECT_EQ(state.chain().terms.first_leader, 1);
