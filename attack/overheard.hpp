@@ -13,8 +13,9 @@ class Overheard {
 
   void listen(const PeerMessage& message) {
     const auto* batch = as<SharedBatch>(message);
-    if (batch == nullptr || foothold_.is_hostile((*batch)->lane) || (*batch)->requests.empty()) return;
-    const auto* request = as<GatewayRequest>((*batch)->requests.front());
+    if (batch == nullptr || foothold_.is_hostile((*batch)->lane) || (*batch)->size() == 0) return;
+    const Request first = (*batch)->request(0);
+    const auto* request = as<GatewayRequest>(first);
     if (request == nullptr || request->order.operations.empty() ||
         as<Transfer>(request->order.operations.front()) == nullptr)
       return;

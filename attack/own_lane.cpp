@@ -39,14 +39,13 @@ bool OwnLane::has_credit() {
          bytes < limits::lane_bytes;
 }
 
-SharedBatch OwnLane::next(std::vector<Request> requests) const {
-  return std::make_shared<const Batch>(
-      Batch{epoch_, foothold_.seat(), end_.number + 1, end_.digest, std::move(requests)});
+SharedBatch OwnLane::next(const std::vector<Request>& requests) const {
+  return make_batch({epoch_, foothold_.seat(), end_.number + 1, end_.digest}, requests);
 }
 
 void OwnLane::append(const SharedBatch& batch) {
-  end_ = {batch->number, digest_of(*batch)};
-  unexecuted_bytes_.emplace_back(batch->number, encoded_size(*batch));
+  end_ = {batch->number, batch->digest()};
+  unexecuted_bytes_.emplace_back(batch->number, batch->bytes());
   foothold_.whisper(batch);
 }
 

@@ -17,7 +17,7 @@ class OwnLane {
   // Honest replicas would vouch for another batch now.
   bool has_credit();
   u64 length() const { return end_.number; }
-  SharedBatch next(std::vector<Request> requests) const;
+  SharedBatch next(const std::vector<Request>& requests) const;
   // The puppet logs the batch, sends it, and vouches for it if it is authentic.
   void append(const SharedBatch& batch);
 

@@ -67,14 +67,16 @@ class Equivocate final : public Attack {
 
   SharedBatch twin(const SharedBatch& real) {
     if (real->lane != foothold_.seat()) return real;
-    Batch batch = *real;
-    std::ranges::reverse(batch.requests);
-    batch.requests.push_back(batch.requests.front());
-    if (const auto parent = twins_.find(batch.parent); parent != twins_.end()) batch.parent = parent->second;
+    std::vector<Request> requests = real->requests();
+    std::ranges::reverse(requests);
+    requests.push_back(requests.front());
+    BatchHeader header = *real;
+    if (const auto parent = twins_.find(header.parent); parent != twins_.end()) header.parent = parent->second;
+    const SharedBatch batch = make_batch(header, requests);
     if (twins_.size() >= most_twins) twins_.clear();
-    twins_[digest_of(*real)] = digest_of(batch);
+    twins_[real->digest()] = batch->digest();
     foothold_.count("sent two batches");
-    return std::make_shared<const Batch>(std::move(batch));
+    return batch;
   }
 
   SharedSummary twin(Summary summary) {

@@ -30,7 +30,7 @@ class SlowDoor final : public Attack {
 
   void from_peer(PeerId from, PeerMessage message) override {
     if (const auto* batch = as<SharedBatch>(message); batch && (*batch)->lane != foothold_.seat()) {
-      for (const Request& request : (*batch)->requests) {
+      for (const Request& request : (*batch)->requests()) {
         if (const auto* sample = as<GatewayRequest>(request))
           victims_[sample->order.gateway].sampled_at = foothold_.now();
       }

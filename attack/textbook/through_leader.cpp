@@ -73,10 +73,10 @@ class ThroughLeader final : public FixedTimeout {
 
   void pass_on() {
     std::size_t requests = 0;
-    for (const SharedBatch& batch : under_way_) requests += batch->requests.size();
+    for (const SharedBatch& batch : under_way_) requests += batch->size();
     for (; !waiting_.empty() && requests < most_unexecuted_requests; waiting_.pop_front()) {
       const SharedBatch& batch = under_way_.emplace_back(waiting_.front());
-      requests += batch->requests.size();
+      requests += batch->size();
       foothold_.send(replicas_where([&](Seat seat) { return seat != batch->lane; }), batch);
     }
   }

@@ -7,7 +7,8 @@
 //   vector, string     u32 count, then the elements    optional     bool, then the value
 //   variant            u8 index, then the alternative  shared_ptr   the value (never null)
 //
-// An enum says where it ends with a function `constexpr E highest(E)` beside it.
+// An enum says where it ends with a function `constexpr E highest(E)` beside it. A class that keeps its own
+// encoding has `encoding()` and `decode_from(Reader&)`.
 
 #include <algorithm>
 #include <bit>
@@ -44,6 +45,9 @@ concept Raw = (std::is_integral_v<T> && !std::is_same_v<T, bool>) || is_byte_arr
 template <class T>
 concept ByteString = std::is_same_v<T, Bytes> || std::is_same_v<T, std::string>;
 
+template <class T>
+concept KeptEncoded = requires(const T& value) { value.encoding(); };
+
 // `put(pointer, size)` receives the encoding piece by piece.
 template <class T, class Put>
 void write(const T& value, Put& put) {
@@ -65,6 +69,8 @@ void write(const T& value, Put& put) {
   } else if constexpr (is_a<T, std::variant>) {
     write(static_cast<u8>(value.index()), put);
     std::visit([&](const auto& alternative) { write(alternative, put); }, value);
+  } else if constexpr (KeptEncoded<T>) {
+    put(value.encoding().data(), value.encoding().size());
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&](const auto& field) { write(field, put); });
   }
@@ -73,11 +79,19 @@ void write(const T& value, Put& put) {
 // Reads untrusted bytes. What it allocates is bounded by a multiple of their size.
 class Reader {
  public:
-  explicit Reader(ByteView input) : rest_(input), memory_left_(input.size() * memory_per_byte + 4 * kib) {}
+  explicit Reader(ByteView input) : Reader(input, input.size() * memory_per_byte + 4 * kib) {}
+  Reader(ByteView input, std::size_t memory) : rest_(input), memory_left_(memory) {}
 
+  ByteView rest() const { return rest_; }
   bool at_end() const { return rest_.empty(); }
   // Falls by what the values read so far have allocated.
   std::size_t memory_left() const { return memory_left_; }
+
+  bool charge(std::size_t memory) {
+    if (memory > memory_left_) return false;
+    memory_left_ -= memory;
+    return true;
+  }
 
   template <class T>
   bool read(T& value) {
@@ -104,6 +118,8 @@ class Reader {
       u8 index = 0;
       return read(index) &&
              read_alternative(value, index, std::make_index_sequence<std::variant_size_v<T>>{});
+    } else if constexpr (KeptEncoded<T>) {
+      return value.decode_from(*this);
     } else if constexpr (std::is_empty_v<T>) {
       return true;
     } else {
@@ -120,12 +136,6 @@ class Reader {
     if (rest_.size() < size) return false;
     std::memcpy(out, rest_.data(), size);
     rest_ = rest_.subspan(size);
-    return true;
-  }
-
-  bool charge(std::size_t memory) {
-    if (memory > memory_left_) return false;
-    memory_left_ -= memory;
     return true;
   }
 

@@ -65,11 +65,14 @@ std::optional<InstitutionId> Ledger::owner(AccountId account) const {
   return accounts_[account].institution;
 }
 
+void Ledger::prefetch(const GatewayOrder& order) const {
+  for (std::size_t index = 0; index < std::min(lookahead, order.operations.size()); ++index) {
+    prefetch(order.operations[index]);
+  }
+}
+
 std::vector<OperationResult> Ledger::execute(const GatewayOrder& order, Time time) {
   const std::vector<Operation>& operations = order.operations;
-  for (std::size_t index = 0; index < std::min(lookahead, operations.size()); ++index) {
-    prefetch(operations[index]);
-  }
   const auto admitted = gateways_.find(order.gateway);
   if (!admitted || admitted->key != order.key) {
     return std::vector<OperationResult>(operations.size(), reply(Outcome::not_admitted));

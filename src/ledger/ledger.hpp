@@ -22,6 +22,8 @@ class Ledger {
   // The next serial gets a verdict, `ok` or `invalid`, and an entry. A lower one, such as 0, gets
   // decided_earlier and a higher one too_early, each with the next serial as its value.
   OperationResult execute(const OperatorOrder& order, Time time);
+  // Starts to fetch from memory what executing the order will need first.
+  void prefetch(const GatewayOrder& order) const;
 
   // Copies no page: a page is copied when it is next written.
   Snapshot snapshot();

@@ -15,14 +15,8 @@ constexpr u64 fetched_batches = 4 * limits::lane_batches;
 
 }  // namespace
 
-HashedBatch HashedBatch::from(SharedBatch batch) {
-  const Digest digest = digest_of(*batch);
-  const std::size_t bytes = encoded_size(*batch);
-  return {std::move(batch), digest, bytes};
-}
-
 Tip Lane::end() const {
-  return held_.empty() ? executed_ : Tip{held_.rbegin()->first, held_.rbegin()->second.digest};
+  return held_.empty() ? executed_ : Tip{held_.rbegin()->first, held_.rbegin()->second.batch->digest()};
 }
 
 bool Lane::could_use(u64 number, bool from_owner) const {
@@ -31,27 +25,27 @@ bool Lane::could_use(u64 number, bool from_owner) const {
          held_bytes_ < accepted_bytes && !held_.contains(number);
 }
 
-void Lane::offer(const HashedBatch& batch, bool from_owner, Time now) {
-  const u64 number = batch.batch->number;
-  if (!could_use(number, from_owner) || batch.bytes > limits::batch_bytes) return;
+void Lane::offer(const SharedBatch& batch, bool from_owner, Time now) {
+  const u64 number = batch->number;
+  if (!could_use(number, from_owner) || batch->bytes() > limits::batch_bytes) return;
   const auto gap = gaps_.find(number);
   if (gap == gaps_.end()) {
     store(batch, now);
-  } else if (gap->second.digest == batch.digest) {
+  } else if (gap->second.digest == batch->digest()) {
     const Time ask_at = gap->second.ask_at;
     gaps_.erase(gap);
     store(batch, now);
-    on_decided({number, batch.digest}, ask_at);
+    on_decided({number, batch->digest()}, ask_at);
   }
 }
 
-void Lane::restore(const HashedBatch& batch, Time now) {
-  if (batch.batch->number > executed_.number) store(batch, now);
+void Lane::restore(const SharedBatch& batch, Time now) {
+  if (batch->number > executed_.number) store(batch, now);
 }
 
-Lane::Held& Lane::store(const HashedBatch& batch, Time now) {
-  Held& held = held_[batch.batch->number];
-  held_bytes_ += batch.bytes - held.bytes;
+Lane::Held& Lane::store(const SharedBatch& batch, Time now) {
+  Held& held = held_[batch->number];
+  held_bytes_ += batch->bytes() - (held.batch ? held.batch->bytes() : 0);
   held = Held{batch, now};
   Withdrawals withdrawals;
   for (auto& [number, one] : held_ | std::views::reverse) one.withdrawn = withdrawals.covers(*one.batch);
@@ -62,7 +56,7 @@ void Lane::on_decided(Tip tip, Time ask_at) {
   if (tip.number > executed_.number + fetched_batches) return;
   while (tip.number > executed_.number) {
     const auto found = held_.find(tip.number);
-    if (found == held_.end() || found->second.digest != tip.digest) {
+    if (found == held_.end() || found->second.batch->digest() != tip.digest) {
       gaps_.try_emplace(tip.number, Gap{tip.digest, ask_at});
       return;
     }
@@ -79,24 +73,24 @@ void Lane::on_executed(const Tip& tip) {
   executed_ = tip;
   gaps_.erase(gaps_.begin(), gaps_.upper_bound(tip.number));
   while (!held_.empty() && held_.begin()->first <= tip.number) {
-    const HashedBatch& batch = held_.begin()->second;
-    held_bytes_ -= batch.bytes;
-    recent_bytes_ += batch.bytes;
+    const SharedBatch& batch = held_.begin()->second.batch;
+    held_bytes_ -= batch->bytes();
+    recent_bytes_ += batch->bytes();
     recent_.push_back(batch);
     held_.erase(held_.begin());
   }
   while (recent_.size() > accepted_batches || recent_bytes_ > accepted_bytes) {
-    recent_bytes_ -= recent_.front().bytes;
+    recent_bytes_ -= recent_.front()->bytes();
     recent_.pop_front();
   }
 }
 
-const HashedBatch* Lane::find(const Tip& tip) const {
+SharedBatch Lane::find(const Tip& tip) const {
   if (const auto found = held_.find(tip.number); found != held_.end()) {
-    return found->second.digest == tip.digest ? &found->second : nullptr;
+    return found->second.batch->digest() == tip.digest ? found->second.batch : nullptr;
   }
-  const auto found = std::ranges::find(recent_, tip.digest, &HashedBatch::digest);
-  return found != recent_.end() ? &*found : nullptr;
+  const auto found = std::ranges::find(recent_, tip.digest, &Batch::digest);
+  return found != recent_.end() ? *found : nullptr;
 }
 
 }  // namespace keelhold

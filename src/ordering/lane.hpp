@@ -7,15 +7,6 @@
 
 namespace keelhold {
 
-// A batch, hashed once.
-struct HashedBatch {
-  SharedBatch batch;
-  Digest digest{};
-  std::size_t bytes = 0;
-
-  static HashedBatch from(SharedBatch batch);
-};
-
 // Says which of a lane's batches are withdrawn, when it is shown them from the newest down.
 class Withdrawals {
  public:
@@ -39,7 +30,8 @@ class Lane {
  public:
   enum class Trust : u8 { unchecked, checking, authentic, forged };
 
-  struct Held : HashedBatch {
+  struct Held {
+    SharedBatch batch;
     Time arrived;
     LogMark logged = 0;  // 0 while the replica does not vote
     bool decided = false;
@@ -67,27 +59,26 @@ class Lane {
   // The highest batch held, or else the last executed.
   Tip end() const;
 
-  // Whether a batch with this number could be of use, before paying for its hash.
-  bool could_use(u64 number, bool from_owner) const;
-  void offer(const HashedBatch& batch, bool from_owner, Time now);
+  void offer(const SharedBatch& batch, bool from_owner, Time now);
   // From this replica's own log, where a later record replaces an earlier.
-  void restore(const HashedBatch& batch, Time now);
+  void restore(const SharedBatch& batch, Time now);
 
   // Notes what is missing below a decided tip, to be asked for at `ask_at`.
   void on_decided(Tip tip, Time ask_at);
   void on_executed(const Tip& tip);
 
   // Among the batches held, or executed lately.
-  const HashedBatch* find(const Tip& tip) const;
+  SharedBatch find(const Tip& tip) const;
 
  private:
-  Held& store(const HashedBatch& batch, Time now);
+  bool could_use(u64 number, bool from_owner) const;
+  Held& store(const SharedBatch& batch, Time now);
 
   Tip executed_;
   std::map<u64, Held> held_;
   std::size_t held_bytes_ = 0;
   std::map<u64, Gap> gaps_;
-  std::deque<HashedBatch> recent_;  // executed, and kept for peers that were left out
+  std::deque<SharedBatch> recent_;  // executed, and kept for peers that were left out
   std::size_t recent_bytes_ = 0;
 };
 

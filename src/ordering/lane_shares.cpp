@@ -21,9 +21,7 @@ void LaneShares::advance_to(Time now) {
 }
 
 void LaneShares::charge(const Batch& batch) {
-  for (const Request& request : batch.requests) {
-    recent_work_[batch.lane] += operations_per_request + operation_count(request);
-  }
+  recent_work_[batch.lane] += operations_per_request * batch.size() + batch.operations();
 }
 
 bool LaneShares::has_room(Seat lane) const {

@@ -12,9 +12,8 @@ constexpr Duration least_fetch_retry = 5ms;
 
 std::vector<u32> find_untagged(const Batch& batch, const TagKeys& keys) {
   std::vector<u32> untagged;
-  for (u32 index = 0; index < batch.requests.size(); ++index) {
-    const Request& request = batch.requests[index];
-    if (!keys.authenticates(request, request_digest(request))) untagged.push_back(index);
+  for (u32 index = 0; index < batch.size(); ++index) {
+    if (!keys.authenticates(batch.request(index), batch.request_digest(index))) untagged.push_back(index);
   }
   return untagged;
 }
@@ -39,7 +38,7 @@ Lanes::Lanes(const Context& context, SummaryTable& summaries, const std::vector<
       check_time_(std::make_shared<Duration>()) {}
 
 void Lanes::restore(const SharedBatch& batch) {
-  if (batch->lane < lanes_.size()) lanes_[batch->lane].restore(HashedBatch::from(batch), context_.now());
+  if (batch->lane < lanes_.size()) lanes_[batch->lane].restore(batch, context_.now());
 }
 
 void Lanes::append_records(std::vector<OrderingRecord>& records) const {
@@ -58,17 +57,15 @@ Time Lanes::next_batch_at() const {
   return last_batch_at_ + Cadence(context_.cluster).batches * (1 + unexecuted / 8);
 }
 
-void Lanes::add_own(std::vector<Request> requests) {
-  append_own(std::move(requests), 0);
+void Lanes::add_own(const std::vector<Request>& requests) {
+  append_own(requests, 0);
 }
 
-void Lanes::append_own(std::vector<Request> requests, u32 withdraws) {
+void Lanes::append_own(const std::vector<Request>& requests, u32 withdraws) {
   Lane& own = lanes_[context_.seat()];
   const Tip end = own.end();
   last_batch_at_ = context_.now();
-  own.restore(HashedBatch::from(
-                  std::make_shared<const Batch>(Batch{context_.terms.epoch, context_.seat(), end.number + 1,
-                                                      end.digest, std::move(requests), withdraws})),
+  own.restore(make_batch({context_.terms.epoch, context_.seat(), end.number + 1, end.digest, withdraws}, requests),
               last_batch_at_);
   *own.held().at(end.number + 1).trust = Lane::Trust::authentic;
 }
@@ -98,12 +95,12 @@ void Lanes::hear_of_forgeries() {
     const auto forgery = summary != nullptr ? summary->lanes[context_.seat()].forgery : std::nullopt;
     if (!forgery || forgery->batch <= forgery_heard_in_[seat]) continue;
     const auto held = own.find(forgery->batch);
-    if (held == own.end() || forgery->index >= held->second.batch->requests.size()) continue;
+    if (held == own.end() || forgery->index >= held->second.batch->size()) continue;
     forgery_heard_in_[seat] = forgery->batch;
     context_.runtime.run(
         Queue::compute,
         [&cluster = context_.cluster, batch = held->second.batch, index = forgery->index] {
-          return is_authentic(cluster, batch->requests[index]);
+          return is_authentic(cluster, batch->request(index));
         },
         [trust = held->second.trust](bool authentic) {
           if (!authentic) *trust = Lane::Trust::forged;
@@ -112,23 +109,21 @@ void Lanes::hear_of_forgeries() {
 }
 
 void Lanes::on_batch(const Lease& from, const SharedBatch& batch) {
-  if (batch->lane >= lanes_.size() || (batch->requests.empty() && batch->withdraws == 0)) return;
-  Lane& lane = lanes_[batch->lane];
+  if (batch->lane >= lanes_.size() || (batch->size() == 0 && batch->withdraws == 0)) return;
   const bool from_owner = from.terms.seat == batch->lane && context_.terms.has_member(from);
-  if (lane.could_use(batch->number, from_owner))
-    lane.offer(HashedBatch::from(batch), from_owner, context_.now());
+  lanes_[batch->lane].offer(batch, from_owner, context_.now());
 }
 
-std::vector<HashedBatch> Lanes::on_fetch(const FetchBatches& fetch) const {
-  std::vector<HashedBatch> reply;
+std::vector<SharedBatch> Lanes::on_fetch(const FetchBatches& fetch) const {
+  std::vector<SharedBatch> reply;
   if (fetch.lane >= lanes_.size()) return reply;
   std::size_t bytes = 0;
   for (Tip tip = fetch.tip; tip.number > fetch.after && bytes < limits::lane_bytes;) {
-    const HashedBatch* found = find(fetch.lane, tip);
+    const SharedBatch found = find(fetch.lane, tip);
     if (found == nullptr) break;
-    reply.push_back(*found);
-    bytes += found->bytes;
-    tip = {tip.number - 1, found->batch->parent};
+    reply.push_back(found);
+    bytes += found->bytes();
+    tip = {tip.number - 1, found->parent};
   }
   return reply;
 }
@@ -209,7 +204,7 @@ Time Lanes::vouch() {
 // word, and check only if it does not come.
 Time Lanes::authenticate(Seat lane, u64 number, Lane::Held& held) {
   if (!held.untagged) held.untagged = find_untagged(*held.batch, context_.tag_keys);
-  const Tip tip{number, held.digest};
+  const Tip tip{number, held.batch->digest()};
   std::size_t have_it = 0;
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) have_it += seat_lists(seat, lane, tip) ? 1 : 0;
   if (held.untagged->empty() || have_it >= context_.cluster.weak_quorum()) {
@@ -258,7 +253,7 @@ void Lanes::check_signatures(Lane::Held& held) {
         Queue::compute,
         [&cluster = context_.cluster, batch = held.batch, indexes = std::vector(share.begin(), share.end())] {
           const auto forged = std::ranges::find_if_not(
-              indexes, [&](u32 index) { return is_authentic(cluster, batch->requests[index]); });
+              indexes, [&](u32 index) { return is_authentic(cluster, batch->request(index)); });
           return forged != indexes.end() ? std::optional(*forged) : std::nullopt;
         },
         [&runtime = context_.runtime, trust = held.trust, forged_index = held.forged_index, jobs_left,
@@ -278,13 +273,13 @@ Holding Lanes::holding_of(const Lane& lane) const {
   std::size_t bytes = 0;
   for (const auto& [number, held] : lane.held()) {
     if (holding.digests.size() == limits::lane_batches) break;
-    if (bytes >= limits::lane_bytes && !held.batch->requests.empty()) break;
+    if (bytes >= limits::lane_bytes && held.batch->size() > 0) break;
     if (number != end.number + 1 || held.batch->parent != end.digest) break;
     if (!held.withdrawn && *held.trust != Lane::Trust::authentic) break;
     if (!context_.outlet.is_synced(held.logged)) break;
-    holding.digests.push_back(held.withdrawn ? Digest{} : held.digest);
-    end = {number, held.digest};
-    bytes += held.bytes;
+    holding.digests.push_back(held.withdrawn ? Digest{} : held.batch->digest());
+    end = {number, held.batch->digest()};
+    bytes += held.batch->bytes();
   }
   while (!holding.digests.empty() && holding.digests.back() == Digest{}) holding.digests.pop_back();
   return holding;

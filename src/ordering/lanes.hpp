@@ -18,7 +18,7 @@ class Lanes {
   // When the own lane takes its next batch: `never` while its credit is used up.
   Time next_batch_at() const;
   // The requests fit in one batch, and each has a good signature, or a good tag for this replica.
-  void add_own(std::vector<Request> requests);
+  void add_own(const std::vector<Request>& requests);
   // Those that are not withdrawn.
   std::vector<SharedBatch> unexecuted_own() const;
   // If a forgery holds up the own lane, withdraws what unexecuted_own() would return, and returns it.
@@ -30,11 +30,11 @@ class Lanes {
 
   void on_batch(const Lease& from, const SharedBatch& batch);
   // The batches to send in reply.
-  std::vector<HashedBatch> on_fetch(const FetchBatches& fetch) const;
+  std::vector<SharedBatch> on_fetch(const FetchBatches& fetch) const;
 
   void on_decided(const Block& block);
   void on_executed(const std::vector<Tip>& tips);
-  const HashedBatch* find(Seat lane, const Tip& tip) const { return lanes_[lane].find(tip); }
+  SharedBatch find(Seat lane, const Tip& tip) const { return lanes_[lane].find(tip); }
 
   // Asks for decided batches that are missing. All that a replica does here while it does not vote.
   Time fill_gaps();
@@ -42,7 +42,7 @@ class Lanes {
   Time vouch();
 
  private:
-  void append_own(std::vector<Request> requests, u32 withdraws);
+  void append_own(const std::vector<Request>& requests, u32 withdraws);
   void hear_of_forgeries();
   Time authenticate(Seat lane, u64 number, Lane::Held& held);
   std::vector<Seat> checkers_of(Seat lane) const;

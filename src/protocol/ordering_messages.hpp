@@ -3,8 +3,8 @@
 // Lanes and agreement. Links between replicas are authenticated, so only what may have to be shown to a
 // third replica is signed.
 
+#include "protocol/batch.hpp"
 #include "protocol/lease.hpp"
-#include "protocol/request.hpp"
 
 namespace keelhold {
 
@@ -15,20 +15,6 @@ struct Tip {
 
   bool operator==(const Tip&) const = default;
 };
-
-struct Batch {
-  static constexpr std::string_view domain = "keelhold/batch";
-
-  Epoch epoch;
-  Seat lane = 0;
-  u64 number = 0;
-  Digest parent{};  // so a tip vouches for the whole lane below it
-  std::vector<Request> requests;
-  // This many batches before it are withdrawn: a block that takes them in along with this one skips them.
-  u32 withdraws = 0;
-};
-
-using SharedBatch = std::shared_ptr<const Batch>;
 
 // A request with neither a good tag nor a good signature.
 struct Forgery {

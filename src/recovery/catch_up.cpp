@@ -41,9 +41,8 @@ void CatchUp::on_contents(PeerId from, const Contents& contents) {
   const std::size_t room = (process_.cluster.seats() + 4U) * (limits::lane_bytes + limits::batch_bytes);
   for (const SharedBatch& batch : contents.batches) {
     if (contents_bytes_ > room) break;
-    HashedBatch hashed = HashedBatch::from(batch);
-    contents_bytes_ += hashed.bytes;
-    contents_.try_emplace(hashed.digest, std::move(hashed));
+    contents_bytes_ += batch->bytes();
+    contents_.try_emplace(batch->digest(), batch);
   }
   request_->answered = contents.ends_reply;
 }
@@ -67,9 +66,9 @@ const Block* CatchUp::decided(Height height) const {
   return found != decided_.end() ? &found->second : nullptr;
 }
 
-const HashedBatch* CatchUp::find(const Tip& tip) const {
+SharedBatch CatchUp::find(const Tip& tip) const {
   const auto found = contents_.find(tip.digest);
-  return found != contents_.end() ? &found->second : nullptr;
+  return found != contents_.end() ? found->second : nullptr;
 }
 
 void CatchUp::on_batches_missing() {

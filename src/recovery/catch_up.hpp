@@ -26,7 +26,7 @@ class CatchUp {
 
   const Block* decided(Height height) const;
   // Among the batches fetched with FetchContents.
-  const HashedBatch* find(const Tip& tip) const;
+  SharedBatch find(const Tip& tip) const;
   // The next block is decided, but a batch of it is missing.
   void on_batches_missing();
 
@@ -66,7 +66,7 @@ class CatchUp {
 
   Time missing_since_ = never;
   std::optional<ContentsRequest> request_;
-  std::unordered_map<Digest, HashedBatch, DigestHash> contents_;
+  std::unordered_map<Digest, SharedBatch, DigestHash> contents_;
   std::size_t contents_bytes_ = 0;
   std::map<PeerId, Time> failed_at_;
   PeerId last_source_ = 0;

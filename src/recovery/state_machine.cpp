@@ -93,10 +93,10 @@ std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
     const auto lane = static_cast<Seat>((block.height.value + step) % block.tips.size());
     const auto lane_start = static_cast<std::ptrdiff_t>(batches.size());
     for (Tip tip = block.tips[lane]; tip.number > chain_.tips[lane].number;) {
-      const HashedBatch* found = find(lane, tip);
+      const SharedBatch found = find(lane, tip);
       if (found == nullptr) return std::nullopt;
-      batches.push_back(found->batch);
-      tip = {tip.number - 1, found->batch->parent};
+      batches.push_back(found);
+      tip = {tip.number - 1, found->parent};
     }
     std::reverse(batches.begin() + lane_start, batches.end());
   }
@@ -111,16 +111,11 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   header.time = std::max(header.time, block.time);
 
   Execution execution;
-  for (const Batch* batch : without_withdrawn(batches)) {
-    for (const Request& request : batch->requests) {
-      const u64 entries_before = ledger_.journal().size();
-      const Result& result =
-          execution.results.emplace_back(Result{request_digest(request), execute(request)});
-      execution.tree.append(digest_of(result));
-      execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
-                                           result.operations.size() / idle_operations_per_count);
-    }
-  }
+  std::size_t requests = 0;
+  for (const SharedBatch& batch : batches) requests += batch->size();
+  execution.results.reserve(requests);
+  execution.tree.reserve(requests);
+  for (const Batch* batch : without_withdrawn(batches)) execute(*batch, execution);
   header.result_count = static_cast<u32>(execution.results.size());
   header.results_root = execution.tree.root();
   header.journal_size = ledger_.journal().size();
@@ -138,6 +133,24 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
     chain_.operations_since_checkpoint = 0;
   }
   return execution;
+}
+
+void StateMachine::execute(const Batch& batch, Execution& execution) {
+  // Each request is decoded a turn early, so that its accounts come from memory while the one before runs.
+  const auto fetch = [&](std::size_t index) {
+    Request request = index < batch.size() ? batch.request(index) : Request{};
+    if (const auto* kind = std::get_if<GatewayRequest>(&request)) ledger_.prefetch(kind->order);
+    return request;
+  };
+  Request next = fetch(0);
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    const Request request = std::exchange(next, fetch(index + 1));
+    const u64 entries_before = ledger_.journal().size();
+    const Result& result = execution.results.emplace_back(Result{batch.request_digest(index), execute(request)});
+    execution.tree.append(digest_of(result));
+    execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
+                                         result.operations.size() / idle_operations_per_count);
+  }
 }
 
 std::vector<OperationResult> StateMachine::execute(const Request& request) {

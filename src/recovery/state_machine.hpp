@@ -25,7 +25,7 @@ struct Execution {
   bool is_checkpoint = false;
 };
 
-using BatchFinder = std::function<const HashedBatch*(Seat lane, const Tip& tip)>;
+using BatchFinder = std::function<SharedBatch(Seat lane, const Tip& tip)>;
 
 // The replicated state: a pure function of the blocks.
 class StateMachine {
@@ -50,6 +50,7 @@ class StateMachine {
   StateMachine(const Cluster& cluster, Chain chain, Ledger ledger)
       : cluster_(&cluster), chain_(std::move(chain)), ledger_(std::move(ledger)) {}
 
+  void execute(const Batch& batch, Execution& execution);
   std::vector<OperationResult> execute(const Request& request);
   Outcome hand_over(const HandoverOrder& order);
   void begin_epoch(const Block& last);

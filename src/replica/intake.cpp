@@ -71,7 +71,7 @@ void Intake::let_in(Item item) {
 void Intake::repack(const std::vector<SharedBatch>& batches) {
   std::deque<Item> later = std::exchange(ready_, {});
   for (const SharedBatch& batch : batches) {
-    for (const Request& request : batch->requests) {
+    for (const Request& request : batch->requests()) {
       ready_.push_back({request, request_digest(request), cost_of(request)});
       let_in_bytes_ += bytes_of(ready_.back());
     }
@@ -121,7 +121,7 @@ void Intake::pack(Lanes& lanes, const std::function<bool(const Digest&)>& is_wan
     bytes += bytes_of(item);
     requests.push_back(std::move(item.request));
   }
-  if (!requests.empty()) lanes.add_own(std::move(requests));
+  if (!requests.empty()) lanes.add_own(requests);
 }
 
 void Intake::enter_window(const Item& item) {

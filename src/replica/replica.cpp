@@ -99,7 +99,7 @@ bool Replica::execute_next() {
 std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
   Lanes& lanes = epochs_.current().lanes();
   auto batches = state_->gather(block, [&](Seat lane, const Tip& tip) {
-    const HashedBatch* found = lanes.find(lane, tip);
+    const SharedBatch found = lanes.find(lane, tip);
     return found != nullptr ? found : catch_up_.find(tip);
   });
   if (batches) return batches;

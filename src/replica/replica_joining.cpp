@@ -55,14 +55,11 @@ void Replica::replay_log() {
   while (const Log::StoredBlock* stored = log_.find(state_->height() + 1)) {
     const auto executed = stored->read();
     if (!executed) return;
-    std::map<Digest, HashedBatch> logged;
-    for (const SharedBatch& batch : executed->batches) {
-      HashedBatch hashed = HashedBatch::from(batch);
-      logged.try_emplace(hashed.digest, hashed);
-    }
+    std::map<Digest, SharedBatch> logged;
+    for (const SharedBatch& batch : executed->batches) logged.try_emplace(batch->digest(), batch);
     const auto batches = state_->gather(executed->block, [&](Seat /*lane*/, const Tip& tip) {
       const auto found = logged.find(tip.digest);
-      return found != logged.end() ? &found->second : nullptr;
+      return found != logged.end() ? found->second : nullptr;
     });
     if (!batches) return;
     apply(executed->block, *batches, 0);

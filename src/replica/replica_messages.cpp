@@ -116,9 +116,9 @@ void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches
   Ordering* ordering = epochs_.find(fetch.epoch);
   if (ordering == nullptr || !supplier_.may_serve(peer.lease)) return;
   std::size_t bytes = 0;
-  for (const HashedBatch& found : ordering->lanes().on_fetch(fetch)) {
-    peers_.send(from, found.batch);
-    bytes += found.bytes;
+  for (const SharedBatch& found : ordering->lanes().on_fetch(fetch)) {
+    peers_.send(from, found);
+    bytes += found->bytes();
   }
   supplier_.charge(peer.lease, bytes);
 }

@@ -156,7 +156,7 @@ void Attacker::falsify(Answer& answer) {
 bool Attacker::overhear(PeerMessage& message) {
   messages_.add(message);
   if (const auto* batch = as<SharedBatch>(message)) {
-    for (const Request& request : (*batch)->requests) {
+    for (const Request& request : (*batch)->requests()) {
       (std::holds_alternative<HandoverRequest>(request) ? handovers_ : requests_).add(request);
     }
   }

@@ -33,6 +33,8 @@ std::string show(const T& value, bool named = false) {
     return show(value.value);
   } else if constexpr (codec::ByteString<T>) {
     return fmt::format("({} bytes)", value.size());
+  } else if constexpr (std::is_same_v<T, Batch>) {
+    return show(BatchHeader(value)) + show(value.requests());
   } else if constexpr (codec::is_a<T, std::optional> || codec::is_a<T, std::shared_ptr>) {
     return value ? show(*value, named) : "-";
   } else if constexpr (codec::is_a<T, std::variant>) {

@@ -60,6 +60,11 @@ void change(T& value, Random& random) {
   } else if constexpr (codec::is_a<T, std::optional>) {
     if (value && random.percent(75)) return change(*value, random);
     value.reset();
+  } else if constexpr (std::is_same_v<T, Batch>) {
+    BatchHeader header = value;
+    std::vector<Request> requests = value.requests();
+    random.percent(20) ? change(requests, random) : change(header, random);
+    value = Batch(header, requests);
   } else if constexpr (codec::is_a<T, std::shared_ptr>) {
     auto copy = *value;
     change(copy, random);

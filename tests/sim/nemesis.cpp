@@ -10,7 +10,7 @@ bool attests_handover(const PeerMessage& message) {
 
 bool carries_handover(const PeerMessage& message) {
   const auto* batch = as<SharedBatch>(message);
-  return batch != nullptr && std::ranges::any_of((*batch)->requests, [](const Request& request) {
+  return batch != nullptr && std::ranges::any_of((*batch)->requests(), [](const Request& request) {
            return std::holds_alternative<HandoverRequest>(request);
          });
 }

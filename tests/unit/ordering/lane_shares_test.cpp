@@ -18,7 +18,7 @@ std::vector<u64> carried(const std::vector<u64>& offered) {
     for (Seat lane = 0; lane < offered.size(); ++lane) {
       const u64 count = std::min<u64>(1000, offered[lane] * step / 1000 - done[lane]);
       if (!shares.has_room(lane)) continue;
-      shares.charge(Batch{.lane = lane, .requests = std::vector(count, request)});
+      shares.charge(Batch({.lane = lane}, std::vector(count, request)));
       done[lane] += count;
     }
   }

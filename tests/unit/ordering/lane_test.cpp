@@ -5,19 +5,18 @@
 namespace keelhold {
 namespace {
 
-HashedBatch batch_after(const Tip& parent, GatewayId mark) {
-  return HashedBatch::from(std::make_shared<const Batch>(
-      Batch{.number = parent.number + 1, .parent = parent.digest, .requests = {GatewayRequest{{mark}}}}));
+SharedBatch batch_after(const Tip& parent, GatewayId mark) {
+  return make_batch({.number = parent.number + 1, .parent = parent.digest}, {GatewayRequest{{mark}}});
 }
 
-Tip tip_of(const HashedBatch& batch) {
-  return {batch.batch->number, batch.digest};
+Tip tip_of(const SharedBatch& batch) {
+  return {batch->number, batch->digest()};
 }
 
 TEST(Lane, KeepsTheOwnersFirstBatchForANumber) {
   Lane lane({});
-  const HashedBatch first = batch_after({}, 1);
-  const HashedBatch rival = batch_after({}, 2);
+  const SharedBatch first = batch_after({}, 1);
+  const SharedBatch rival = batch_after({}, 2);
   lane.offer(rival, false, {});
   lane.offer(first, true, {});
   lane.offer(rival, true, {});
@@ -28,8 +27,8 @@ TEST(Lane, KeepsTheOwnersFirstBatchForANumber) {
 TEST(Lane, TakesADecidedRivalFromAnyoneTopDown) {
   Lane lane({});
   lane.offer(batch_after({}, 1), true, {});
-  const HashedBatch lower = batch_after({}, 2);
-  const HashedBatch upper = batch_after(tip_of(lower), 2);
+  const SharedBatch lower = batch_after({}, 2);
+  const SharedBatch upper = batch_after(tip_of(lower), 2);
   lane.on_decided(tip_of(upper), {});
   lane.offer(batch_after(tip_of(lower), 3), false, {});
   ASSERT_TRUE(lane.gaps().contains(2));
@@ -44,7 +43,7 @@ TEST(Lane, HoldsABoundedAmountFromAnOwnerThatNeverStops) {
   Lane lane({});
   Tip end;
   for (int count = 0; count < 1000; ++count) {
-    const HashedBatch batch = batch_after(end, 1);
+    const SharedBatch batch = batch_after(end, 1);
     lane.offer(batch, true, {});
     end = tip_of(batch);
   }

@@ -22,7 +22,7 @@ TEST(Codec, EveryFamilyOfMessagesRoundTrips) {
   expect_only_the_exact_encoding_decodes<ToDoor>(Submit{request});
   expect_only_the_exact_encoding_decodes<FromDoor>(DoorStanding{.attested = AttestedHeader{}});
   expect_only_the_exact_encoding_decodes<PeerMessage>(
-      std::make_shared<const Batch>(Batch{.requests = {request}}));
+      make_batch({}, {request}));
   expect_only_the_exact_encoding_decodes<FromProcess>(ReplicaReport{.first_vote = Time{5s}});
   expect_only_the_exact_encoding_decodes<ToProcess>(Grant{});
 }

@@ -20,7 +20,7 @@ class StateMachineTest : public testing::Test {
   // As a block led by seat 1, with seat 2 as its deputy.
   Execution execute(const Request& request, Duration at) {
     const Block block{state.chain().terms.epoch, state.height() + 1, fakes::start_of_time + at, 1, 2};
-    return state.execute(block, {std::make_shared<const Batch>(Batch{.requests = {request}})});
+    return state.execute(block, {make_batch({}, {request})});
   }
 
   Outcome hand_over(Seat seat, u64 from, u64 to, Duration at) {

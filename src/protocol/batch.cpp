@@ -1,0 +1,55 @@
+#include "protocol/batch.hpp"
+
+namespace keelhold {
+
+Batch::Batch(const BatchHeader& header, const std::vector<Request>& requests) : BatchHeader(header) {
+  encoding_.reserve(encoded_size(header) + encoded_size(requests));
+  append_encoded(encoding_, header);
+  append_encoded(encoding_, static_cast<u32>(requests.size()));
+  entries_.reserve(requests.size());
+  for (const Request& request : requests) {
+    note(request, encoding_.size());
+    append_encoded(encoding_, request);
+  }
+  digest_ = digest_of_encoding(domain, encoding_);
+}
+
+bool Batch::decode_from(codec::Reader& reader) {
+  const ByteView start = reader.rest();
+  const auto offset = [&] { return start.size() - reader.rest().size(); };
+  u32 count = 0;
+  if (!reader.read<BatchHeader>(*this) || !reader.read(count)) return false;
+  if (count > start.size() || !reader.charge(count * sizeof(Entry))) return false;
+  entries_.reserve(count);
+  for (Request request; entries_.size() < count;) {
+    const std::size_t request_offset = offset();
+    if (!reader.read(request)) return false;
+    note(request, request_offset);
+  }
+  if (!reader.charge(offset())) return false;
+  const ByteView encoding = start.first(offset());
+  encoding_.assign(encoding.begin(), encoding.end());
+  digest_ = digest_of_encoding(domain, encoding_);
+  return true;
+}
+
+void Batch::note(const Request& request, std::size_t offset) {
+  entries_.push_back({keelhold::request_digest(request), static_cast<u32>(offset)});
+  operations_ += operation_count(request);
+}
+
+Request Batch::request(std::size_t index) const {
+  Request request;
+  const bool was_checked = codec::Reader(encoding().subspan(entries_[index].offset), SIZE_MAX).read(request);
+  KEELHOLD_ASSERT(was_checked);
+  return request;
+}
+
+std::vector<Request> Batch::requests() const {
+  std::vector<Request> all;
+  all.reserve(size());
+  for (std::size_t index = 0; index < size(); ++index) all.push_back(request(index));
+  return all;
+}
+
+}  // namespace keelhold
