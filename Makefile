@@ -2,6 +2,8 @@
 # make demo    the same, then runs a cluster for you to watch
 # make test    the same, then runs the tests
 # make soak    runs the long tests of real processes, and the simulator on many more seeds
+# make drills  plays three failures at peak, with and without their defence, and plots them
+# make bench   measures every target, beside PostgreSQL and etcd; BENCH=--quick takes a quarter of an hour
 # make lint    checks formatting and runs clang-tidy
 # make format  formats the sources
 
@@ -15,7 +17,7 @@ SEEDS ?= 1..100000
 VARIANTS := gcc-jemalloc clang-tcmalloc
 SOURCES = $(shell find $(wildcard src tests bench attack clients cmake) -name '*.[ch]pp')
 
-.PHONY: all demo test soak lint format packages configure programs test-programs $(VARIANTS)
+.PHONY: all demo test soak drills bench lint format packages configure programs test-programs $(VARIANTS)
 
 all: programs $(VARIANTS)
 
@@ -44,6 +46,14 @@ test: all test-programs
 soak: all test-programs
 	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS)
 	build/bin/keelhold-sim --seeds $(SEEDS)
+
+drills: all test-programs
+	@scripts/install-packages python3-matplotlib
+	bench/measure.py drills --runs 1 $(BENCH)
+
+bench: all test-programs
+	@scripts/install-packages $$(cat bench/packages.txt)
+	bench/measure.py $(BENCH)
 
 lint: configure
 	@scripts/install-packages clang-format-19 clang-tidy-19

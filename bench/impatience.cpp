@@ -17,9 +17,9 @@ void Impatience::send(DoorId shown, const ToDoor& message) {
   if (const auto* probe = std::get_if<Probe>(&message)) return probes_.push_back({shown, probe->query});
   if (const auto* submit = std::get_if<Submit>(&message)) {
     const Digest digest = request_digest(submit->request);
-    const Unanswered unanswered{shown, message, operation_count(submit->request)};
+    const Unanswered unanswered{shown, message, operation_count(submit->request), runtime_.now() + timer};
     if (!unanswered_.insert_or_assign(digest, unanswered).second) return;
-    timers_.emplace_back(runtime_.now() + timer, digest);
+    by_age_.push_back(digest);
   } else {
     last_asked_ = shown;
   }
@@ -91,19 +91,16 @@ Time Impatience::redial() {
 }
 
 Time Impatience::resend() {
-  for (; !timers_.empty(); timers_.pop_front()) {
-    const auto [due, digest] = timers_.front();
-    const auto found = unanswered_.find(digest);
-    if (found == unanswered_.end()) continue;
-    if (due > runtime_.now()) return due;
-    for (const Line& line : lines_) {
-      if (!line.open) continue;
-      sockets_.send(*line.door, found->second.submit);
-      operations_resent_ += found->second.operations;
-    }
-    timers_.emplace_back(runtime_.now() + timer, digest);
+  while (!by_age_.empty() && !unanswered_.contains(by_age_.front())) by_age_.pop_front();
+  if (by_age_.empty()) return never;
+  Unanswered& oldest = unanswered_.at(by_age_.front());
+  if (runtime_.now() < oldest.resend_at) return oldest.resend_at;
+  for (const Line& line : lines_) {
+    if (!line.open) continue;
+    sockets_.send(*line.door, oldest.submit);
+    operations_resent_ += oldest.operations;
   }
-  return never;
+  return oldest.resend_at = runtime_.now() + timer;
 }
 
 Time Impatience::poll() {

@@ -10,7 +10,8 @@
 namespace keelhold::bench {
 
 // For the drill of the retry storm: makes a gateway behave as PBFT's clients do. It is connected to every
-// seat, and sends what is unanswered to all of them on a fixed timer, whatever they say.
+// seat, and sends its oldest unanswered request to all of them on a fixed timer, whatever they say.
+// (Were it to resend all its requests, the load generator would give out before the cluster.)
 //
 // It stands between the gateway and its sockets. The gateway sees doors that are always open and know of no
 // blocks, so its own judgement never comes into play.
@@ -54,6 +55,7 @@ class Impatience final : public DoorLinks, public DoorLogic {
     DoorId shown = 0;
     ToDoor submit;
     std::size_t operations = 0;
+    Time resend_at;
   };
 
   Line* line_of(DoorId door);
@@ -72,7 +74,7 @@ class Impatience final : public DoorLinks, public DoorLogic {
   DoorId last_asked_ = 0;
   std::vector<std::pair<DoorId, u64>> probes_;
   std::map<Digest, Unanswered> unanswered_;
-  std::deque<std::pair<Time, Digest>> timers_;
+  std::deque<Digest> by_age_;  // answered ones too, behind the first
   u64 operations_resent_ = 0;
 };
 

@@ -5,6 +5,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Ordering
 - [A view change that does not grow with the checkpoint interval](view-change-from-the-pipeline.md)
 - [When to give up on a leader](watching-the-leader.md)
+- [Through lanes, or through the leader?](lanes-or-through-the-leader.md)
 - [Who checks a gateway's signature](who-checks-a-signature.md)
 - [One log, and what a sync costs](log-writes.md)
 

@@ -183,7 +183,7 @@ def test_a_production_cluster_cannot_be_attacked(cluster):
 
 def test_production_images_hold_no_attack_code():
     """The drill images show that the marks would be found."""
-    marks = (b"8keelhold6attack", b"withheld from a peer")
+    marks = (b"8keelhold6attack", b"withheld from a peer", b"has fetched all history")
     drills = sorted(BUILD.glob("images-drill/*/keelhold-*"))
     assert drills
     for drill in drills:

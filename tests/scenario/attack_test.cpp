@@ -275,6 +275,35 @@ TEST_F(Attacks, RetiredKeysOfEverySeatAnswerAGatewayThatSlept) {
   EXPECT_GT(forgeries, 0);
 }
 
+TEST_F(Attacks, KeysOfOneSeatAfterAnotherTellALaggardOfABlockThatNeverWas) {
+  begin();
+  constexpr Seat laggard = 3;
+  drop([](Seat /*from*/, Seat to, const PeerMessage& /*message*/) { return to == laggard; });
+  pay();
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+  const ReplicaReport before = report(laggard);
+  ASSERT_LT(before.executed, report(1).executed);
+
+  const auto lie_as = [&](Seat seat, Duration lease_left) {
+    const PeerId link = ~PeerId{0} - seat;
+    const Time granted = stage().now() + lease_left - lease();
+    Replica& victim = *replica(laggard).replica();
+    victim.on_peer_up(link, stage().keys.identity(seat, Role::replica, seated(seat), granted).lease);
+    victim.on_peer_message(link, Blocks{{Block{before.epoch, before.executed + 1}}});
+    victim.on_peer_down(link);
+    replica(laggard).runtime().wake();
+    stage().run_for(200ms);
+  };
+  // One seat's lease is live at a time. What was said under it stays in the laggard's memory.
+  lie_as(0, 100ms);
+  lie_as(1, 1s);
+  lie_as(2, -1ms);
+  EXPECT_EQ(report(laggard).executed, before.executed);
+  heal();
+  EXPECT_TRUE(settles());
+  EXPECT_TRUE(eventually([&] { return report(laggard).journal_size == report(1).journal_size; }));
+}
+
 TEST_F(Attacks, EverythingIsOffForLongerThanALeaseAndOneSeatDeniesWhatItSaw) {
   begin(4, 60s);
   // Only seats 2 and 3 learn that the payment is decided, which is enough for it to be saved.

@@ -1,0 +1,61 @@
+"""The three drills at a light load: each failure is real without its defence, and absent with it."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+BENCH = Path(__file__).resolve().parents[2] / "bench"
+LIGHT = ["--accounts", 100_000, "--gateways", 100, "--rate", 500, "--check"]
+
+sys.path.insert(0, str(BENCH))
+
+from suite import lines  # noqa: E402
+
+
+def trial(*flags):
+    command = [sys.executable, BENCH / "trial.py", *map(str, [*LIGHT, *flags])]
+    figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+    assert figures["unknown"] == 0
+    return figures
+
+
+@pytest.mark.soak
+def test_a_successor_that_needs_all_history_loses_the_quorum():
+    """The fetch takes at least 12 s, of which the predecessor covers 3 by draining."""
+    flags = ["--seconds", 20, "--history", "600MB", "--before", "attack:silent:3", "--at", 2, "rebuild:2"]
+    defended, undefended = trial(*flags), trial(*flags, "--before", "without:early-votes")
+    assert defended["rebuilds"][2] == undefended["rebuilds"][2] == 1
+    assert defended["longest_gap_ms"] < 6000 < undefended["longest_gap_ms"]
+
+
+@pytest.mark.soak
+def test_a_leader_just_under_a_fixed_timeout_delays_everybody_and_stays():
+    flags = ["--seconds", 10, "--at", 1, "attack:slow-leader:leader"]
+    defended = trial(*flags)
+    assert defended["hostile_acts"] > 0
+    for defence in ("leader-watch", "lanes"):
+        undefended = trial(*flags, "--before", f"without:{defence}")
+        assert undefended["view_changes"] == 0
+        assert defended["p50_ms"] < 250 < undefended["p50_ms"]
+
+
+@pytest.mark.soak
+def test_only_impatient_gateways_resend_to_a_stalled_cluster():
+    """A light load drains before any timer runs out, so a stopped quorum follows the overlap."""
+    flags = ["--seconds", 12, "--at", 0, "kill-leader-in-handover", "--at", 7, "stop-quorum"]
+    defended, undefended = trial(*flags), trial(*flags, "--before", "without:shedding", "--bench-flag=--impatient")
+    assert defended["sends"] < 1.5 * defended["offered"]
+    assert undefended["sends"] > 5 * undefended["offered"]
+
+
+def test_a_run_survives_being_printed_and_a_slip_in_copying_it_is_noticed():
+    curve = {"step_s": 0.2, "per_second": [63_000, 0, 30_000], "p99_ms": [16, None, 2048], "events": [[5.1, "fault"]]}
+    run = {"unknown": 0, "per_second": 1_230_000, "p99_ms": 21.5, "hostile_acts": 7, "curve": curve}
+    printed = f"progress\n{lines.to_line('storm', 'keelhold', run)}\n{lines.to_line('peak', '4', {})}"
+    for text in (printed, json.dumps({"output": printed})):
+        assert list(lines.from_text(text)) == [("storm", "keelhold", run), ("peak", "4", {})]
+    with pytest.raises(ValueError):
+        list(lines.from_text(printed.replace("21.5", "12.5")))
