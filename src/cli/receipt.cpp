@@ -103,6 +103,7 @@ void report(const Receipt& receipt, Time at, Output& output) {
   const JournalEntry& entry = receipt.proven.entry;
   const BlockHeader& header = receipt.attested.header;
   std::vector<Seat> seats;
+  seats.reserve(receipt.attested.endorsements.size());
   for (const Endorsement& endorsement : receipt.attested.endorsements) seats.push_back(endorsement.seat());
   output.json = {{"proved", true},
                  {"kind", to_string(entry.kind)},

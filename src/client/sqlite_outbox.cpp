@@ -81,12 +81,13 @@ class SqliteOutbox::Database {
     return execute("COMMIT");
   }
 
-  Expected<std::vector<Transfer>> find(std::string_view key) {
+  Expected<> find(std::string_view key, std::vector<Transfer>& transfers) {
     const std::scoped_lock lock(mutex_);
     if (handle_ == nullptr) return failure("outbox {} is closed", path_);
     auto rows = select<std::vector<Transfer>>("SELECT transfers FROM keys WHERE key = ?1", bytes_of(key));
     KEELHOLD_TRY(rows);
-    return rows->empty() ? std::vector<Transfer>() : std::move(rows->front());
+    if (!rows->empty()) transfers = std::move(rows->front());
+    return {};
   }
 
  private:
@@ -186,11 +187,12 @@ Expected<> SqliteOutbox::save_under(std::string key, const std::function<Expecte
 }
 
 void SqliteOutbox::find(std::string key, std::function<void(std::vector<Transfer>)> found) {
+  const auto transfers = std::make_shared<std::vector<Transfer>>();
   runtime_.run(
-      Queue::log, [database = database_, key = std::move(key)] { return database->find(key); },
-      [this, is_alive = is_alive_, found = std::move(found)](Expected<std::vector<Transfer>> transfers) {
+      Queue::log, [database = database_, key = std::move(key), transfers] { return database->find(key, *transfers); },
+      [this, is_alive = is_alive_, found = std::move(found), transfers](const Expected<>& read) {
         if (!*is_alive) return;
-        if (!transfers) return runtime_.halt(transfers.error());
+        if (!read) return runtime_.halt(read.error());
         found(std::move(*transfers));
       });
 }
