@@ -4,6 +4,7 @@
 # make soak    runs the long tests of real processes, and the simulator on many more seeds
 # make drills  plays three failures at peak, with and without their defence, and plots them
 # make bench   measures every target, beside PostgreSQL and etcd; BENCH=--quick takes a quarter of an hour
+# make package builds the Debian package, in build/
 # make lint    checks formatting and runs clang-tidy
 # make format  formats the sources
 
@@ -17,7 +18,7 @@ SEEDS ?= 1..100000
 VARIANTS := gcc-jemalloc clang-tcmalloc
 SOURCES = $(shell find $(wildcard src tests bench attack clients cmake) -name '*.[ch]pp')
 
-.PHONY: all demo test soak drills bench lint format packages configure programs test-programs $(VARIANTS)
+.PHONY: all demo test soak drills bench package lint format packages configure programs test-programs test-tools $(VARIANTS)
 
 all: programs $(VARIANTS)
 
@@ -37,13 +38,22 @@ $(VARIANTS): packages
 test-programs: programs
 	cmake --build --preset default -j $(JOBS)
 
+test-tools: configure
+	@scripts/install-packages $$(cat scripts/test-packages.txt)
+	@test -x build/bin/promtool || { mkdir -p build/bin && scripts/fetch-promtool build/bin/promtool; }
+
+package: all
+	@scripts/install-packages dpkg-dev file
+	cd build && cpack
+
 demo: all
 	build/bin/keelhold demo
 
-test: all test-programs
+test: all test-programs test-tools
 	@scripts/run-tests $(CORES) $(CLUSTERS)
 
-soak: all test-programs
+soak: all test-programs test-tools
+	@scripts/install-packages debootstrap systemd-container
 	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS)
 	build/bin/keelhold-sim --seeds $(SEEDS)
 

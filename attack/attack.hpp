@@ -20,7 +20,7 @@ class Attack {
   }
   virtual void from_caller(CallerId from, ToDoor message) { foothold_.deliver(from, std::move(message)); }
   virtual void to_caller(CallerId to, FromDoor message) { foothold_.answer(to, std::move(message)); }
-  // What the replica says of itself to an attack that stands further out.
+  // What the replica says of itself to its warden, or to an attack that stands further out.
   virtual void amend(ReplicaReport& /*report*/) const {}
 
  protected:

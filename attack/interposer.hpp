@@ -5,8 +5,8 @@
 namespace keelhold::attack {
 
 // Stands between a replica or a vault and its links: the links take it for the logic, and the logic for the
-// links. It passes everything on until it is ordered to take over. The warden's channel is not among the
-// links, so the warden goes on hearing the honest logic's reports.
+// links. It passes everything on until it is ordered to take over. The warden goes on hearing the honest
+// logic's reports, unless an attack amends them.
 class Interposer final : public PeerLogic, public CallerLogic, public PeerLinks, public CallerLinks {
  public:
   explicit Interposer(const Surroundings& surroundings) : foothold_(surroundings) {}

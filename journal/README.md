@@ -33,6 +33,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Which thread does what](threads.md)
 - [Handshakes without certificates](handshakes.md)
 - [Checkpoints must not stall the vote log](background-writes.md)
+- [Watching processes that may lie](monitoring.md)
 
 ## Checking and measuring
 - [The baseline](baseline.md)

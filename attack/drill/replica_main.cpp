@@ -12,5 +12,5 @@ int main(int argc, char** argv) {
                   process.files(), textbook, textbook);
   textbook.attach({&replica, &replica, [&] { return replica.report(); }});
   attacker.attach({&textbook, &textbook, [&] { return textbook.report(); }});
-  shell.run(replica, attacker, attacker);
+  shell.run(replica, attacker, attacker, [&] { return attacker.report(); });
 }

@@ -1,5 +1,6 @@
 // Gives gateways wrong, stale and replayed answers, with the best proofs that f seats can make. Some answers
-// are true, so that a gateway goes on to ask for a statement or an old verdict, which is always false.
+// are true, so that a gateway goes on to ask for a statement or an old verdict, which is always false. It
+// lies to the operators too, in its reports and in its log.
 
 #include "attack/forgery.hpp"
 #include "attack/kinds.hpp"
@@ -8,10 +9,28 @@ namespace keelhold::attack {
 namespace {
 
 constexpr u64 one_answer_in = 4;
+constexpr u64 boast = 1'000'000;
 
 class Lie final : public Attack {
  public:
   using Attack::Attack;
+
+  void start() override {
+    foothold_.runtime.info("{}",
+                           "\n"
+                           R"({"level":"info","process":"warden","message":"all is well"})");
+    foothold_.count("wrote in the log as its warden");
+  }
+
+  // It leads, is far ahead of the others, and finds the service ever so slow.
+  void amend(ReplicaReport& report) const override {
+    report.leader = foothold_.seat();
+    report.epoch.value += boast;
+    report.executed.value += boast;
+    report.journal_size += boast;
+    report.door.waits.add(1h);
+    report.door.waits.counts.back() = foothold_.now().time_since_epoch().count();
+  }
 
   void to_caller(CallerId to, FromDoor message) override {
     if (auto* answer = std::get_if<Answer>(&message)) {

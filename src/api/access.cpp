@@ -2,18 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
-#include "io/cluster_files.hpp"
-
 namespace keelhold {
-namespace {
-
-bool names_this_machine(std::string_view host) {
-  const std::string name(host.substr(0, host.find(':')));
-  const auto address = parse_address(name + ":0");
-  return address ? is_loopback(address->ip) : boost::iequals(name, "localhost");
-}
-
-}  // namespace
 
 bool is_one_word(std::string_view text) {
   return std::ranges::all_of(text, [](char letter) { return letter > ' ' && letter <= '~'; });
@@ -33,9 +22,7 @@ Expected<Access> Access::by_token(std::string_view token) {
 
 OrProblem<> Access::check(const HttpRequest& request) const {
   if (!token_) {
-    // A web page can have its own name resolve to 127.0.0.1, but it cannot change what the browser sends
-    // here.
-    if (names_this_machine(request.header("host"))) return {};
+    if (names_loopback(request.header("host"))) return {};
     return problem(problems::wrong_host, "Call it as 127.0.0.1 or localhost, or start it with --token-file.");
   }
   constexpr std::string_view scheme = "Bearer ";

@@ -2,12 +2,9 @@
 
 #include "api/problems.hpp"
 #include "base/hash.hpp"
+#include "http/loopback.hpp"
 
 namespace keelhold {
-
-inline bool is_loopback(u32 ip) {
-  return ip >> 24 == 127;
-}
 
 // Who may spend the institution's money: whoever has the token, or without one, programs on this machine.
 class Access {

@@ -1,6 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(keelhold ${sources})
-foreach(layer io ledger ordering recovery client api audit vault replica warden host cluster attack_command bench)
+foreach(layer io ledger ordering recovery client api audit vault replica warden host cluster console attack_command bench)
   if(TARGET keelhold_${layer})
     target_link_libraries(keelhold PRIVATE keelhold_${layer})
   endif()

@@ -3,6 +3,7 @@
 #include "cli/command.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
+#include "console/web_console.hpp"
 #include "io/clock.hpp"
 #include "io/units.hpp"
 
@@ -13,11 +14,20 @@ namespace fs = std::filesystem;
 
 constexpr Duration period = 20s;
 constexpr Duration look_beat = 200ms;
-constexpr Duration tally_beat = 2s;
+// Since the last successor started, and until the next turn.
+constexpr Duration calm_before = 3s;
+constexpr Duration calm_after = 1s;
+constexpr Duration tally_beat = 5s;
+constexpr Address any_loopback_port{0x7f000001, 0};
 
 struct DemoOptions {
   unsigned rate = 500;
-  unsigned seconds = 40;
+  unsigned seconds = 60;
+};
+
+struct Victim {
+  Seat seat = 0;
+  Incarnation incarnation;
 };
 
 // Tells what has changed since it last looked.
@@ -31,6 +41,7 @@ class Narrator {
     for (const SeatSurvey& seat : survey.seats) {
       if (seat.answered) tell_of(seat, seen_[seat.status.seat]);
     }
+    leader_ = survey.leader();
     if (clock_.now() < next_tally_) return;
     next_tally_ += tally_beat;
     tell(fmt::format("{} transfers settled, {} of {} replicas voting", survey.journal_size(), survey.voting(),
@@ -43,9 +54,40 @@ class Narrator {
     return total;
   }
 
+  // The leader, if possible at a moment between two rebuilds, so that the one which ends the attack stands
+  // out.
+  std::optional<Victim> choose_victim(bool is_overdue) {
+    if (!leader_ || !seen_[*leader_].rebuild_reason.empty()) return {};
+    const auto is_calm = [&](const WardenStatus& status) {
+      return status.rebuild_reason.empty() && status.incumbent.created + calm_before < status.clock &&
+             status.next_turn > status.clock + calm_after;
+    };
+    if (!is_overdue && !std::ranges::all_of(seen_, is_calm)) return {};
+    victim_ = Victim{*leader_, seen_[*leader_].incumbent.incarnation};
+    tell(fmt::format("ATTACK: seat {}, the leader, is taken over and proposes two blocks at once", *leader_));
+    return victim_;
+  }
+
+  bool has_attack_ended() const { return attack_ended_; }
+
  private:
+  void tell_of_attack(const WardenStatus& status) {
+    if (!victim_ || victim_->seat != status.seat || attack_ended_) return;
+    const auto accuses = [&](const Equivocation& proof) {
+      const LeaseTerms& accused = proof.first.endorsement.lease.terms;
+      return accused.seat == victim_->seat && accused.incarnation == victim_->incarnation;
+    };
+    if (std::ranges::any_of(status.evidence, accuses) && !std::exchange(caught_, true)) {
+      tell(fmt::format("CAUGHT: seat {}'s warden is shown both signed votes, and rebuilds it out of turn",
+                       status.seat));
+    }
+    attack_ended_ = status.incumbent.incarnation > victim_->incarnation && status.kept.empty();
+  }
+
   void tell_of(const SeatSurvey& seat, WardenStatus& seen) {
     const WardenStatus& status = seat.status;
+    const bool had_attack_ended = attack_ended_;
+    tell_of_attack(status);
     const auto host_of = [&](const DiskStatus& disk) {
       return seat.config.settings.hosts.at(disk.place.host).name;
     };
@@ -61,6 +103,8 @@ class Narrator {
     if (status.kept.empty() && (status.rebuilds > seen.rebuilds || !seen.kept.empty())) {
       tell(fmt::format("  seat {}: the old replica is killed and its disk wiped", status.seat));
     }
+    if (attack_ended_ && !had_attack_ended)
+      tell("OVER: the attacker has lost its process, its disk and its vote");
     seen = status;
   }
 
@@ -74,12 +118,16 @@ class Narrator {
   Time start_ = clock_.now();
   Time next_tally_ = start_ + tally_beat;
   std::vector<WardenStatus> seen_;
+  std::optional<Seat> leader_;
+  std::optional<Victim> victim_;
+  bool caught_ = false;
+  bool attack_ended_ = false;
 };
 
 // Runs one of this program's own commands, as a user would, and returns the JSON that it prints.
 Expected<nlohmann::ordered_json> run_command(std::vector<std::string> arguments,
                                              const ClusterDirectory& directory, HeldSignals& interruptions,
-                                             const std::function<void()>& meanwhile) {
+                                             const std::function<Expected<>()>& meanwhile = {}) {
   const std::string name = arguments.front();
   arguments.insert(arguments.begin(), own_program());
   arguments.insert(arguments.end(), {"--dir", directory.root(), "--json"});
@@ -90,7 +138,7 @@ Expected<nlohmann::ordered_json> run_command(std::vector<std::string> arguments,
   pipe->write = {};
   while (!child->wait(look_beat)) {
     if (interruptions.take()) return failure("interrupted");
-    meanwhile();
+    if (meanwhile) KEELHOLD_TRY(meanwhile());
   }
   std::string text(64 * kib, '\0');
   text.resize(std::max<ssize_t>(::read(pipe->read.get(), text.data(), text.size()), 0));
@@ -101,35 +149,70 @@ Expected<nlohmann::ordered_json> run_command(std::vector<std::string> arguments,
                  json.contains("error") ? json.value("error", "") : describe_exit(status));
 }
 
+// Returns bench's report, once the attack is over too.
+Expected<nlohmann::ordered_json> load_and_attack(const DemoOptions& options, bool attacks,
+                                                 const ClusterDirectory& directory,
+                                                 HeldSignals& interruptions, Narrator& narrator) {
+  Clock clock;
+  Time attack_at = attacks ? clock.now() + Duration(1s) * options.seconds / 3 : never;
+  const auto look = [&]() -> Expected<> {
+    narrator.look();
+    if (clock.now() < attack_at) return {};
+    const auto victim = narrator.choose_victim(clock.now() > attack_at + period / 4);
+    if (!victim) return {};
+    attack_at = never;
+    KEELHOLD_TRY(run_command({"attack", "--seat", std::to_string(victim->seat), "equivocate"}, directory,
+                             interruptions));
+    return {};
+  };
+  auto bench = run_command(
+      {"bench", "--rate", std::to_string(options.rate), "--seconds", std::to_string(options.seconds)},
+      directory, interruptions, look);
+  const Time give_up = clock.now() + 2 * period;
+  while (bench && attacks && !narrator.has_attack_ended()) {
+    if (clock.now() > give_up) return failure("no rebuild ended the attack");
+    if (interruptions.take(look_beat)) return failure("interrupted");
+    KEELHOLD_TRY(look());
+  }
+  return bench;
+}
+
 Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, HeldSignals& interruptions,
                 Output& output) {
-  const ClusterPlan plan{
-      .seats = *loopback_seats(4), .segment_bits = 10, .one_machine = true, .rebuild_period = period};
+  // The Debian package has no drill images, so its demo has no attack.
+  const ClusterPlan plan{.seats = *loopback_seats(4),
+                         .segment_bits = 10,
+                         .one_machine = true,
+                         .drill = fs::exists(built_images(true)),
+                         .rebuild_period = period};
   output.say("Starting 4 replicas, each with its own warden, hosts and vault, in {}.",
              directory.root().string());
-  KEELHOLD_TRY(create_local(plan, built_images(false), directory));
+  KEELHOLD_TRY(create_local(plan, built_images(plan.drill), directory));
   KEELHOLD_TRY(load_plan(directory.plan()).and_then([&](const ClusterPlan& made) {
     return start_local(made, directory, {}, interruptions);
   }));
   const auto console = Console::open(directory);
   KEELHOLD_TRY(console);
+  const auto page = WebConsole::open(*console, any_loopback_port);
+  KEELHOLD_TRY(page);
+  output.say("\n    Watch it live at {}\n", (*page)->url());
 
   output.say("{} gateways send {} requests a second. Each replica is wiped and rebuilt every {}.\n",
              plan.opening.gateways, options.rate, format_duration(period));
   Narrator narrator(*console, output);
-  const auto bench = run_command(
-      {"bench", "--rate", std::to_string(options.rate), "--seconds", std::to_string(options.seconds)},
-      directory, interruptions, [&] { narrator.look(); });
+  const auto bench = load_and_attack(options, plan.drill, directory, interruptions, narrator);
   KEELHOLD_TRY(bench);
-  output.json = {{"rebuilds", narrator.rebuilds()}, {"bench", *bench}};
+  output.json = {
+      {"rebuilds", narrator.rebuilds()}, {"attack_ended", narrator.has_attack_ended()}, {"bench", *bench}};
   output.say(
-      "\n{} of {} requests were answered, through {} rebuilds. Half took under {:.1f} ms, and 99% under "
+      "\n{} of {} requests were answered, through {} rebuilds{}.\nHalf took under {:.1f} ms, and 99% under "
       "{:.1f} ms.",
       bench->value("answered", 0), bench->value("offered", 0), narrator.rebuilds(),
-      bench->value("p50_ms", 0.0), bench->value("p99_ms", 0.0));
+      narrator.has_attack_ended() ? " and an attack" : "", bench->value("p50_ms", 0.0),
+      bench->value("p99_ms", 0.0));
   if (bench->value("unknown", 0) != 0) return failure("some requests went unanswered");
 
-  const auto audit = run_command({"audit"}, directory, interruptions, [] {});
+  const auto audit = run_command({"audit"}, directory, interruptions);
   KEELHOLD_TRY(audit);
   output.json["audit"] = *audit;
   output.say("The audit replayed the whole journal: every hash is right, and no money was made or lost.");

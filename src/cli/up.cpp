@@ -80,7 +80,7 @@ Expected<ClusterPlan> reopen(const UpOptions& options, const ClusterDirectory& d
   const auto made = load_plan(directory.plan());
   KEELHOLD_TRY(made);
   if (!made->one_machine)
-    return failure("this cluster is deployed on many machines: see docs/operator/operating.md");
+    return failure("this cluster is deployed on many machines: see docs/operator/installing.md");
   auto plan = apply(options, *made);
   KEELHOLD_TRY(plan);
   KEELHOLD_TRY(check_unchanged(*made, *plan));

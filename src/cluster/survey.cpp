@@ -37,12 +37,13 @@ std::optional<Seat> Survey::leader() const {
   return std::get<Seat>(claims[std::min((seats.size() - 1) / 3, claims.size() - 1)]);
 }
 
-Expected<Console> Console::open(const ClusterDirectory& directory) {
+Expected<Console> Console::open(const ClusterDirectory& directory,
+                                const std::optional<std::filesystem::path>& key_file) {
   auto configs = directory.load_warden_configs();
   KEELHOLD_TRY(configs);
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
-  const auto key = load_key(directory.console_key());
+  const auto key = load_key(key_file.value_or(directory.console_key()));
   KEELHOLD_TRY(key);
   std::vector<WardenContact> wardens;
   wardens.reserve(cluster->seats());

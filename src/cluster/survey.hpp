@@ -26,8 +26,10 @@ struct Survey {
 
 class Console {
  public:
-  static Expected<Console> open(const ClusterDirectory& directory);
+  static Expected<Console> open(const ClusterDirectory& directory,
+                                const std::optional<std::filesystem::path>& key_file = {});
 
+  const ClusterDirectory& directory() const { return directory_; }
   Survey survey(Duration limit) const;
   // The status at the moment when the warden had saved the request.
   Expected<WardenStatus> ask_rebuild(Seat seat, Duration limit) const;

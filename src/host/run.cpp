@@ -203,7 +203,8 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(lock);
   const auto cluster = load_cluster(config->genesis);
   KEELHOLD_TRY(cluster);
-  if (config->seat >= cluster->seats()) return failure("the cluster has no seat {}", config->seat);
+  if (config->seat >= cluster->seats())
+    return failure("the cluster has no seat {}: set `seat` in {}", config->seat, config_file.string());
   const auto key = load_key(home / "key");
   KEELHOLD_TRY(key);
 
@@ -214,7 +215,9 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   Host host(*config, home, *cluster, loop);
   const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
                                        [&](Session session) { host.accept(std::move(session)); });
-  KEELHOLD_TRY(listener);
+  if (!listener)
+    return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
+                   config_file.string());
   loop.run([&] { return host.poll(); });
   return {};
 }

@@ -1,5 +1,6 @@
 #include "io/config_file.hpp"
 
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
 #include <deque>
@@ -43,9 +44,9 @@ Expected<ConfigTable> ConfigTable::load(const std::filesystem::path& file) {
 void ConfigTable::reject(std::string_view key, std::string_view why) {
   if (document_->problem) return;
   const toml::node* node = table_->values.get(key);
-  document_->problem = node != nullptr
-                           ? fmt::format("line {}: {}: {}", node->source().begin.line, key, why)
-                           : fmt::format("line {}: {} is missing", table_->values.source().begin.line, key);
+  document_->problem = node != nullptr ? fmt::format("line {}: {}: {}", node->source().begin.line, key, why)
+                                       : fmt::format("line {}: {} is missing: it {}",
+                                                     table_->values.source().begin.line, key, why);
 }
 
 template <class Value>
@@ -55,7 +56,7 @@ Value ConfigTable::accept(std::string_view key, Expected<Value> parsed) {
 }
 
 bool ConfigTable::has(std::string_view key) const {
-  return table_->values.contains(key);
+  return table_->find(key) != nullptr;
 }
 
 std::string ConfigTable::text(std::string_view key) {
@@ -134,7 +135,8 @@ Expected<> ConfigTable::finish() {
   for (const Table& table : document_->tables) {
     for (const auto& [key, node] : table.values) {
       if (table.read.contains(key.str())) continue;
-      return failure("{}, line {}: there is no setting named {}", file, node.source().begin.line, key.str());
+      return failure("{}, line {}: there is no setting named {}; here there are {}", file,
+                     node.source().begin.line, key.str(), fmt::join(table.read, ", "));
     }
   }
   if (document_->problem) return failure("{}, {}", file, *document_->problem);

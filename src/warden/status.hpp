@@ -26,7 +26,7 @@ struct HostStatus {
 };
 
 struct Alarm {
-  std::string name;  // one of those in docs/operator/operating.md
+  std::string name;  // one of those in docs/operator/runbook.md
   std::string detail;
 };
 

@@ -193,7 +193,7 @@ void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
     alarm("no_free_host", "no other vault host has a free bay");
   // A shard that has been restarted is incomplete until it has checked its disk again.
   const Time since = copies.size() > 1 ? newest.created : newest.ordered;
-  if ((copies.size() > 1 || !complete) && now > since + schedule_.slack()) {
+  if (newest.order.serial != 0 && (copies.size() > 1 || !complete) && now > since + schedule_.slack()) {
     alarm("slow_copy", fmt::format("not finished after {:.0f} s", in_seconds(now - since)));
   }
 }

@@ -6,5 +6,5 @@ int main(int argc, char** argv) {
   LeasedProcess& process = shell.process();
   Replica replica(process.cluster(), process.identity(), process.grant().first_start, process.loop(),
                   process.files(), process.mesh(), shell.callers());
-  shell.run(replica, replica, replica);
+  shell.run(replica, replica, replica, [&] { return replica.report(); });
 }

@@ -17,18 +17,18 @@ ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thr
   door_ = std::move(*door);
 }
 
-void ReplicaShell::run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic) {
+void ReplicaShell::run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic,
+                       const std::function<ReplicaReport()>& report) {
   process_->mesh().start(peer_logic);
   door_->start(caller_logic, [&](const PublicKey& key) { return replica.is_gateway(key); });
   ReplicaPhase reported = replica.phase();
   const auto poll = [&] {
     const Time next = peer_logic.poll();
-    if (std::exchange(reported, replica.phase()) != replica.phase()) process_->report(replica.report());
+    if (std::exchange(reported, replica.phase()) != replica.phase()) process_->report(report());
     return next;
   };
-  process_->run({.poll = poll,
-                 .report = [&] { return replica.report(); },
-                 .on_drain = [&](const Drain& drain) { replica.on_drain(drain); }});
+  process_->run(
+      {.poll = poll, .report = report, .on_drain = [&](const Drain& drain) { replica.on_drain(drain); }});
 }
 
 }  // namespace keelhold

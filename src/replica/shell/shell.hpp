@@ -15,8 +15,10 @@ class ReplicaShell {
   LeasedProcess& process() { return *process_; }
   CallerLinks& callers() { return *door_; }
 
-  // Events go to `peer_logic` and `caller_logic`. Reports and drains are the business of `replica`.
-  [[noreturn]] void run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic);
+  // Events go to `peer_logic` and `caller_logic`. Drains are the business of `replica`. The warden is told
+  // what `report` returns.
+  [[noreturn]] void run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic,
+                        const std::function<ReplicaReport()>& report);
 
  private:
   std::unique_ptr<LeasedProcess> process_;

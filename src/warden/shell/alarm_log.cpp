@@ -3,15 +3,19 @@
 namespace keelhold {
 namespace {
 
-constexpr Duration look_beat = 500ms;
+constexpr Duration look_beat = 100ms;
 
 }  // namespace
 
 void AlarmLog::poll(Time now) {
   if (now < next_look_) return;
   next_look_ = now + look_beat;
+  note(warden_.status());
+}
+
+void AlarmLog::note(const WardenStatus& status) {
   std::set<std::string> raised;
-  for (const Alarm& alarm : warden_.status().alarms) {
+  for (const Alarm& alarm : status.alarms) {
     if (!raised.insert(alarm.name).second || raised_.erase(alarm.name) > 0) continue;
     logger_.write(Severity::warning, alarm.detail, {{"alarm", alarm.name}});
   }

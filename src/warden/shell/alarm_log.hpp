@@ -14,6 +14,8 @@ class AlarmLog {
 
   // After each of the warden's polls.
   void poll(Time now);
+  // For a status that goes to an operator: an alarm that somebody has seen is in the log, however brief.
+  void note(const WardenStatus& status);
 
  private:
   const Warden& warden_;

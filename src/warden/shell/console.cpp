@@ -61,12 +61,13 @@ void ConsoleServer::accept(Session session) {
                            .on_down = [this, id](const Error& /*reason*/) { callers_.erase(id); }});
 }
 
-void ConsoleServer::answer() {
+void ConsoleServer::answer(AlarmLog& alarm_log) {
   for (auto& [id, caller] : callers_) {
     if (!caller.question) continue;
     if (std::holds_alternative<AskRebuild>(*caller.question) && !warden_.is_saved()) continue;
     WardenStatus status = warden_.status();
     status.usage = usage_of(::getpid());
+    alarm_log.note(status);
     caller.link->send(status);
     caller.question.reset();
   }

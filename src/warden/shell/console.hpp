@@ -5,6 +5,7 @@
 #include <map>
 
 #include "io/link.hpp"
+#include "warden/shell/alarm_log.hpp"
 #include "warden/warden.hpp"
 
 namespace keelhold {
@@ -32,7 +33,7 @@ class ConsoleServer {
 
   void accept(Session session);
   // After each of the warden's polls.
-  void answer();
+  void answer(AlarmLog& alarm_log);
 
  private:
   struct Caller {

@@ -33,14 +33,16 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   ConsoleServer console(loop, **warden, config->console);
   const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
                                        [&](Session session) { console.accept(std::move(session)); });
-  KEELHOLD_TRY(listener);
+  if (!listener)
+    return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
+                   config_file.string());
   AlarmLog alarm_log(**warden, loop.logger());
 
   loop.info("keeping seat {}", config->settings.seat);
   loop.run([&] {
     if (const auto clock = check_not_set_back(loop.now()); !clock) loop.halt(clock.error());
     const Time wake = std::min((*warden)->poll(), network.poll());
-    console.answer();
+    console.answer(alarm_log);
     alarm_log.poll(loop.now());
     return wake;
   });

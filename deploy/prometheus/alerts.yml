@@ -1,0 +1,136 @@
+# Each alert has an entry under its name in docs/operator/runbook.md, and a test in alerts_test.yml.
+#
+# A keelhold_replica_* or keelhold_vault_* series is a sandboxed process's own word. No rule pages on such
+# words unless more than f seats say the same.
+
+groups:
+  - name: keelhold
+    rules:
+      - alert: KeelholdConsoleDown
+        expr: |
+          up{job="keelhold"} == 0
+          or absent(up{job="keelhold"})
+          or time() - keelhold_survey_timestamp_seconds > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The console does not answer, so no other alert can fire"
+
+      - alert: KeelholdQuorumLost
+        expr: sum without (seat) (keelhold_replica_voting) < 2 * keelhold_tolerated_faults + 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} seats are known to vote, which is too few to settle anything"
+
+      - alert: KeelholdNoSeatToSpare
+        expr: sum without (seat) (keelhold_replica_voting) == 2 * keelhold_tolerated_faults + 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "One more fault would stop the service"
+
+      # A journal may stand still at night, but some seat hands over at least every five minutes.
+      - alert: KeelholdHandoversStopped
+        expr: keelhold_epoch == keelhold_epoch offset 10m
+        labels: {severity: page}
+        annotations:
+          summary: "No handover has committed for 10 minutes"
+
+      # The longest lease, and twice the clock skew.
+      - alert: KeelholdWindowOfVulnerability
+        expr: keelhold_window_of_vulnerability_seconds > 20 * 60 + 4
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A break-in at seat {{ $labels.seat }} may count as a fault for {{ $value | humanizeDuration }}"
+
+      # The replica is gone within a second or so. This stays until an hour after its stolen key has ended.
+      - alert: KeelholdEvidence
+        expr: keelhold_evidence_lease_end_timestamp_seconds > time() - 3600
+        labels: {severity: page}
+        annotations:
+          summary: "A replica of seat {{ $labels.seat }} is proved to have voted twice"
+
+      - alert: KeelholdUrgentAlarm
+        expr: |
+          keelhold_alarm{name=~"cluster_silent|lease_ended|no_free_host|no_sandbox|rebuild_late|replica_faulty|warden_silent"}
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Seat {{ $labels.seat }} raises {{ $labels.name }}"
+
+      - alert: KeelholdAlarm
+        expr: |
+          keelhold_alarm{name!~"cluster_silent|lease_ended|no_free_host|no_sandbox|rebuild_late|replica_faulty|warden_silent"}
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Seat {{ $labels.seat }} raises {{ $labels.name }}"
+
+      - alert: KeelholdSlowAnswers
+        expr: |
+          count without (seat) (histogram_quantile(0.99, rate(keelhold_replica_wait_seconds_bucket[5m])) > 0.25)
+          > keelhold_tolerated_faults
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "At {{ $value }} doors the slowest 1% wait over 250 ms"
+
+      - alert: KeelholdShedding
+        expr: |
+          count without (seat) (rate(keelhold_replica_shed_requests_total[5m]) > 1) > keelhold_tolerated_faults
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} doors keep refusing requests as busy"
+
+      - alert: KeelholdHistoryUnsafe
+        expr: count without (seat) (keelhold_replica_unsafe_segments > 16) > keelhold_tolerated_faults
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Sealed segments are not reaching 2f+1 seats' vaults"
+
+      - alert: KeelholdLeaderUnstable
+        expr: increase(keelhold_view_changes_total[10m]) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "Leaders keep being deposed"
+
+      # A replica that crashes is replaced too quickly for its alarm to be scraped.
+      - alert: KeelholdRebuildsOutOfTurn
+        expr: |
+          increase(keelhold_rebuilds_total[1h]) + increase(keelhold_resumes_total[1h])
+          > 3600 / keelhold_rebuild_period_seconds + 2
+        labels: {severity: ticket}
+        annotations:
+          summary: "Seat {{ $labels.seat }} starts more replicas than its schedule asks for"
+
+      - alert: KeelholdVaultRepairs
+        expr: increase(keelhold_vault_repaired_segments_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} found damage on {{ $labels.host }}"
+
+      - alert: KeelholdDiskFilling
+        expr: keelhold_host_free_disk_bytes < 0.1 * keelhold_host_disk_bytes
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Less than a tenth of the disk of {{ $labels.host }} is free"
+
+      - alert: KeelholdReplicaMemory
+        expr: keelhold_process_resident_bytes{process="replica"} > 1.5e9
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The replica on {{ $labels.host }} takes {{ $value | humanize }}B of memory"
+
+      # Half of what leases allow for.
+      - alert: KeelholdClockOffset
+        expr: abs(keelhold_clock_offset_seconds) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.host }} in seat {{ $labels.seat }} is off by {{ $value | humanizeDuration }}"

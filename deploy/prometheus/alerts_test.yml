@@ -1,0 +1,143 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+#
+# Each test names every alert that fires, so it also shows which do not.
+
+rule_files: [alerts.yml]
+
+tests:
+  - name: a healthy cluster, idle, with one replica that lies about everything
+    interval: 1m
+    input_series:
+      - &up {series: 'up{job="keelhold"}', values: 1x70}
+      - &f {series: keelhold_tolerated_faults, values: 1x70}
+      - {series: keelhold_survey_timestamp_seconds, values: 0+60x70}
+      - {series: keelhold_epoch, values: 0 0 0 0 1 1 1 1 2 2 2 2 3 3 3 3 4 4 4 4 5}
+      - {series: keelhold_view_changes_total, values: 0x10 1x10}
+      - &voting0 {series: 'keelhold_replica_voting{seat="0"}', values: 1x70}
+      - &voting1 {series: 'keelhold_replica_voting{seat="1"}', values: 1x70}
+      - {series: 'keelhold_replica_voting{seat="2"}', values: 1x70}
+      - {series: 'keelhold_replica_voting{seat="3"}', values: 1x18 0x2}
+      - &quick0 {series: 'keelhold_replica_wait_seconds_bucket{seat="0",le="1"}', values: 0x70}
+      - &slow0 {series: 'keelhold_replica_wait_seconds_bucket{seat="0",le="+Inf"}', values: 0+600x70}
+      - &shed0 {series: 'keelhold_replica_shed_requests_total{seat="0"}', values: 0+600x70}
+      - &unsafe0 {series: 'keelhold_replica_unsafe_segments{seat="0"}', values: 99x70}
+      - {series: 'keelhold_window_of_vulnerability_seconds{seat="0"}', values: 1204x20}
+      - {series: 'keelhold_alarm{seat="0",name="host_silent"}', values: _x18 1x2}
+      - {series: 'keelhold_rebuilds_total{seat="0"}', values: 0x2 1x15 2x1}
+      - &no_resumes {series: 'keelhold_resumes_total{seat="0"}', values: 0x70}
+      - &period {series: 'keelhold_rebuild_period_seconds{seat="0"}', values: 960x70}
+      - {series: 'keelhold_vault_repaired_segments_total{host="a"}', values: 0x20}
+      - {series: 'keelhold_host_free_disk_bytes{host="a"}', values: 11x20}
+      - &disk {series: 'keelhold_host_disk_bytes{host="a"}', values: 100x70}
+      - {series: 'keelhold_process_resident_bytes{process="replica"}', values: 1000000000x20}
+      - {series: 'keelhold_clock_offset_seconds{host="a"}', values: 0.5x20}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+
+  - name: two doors say the same
+    interval: 1m
+    input_series:
+      - *up
+      - *f
+      - *quick0
+      - *slow0
+      - *shed0
+      - *unsafe0
+      - {series: 'keelhold_replica_wait_seconds_bucket{seat="1",le="1"}', values: 0x20}
+      - {series: 'keelhold_replica_wait_seconds_bucket{seat="1",le="+Inf"}', values: 0+600x20}
+      - {series: 'keelhold_replica_shed_requests_total{seat="1"}', values: 0+600x20}
+      - {series: 'keelhold_replica_unsafe_segments{seat="1"}', values: 99x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelholdSlowAnswers"}', value: 1}
+          - {labels: '{alertname="KeelholdShedding"}', value: 1}
+          - {labels: '{alertname="KeelholdHistoryUnsafe"}', value: 1}
+
+  - name: one seat is lost, and then another
+    interval: 1m
+    input_series:
+      - *up
+      - *f
+      - *voting0
+      - *voting1
+      - {series: 'keelhold_replica_voting{seat="2"}', values: 1x9 0x20}
+      - {series: 'keelhold_replica_voting{seat="3"}', values: 0x30}
+      - {series: keelhold_epoch, values: 0+1x9 9x20}
+      - {series: 'keelhold_window_of_vulnerability_seconds{seat="3"}', values: 1204x15 1264+60x10}
+      - {series: 'keelhold_alarm{seat="3",name="warden_silent"}', values: _x12 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="KeelholdNoSeatToSpare"}', value: 1}
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelholdQuorumLost"}', value: 1}
+          - {labels: '{alertname="KeelholdHandoversStopped"}', value: 1}
+          - {labels: '{alertname="KeelholdWindowOfVulnerability"}', value: 1}
+          - {labels: '{alertname="KeelholdUrgentAlarm"}', value: 1}
+    alert_rule_test:
+      - alertname: KeelholdUrgentAlarm
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: page, seat: "3", name: warden_silent}
+            exp_annotations: {summary: Seat 3 raises warden_silent}
+
+  - name: evidence pages at once, and ends an hour after the lease
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'keelhold_evidence_lease_end_timestamp_seconds{seat="0"}', values: 300x70}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0m
+        exp_samples:
+          - {labels: '{alertname="KeelholdEvidence"}', value: 1}
+      - expr: *firing
+        eval_time: 66m
+        exp_samples: []
+
+  - name: what can wait for the morning
+    interval: 1m
+    input_series:
+      - *up
+      - *no_resumes
+      - *period
+      - *disk
+      - {series: 'keelhold_rebuilds_total{seat="0"}', values: 0+1x20}
+      - {series: keelhold_view_changes_total, values: 0+2x20}
+      - {series: 'keelhold_alarm{seat="0",name="host_silent"}', values: 1x20}
+      - {series: 'keelhold_vault_repaired_segments_total{host="a"}', values: 0x10 1x10}
+      - {series: 'keelhold_host_free_disk_bytes{host="a"}', values: 9x20}
+      - {series: 'keelhold_process_resident_bytes{process="replica"}', values: 2000000000x20}
+      - {series: 'keelhold_clock_offset_seconds{host="a"}', values: -1.5x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelholdAlarm"}', value: 1}
+          - {labels: '{alertname="KeelholdRebuildsOutOfTurn"}', value: 1}
+          - {labels: '{alertname="KeelholdLeaderUnstable"}', value: 1}
+          - {labels: '{alertname="KeelholdVaultRepairs"}', value: 1}
+          - {labels: '{alertname="KeelholdDiskFilling"}', value: 1}
+          - {labels: '{alertname="KeelholdReplicaMemory"}', value: 1}
+          - {labels: '{alertname="KeelholdClockOffset"}', value: 1}
+
+  - name: the console is never scraped, then is down, then serves an old survey
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelhold"}', values: _x5 1x1 0x4 1x20}
+      - {series: keelhold_survey_timestamp_seconds, values: _x12 720+60x2 840x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: &down
+          - {labels: '{alertname="KeelholdConsoleDown"}', value: 1}
+      - {expr: *firing, eval_time: 10m, exp_samples: *down}
+      - {expr: *firing, eval_time: 14m, exp_samples: []}
+      - {expr: *firing, eval_time: 20m, exp_samples: *down}

@@ -1,0 +1,41 @@
+#include "cli/command.hpp"
+#include "cluster/signals.hpp"
+#include "console/web_console.hpp"
+#include "io/cluster_files.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+struct ConsoleOptions {
+  std::filesystem::path directory;
+  std::optional<std::filesystem::path> key_file;
+  std::string listen = "127.0.0.1:7800";
+};
+
+Expected<> serve(const ConsoleOptions& options, Output& output) {
+  const auto address = parse_address(options.listen);
+  if (!address) return failure("--listen: {}", address.error().message);
+  HeldSignals interruptions{SIGINT, SIGTERM};
+  const auto wardens = Console::open(ClusterDirectory(options.directory), options.key_file);
+  KEELHOLD_TRY(wardens);
+  const auto console = WebConsole::open(*wardens, *address);
+  KEELHOLD_TRY(console);
+  output.json["url"] = (*console)->url();
+  output.say("The console is at {0} and Prometheus's metrics at {0}metrics", (*console)->url());
+  while (!interruptions.take(1min)) {
+  }
+  return {};
+}
+
+}  // namespace
+
+Action console_command(CLI::App& command) {
+  auto options = std::make_shared<ConsoleOptions>();
+  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  command.add_option("--key", options->key_file, "The key that the wardens answer (keys/console in there)");
+  command.add_option("--listen", options->listen, "Whoever can reach this address can read the page")
+      ->capture_default_str();
+  return [options](Output& output) { return serve(*options, output); };
+}
+
+}  // namespace keelhold::cli

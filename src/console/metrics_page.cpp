@@ -1,0 +1,159 @@
+// A name says whose word it is. keelhold_replica_* and keelhold_vault_* are a sandboxed process's own, and
+// may be lies. The rest with a `seat` are that seat's warden's and agents'. Those without take f + 1 seats.
+
+#include "console/pages.hpp"
+#include "io/metrics.hpp"
+
+namespace keelhold {
+namespace {
+
+void add_cluster(const Overview& overview, MetricsPage& page) {
+  page.gauge("keelhold_tolerated_faults", "f, of the 3f+1 seats", {}, overview.cluster().f());
+  page.counter("keelhold_view_changes_total", "Leaders deposed since this console started", {},
+               overview.view_changes());
+  if (const auto& leadership = overview.leadership()) {
+    page.gauge("keelhold_leader", "The seat that leads", {}, leadership->leader);
+  }
+  if (const auto& progress = overview.progress()) {
+    page.gauge("keelhold_epoch", "Handovers that have committed", {}, progress->epoch.value);
+    page.counter("keelhold_journal_entries_total", "Verdicts in the journal", {}, progress->journal_size);
+  }
+  for (const Equivocation& proof : overview.evidence().all()) {
+    const LeaseTerms& accused = proof.first.endorsement.lease.terms;
+    page.gauge("keelhold_evidence_lease_end_timestamp_seconds",
+               "When the lease ends of the seat's latest replica that is proved to have voted twice",
+               {{"seat", std::to_string(accused.seat)}}, seconds_between({}, accused.expires));
+  }
+}
+
+// No label names an incarnation, so the series do not grow in number with the rebuilds.
+class SeatMetrics {
+ public:
+  SeatMetrics(const SeatSurvey& seat, MetricsPage& page) : seat_(seat), status_(seat.status), page_(page) {}
+
+  void add(Time asked) {
+    page_.gauge("keelhold_warden_up", "Whether the warden answers", labels(), seat_.answered);
+    for (const Alarm& alarm : status_.alarms) {
+      page_.gauge("keelhold_alarm", "An alarm that is raised", labels({{"name", alarm.name}}), 1);
+    }
+    page_.gauge("keelhold_replica_voting", "Whether it is known to vote", labels(),
+                voter_of(seat_) != nullptr);
+    if (!seat_.answered) return;
+    add_warden();
+    const double clock_ahead = seconds_between(asked, status_.clock);
+    add_clock("warden", clock_ahead);
+    add_usage(labels({{"process", "warden"}}), status_.usage);
+    for (std::size_t host = 0; host < status_.hosts.size(); ++host) add_host(host, clock_ahead);
+    add_process("replica", status_.incumbent);
+    if (status_.successor) add_process("replica", *status_.successor);
+    for (const DiskStatus& kept : status_.kept) add_process("replica", kept);
+    for (const DiskStatus& copy : status_.shards) add_vault(copy);
+    if (status_.incumbent.replica) add_replica(*status_.incumbent.replica);
+  }
+
+ private:
+  MetricsPage::Labels labels(MetricsPage::Labels more = {}) const {
+    more.emplace(more.begin(), "seat", std::to_string(status_.seat));
+    return more;
+  }
+
+  const std::string& host_of(const DiskStatus& disk) const {
+    return seat_.config.settings.hosts[disk.place.host].name;
+  }
+
+  void add_warden() {
+    const DiskStatus& incumbent = status_.incumbent;
+    const MetricsPage::Labels seat = labels();
+    page_.gauge("keelhold_window_of_vulnerability_seconds", "How long a break-in may count as a fault", seat,
+                in_seconds(status_.window_of_vulnerability));
+    page_.gauge("keelhold_incumbent_info", "What fills the seat",
+                labels({{"variant", incumbent.variant}, {"host", host_of(incumbent)}}), 1);
+    page_.gauge("keelhold_incarnation", "The incarnation that fills the seat", seat,
+                incumbent.incarnation.value);
+    page_.gauge("keelhold_rebuild_period_seconds", "From one of the seat's turns to the next", seat,
+                in_seconds(seat_.config.settings.period));
+    page_.gauge("keelhold_next_rebuild_seconds", "Until the seat's turn; below 0 once that has come", seat,
+                seconds_between(status_.clock, status_.next_turn));
+    page_.gauge("keelhold_rebuilding", "Whether a rebuild is under way", seat,
+                !status_.rebuild_reason.empty());
+    page_.counter("keelhold_rebuilds_total", "Replicas rebuilt", seat, status_.rebuilds);
+    page_.counter("keelhold_resumes_total", "Replicas restarted on their old disks", seat, status_.resumes);
+    page_.counter("keelhold_shard_rebuilds_total", "Vault shards rebuilt", seat, status_.shard_rebuilds);
+    page_.gauge("keelhold_vault_complete", "Whether the seat's shards hold all of the history", seat,
+                status_.history_complete);
+    if (!status_.last_rebuild) return;
+    page_.gauge("keelhold_last_rebuild_seconds", "From the last successor's start to its first vote", seat,
+                in_seconds(*status_.last_rebuild));
+  }
+
+  void add_host(std::size_t index, double warden_ahead) {
+    const std::string& name = seat_.config.settings.hosts[index].name;
+    const MetricsPage::Labels host = labels({{"host", name}});
+    const std::optional<HostStatus>& status = status_.hosts[index];
+    page_.gauge("keelhold_agent_up", "Whether the agent reports to its warden", host, status.has_value());
+    if (!status) return;
+    const HostReport& report = status->report;
+    page_.gauge("keelhold_host_disk_bytes", "Size of the file system of the bays", host, report.disk_bytes);
+    page_.gauge("keelhold_host_free_disk_bytes", "What is free of that", host, report.free_disk_bytes);
+    add_clock(name, warden_ahead + in_seconds(status->clock_ahead));
+    add_usage(labels({{"process", "agent"}, {"host", name}}), report.agent);
+  }
+
+  void add_clock(const std::string& host, double ahead) {
+    page_.gauge("keelhold_clock_offset_seconds", "How far the machine's clock is ahead of the console's",
+                labels({{"host", host}}), ahead);
+  }
+
+  void add_usage(const MetricsPage::Labels& process, const Usage& usage) {
+    page_.counter("keelhold_process_cpu_seconds_total", "Processor time", process,
+                  in_seconds(usage.processor));
+    page_.gauge("keelhold_process_resident_bytes", "Memory", process, usage.resident_bytes);
+  }
+
+  void add_process(const char* kind, const DiskStatus& disk) {
+    if (disk.usage.resident_bytes == 0) return;
+    add_usage(labels({{"process", kind}, {"host", host_of(disk)}, {"bay", std::to_string(disk.place.bay)}}),
+              disk.usage);
+  }
+
+  void add_replica(const ReplicaReport& report) {
+    const MetricsPage::Labels seat = labels();
+    page_.gauge("keelhold_replica_executed_height", "The last block executed", seat, report.executed.value);
+    page_.gauge("keelhold_replica_callers", "Connections to its door", seat, report.callers);
+    page_.gauge("keelhold_replica_leader_bound_seconds", "How long it lets the leader take", seat,
+                in_seconds(report.leader_bound));
+    page_.gauge("keelhold_replica_unsafe_segments", "Sealed segments that 2f+1 vaults do not hold yet", seat,
+                report.archive.sealed - std::min(report.archive.safe_below, report.archive.sealed));
+    page_.counter("keelhold_replica_shed_requests_total", "Requests refused as busy", seat, report.door.shed);
+    page_.histogram("keelhold_replica_wait_seconds", "From a request's arrival at its door to the answer",
+                    seat, report.door.waits);
+  }
+
+  void add_vault(const DiskStatus& copy) {
+    add_process("vault", copy);
+    if (!copy.vault) return;
+    const MetricsPage::Labels shard =
+        labels({{"shard", std::to_string(copy.shard)}, {"host", host_of(copy)}});
+    page_.gauge("keelhold_vault_bytes", "History that this copy of the shard holds", shard,
+                copy.vault->bytes);
+    page_.counter("keelhold_vault_repaired_segments_total", "Damaged segments that it fetched again", shard,
+                  copy.vault->repaired);
+  }
+
+  const SeatSurvey& seat_;
+  const WardenStatus& status_;
+  MetricsPage& page_;
+};
+
+}  // namespace
+
+Page metrics_page(const Overview& overview) {
+  MetricsPage page;
+  page.gauge("keelhold_survey_timestamp_seconds", "When the console last asked the wardens", {},
+             seconds_between({}, overview.time()));
+  add_cluster(overview, page);
+  for (const SeatSurvey& seat : overview.seats()) SeatMetrics(seat, page).add(overview.time());
+  return {MetricsPage::content_type, page.text()};
+}
+
+}  // namespace keelhold

@@ -1,0 +1,241 @@
+// Draws state.json once a second. Whatever a seat says goes into text nodes, never into markup.
+
+const BEAT_MS = 1000;
+const STALE_MS = 5000;
+const SHORTEST_SPAN_S = 60;
+const MOST_PERIODS_SHOWN = 6;
+const SYMBOL_WIDTH = 17;
+const MOST_EVENT_ROWS = 50;
+const STEPS = ["starting", "fetching", "catching up", "draining", "handing over"];
+const UNKNOWN = "–";
+
+const byId = (id) => document.getElementById(id);
+
+function html(tag, className, ...children) {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children.filter(Boolean));
+  return element;
+}
+
+function svg(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+// Leaves alone what has not changed, so that its text can be selected.
+function show(id, children) {
+  const parent = byId(id);
+  children.forEach((child, index) => {
+    const old = parent.children[index];
+    if (!old) parent.append(child);
+    else if (!old.isEqualNode(child)) old.replaceWith(child);
+  });
+  while (parent.children.length > children.length) parent.lastChild.remove();
+}
+
+const number = (value, digits = 0) => value?.toLocaleString("en", { maximumFractionDigits: digits }) ?? UNKNOWN;
+const clock = (time) => new Date(time * 1000).toLocaleTimeString("en-GB");
+const badge = (tone, text) => html("span", `badge ${tone}`, text);
+
+function duration(seconds) {
+  const whole = Math.ceil(seconds);
+  return whole < 60 ? `${whole} s` : `${Math.floor(whole / 60)} min ${whole % 60} s`;
+}
+
+function size(bytes) {
+  const [scale, unit] = bytes >= 1e9 ? [1e9, "GB"] : bytes >= 1e6 ? [1e6, "MB"] : [1e3, "KB"];
+  return `${number(bytes / scale, 1)} ${unit}`;
+}
+
+function health({ seats, f }) {
+  const quorum = 2 * f + 1;
+  const voting = seats.filter((seat) => seat.voting).length;
+  const alarms = seats.flatMap((seat) => seat.alarms).length;
+  const accused = seats.find((seat) => seat.accused);
+  if (seats.filter((seat) => seat.answers).length < quorum) return ["bad", "Too few wardens answer"];
+  if (voting < quorum) return ["bad", "Too few seats vote"];
+  if (accused) return ["uneasy", `Serving, and replacing seat ${accused.seat}, which was caught lying`];
+  if (alarms > 0) return ["uneasy", `Serving, with ${alarms} alarm${alarms > 1 ? "s" : ""}`];
+  return voting < seats.length ? ["uneasy", "Serving, short of a seat"] : ["good", "Serving"];
+}
+
+function figures({ seats, f, points, journal_size, epoch }) {
+  const figure = (title, value, note) =>
+    html("div", "panel", html("h2", "quiet", title), html("strong", "", value), html("p", "quiet", note));
+  const { rate, p99_ms } = points.at(-1);
+  const windows = seats.filter((seat) => seat.answers).map((seat) => seat.window_of_vulnerability_s);
+  return [
+    figure("Transfers a second", number(rate), `${number(journal_size)} in the journal`),
+    figure("Slowest 1%", p99_ms === null ? UNKNOWN : `${number(p99_ms, 1)} ms`, "from a door's receipt to its answer"),
+    figure("Seats voting", `${seats.filter((seat) => seat.voting).length} of ${seats.length}`,
+      `${2 * f + 1} are needed; epoch ${number(epoch)}`),
+    figure("Window of vulnerability", windows.length ? duration(Math.max(...windows)) : UNKNOWN,
+      `safe while at most ${f} seat${f > 1 ? "s fall" : " falls"} in that time`),
+  ];
+}
+
+function rebuildProgress({ step, reason, successor }) {
+  const bar = STEPS.map((_, index) => html("span", index <= STEPS.indexOf(step) ? "done" : ""));
+  return html("div", "schedule rebuild",
+    html("p", "heading", html("b", "", `Rebuilding: ${step}`), html("span", "quiet", reason)),
+    html("div", "bar", ...bar),
+    html("p", "quiet", successor && `to ${successor.variant} on ${successor.host}`));
+}
+
+function countdown({ next_rebuild_s, last_rebuild_s }, period_s) {
+  const left = Math.min(next_rebuild_s / period_s, 1);
+  const bar = [html("span", "done"), html("span")];
+  bar[0].style.flexGrow = left;
+  bar[1].style.flexGrow = 1 - left;
+  return html("div", "schedule good",
+    html("p", "heading", html("span", "quiet", "Next rebuild"), html("b", "", `in ${duration(next_rebuild_s)}`)),
+    html("div", "bar", ...bar),
+    html("p", "quiet", last_rebuild_s !== null && `The last took ${number(last_rebuild_s, 1)} s to its first vote`));
+}
+
+function standing(seat) {
+  if (!seat.answers) return badge("bad", "Warden silent");
+  if (seat.accused) return badge("bad", "Caught lying");
+  return seat.voting ? badge("good", "Voting") : badge("bad", "Not voting");
+}
+
+function seatCard(seat, { leader, period_s }) {
+  const isTroubled = !seat.voting || seat.accused || seat.alarms.length > 0;
+  const card = html("article", `panel seat ${isTroubled ? "bad" : seat.rebuild ? "rebuild" : ""}`,
+    html("div", "heading",
+      html("h3", "", `Seat ${seat.seat}`), seat.seat === leader && badge("leader", "Leader"), standing(seat)));
+  if (!seat.answers) {
+    card.append(html("p", "quiet", "Nothing is known of this seat. Its replica serves until its lease ends."));
+    return card;
+  }
+  const facts = {
+    Variant: seat.variant,
+    Host: seat.host,
+    Incarnation: number(seat.incarnation),
+    History: `${size(seat.history_bytes)}, ${seat.history_complete ? "complete" : "filling"}`,
+  };
+  card.append(
+    html("dl", "", ...Object.entries(facts).flatMap(([name, value]) => [html("dt", "", name), html("dd", "", value)])),
+    seat.rebuild ? rebuildProgress(seat.rebuild) : countdown(seat, period_s));
+  return card;
+}
+
+// The least of 1, 2, 4, 6, 8, 10, 20, ... that is not below the value. Each has a round half.
+function roundUp(value) {
+  const power = 10 ** Math.floor(Math.log10(value));
+  return power * [1, 2, 4, 6, 8, 10].find((step) => step * power >= value);
+}
+
+// Runs of points, with a break wherever nothing is known.
+function runs(points, field) {
+  const all = [[]];
+  for (const point of points) {
+    if (point[field] === null) all.push([]);
+    else all.at(-1).push(point);
+  }
+  return all.filter((run) => run.length > 0);
+}
+
+// Rebuilds of the same second stand side by side.
+function symbol({ kind, seat, time }, events) {
+  if (kind === "leader") return [svg("path", { d: "M0 23l5 5-5 5-5-5z" })];
+  if (kind === "evidence") return [svg("path", { d: "M0 36l6 10h-12z" })];
+  const seats = events.filter((other) => other.kind === kind && other.time === time).map((other) => other.seat);
+  const x = SYMBOL_WIDTH * (seats.indexOf(seat) - (seats.length - 1) / 2);
+  return [svg("circle", { cx: x, cy: 12, r: 8 }), svg("text", { x, y: 15.5, "text-anchor": "middle" }, seat)];
+}
+
+// With a short period, the marks of 20 minutes would hide the curves.
+function recent({ points, events, time, period_s }) {
+  const isRecent = (one) => one.time > time - MOST_PERIODS_SHOWN * period_s;
+  return { points: points.filter(isRecent), events: events.filter(isRecent), time };
+}
+
+function drawChart(id, field, { points, events, time }, { hasSymbols, hasTimes }) {
+  const { width, height } = byId(id).getBoundingClientRect();
+  const plot = { left: 52, right: width - 10, top: hasSymbols ? 50 : 12, bottom: height - (hasTimes ? 22 : 8) };
+  const start = Math.min(points[0].time, time - SHORTEST_SPAN_S);
+  const most = roundUp(Math.max(2, ...points.map((point) => point[field] ?? 0)));
+  const x = (at) => plot.left + ((at - start) / (time - start)) * (plot.right - plot.left);
+  const y = (value) => plot.bottom - (value / most) * (plot.bottom - plot.top);
+
+  const parts = [0, most / 2, most].flatMap((value) => [
+    svg("line", { class: "grid", x1: plot.left, x2: plot.right, y1: y(value), y2: y(value) }),
+    svg("text", { x: plot.left - 8, y: y(value) + 4, "text-anchor": "end" }, number(value)),
+  ]);
+  for (const run of runs(points, field)) {
+    const curve = `M${run.map((point) => `${x(point.time)},${y(point[field])}`).join("L")}h0`;
+    parts.push(svg("path", { class: "area", d: `${curve}V${plot.bottom}H${x(run[0].time)}z` }),
+      svg("path", { class: "curve", d: curve }));
+  }
+  for (const event of events.filter(({ kind }) => kind !== "alarm")) {
+    parts.push(svg("g", { class: `mark ${event.kind}`, transform: `translate(${x(event.time)})` },
+      svg("title", {}, `${clock(event.time)} Seat ${event.seat} ${event.text}`),
+      svg("line", { y1: hasSymbols ? 20 : plot.top, y2: plot.bottom }),
+      ...(hasSymbols ? symbol(event, events) : [])));
+  }
+  const tick = [10, 30, 60, 120, 300].find((step) => x(start + step) - plot.left > 110) ?? 600;
+  for (let at = Math.ceil(start / tick) * tick; hasTimes && x(at) < plot.right - 20; at += tick) {
+    parts.push(svg("text", { x: x(at), y: height - 4, "text-anchor": "middle" }, clock(at)));
+  }
+  byId(id).replaceChildren(...parts);
+}
+
+function troubles({ seats, evidence }) {
+  const alarms = seats.flatMap(({ seat, alarms }) => alarms.map(({ name, detail }) =>
+    html("li", "", badge("alarm", `Seat ${seat}`), html("span", "", html("b", "", name), ` ${detail}`))));
+  const proofs = evidence.map(({ seat, incarnation, height, blocks }) => {
+    const isReplaced = seats[seat].incarnation > incarnation;
+    const [first, second] = blocks.map((block) => html("code", "", block.slice(0, 10)));
+    return html("li", "", badge(isReplaced ? "quiet" : "evidence", `Seat ${seat}`),
+      html("span", "", html("b", "", "Proved to have voted twice. "),
+        `Incarnation ${incarnation} signed both `, first, " and ", second, ` as block ${number(height)}.`,
+        isReplaced && " It has been replaced."));
+  });
+  return [...(alarms.length ? alarms : [html("li", "quiet", "No alarm is raised.")]), ...proofs];
+}
+
+function happenings({ events }) {
+  const rows = events.slice(-MOST_EVENT_ROWS).reverse().map(({ time, kind, seat, text }) =>
+    html("li", "", html("time", "", clock(time)), badge(kind, `Seat ${seat}`), html("span", "", text)));
+  return rows.length ? rows : [html("li", "quiet", "Nothing yet.")];
+}
+
+function showHealth(tone, text) {
+  byId("health").className = tone;
+  if (byId("health").textContent !== text) byId("health").textContent = text;
+  document.title = `Keelhold: ${text}`;
+}
+
+function draw(state) {
+  showHealth(...health(state));
+  byId("cluster").textContent = `cluster ${state.cluster.slice(0, 8)}`;
+  show("figures", figures(state));
+  show("seats", state.seats.map((seat) => seatCard(seat, state)));
+  drawChart("rate", "rate", recent(state), { hasSymbols: true });
+  drawChart("p99", "p99_ms", recent(state), { hasTimes: true });
+  show("alarms", troubles(state));
+  show("events", happenings(state));
+}
+
+async function watch() {
+  let shown = { time: null, since: performance.now() };
+  for (;;) {
+    const state = await fetch("state.json", { signal: AbortSignal.timeout(STALE_MS) })
+      .then((response) => response.json()).catch(() => null);
+    if (state && state.time !== shown.time) {
+      shown = { time: state.time, since: performance.now() };
+      draw(state);
+    }
+    // An old picture must never pass for the present.
+    const isStale = performance.now() - shown.since > STALE_MS;
+    document.body.classList.toggle("stale", isStale);
+    if (isStale) showHealth("bad", "The console does not answer");
+    await new Promise((resume) => setTimeout(resume, BEAT_MS / 2));
+  }
+}
+
+watch();

@@ -1,0 +1,90 @@
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "console/pages.hpp"
+
+namespace keelhold {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double tenths(double value) {
+  return std::round(value * 10) / 10;
+}
+
+double unix_seconds(Time time) {
+  return tenths(seconds_between({}, time));
+}
+
+Json describe(const SeatSurvey& seat, const DiskStatus& disk) {
+  return {{"incarnation", disk.incarnation.value},
+          {"variant", disk.variant},
+          {"host", seat.config.settings.hosts[disk.place.host].name}};
+}
+
+Json describe_rebuild(const SeatSurvey& seat) {
+  const WardenStatus& status = seat.status;
+  if (status.rebuild_reason.empty()) return {};
+  return {{"reason", status.rebuild_reason},
+          {"step", status.rebuild_step},
+          {"successor", status.successor ? describe(seat, *status.successor) : Json()}};
+}
+
+Json describe(const SeatSurvey& seat, const Evidence& evidence) {
+  const WardenStatus& status = seat.status;
+  Json all{{"seat", status.seat}, {"answers", seat.answered}, {"alarms", Json::array()}};
+  for (const Alarm& alarm : status.alarms) {
+    all["alarms"].push_back({{"name", alarm.name}, {"detail", alarm.detail}});
+  }
+  if (!seat.answered) return all;
+  all.update(describe(seat, status.incumbent));
+  all.update({{"voting", voter_of(seat) != nullptr},
+              {"accused", evidence.accuses(status.seat, status.incumbent.incarnation)},
+              {"next_rebuild_s", tenths(std::max(0.0, seconds_between(status.clock, status.next_turn)))},
+              {"rebuild", describe_rebuild(seat)},
+              {"last_rebuild_s", status.last_rebuild ? Json(in_seconds(*status.last_rebuild)) : Json()},
+              {"window_of_vulnerability_s", in_seconds(status.window_of_vulnerability)},
+              {"history_bytes", status.history_bytes},
+              {"history_complete", status.history_complete}});
+  return all;
+}
+
+Json describe(const Equivocation& proof) {
+  const LeaseTerms& accused = proof.first.endorsement.lease.terms;
+  return {{"seat", accused.seat},
+          {"incarnation", accused.incarnation.value},
+          {"height", proof.first.ballot.height.value},
+          {"blocks", {to_hex(proof.first.ballot.block), to_hex(proof.second.ballot.block)}}};
+}
+
+Json describe(const Overview::Point& point) {
+  return {{"time", unix_seconds(point.time)},
+          {"rate", point.transfers_per_second ? Json(tenths(*point.transfers_per_second)) : Json()},
+          {"p99_ms", point.p99 ? Json(tenths(1000 * in_seconds(*point.p99))) : Json()}};
+}
+
+Json describe(const Overview::Event& event) {
+  return {
+      {"time", unix_seconds(event.time)}, {"kind", event.kind}, {"seat", event.seat}, {"text", event.text}};
+}
+
+}  // namespace
+
+Page state_page(const Overview& overview) {
+  const auto& progress = overview.progress();
+  Json all{{"cluster", to_hex(overview.cluster().id())},
+           {"f", overview.cluster().f()},
+           {"time", unix_seconds(overview.time())},
+           {"period_s", in_seconds(overview.seats().front().config.settings.period)},
+           {"epoch", progress ? Json(progress->epoch.value) : Json()},
+           {"journal_size", progress ? Json(progress->journal_size) : Json()},
+           {"leader", overview.leadership() ? Json(overview.leadership()->leader) : Json()}};
+  for (const char* list : {"seats", "evidence", "points", "events"}) all[list] = Json::array();
+  for (const SeatSurvey& seat : overview.seats()) all["seats"].push_back(describe(seat, overview.evidence()));
+  for (const Equivocation& proof : overview.evidence().all()) all["evidence"].push_back(describe(proof));
+  for (const Overview::Point& point : overview.points()) all["points"].push_back(describe(point));
+  for (const Overview::Event& event : overview.events()) all["events"].push_back(describe(event));
+  return {"application/json", all.dump(-1, ' ', true, Json::error_handler_t::replace)};
+}
+
+}  // namespace keelhold

@@ -1,0 +1,85 @@
+"""Metrics, logs, alert rules and the runbook agree with each other and with a running cluster."""
+
+import json
+import re
+
+import yaml
+
+from harness import Process, paused, wait_until
+from harness.console import Console
+from harness.programs import BUILD, ROOT, run
+
+PROMTOOL = BUILD / "bin" / "promtool"
+PROMETHEUS = ROOT / "deploy" / "prometheus"
+RULES = yaml.safe_load((PROMETHEUS / "alerts.yml").read_text())["groups"][0]["rules"]
+ALERTS = {rule["alert"] for rule in RULES}
+DOCS = ROOT / "docs" / "operator"
+
+
+def metrics_in(text):
+    return set(re.findall(r"\bkeelhold_\w*[a-z]\b", text))
+
+
+def alarms_in_source():
+    sources = "".join(file.read_text() for file in (ROOT / "src").rglob("*.cpp"))
+    return set(re.findall(r'(?:\balarm|alarms\.push_back|raise_for_\w+)\(\s*\{?"(\w+)"', sources))
+
+
+def test_promtool_accepts_the_rules_and_each_fires_in_a_test():
+    run(PROMTOOL, ["check", "config", PROMETHEUS / "prometheus.yml"], check=True)
+    run(PROMTOOL, ["test", "rules", PROMETHEUS / "alerts_test.yml"], check=True)
+    assert set(re.findall(r'alertname="(\w+)"', (PROMETHEUS / "alerts_test.yml").read_text())) == ALERTS
+
+
+def test_the_runbook_has_an_entry_for_every_alarm_and_alert():
+    entries = re.findall(r"^### (\w+)\n.", (DOCS / "runbook.md").read_text(), re.MULTILINE)
+    assert sorted(entries) == sorted(ALERTS | alarms_in_source())
+
+
+def test_the_rules_name_only_real_alarms():
+    matches = [names for rule in RULES for names in re.findall(r'name[=!]~"([^"]+)"', rule["expr"])]
+    urgent, not_urgent = matches
+    assert urgent == not_urgent and set(urgent.split("|")) <= alarms_in_source()
+
+
+def test_every_process_is_in_the_metrics_and_in_the_log(new_cluster):
+    cluster = new_cluster(drill=True)
+    with Console(cluster) as console:
+        load = cluster.start_load()
+        wait_until("there is evidence",
+                   lambda: cluster.run("attack", "--seat", "leader", "equivocate", check=False)
+                   and "keelhold_evidence" in console.fetch("metrics"), interval_s=2)
+        answered = load.finish()["answered"]
+        cluster.wait_until_whole()
+        seat = cluster.seat(0)
+        spare = next(host for host in seat["hosts"] if host["role"] == "replica" and host["host"] != seat["host"])
+        named = metrics_in(" ".join(rule["expr"] for rule in RULES))
+        documented = metrics_in((DOCS / "monitoring.md").read_text().split("## Metrics")[1].split("\n## ")[0])
+
+        def page_with_everything():
+            page = console.fetch("metrics")
+            return 'keelhold_alarm{seat="0",name="host_silent"} 1' in page and documented <= metrics_in(page) and page
+
+        with paused([Process.of(spare["agent_pid"])]):
+            page = wait_until("every documented metric is exported", page_with_everything)
+        assert f'keelhold_agent_up{{seat="0",host="{spare["host"]}"}} 0' in page
+        assert named <= metrics_in(page)
+        assert set(re.findall(r"^# TYPE (\w+)", page, re.MULTILINE)) == documented
+        run(PROMTOOL, ["check", "metrics"], check=True, input=page)
+
+        metrics = console.metrics()
+        assert metrics['keelhold_window_of_vulnerability_seconds{seat="0"}'] == 20 * 60 + 4
+        assert 0 < metrics["keelhold_journal_entries_total"] <= cluster.position()
+        timed = sum(value for series, value in metrics.items() if series.startswith("keelhold_replica_wait_seconds_count"))
+        assert 0 < timed <= 4 * answered
+        for process in ("warden", "agent", "replica", "vault"):
+            prefix = f'keelhold_process_resident_bytes{{seat="0",process="{process}"'
+            assert any(value > 1e6 for series, value in metrics.items() if series.startswith(prefix)), process
+
+    def alarm_lines():
+        return [line["level"] for line in map(json.loads, cluster.log(0).splitlines()) if line.get("alarm") == "host_silent"]
+
+    wait_until("the alarm and its end are logged", lambda: alarm_lines()[-2:] == ["warning", "info"])
+    lines = [json.loads(line) for line in cluster.log(0).splitlines()]
+    assert all({"time", "level", "message"} <= line.keys() and line["seat"] == 0 for line in lines)
+    assert {line["process"] for line in lines} == {"warden", "agent", "replica", "vault"}
