@@ -53,7 +53,7 @@ Crew::Shape Crew::Shape::for_run(std::size_t gateways, std::size_t connections_e
   return {processes, divided_up(std::min(threads, gateways), processes)};
 }
 
-Crew::Crew(const Setting& setting, Shape shape) : board_(setting.board) {
+Crew::Crew(const Setting& setting, Shape shape) : board_(setting.board), part_(setting.part) {
   for (std::size_t process = 0; process < shape.processes && !board_.has_failed(); ++process) {
     const auto forked = fork_process(setting, process * shape.threads_each, shape.threads_each);
     if (!forked) board_.fail(forked.error());
@@ -101,7 +101,9 @@ void Crew::await_connections() {
 
 void Crew::deal(std::span<const Row> rows) {
   std::vector<std::vector<Row>> hands(pipes_.size());
-  for (const Row& row : rows) hands[row.gateway % hands.size()].push_back(row);
+  for (const Row& row : rows) {
+    if (part_.has(row.gateway)) hands[row.gateway / part_.count % hands.size()].push_back(row);
+  }
   raise_to(board_.last_due_us, rows.back().at_us);
   for (std::size_t driver = 0; driver < hands.size() && !board_.has_failed(); ++driver) {
     const ByteView bytes(reinterpret_cast<const u8*>(hands[driver].data()),

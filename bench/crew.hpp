@@ -35,6 +35,7 @@ class Crew {
   void reap(bool waits);
 
   Board& board_;
+  Part part_;
   std::vector<Descriptor> pipes_;  // by driver
   std::vector<pid_t> processes_;
 };

@@ -18,10 +18,12 @@ struct Setting {
   Board& board;
   const Descriptor& record;  // none if no record is kept
   bool is_impatient = false;
+  Part part;
 };
 
-// One thread of the load. Driver d of n has gateways d, d + n, ...: it connects them, then reads their rows
-// from a pipe, sends each when it is due, and checks, counts and records the answers.
+// One thread of the load. Driver d of n, counted over all parts, has gateways d, d + n, ...: it connects
+// them, then reads their rows from a pipe, sends each when it is due, and checks, counts and records the
+// answers.
 class Driver {
  public:
   Driver(const Setting& setting, std::size_t number, Descriptor rows, SentLog sent_log,

@@ -13,7 +13,6 @@ import time
 from pathlib import Path
 
 LOOK_EVERY_S = 2
-TAKEOVER_S = 2
 
 
 def note(file, **fields):
@@ -42,7 +41,8 @@ def attack(keelhold, seat, schedule, path, done):
 
 
 def offer(keelhold, options):
-    command = keelhold("bench", "--rate", options.rate, "--seconds", options.seconds,
+    command = keelhold("bench", "--rate", options.rate, "--seconds", options.seconds, "--start-at", options.start_at,
+                       "--parts", options.parts, "--part", options.part,
                        "--timeline", options.out / "timeline.csv", *(["--record", options.record] if options.record else []))
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
         with open(options.out / "progress.jsonl", "w") as notes:
@@ -65,6 +65,9 @@ def main():
     parser.add_argument("--out", required=True, type=Path)
     parser.add_argument("--rate", type=int, default=30_000)
     parser.add_argument("--seconds", type=int, default=3600)
+    parser.add_argument("--start-at", type=int, default=int(time.time()) + 10, metavar="UNIX_TIME")
+    parser.add_argument("--parts", type=int, default=1, help="machines that share the load")
+    parser.add_argument("--part", type=int, default=0, help="part 0 also watches and attacks")
     parser.add_argument("--record", metavar="FILE", help="for keelhold-check; 8 GB an hour at peak")
     parser.add_argument("--seat", default="1", help="the hostile one")
     parser.add_argument("--attacks", type=parse_schedule, default=[], metavar="KIND:SECONDS,...")
@@ -75,10 +78,11 @@ def main():
 
     options.out.mkdir(parents=True, exist_ok=True)
     done = threading.Event()
-    threading.Thread(target=watch, args=(keelhold, options.out / "status.jsonl.gz", done)).start()
-    threading.Thread(target=attack, args=(keelhold, options.seat, options.attacks, options.out / "attacks.jsonl", done)).start()
+    if options.part == 0:
+        threading.Thread(target=watch, args=(keelhold, options.out / "status.jsonl.gz", done)).start()
+        threading.Thread(target=attack,
+                         args=(keelhold, options.seat, options.attacks, options.out / "attacks.jsonl", done)).start()
     try:
-        time.sleep(TAKEOVER_S)
         return offer(keelhold, options)
     finally:
         done.set()

@@ -20,6 +20,14 @@ struct Row {
   bool operator==(const Row&) const = default;
 };
 
+// One of several machines that offer a load together.
+struct Part {
+  GatewayId index = 0;
+  GatewayId count = 1;
+
+  bool has(GatewayId gateway) const { return gateway % count == index; }
+};
+
 class RowSource {
  public:
   // A chunk holds at most about this many rows.

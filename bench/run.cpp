@@ -5,6 +5,7 @@
 #include "bench/crew.hpp"
 #include "bench/monitor.hpp"
 #include "bench/write_all.hpp"
+#include "io/clock.hpp"
 
 namespace keelhold::bench {
 namespace {
@@ -42,7 +43,7 @@ Summary summarise(Board& board) {
 }
 
 void offer(const Setting& setting, Crew::Shape shape, RowSource& source, Expected<std::vector<Row>> rows,
-           Descriptor timeline) {
+           Descriptor timeline, std::optional<Time> start) {
   Board& board = setting.board;
   Crew crew(setting, shape);
   crew.await_connections();
@@ -54,6 +55,9 @@ void offer(const Setting& setting, Crew::Shape shape, RowSource& source, Expecte
       return board.fail(written.error());
     }
   }
+  const Duration delay = start ? *start - Clock().now() : head_start;
+  if (delay < head_start) return board.fail({"the gateways were not connected by --start-at"});
+  std::this_thread::sleep_for(delay - head_start);
   board.start_in(head_start);
   const Monitor monitor(board, std::move(timeline));
   for (; rows && !rows->empty() && !board.has_failed(); rows = source.next_chunk()) crew.deal(*rows);
@@ -67,6 +71,8 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   const GatewayId gateways = source.opening().gateways;
   if (gateways > local.count())
     return failure("the load needs {} gateways; the cluster has {}", gateways, local.count());
+  if (options.part.index >= options.part.count || options.part.count > gateways)
+    return failure("--part must be below --parts, and each part needs a gateway");
   const auto ledger_of = [](const Opening& one) {
     return std::tuple(one.accounts, one.institutions, one.balance);
   };
@@ -88,13 +94,14 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   auto timeline = create_output(options.timeline);
   KEELHOLD_TRY(timeline);
   const Crew::Shape shape = Crew::Shape::for_run(
-      gateways, options.is_impatient ? local.cluster().seats() : Doors::most_connections, options.threads);
+      (gateways + options.part.count - 1) / options.part.count,
+      options.is_impatient ? local.cluster().seats() : Doors::most_connections, options.threads);
   const auto shared = Board::create(shape.drivers());
   KEELHOLD_TRY(shared);
   Board& board = **shared;
 
-  offer({local, gateways, *first_id, board, *record, options.is_impatient}, shape, source,
-        std::move(first_rows), std::move(*timeline));
+  offer({local, gateways, *first_id, board, *record, options.is_impatient, options.part}, shape, source,
+        std::move(first_rows), std::move(*timeline), options.start);
   if (board.has_failed()) return tl::unexpected(board.reason());
   return summarise(board);
 }

@@ -11,6 +11,8 @@ struct RunOptions {
   std::filesystem::path timeline;
   std::size_t threads = 0;    // zero: by the number of cores
   bool is_impatient = false;  // see Impatience
+  Part part;
+  std::optional<Time> start;  // if none, as soon as the gateways are connected
 };
 
 struct Summary {

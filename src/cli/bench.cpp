@@ -22,7 +22,10 @@ Expected<std::unique_ptr<bench::RowSource>> open_source(const BenchOptions& opti
   opening.gateways = options.gateways.value_or(opening.gateways);
   if (opening.accounts == 0 || opening.gateways == 0)
     return failure("the load needs an account and a gateway");
-  return std::make_unique<bench::Workload>(opening, options.load, random_u64());
+  // Parts must draw the same rows, with the same bursts and the same busy accounts.
+  const auto& start = options.run.start;
+  const u64 seed = start ? static_cast<u64>(start->time_since_epoch().count()) : random_u64();
+  return std::make_unique<bench::Workload>(opening, options.load, seed);
 }
 
 void report(const bench::Summary& summary, Output& output) {
@@ -105,6 +108,14 @@ Action bench_command(CLI::App& command) {
       .add_option("--threads", options->run.threads,
                   "Threads that send (default: half the cores, at most 16)")
       ->check(CLI::Range(1, 128));
+  auto* start = command.add_option_function<u32>(
+      "--start-at", [=](u32 second) { options->run.start = Time(std::chrono::seconds(second)); },
+      "Connect now, and begin at this Unix time");
+  auto* parts =
+      command.add_option("--parts", options->run.part.count, "This many machines share the load, by gateway")
+          ->needs(start);
+  parts->needs(
+      command.add_option("--part", options->run.part.index, "Which of them this is, from 0")->needs(parts));
   command.add_flag("--impatient", options->run.is_impatient,
                    "For a drill: resend to every seat on a fixed timer, as PBFT's clients do");
   return [options](Output& output) { return run(*options, output); };
