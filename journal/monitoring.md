@@ -27,6 +27,8 @@ wraps each line. The replica writes "level message" and not JSON, so that the ag
 **What we got wrong.**
 - Alerting on alarms was to be enough. But in the demo a replica that is caught is replaced within 0.4 s, so no scrape would ever see `replica_faulty`. Hence the
   alerts on evidence, and on more rebuilds than the schedule asks for.
+- "Serving" first meant that 2f+1 replicas say that they vote. They also say so when they cannot hear each other, and a journal stands still at night too.
+  So each door now tells how long a request has been waiting.
 - The warden first looked for alarms to log twice a second. A test then saw one on the console that was in no log. Now it logs whatever it hands out.
 - That log at once showed a false `slow_copy` at every first start, of 57 years.
 - The window of vulnerability was 2 s short of the threat model's, and left out a predecessor's disk that was still kept.

@@ -28,6 +28,7 @@ class Lie final : public Attack {
     report.epoch.value += boast;
     report.executed.value += boast;
     report.journal_size += boast;
+    report.door.waiting = 1h;
     report.door.waits.add(1h);
     report.door.waits.counts.back() = foothold_.now().time_since_epoch().count();
   }

@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: "The console does not answer, so no other alert can fire"
 
+      - alert: KeelholdStalled
+        expr: keelhold_stalled_seconds > 5
+        labels: {severity: page}
+        annotations:
+          summary: "Requests have gone unanswered for {{ $value | humanizeDuration }}"
+
       - alert: KeelholdQuorumLost
         expr: sum without (seat) (keelhold_replica_voting) < 2 * keelhold_tolerated_faults + 1
         for: 30s

@@ -12,6 +12,7 @@ tests:
       - &f {series: keelhold_tolerated_faults, values: 1x70}
       - {series: keelhold_survey_timestamp_seconds, values: 0+60x70}
       - {series: keelhold_epoch, values: 0 0 0 0 1 1 1 1 2 2 2 2 3 3 3 3 4 4 4 4 5}
+      - {series: keelhold_stalled_seconds, values: 0.5x20}
       - {series: keelhold_view_changes_total, values: 0x10 1x10}
       - &voting0 {series: 'keelhold_replica_voting{seat="0"}', values: 1x70}
       - &voting1 {series: 'keelhold_replica_voting{seat="1"}', values: 1x70}
@@ -66,6 +67,7 @@ tests:
       - *voting1
       - {series: 'keelhold_replica_voting{seat="2"}', values: 1x9 0x20}
       - {series: 'keelhold_replica_voting{seat="3"}', values: 0x30}
+      - {series: keelhold_stalled_seconds, values: 0x9 30+60x20}
       - {series: keelhold_epoch, values: 0+1x9 9x20}
       - {series: 'keelhold_window_of_vulnerability_seconds{seat="3"}', values: 1204x15 1264+60x10}
       - {series: 'keelhold_alarm{seat="3",name="warden_silent"}', values: _x12 1x20}
@@ -77,6 +79,7 @@ tests:
       - expr: *firing
         eval_time: 20m
         exp_samples:
+          - {labels: '{alertname="KeelholdStalled"}', value: 1}
           - {labels: '{alertname="KeelholdQuorumLost"}', value: 1}
           - {labels: '{alertname="KeelholdHandoversStopped"}', value: 1}
           - {labels: '{alertname="KeelholdWindowOfVulnerability"}', value: 1}

@@ -70,7 +70,7 @@ WardenStatus Console::last_saved(Seat seat) const {
           .and_then([&](const auto& files) { return saved_status(configs_[seat].settings, *files); })
           .value_or(WardenStatus{.seat = seat});
   status.alarms.push_back(
-      {"warden_silent", "the warden does not answer, so this is only what it last saved"});
+      {"warden_silent", "the warden does not answer, so nothing known of the seat is current"});
   return status;
 }
 

@@ -11,6 +11,8 @@ void add_cluster(const Overview& overview, MetricsPage& page) {
   page.gauge("keelhold_tolerated_faults", "f, of the 3f+1 seats", {}, overview.cluster().f());
   page.counter("keelhold_view_changes_total", "Leaders deposed since this console started", {},
                overview.view_changes());
+  page.gauge("keelhold_stalled_seconds", "For how long f+1 doors have each left a request unanswered", {},
+             in_seconds(overview.stalled_for()));
   if (const auto& leadership = overview.leadership()) {
     page.gauge("keelhold_leader", "The seat that leads", {}, leadership->leader);
   }

@@ -142,6 +142,15 @@ std::optional<Duration> Overview::ranked_p99() const {
   return nth_highest(doors, cluster_.weak_quorum());
 }
 
+Duration Overview::stalled_for() const {
+  std::vector<Duration> doors;
+  for (const SeatSurvey& seat : seats_) {
+    const ReplicaReport* voter = voter_of(seat);
+    doors.push_back(voter != nullptr ? voter->door.waiting : 0s);
+  }
+  return nth_highest(doors, cluster_.weak_quorum());
+}
+
 void Overview::follow_evidence(const SeatSurvey& seat) {
   for (const Equivocation& proof : seat.status.evidence) {
     if (!evidence_.add(verifier_, proof)) continue;

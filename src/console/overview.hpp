@@ -55,6 +55,8 @@ class Overview {
   const std::optional<Progress>& progress() const { return progress_; }
   const std::optional<Leadership>& leadership() const { return leadership_; }
   u64 view_changes() const { return view_changes_; }
+  // For how long f + 1 doors have each left some request unanswered. Replicas vote on through a stall.
+  Duration stalled_for() const;
 
   // Checked here, whoever brought it.
   const Evidence& evidence() const { return evidence_; }

@@ -76,6 +76,7 @@ Page state_page(const Overview& overview) {
            {"f", overview.cluster().f()},
            {"time", unix_seconds(overview.time())},
            {"period_s", in_seconds(overview.seats().front().config.settings.period)},
+           {"stalled_s", tenths(in_seconds(overview.stalled_for()))},
            {"epoch", progress ? Json(progress->epoch.value) : Json()},
            {"journal_size", progress ? Json(progress->journal_size) : Json()},
            {"leader", overview.leadership() ? Json(overview.leadership()->leader) : Json()}};

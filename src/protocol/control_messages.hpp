@@ -53,6 +53,7 @@ struct ArchiveReport {
 struct DoorReport {
   WaitHistogram waits;  // from a request's arrival to its answer
   u64 shed = 0;         // requests that were refused as busy
+  Duration waiting{};   // how long one request that is still unanswered has been
 };
 
 struct ReplicaReport {

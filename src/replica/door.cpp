@@ -116,6 +116,10 @@ Duration Door::wait() const {
                   now < last_wait_stale_at_ ? last_wait_ : 0us);
 }
 
+DoorReport Door::report() const {
+  return {report_.waits, report_.shed, pending_.contains(timed_) ? process_.now() - timed_since_ : 0us};
+}
+
 void Door::on_forged(const Digest& request) {
   const auto pending = pending_.extract(request);
   if (!pending) return;

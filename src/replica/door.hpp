@@ -34,7 +34,7 @@ class Door {
   DoorState state_for(CallerId caller) const;
   // From a request's arrival to its execution, at present.
   Duration wait() const;
-  const DoorReport& report() const { return report_; }
+  DoorReport report() const;
 
   // Looks in every lane's results: a request may have come through another door first.
   void on_executed(Height height, Execution& execution);

@@ -42,8 +42,8 @@ def test_the_page_follows_the_cluster(drill):
         with paused(drill.seat_processes(*drill.followers()[:2])):
             drill.run("rebuild", "--seat", seat)
             wait_until("the rebuild shows", lambda: "an operator asked for it" in page.texts(".seat")[seat])
-            wait_until("the silence shows", lambda: page.text("#health") == "Too few wardens answer")
-            assert page.text("#alarms").count("warden_silent") == 2
+            wait_until("the stall shows", lambda: page.text("#health").startswith("Stalled for"))
+            wait_until("the silence shows", lambda: page.text("#alarms").count("warden_silent") == 2)
         wait_until("the rebuild is marked", lambda: f"Seat {seat} is rebuilt" in page.text("#rate .mark.rebuild"))
         wait_until("the new leader is marked", lambda: page.texts("#rate .mark.leader"))
         assert host not in page.texts(".seat")[seat].split("Incarnation")[0]
@@ -78,7 +78,7 @@ def test_a_lying_replica_moves_no_figure(drill):
             return state["time"] > lying_since and has_figures and has_heard_the_lie() and state
 
         state = wait_until("the console gives the honest seats' figures", believable_state)
-        assert state["epoch"] < BOAST and state["journal_size"] <= drill.position()
+        assert state["stalled_s"] < 3600 and state["epoch"] < BOAST and state["journal_size"] <= drill.position()
         # It may have come to lead, but only with the honest seats' consent.
         assert state["leader"] != liar or any(seat.get("view") for seat in drill.seats() if seat["seat"] != liar)
 

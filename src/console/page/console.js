@@ -2,6 +2,7 @@
 
 const BEAT_MS = 1000;
 const STALE_MS = 5000;
+const STALL_S = 2;
 const SHORTEST_SPAN_S = 60;
 const MOST_PERIODS_SHOWN = 6;
 const SYMBOL_WIDTH = 17;
@@ -50,11 +51,12 @@ function size(bytes) {
   return `${number(bytes / scale, 1)} ${unit}`;
 }
 
-function health({ seats, f }) {
+function health({ seats, f, stalled_s }) {
   const quorum = 2 * f + 1;
   const voting = seats.filter((seat) => seat.voting).length;
   const alarms = seats.flatMap((seat) => seat.alarms).length;
   const accused = seats.find((seat) => seat.accused);
+  if (stalled_s > STALL_S) return ["bad", `Stalled for ${duration(stalled_s)}`];
   if (seats.filter((seat) => seat.answers).length < quorum) return ["bad", "Too few wardens answer"];
   if (voting < quorum) return ["bad", "Too few seats vote"];
   if (accused) return ["uneasy", `Serving, and replacing seat ${accused.seat}, which was caught lying`];
@@ -99,7 +101,8 @@ function countdown({ next_rebuild_s, last_rebuild_s }, period_s) {
 function standing(seat) {
   if (!seat.answers) return badge("bad", "Warden silent");
   if (seat.accused) return badge("bad", "Caught lying");
-  return seat.voting ? badge("good", "Voting") : badge("bad", "Not voting");
+  if (!seat.voting) return badge("bad", "Not voting");
+  return seat.alarms.length > 0 ? badge("bad", "Voting, with an alarm") : badge("good", "Voting");
 }
 
 function seatCard(seat, { leader, period_s }) {
@@ -108,7 +111,7 @@ function seatCard(seat, { leader, period_s }) {
     html("div", "heading",
       html("h3", "", `Seat ${seat.seat}`), seat.seat === leader && badge("leader", "Leader"), standing(seat)));
   if (!seat.answers) {
-    card.append(html("p", "quiet", "Nothing is known of this seat. Its replica serves until its lease ends."));
+    card.append(html("p", "quiet", "Nothing is known of this seat. Its replica may serve until its lease ends."));
     return card;
   }
   const facts = {

@@ -40,6 +40,7 @@ class Overviews : public testing::Test {
   void expect_the_truth() const {
     EXPECT_EQ(overview.progress()->journal_size, journal_size);
     EXPECT_EQ(overview.progress()->epoch, Epoch{3});
+    EXPECT_EQ(overview.stalled_for(), 0s);
     EXPECT_EQ(overview.leadership()->leader, leader);
     EXPECT_EQ(overview.points().back().transfers_per_second, rate);
     EXPECT_GT(overview.points().back().p99, 7ms);
@@ -65,6 +66,7 @@ void lie(Survey& survey, u64 extreme, Duration wait) {
   status.journal_size = extreme;
   status.block_time = status.clock = extreme == 0 ? Time::min() : never;
   status.incumbent.replica->leader = liar;
+  status.incumbent.replica->door.waiting = wait;
   WaitHistogram& waits = status.incumbent.replica->door.waits = {};
   for (int count = 0; count < 1000; ++count) waits.add(wait);
 }
