@@ -24,6 +24,7 @@ constexpr Duration volley_period = 2ms;
 
 constexpr std::size_t batch_overhead_bytes = 128;
 constexpr u32 fetches_per_volley = 4;
+constexpr u64 accounts_per_piece = 25'000;
 constexpr u32 signatures_per_volley = 8;
 constexpr u64 volleys_per_bulk = 4;
 constexpr Duration connection_held = 2s;
@@ -86,8 +87,10 @@ class Flood final : public Attack {
   void fill_batch(std::string_view act, const std::function<Request()>& make) {
     if (!lane_.has_credit()) return;
     std::vector<Request> requests;
-    for (std::size_t bytes = batch_overhead_bytes; bytes <= limits::batch_bytes;) {
+    std::size_t bytes = batch_overhead_bytes;
+    for (u64 operations = 0; bytes <= limits::batch_bytes && operations <= limits::batch_operations;) {
       bytes += encoded_size(requests.emplace_back(make()));
+      operations += operation_count(requests.back());
     }
     requests.pop_back();
     lane_.append(lane_.next(std::move(requests)));
@@ -114,9 +117,12 @@ class Flood final : public Attack {
     }
     const Height recent = foothold_.report().executed - limits::pipeline_depth * fetches_per_volley;
     const SegmentNumber sealed = foothold_.report().archive.sealed;
+    // All over the place, since what it has had already costs more of its allowance.
+    const u64 blocks_since = std::max(recent, checkpoint_.height).value - checkpoint_.height.value;
+    const u64 pieces_tried = 1 + foothold_.cluster.genesis().opening.accounts / accounts_per_piece;
     for (u32 index = 0; index < fetches_per_volley; ++index) {
-      foothold_.send(replicas, FetchPiece{checkpoint_, index});
-      foothold_.send(replicas, FetchContents{checkpoint_.height + 1});
+      foothold_.send(replicas, FetchPiece{checkpoint_, static_cast<u32>(foothold_.below(pieces_tried))});
+      foothold_.send(replicas, FetchContents{checkpoint_.height + 1 + foothold_.below(blocks_since + 1)});
       foothold_.send(replicas, FetchBlocks{checkpoint_.height + 1});
       foothold_.send(replicas, FetchAttestations{recent});
       foothold_.send(replicas, FetchRoots{{0, limits::roots_per_message}});

@@ -28,6 +28,7 @@ bool Lane::could_use(u64 number, bool from_owner) const {
 void Lane::offer(const SharedBatch& batch, bool from_owner, Time now) {
   const u64 number = batch->number;
   if (!could_use(number, from_owner) || batch->bytes() > limits::batch_bytes) return;
+  if (batch->operations() > limits::batch_operations) return;
   const auto gap = gaps_.find(number);
   if (gap == gaps_.end()) {
     store(batch, now);

@@ -6,27 +6,40 @@ namespace keelhold {
 namespace {
 
 constexpr Duration fading_time = 100ms;
-// A request may need its signature checked, and has a result to hash.
-constexpr u64 operations_per_request = 40;
-// For each fading time: 10,000 single transfers a second, or 400,000 in batches.
-constexpr u64 allowance = 40'000;
+// For each fading time: 10,000 requests a second, and 100,000 operations. While the other lanes have few
+// requests that it could hold up, a lane may have up to 400,000.
+constexpr u64 request_allowance = 1000;
+constexpr u64 least_operation_allowance = 10'000;
+constexpr u64 most_operation_allowance = 40'000;
+constexpr u64 operations_yielded_per_request = 60;
+// Work is counted in these parts, so that rounding loses little as it fades.
+constexpr u64 parts = 64;
 
 }  // namespace
 
 void LaneShares::advance_to(Time now) {
   if (now < next_change()) return;
   const auto stretched = static_cast<u64>((fading_time + (now - advanced_to_)).count());
-  for (u64& work : recent_work_) work = work * fading_time.count() / stretched;
+  for (std::vector<u64>* recent : {&recent_requests_, &recent_operations_}) {
+    for (u64& work : *recent) work = work * fading_time.count() / stretched;
+  }
   advanced_to_ = now;
 }
 
 void LaneShares::charge(const Batch& batch) {
-  recent_work_[batch.lane] += operations_per_request * batch.size() + batch.operations();
+  recent_requests_[batch.lane] += parts * batch.size();
+  recent_operations_[batch.lane] += parts * batch.operations();
 }
 
 bool LaneShares::has_room(Seat lane) const {
-  const u64 work = recent_work_[lane];
-  return work <= allowance || work <= allowance + nth_highest(recent_work_, rank_) * 3 / 2;
+  const auto is_within = [&](const std::vector<u64>& recent, u64 allowance) {
+    return recent[lane] <= allowance || recent[lane] <= allowance + nth_highest(recent, rank_) * 3 / 2;
+  };
+  if (!is_within(recent_requests_, parts * request_allowance)) return false;
+  if (recent_operations_[lane] <= parts * least_operation_allowance) return true;
+  const u64 yielded = std::min(nth_highest(recent_requests_, rank_) * operations_yielded_per_request,
+                               parts * (most_operation_allowance - least_operation_allowance));
+  return is_within(recent_operations_, parts * most_operation_allowance - yielded);
 }
 
 }  // namespace keelhold

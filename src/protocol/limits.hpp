@@ -24,6 +24,8 @@ inline constexpr u64 entries_per_slice = 4096;
 inline constexpr u64 roots_per_message = 2048;
 
 inline constexpr std::size_t batch_bytes = 256 * kib;
+// A little more than fit as transfers. Reads are shorter, and as much work.
+inline constexpr u64 batch_operations = 6000;
 // A lane's credit: how much of it may be unexecuted.
 inline constexpr std::size_t lane_batches = 32;
 inline constexpr std::size_t lane_bytes = 1 * mib;

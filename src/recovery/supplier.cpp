@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t most_waiting = 32;
 constexpr std::size_t most_reading = 2;
 constexpr std::size_t bytes_per_microsecond = 200;
+constexpr std::size_t times_dearer_again = 10;
 constexpr Duration cost_of_any_reply = 200us;
 // Encoding a reply takes the time of the thread that votes. No customer gets more than a fifth of that.
 constexpr int rest_for_work = 5;
@@ -38,6 +39,16 @@ std::vector<PeerMessage> read_contents(const std::vector<Log::StoredBlock>& bloc
 }
 
 }  // namespace
+
+bool Supplier::Customer::has_had(const FetchPiece& fetch, std::size_t pieces) {
+  if (fetch.checkpoint.height < newest_checkpoint || fetch.index >= pieces) return true;
+  if (fetch.checkpoint.height > newest_checkpoint) has_piece.clear();
+  newest_checkpoint = fetch.checkpoint.height;
+  has_piece.resize(pieces);
+  const bool had = has_piece[fetch.index];
+  has_piece[fetch.index] = true;
+  return had;
+}
 
 void Supplier::on_fetch(PeerId from, const Lease& lease, const Fetch& fetch) {
   auto& waiting = customers_[lease.terms.key].waiting;
@@ -105,15 +116,18 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchBlocks& fetch) 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchContents& fetch) {
   std::vector<Log::StoredBlock> blocks;
   std::size_t bytes = 0;
+  std::size_t cost = 0;
   for (Height height = fetch.first; bytes < contents_reply_bytes && blocks.size() < CatchUp::blocks_per_reply;
        ++height) {
     const Log::StoredBlock* stored = log_.find(height);
     if (stored == nullptr || !log_.is_readable(*stored)) break;
     blocks.push_back(*stored);
     bytes += stored->batch_bytes();
+    cost += stored->batch_bytes() * (height <= customer.has_contents_through ? times_dearer_again : 1);
+    customer.has_contents_through = std::max(customer.has_contents_through, height);
   }
   if (!blocks.empty()) note_use(customer, fetch.first - 1);
-  charge(customer, bytes);
+  charge(customer, cost);
   read_and_send(peer, customer, [blocks = std::move(blocks)] { return read_contents(blocks); });
 }
 
@@ -129,7 +143,8 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchPiece& fetch) {
   auto file = checkpoints_.find(fetch.checkpoint);
   if (!file) return;
   note_use(customer, fetch.checkpoint.height);
-  charge(customer, piece_bytes);
+  const bool is_again = customer.has_had(fetch, file->manifest().pieces.size());
+  charge(customer, piece_bytes * (is_again ? times_dearer_again : 1));
   read_and_send(peer, customer, [file = std::move(file), fetch] {
     std::vector<PeerMessage> reply;
     if (auto bytes = file->read_piece(fetch.index)) {

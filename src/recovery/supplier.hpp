@@ -9,6 +9,9 @@ namespace keelhold {
 // Serves checkpoints and executed blocks to replicas that are behind, from the disk, at a bounded rate for
 // each process, so that a faulty one cannot starve its own successor. What a peer is working from is kept for
 // it, so that it can finish while checkpoints move on.
+//
+// An honest replica rarely asks for anything twice, so that costs many times more. Over time a faulty one
+// then gets little more than the cluster writes.
 class Supplier {
  public:
   using Fetch = std::variant<FetchBlocks, FetchContents, FetchManifest, FetchPiece>;
@@ -34,6 +37,12 @@ class Supplier {
     Time paid_until;  // each byte served moves this on; it may run a burst ahead of now
     Height works_from;
     Time worked_at;
+    Height has_contents_through;
+    Height newest_checkpoint;
+    std::vector<bool> has_piece;  // of that one
+
+    // Notes that it has now.
+    bool has_had(const FetchPiece& fetch, std::size_t pieces);
   };
 
   bool may_serve(const Customer& customer) const;

@@ -22,6 +22,7 @@ constexpr Duration check_gap = 400us;
 constexpr std::size_t batch_overhead_bytes = 128;
 
 // A read is much shorter than a transfer, and as much work.
+static_assert(limits::batch_bytes / sizeof(Transfer) <= limits::batch_operations);
 std::size_t cost_of(const Request& request) {
   return signature_cost + std::max(encoded_size(request), operation_count(request) * sizeof(Transfer));
 }

@@ -44,7 +44,7 @@ DoorWatch::Step DoorWatch::next_step(std::optional<DoorId> witness) {
     return Step::send_scout;
   }
   if (now < probe_at_) return Step::wait;
-  probe_at_ = now + jittered(runtime_, std::min(2 * waited(), longest_probe_gap));
+  probe_at_ = now + jittered(runtime_, std::min(waited(), longest_probe_gap));
   return Step::probe;
 }
 
@@ -54,6 +54,9 @@ bool DoorWatch::on_standing(Height height, Duration witness_wait) {
   height_ = std::max(height, height_.value_or(height));
   if (advances_ > 0 && witness_wait > waited() / times_quicker_to_move) {
     escalate_at_ = std::max(escalate_at_, overload_excuses_until_);
+    // If that was only a busy moment, the excuse soon runs out.
+    const Time excused_until = sent_ + times_quicker_to_move * std::min(witness_wait, longest_escalation_gap);
+    probe_at_ = std::min(probe_at_, excused_until + waited() / 4);
     return false;
   }
   // The longer the stall was, the longer an honest door may need for its backlog.

@@ -38,5 +38,20 @@ TEST(LaneShares, FLanesGetLittleMoreThanTheBusiestOfTheRest) {
   EXPECT_EQ(done[2], 8000U);
 }
 
+TEST(LaneShares, OthersSingleTransfersBuyALaneNoFloodOfOperations) {
+  const fakes::TestCluster keys;
+  LaneShares shares(keys.cluster());
+  const Request single = GatewayRequest{{.operations = {Transfer{}}}};
+  const Request heavy = GatewayRequest{{.operations = std::vector<Operation>(1000, ReadNextId{})}};
+  u64 operations = 0;
+  for (u64 step = 1; step <= 1000; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (Seat lane = 1; lane < 4; ++lane) shares.charge(Batch({.lane = lane}, std::vector(10, single)));
+    for (; shares.has_room(0); operations += 1000) shares.charge(Batch({.lane = 0}, {heavy}));
+  }
+  EXPECT_GT(operations, 100'000U);
+  EXPECT_LT(operations, 150'000U);
+}
+
 }  // namespace
 }  // namespace keelhold
