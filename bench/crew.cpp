@@ -12,7 +12,6 @@ namespace keelhold::bench {
 namespace {
 
 constexpr std::size_t files_besides_doors = 500;
-constexpr std::size_t most_default_threads = 16;
 constexpr std::size_t most_handshake_threads = 4;
 constexpr int pipe_bytes = 1 * mib;
 
@@ -49,7 +48,6 @@ Crew::Shape Crew::Shape::for_run(std::size_t gateways, std::size_t connections_e
   const std::size_t files = raise_open_file_limit();
   const std::size_t for_doors = files - std::min(files / 2, files_besides_doors);
   const std::size_t processes = divided_up(gateways * connections_each, for_doors);
-  if (threads == 0) threads = std::clamp<std::size_t>(available_cores() / 2, 1, most_default_threads);
   return {processes, divided_up(std::min(threads, gateways), processes)};
 }
 

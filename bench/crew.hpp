@@ -14,7 +14,7 @@ class Crew {
     std::size_t processes = 1;
     std::size_t threads_each = 1;
 
-    // `threads` is a wish for all processes together; zero leaves it open.
+    // `threads` is a wish for all processes together.
     static Shape for_run(std::size_t gateways, std::size_t connections_each, std::size_t threads);
     std::size_t drivers() const { return processes * threads_each; }
   };

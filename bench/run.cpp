@@ -21,6 +21,17 @@ Expected<Descriptor> create_output(const std::filesystem::path& path) {
   return file;
 }
 
+// A call takes about 70 us. This leaves room for bursts, and for a thread that has several of the busy
+// gateways.
+std::size_t threads_for(const RunOptions& options) {
+  constexpr double calls_per_thread = 4000;
+  constexpr std::size_t most_for_unknown_load = 16;
+  if (options.threads > 0) return options.threads;
+  const std::size_t cores = available_cores();
+  const auto needed = static_cast<std::size_t>(options.calls_per_second / calls_per_thread);
+  return std::clamp(needed, std::clamp<std::size_t>(cores / 2, 1, most_for_unknown_load), cores);
+}
+
 Summary summarise(Board& board) {
   const Histogram waits = waits_between(std::vector<u64>(Histogram::buckets), count_waits(board));
   const u64 max_us = board.highest(&Tally::longest_wait_us);
@@ -95,7 +106,7 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   KEELHOLD_TRY(timeline);
   const Crew::Shape shape = Crew::Shape::for_run(
       (gateways + options.part.count - 1) / options.part.count,
-      options.is_impatient ? local.cluster().seats() : Doors::most_connections, options.threads);
+      options.is_impatient ? local.cluster().seats() : Doors::most_connections, threads_for(options));
   const auto shared = Board::create(shape.drivers());
   KEELHOLD_TRY(shared);
   Board& board = **shared;

@@ -9,8 +9,9 @@ namespace keelhold::bench {
 struct RunOptions {
   std::filesystem::path record;  // each is left out if empty
   std::filesystem::path timeline;
-  std::size_t threads = 0;    // zero: by the number of cores
-  bool is_impatient = false;  // see Impatience
+  std::size_t threads = 0;      // zero: enough for the calls, within the cores
+  double calls_per_second = 0;  // at most, if that is known
+  bool is_impatient = false;    // see Impatience
   Part part;
   std::optional<Time> start;  // if none, as soon as the gateways are connected
 };

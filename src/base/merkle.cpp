@@ -62,6 +62,28 @@ MerklePath MerkleTree::path(u64 index, u64 count, const std::optional<Digest>& l
   return siblings;
 }
 
+MerklePaths::MerklePaths(const MerkleTree& tree) : tree_(tree) {
+  std::optional<Digest> rest;
+  for (std::size_t level = 0; (tree.size() >> level) > 0; ++level) {
+    edge_.push_back(rest);
+    const std::vector<Digest>& nodes = tree.level(level);
+    if (nodes.size() % 2 == 1) rest = rest ? merkle_parent(nodes.back(), *rest) : nodes.back();
+  }
+}
+
+MerklePath MerklePaths::of(u64 index) const {
+  KEELHOLD_ASSERT(index < tree_.size());
+  MerklePath siblings;
+  siblings.reserve(edge_.size());
+  for (std::size_t level = 0; level < edge_.size(); ++level) {
+    const std::vector<Digest>& nodes = tree_.level(level);
+    const u64 sibling = (index >> level) ^ 1U;
+    if (sibling < nodes.size()) siblings.push_back(nodes[sibling]);
+    if (sibling == nodes.size() && edge_[level]) siblings.push_back(*edge_[level]);
+  }
+  return siblings;
+}
+
 std::optional<Digest> merkle_root_from(const Digest& leaf, u64 index, u64 count, const MerklePath& path) {
   if (index >= count) return std::nullopt;
   Digest node = leaf;

@@ -41,6 +41,19 @@ class MerkleTree {
   std::vector<std::vector<Digest>> levels_;  // levels_[k][i] covers leaves [i << k, (i + 1) << k)
 };
 
+// For many paths of one tree: the nodes along its ragged right edge are hashed once, not for each path.
+class MerklePaths {
+ public:
+  // The tree must not change meanwhile.
+  explicit MerklePaths(const MerkleTree& tree);
+
+  MerklePath of(u64 index) const;
+
+ private:
+  const MerkleTree& tree_;
+  std::vector<std::optional<Digest>> edge_;  // by level: over the leaves beyond its whole nodes
+};
+
 // The root that `path` leads to, or nothing if it cannot be a path of leaf `index` among `count`.
 std::optional<Digest> merkle_root_from(const Digest& leaf, u64 index, u64 count, const MerklePath& path);
 

@@ -66,7 +66,10 @@ Expected<> run(const BenchOptions& options, Output& output) {
   KEELHOLD_TRY(local);
   const auto source = open_source(options, local->cluster().genesis().opening);
   KEELHOLD_TRY(source);
-  const auto summary = bench::run(*local, **source, options.run);
+  bench::RunOptions run_options = options.run;
+  const bench::Load& load = options.load;
+  run_options.calls_per_second = std::max(load.rate, load.surge.rate) / static_cast<double>(load.batch);
+  const auto summary = bench::run(*local, **source, run_options);
   KEELHOLD_TRY(summary);
   report(*summary, output);
   return {};
@@ -105,8 +108,7 @@ Action bench_command(CLI::App& command) {
   command.add_option("--timeline", options->run.timeline,
                      "Write rate and waits for every 100 ms to this file");
   command
-      .add_option("--threads", options->run.threads,
-                  "Threads that send (default: half the cores, at most 16)")
+      .add_option("--threads", options->run.threads, "Threads that send (default: by the rate and the cores)")
       ->check(CLI::Range(1, 128));
   auto* start = command.add_option_function<u32>(
       "--start-at", [=](u32 second) { options->run.start = Time(std::chrono::seconds(second)); },

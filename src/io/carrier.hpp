@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "base/codec.hpp"
 #include "io/connection.hpp"
 #include "io/fair_inbox.hpp"

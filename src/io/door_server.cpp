@@ -1,6 +1,6 @@
 #include "io/door_server.hpp"
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
 #include "io/carrier.hpp"
@@ -81,9 +81,10 @@ struct DoorServer::State {
   }
 
   bool forget(CallerId caller) {
-    const auto gone = callers.extract(caller);
-    if (gone.empty()) return false;
-    by_key.erase({gone.mapped().key, caller});
+    const auto gone = callers.find(caller);
+    if (gone == callers.end()) return false;
+    by_key.erase({gone->second.key, caller});
+    callers.erase(gone);
     unanswered.erase(caller);
     unanswered_but_known.erase(caller);
     carrier_of(caller).close(caller);
@@ -100,7 +101,7 @@ struct DoorServer::State {
   IsKnown is_known;
 
   CallerId next_caller = 1;
-  std::unordered_map<CallerId, Caller> callers;
+  boost::unordered_flat_map<CallerId, Caller> callers;
   std::set<std::pair<PublicKey, CallerId>> by_key;
   std::set<CallerId> unanswered;
   std::set<CallerId> unanswered_but_known;

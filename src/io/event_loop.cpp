@@ -88,18 +88,13 @@ struct EventLoop::State {
 
   // Waits for an event, then handles all that were ready with it, and none that come later.
   void handle_events() {
-    if (least_turn > 0s) pause();
+    if (least_turn > 0s) std::this_thread::sleep_until(turn_began + least_turn);
     await_events();
     if (least_turn > 0s) turn_began = std::chrono::steady_clock::now();
     for (const auto& task : take_posted()) task();
     for (const auto& [watch, events] : ready) watch->on_ready(events);
     ready.clear();
     fire_timers();
-  }
-
-  void pause() {
-    std::unique_lock lock(mutex);
-    pause_ends.wait_until(lock, turn_began + least_turn, [this] { return !posted.empty(); });
   }
 
   void await_events() {
@@ -179,7 +174,6 @@ struct EventLoop::State {
   std::mutex mutex;
   Tasks posted;
   bool is_asleep = false;
-  std::condition_variable pause_ends;
   Descriptor bell{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   std::atomic<std::thread::id> runner;
 };
@@ -220,7 +214,6 @@ void EventLoop::post(std::function<void()> task) {
     was_asleep = std::exchange(state_->is_asleep, false);
   }
   if (was_asleep) eventfd_write(state_->bell.get(), 1);
-  state_->pause_ends.notify_one();
 }
 
 void EventLoop::stop() {

@@ -23,8 +23,7 @@ class EventLoop {
   void run(const std::function<Time()>& poll = {});
 
   // Turns then begin at least this far apart. For a loop with thousands of connections: waking a thread costs
-  // more than a small message does, so a steady stream is better taken in handfuls. A lone event never waits,
-  // nor does a posted task.
+  // more than a small message does, so a steady stream is better taken in handfuls. A lone event never waits.
   void set_least_turn(Duration least);
 
   // Runs `task` at the end of this turn. That is how many sends become one write.

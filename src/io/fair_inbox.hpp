@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <list>
-#include <unordered_map>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -51,6 +51,7 @@ class FairInbox {
   // One item each from the next sources in turn.
   Round take_round(std::size_t max_items) {
     Round round;
+    round.items.reserve(std::min(max_items, turns_.size()));
     for (std::size_t left = std::min(max_items, turns_.size()); left > 0; --left) {
       const Source source = turns_.front();
       turns_.pop_front();
@@ -81,7 +82,7 @@ class FairInbox {
   };
 
   InboxLimits limits_;
-  std::unordered_map<Source, Waiting> queues_;
+  boost::unordered_flat_map<Source, Waiting> queues_;
   std::deque<Source> turns_;
   std::size_t total_cost_ = 0;
 };

@@ -57,6 +57,11 @@ std::optional<AdmittedGateway> Gateways::find(GatewayId gateway) const {
   return AdmittedGateway{.institution = row.institution, .key = row.key};
 }
 
+void Gateways::prefetch(GatewayId gateway, TransferId floor) const {
+  rows_.prefetch(gateway);
+  marks_.prefetch(word_of(gateway, floor));
+}
+
 Outcome Gateways::admit(const AdmitGateway& order) {
   if (order.gateway > size() || order.gateway >= limits::gateways) return Outcome::invalid;
   if (order.gateway == size()) {

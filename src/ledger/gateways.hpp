@@ -30,6 +30,9 @@ class Gateways {
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> find(GatewayId gateway) const;
 
+  // What an order with this floor will touch first. Any numbers will do.
+  void prefetch(GatewayId gateway, TransferId floor) const;
+
   Outcome admit(const AdmitGateway& order);
   Outcome revoke(GatewayId gateway);
 

@@ -66,6 +66,7 @@ std::optional<InstitutionId> Ledger::owner(AccountId account) const {
 }
 
 void Ledger::prefetch(const GatewayOrder& order) const {
+  gateways_.prefetch(order.gateway, order.floor);
   for (std::size_t index = 0; index < std::min(lookahead, order.operations.size()); ++index) {
     prefetch(order.operations[index]);
   }

@@ -38,9 +38,9 @@ void Door::set_members(std::vector<PublicKey> keys) {
 
 // Along with answers, so the busiest gateways hear first, and at a pace that makes no wave.
 void Door::greet_if_members_changed(CallerId caller) {
-  const Time now = process_.now();
   const auto known = callers_.find(caller);
   if (known == callers_.end() || known->second.members_version == members_version_) return;
+  const Time now = process_.now();
   if (members_told_until_ > now + greeting_burst * greeting_gap) return;
   members_told_until_ = std::max(members_told_until_, now) + greeting_gap;
   greet(caller);
@@ -121,10 +121,12 @@ DoorReport Door::report() const {
 }
 
 void Door::on_forged(const Digest& request) {
-  const auto pending = pending_.extract(request);
-  if (!pending) return;
-  links_.send(pending.mapped().caller, Refusal{request, RefusalReason::not_admitted});
-  links_.close(pending.mapped().caller);
+  const auto pending = pending_.find(request);
+  if (pending == pending_.end()) return;
+  const CallerId caller = pending->second.caller;
+  pending_.erase(pending);
+  links_.send(caller, Refusal{request, RefusalReason::not_admitted});
+  links_.close(caller);
 }
 
 void Door::set_state(DoorState state) {
@@ -158,16 +160,17 @@ void Door::drain(Duration within) {
 }
 
 void Door::on_executed(Height height, Execution& execution) {
+  const MerklePaths paths(execution.tree);
   for (u32 index = 0; index < execution.results.size() && !pending_.empty(); ++index) {
     Result& result = execution.results[index];
-    const auto pending = pending_.extract(result.request);
-    if (!pending) continue;
+    const auto pending = pending_.find(result.request);
+    if (pending == pending_.end()) continue;
     if (result.request == timed_) {
       last_wait_ = process_.now() - timed_since_;
       last_wait_stale_at_ = process_.now() + last_wait_;
     }
-    unattested_[height].emplace_back(pending.mapped(),
-                                     Answer{std::move(result), index, execution.tree.path(index)});
+    unattested_[height].emplace_back(pending->second, Answer{std::move(result), index, paths.of(index)});
+    pending_.erase(pending);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
@@ -74,8 +74,8 @@ class Door {
   CallerLinks& links_;
   Intake intake_;
   DoorState state_ = DoorState::joining;
-  std::map<CallerId, Caller> callers_;
-  std::unordered_map<Digest, Pending, DigestHash> pending_;
+  boost::unordered_flat_map<CallerId, Caller> callers_;
+  boost::unordered_flat_map<Digest, Pending, DigestHash> pending_;
   DoorReport report_;
   // One request at a time is timed, as TCP times its segments.
   Digest timed_{};

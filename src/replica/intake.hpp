@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "ordering/lanes.hpp"
 #include "replica/fair_queue.hpp"
@@ -65,9 +65,10 @@ class Intake {
   std::size_t checking_ = 0;
   Time checks_started_at_;
   std::deque<Item> ready_;
-  std::size_t let_in_bytes_ = 0;                                    // unchecked, being checked, or ready
-  std::deque<Packed> packed_;                                       // and not yet executed
-  std::unordered_map<InstitutionId, std::size_t> under_way_bytes_;  // from leaving the queue until execution
+  std::size_t let_in_bytes_ = 0;  // unchecked, being checked, or ready
+  std::deque<Packed> packed_;     // and not yet executed
+  boost::unordered_flat_map<InstitutionId, std::size_t>
+      under_way_bytes_;  // from leaving the queue until execution
 };
 
 }  // namespace keelhold

@@ -69,5 +69,15 @@ TEST(MerkleTrees, ATreeOverRunsHasTheRootOfTheTreeOverLeaves) {
   EXPECT_EQ(runs.root(), defined_root(0, most_leaves));
 }
 
+TEST(MerkleTrees, ManyPathsAtOnceAreTheSameAsOneByOne) {
+  MerkleTree tree;
+  for (u64 size = 1; size <= 70; ++size) {
+    tree.append(sha256({encode(size)}));
+    const MerklePaths paths(tree);
+    for (u64 index = 0; index < size; ++index)
+      EXPECT_EQ(paths.of(index), tree.path(index)) << index << " of " << size;
+  }
+}
+
 }  // namespace
 }  // namespace keelhold
