@@ -56,6 +56,7 @@ void Agreement::leave_for(View view) {
   view_ = view;
   in_view_ = false;
   carried_to_ = accepted_ = context_.terms.start;
+  accepted_tips_.clear();
   for (auto& [height, slot] : slots_) slot.round.reset();
 }
 
@@ -93,13 +94,14 @@ void Agreement::on_proposal(const Proposal& proposal) {
 void Agreement::accept(const Block& block, std::optional<Summaries> certificate) {
   slot_at(block.height).round = Round{block, ballot_of(view_, block), std::move(certificate)};
   accepted_ = std::max(accepted_, block.height);
+  raise_tips(accepted_tips_, block.tips);
 }
 
 void Agreement::on_prepare(const Lease& from, const Prepare& prepare) {
-  record_prepare({{prepare.ballot, {from, prepare.signature}}});
+  record_prepare({prepare.ballot, {from, prepare.signature}});
 }
 
-void Agreement::record_prepare(PrepareVote vote) {
+void Agreement::record_prepare(const SignedBallot& vote) {
   note_newest(vote);
   if (!in_window(vote.ballot.height)) return;
   auto& known = slot_at(vote.ballot.height).prepares[vote.endorsement.seat()];
@@ -176,7 +178,7 @@ void Agreement::try_prepare(Slot& slot, Round& round) {
   if (!synced_reservation_.covers(round.ballot) || before_restart_.covers(round.ballot)) return;
   round.prepare_sent = true;
   slot.prepares[context_.seat()] =
-      PrepareVote{{round.ballot, context_.endorse(digest_of(round.ballot))}, true};
+      SignedBallot{round.ballot, context_.endorse(digest_of(round.ballot))};
   send_prepare(slot, round);
 }
 
@@ -189,33 +191,46 @@ void Agreement::send_prepare(const Slot& slot, const Round& round) const {
   }
 }
 
+// A lock must convince others, so its signatures are checked: the own vote is free, then as few as will do.
+std::optional<Lock> Agreement::make_lock(Slot& slot, Round& round) {
+  if (round.precheck && !round.precheck->is_done()) return std::nullopt;
+  const Time now = context_.now();
+  std::vector<std::optional<SignedBallot>*> votes;
+  for (auto& vote : slot.prepares) {
+    if (vote && vote->ballot == round.ballot && now < vote->endorsement.lease.terms.expires) votes.push_back(&vote);
+  }
+  const std::size_t quorum = context_.cluster.quorum();
+  if (votes.size() < quorum) return std::nullopt;
+
+  const Digest subject = digest_of(round.ballot);
+  std::ranges::partition(
+      votes, [&](const auto* vote) { return context_.verifier.remembers((*vote)->endorsement, subject); });
+  if (!round.precheck) {
+    std::vector<Precheck::Claim> claims;
+    for (const auto* vote : std::span(votes).first(quorum)) claims.push_back({(*vote)->endorsement, subject});
+    if (!round.precheck.emplace(context_, std::move(claims)).is_done()) return std::nullopt;
+  }
+
+  Lock lock{view_, round.block};
+  for (auto* vote : votes) {
+    if (!context_.verifier.is_genuine((*vote)->endorsement, subject)) {
+      vote->reset();
+      continue;
+    }
+    lock.prepares.push_back((*vote)->endorsement);
+    if (lock.prepares.size() < quorum) continue;
+    std::ranges::sort(lock.prepares, {}, &Endorsement::seat);
+    return lock;
+  }
+  return std::nullopt;
+}
+
 void Agreement::try_lock(Slot& slot, Round& round) {
   if (round.lock_logged == 0) {
-    const Time now = context_.now();
-    const auto counts = [&](const std::optional<PrepareVote>& vote) {
-      return vote && vote->ballot == round.ballot && now < vote->endorsement.lease.terms.expires;
-    };
-    const std::size_t quorum = context_.cluster.quorum();
-    if (static_cast<std::size_t>(std::ranges::count_if(slot.prepares, counts)) < quorum) return;
-
-    // A lock must convince others, so its signatures are checked: the own vote is free, then as few as will
-    // do.
-    Lock lock{view_, round.block};
-    const Digest subject = digest_of(round.ballot);
-    for (std::size_t step = 0; step < slot.prepares.size() && lock.prepares.size() < quorum; ++step) {
-      auto& vote = slot.prepares[(context_.seat() + step) % slot.prepares.size()];
-      if (!counts(vote)) continue;
-      vote->verified = vote->verified || context_.verifier.is_genuine(vote->endorsement, subject);
-      if (vote->verified) {
-        lock.prepares.push_back(vote->endorsement);
-      } else {
-        vote.reset();
-      }
-    }
-    if (lock.prepares.size() < quorum) return;
-    std::ranges::sort(lock.prepares, {}, &Endorsement::seat);
-    keep_lock(lock);
-    round.lock_logged = context_.outlet.persist(std::move(lock));
+    auto lock = make_lock(slot, round);
+    if (!lock) return;
+    keep_lock(*lock);
+    round.lock_logged = context_.outlet.persist(std::move(*lock));
   }
   if (!round.prepare_sent || !context_.outlet.is_synced(round.lock_logged)) return;
   round.commit_sent = true;

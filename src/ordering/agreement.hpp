@@ -4,6 +4,7 @@
 
 #include "ordering/context.hpp"
 #include "ordering/cut.hpp"
+#include "ordering/precheck.hpp"
 
 namespace keelhold {
 
@@ -49,6 +50,8 @@ class Agreement {
   // Every block up to here is decided.
   Height decided() const { return decided_; }
   const std::vector<Tip>& decided_tips() const { return decided_tips_; }
+  // Of the blocks that this view has accepted.
+  const std::vector<Tip>& accepted_tips() const { return accepted_tips_; }
   Height executed() const { return executed_; }
   // The highest block that this view has accepted, or locked before a restart.
   Height accepted() const;
@@ -59,10 +62,6 @@ class Agreement {
   bool has_forgotten(const Ballot& ballot) const;
 
  private:
-  struct PrepareVote : SignedBallot {
-    bool verified = false;
-  };
-
   struct CommitVote {
     Ballot ballot;
     Time expires;
@@ -73,6 +72,7 @@ class Agreement {
     Block block;
     Ballot ballot;
     std::optional<Summaries> certificate;  // if this replica proposed it
+    std::optional<Precheck> precheck;  // of the first quorum of prepare votes
     LogMark lock_logged = 0;
     bool prepare_sent = false;
     bool commit_sent = false;
@@ -81,7 +81,7 @@ class Agreement {
 
   struct Slot {
     std::optional<Round> round;
-    std::vector<std::optional<PrepareVote>> prepares;  // each seat's latest
+    std::vector<std::optional<SignedBallot>> prepares;  // each seat's latest
     std::vector<std::optional<CommitVote>> commits;
     std::optional<Block> decided;
   };
@@ -89,12 +89,13 @@ class Agreement {
   bool in_window(Height height) const;
   Slot& slot_at(Height height);
   void accept(const Block& block, std::optional<Summaries> certificate);
-  void record_prepare(PrepareVote vote);
+  void record_prepare(const SignedBallot& vote);
   void note_newest(const SignedBallot& vote);
   void show_leader_if_contradicted(Slot& slot) const;
   void reserve();
   void try_prepare(Slot& slot, Round& round);
   void send_prepare(const Slot& slot, const Round& round) const;
+  std::optional<Lock> make_lock(Slot& slot, Round& round);
   void try_lock(Slot& slot, Round& round);
   void keep_lock(const Lock& lock);
   void try_decide(Slot& slot, const Round& round);
@@ -108,6 +109,7 @@ class Agreement {
   Height decided_;
   Height executed_;
   std::vector<Tip> decided_tips_;
+  std::vector<Tip> accepted_tips_;
   Reservation before_restart_;
   Reservation synced_reservation_;
   Reservation reservation_;

@@ -26,6 +26,12 @@ Duration LeaderWatch::bound() const {
   return std::min(base * (1 << failed_views_), longest_bound);
 }
 
+void LeaderWatch::go_on_from(const LeaderWatch& earlier) {
+  if (earlier.views_.leader() != views_.leader()) return;
+  grace_used_ = earlier.grace_used_;
+  grace_reckoned_at_ = earlier.grace_reckoned_at_;
+}
+
 Time LeaderWatch::Awaited::update(Height wanted, Height reached, Time now) {
   if (reached >= wanted) {
     height = {};
@@ -135,11 +141,13 @@ Time LeaderWatch::watch_certificates() {
   Certified& oldest = certified_.front();
   const Time due = oldest.since + least_reminder_wait + 2 * context_.gauge.delay();
   if (now < due) return std::min(wake, due);
+  oldest.handed_over = true;
+  oldest.since = due;
+  // A reminder costs both sides signature checks, just when they are behind.
+  if (!advances(oldest.tips, agreement_.accepted_tips())) return wake;
   // The leader answers only for what it can show to others.
   oldest.certificate = summaries_.presentable(std::move(oldest.certificate));
   oldest.tips = certified_tips(context_.cluster, oldest.certificate);
-  oldest.handed_over = true;
-  oldest.since = due;
   if (!advances(oldest.tips, agreement_.decided_tips())) {
     certified_.pop_front();
     return now;

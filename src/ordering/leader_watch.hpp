@@ -18,6 +18,9 @@ class LeaderWatch {
   // Doubles with each view that decides nothing.
   Duration bound() const;
 
+  // A leader that stays on into the next epoch is owed no fresh grace.
+  void go_on_from(const LeaderWatch& earlier);
+
   // `expects_blocks` is false once this replica has executed the end of the epoch.
   Time poll(bool expects_blocks);
 

@@ -27,7 +27,8 @@ class Ordering {
   // This replica has executed the epoch's last block. It goes on voting, since others may need its votes to
   // get there too, but orders nothing new.
   void close() { closed_ = true; }
-  // About a leader that is proved faulty.
+  void go_on_from(const Ordering& earlier) { watch_.go_on_from(earlier.watch_); }
+  // About a leader that is proved faulty, or has gone.
   void complain() { views_.complain(); }
 
   // The message is of this epoch, and `from` is the live lease of the replica whose link it came over.

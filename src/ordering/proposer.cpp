@@ -17,6 +17,7 @@ Time Proposer::poll(View view) {
   if (view != view_) {
     view_ = view;
     proposed_.clear();
+    draft_.reset();
     table_version_seen_ = 0;
   }
   const auto height = agreement_.next_height();
@@ -24,45 +25,52 @@ Time Proposer::poll(View view) {
   // A block takes about two round trips. Spread over that, the pipeline never fills in a burst.
   const Duration gap = std::max<Duration>(Cadence(context_.cluster).blocks,
                                           2 * context_.gauge.delay() / limits::pipeline_depth);
-  if (context_.now() < proposed_at_ + gap) return proposed_at_ + gap;
-
   raise_tips(proposed_, agreement_.decided_tips());
-  // In turns, so that neither a stream of reminders nor the lack of them can hold a lane back.
-  reminder_first_ = !reminder_first_;
-  const bool proposed = reminder_first_ ? propose_from_reminder(*height) || propose_from_table(*height)
-                                        : propose_from_table(*height) || propose_from_reminder(*height);
-  if (!proposed) return never;
-  proposed_at_ = context_.now();
-  return proposed_at_ + gap;
+  if (!draft_) {
+    if (context_.now() < drafted_at_ + gap) return drafted_at_ + gap;
+    // In turns, so that neither a stream of reminders nor the lack of them can hold a lane back.
+    reminder_first_ = !reminder_first_;
+    const bool drafted = reminder_first_ ? draft_from_reminder() || draft_from_table()
+                                         : draft_from_table() || draft_from_reminder();
+    if (!drafted) return never;
+    drafted_at_ = context_.now();
+  }
+  if (!draft_->precheck.is_done()) return never;
+  propose(*height, summaries_.presentable(std::exchange(draft_, std::nullopt)->summaries));
+  return drafted_at_ + gap;
 }
 
-bool Proposer::propose_from_table(Height height) {
+bool Proposer::draft_from_table() {
   if (table_version_seen_ == summaries_.version()) return false;
   table_version_seen_ = summaries_.version();
-  Summaries all = summaries_.all();
-  if (!advances(certified_tips(context_.cluster, all), proposed_)) return false;
-  return propose(height, summaries_.presentable(std::move(all)));
+  return draft(summaries_.all());
 }
 
 // A faulty seat may have shown other replicas a summary that it hides from the leader.
-bool Proposer::propose_from_reminder(Height height) {
+bool Proposer::draft_from_reminder() {
   for (std::size_t step = 0; step < reminders_.size(); ++step) {
     last_reminder_ = static_cast<Seat>((last_reminder_ + 1U) % reminders_.size());
     Summaries certificate = std::exchange(reminders_[last_reminder_], {});
-    if (summaries_.is_presentable_certificate(certificate) && propose(height, std::move(certificate)))
-      return true;
+    if (summaries_.is_presentable_certificate(certificate) && draft(std::move(certificate))) return true;
   }
   return false;
 }
 
-bool Proposer::propose(Height height, Summaries certificate) {
+bool Proposer::draft(Summaries summaries) {
+  if (!advances(certified_tips(context_.cluster, summaries), proposed_)) return false;
+  std::vector<Precheck::Claim> claims;
+  for (const SharedSummary& one : summaries) claims.push_back({one->endorsement, digest_of(one->summary)});
+  draft_.emplace(Draft{std::move(summaries), Precheck(context_, std::move(claims))});
+  return true;
+}
+
+void Proposer::propose(Height height, Summaries certificate) {
   std::vector<Tip> tips = certified_tips(context_.cluster, certificate);
-  if (!advances(tips, proposed_)) return false;
+  if (!advances(tips, proposed_)) return;
   raise_tips(proposed_, tips);
   const Time time = agreed_time(context_.cluster, certificate);
   agreement_.propose({context_.terms.epoch, height, time, context_.seat(), deputy(), std::move(tips)},
                      std::move(certificate));
-  return true;
 }
 
 // The next seat that is evidently at work.

@@ -24,9 +24,16 @@ class Proposer {
   Time poll(View view);
 
  private:
-  bool propose_from_table(Height height);
-  bool propose_from_reminder(Height height);
-  bool propose(Height height, Summaries certificate);
+  // Summaries that certify something new, while their signatures are checked.
+  struct Draft {
+    Summaries summaries;
+    Precheck precheck;
+  };
+
+  bool draft_from_table();
+  bool draft_from_reminder();
+  bool draft(Summaries summaries);
+  void propose(Height height, Summaries certificate);
   Seat deputy() const;
 
   const Context& context_;
@@ -37,7 +44,8 @@ class Proposer {
   View view_;
   std::vector<Tip> proposed_;  // in this view
   u64 table_version_seen_ = 0;
-  Time proposed_at_;
+  std::optional<Draft> draft_;
+  Time drafted_at_;
   bool reminder_first_ = false;
 };
 

@@ -69,8 +69,13 @@ bool Verifier::attests(const std::vector<Endorsement>& endorsements, const Diges
   return std::ranges::none_of(endorsements, [&](const Endorsement& one) { return is_superseded(one.lease); });
 }
 
-void Verifier::remember(const Endorsement& own, const Digest& subject) {
-  insert(sha256({own.lease.terms.key, subject, own.signature}));
+void Verifier::remember(const Endorsement& endorsement, const Digest& subject) {
+  insert(sha256({endorsement.lease.terms.key, subject, endorsement.signature}));
+}
+
+bool Verifier::remembers(const Endorsement& endorsement, const Digest& subject) const {
+  const Digest fingerprint = sha256({endorsement.lease.terms.key, subject, endorsement.signature});
+  return recent_.contains(fingerprint) || older_.contains(fingerprint);
 }
 
 bool Verifier::verify(const PublicKey& key, const Digest& subject, const Signature& signature) {

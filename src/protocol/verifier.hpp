@@ -38,8 +38,9 @@ class Verifier {
   bool attests(const std::vector<Endorsement>& endorsements, const Digest& subject, std::size_t needed,
                Time now);
 
-  // Saves checking a signature that this process has just made.
-  void remember(const Endorsement& own, const Digest& subject);
+  // Saves checking a signature that this process has just made, or has checked on another thread.
+  void remember(const Endorsement& endorsement, const Digest& subject);
+  bool remembers(const Endorsement& endorsement, const Digest& subject) const;
 
   // Signatures that it has really had to check.
   u64 checks() const { return checks_; }

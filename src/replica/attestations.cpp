@@ -53,18 +53,43 @@ Attestation Attestations::attestation(Height height) {
   return {own->header, own->block, endorsement_of(*own).signature};
 }
 
-std::optional<AttestedHeader> Attestations::attested(Height height) {
-  Own* own = find(height);
-  const auto by_seat = seen_.find(height);
-  if (own == nullptr || by_seat == seen_.end()) return std::nullopt;
+// Empty unless there are f. Those that are checked come first, and then the longest leases, for the sake of a
+// gateway whose clock runs ahead.
+std::vector<std::optional<Attestations::Seen>*> Attestations::agreeing_with(const Own& own) {
+  const auto by_seat = seen_.find(own.header.height);
+  if (by_seat == seen_.end()) return {};
   std::vector<std::optional<Seen>*> agreeing;
   for (auto& seen : by_seat->second) {
-    if (seen && seen->digest == own->digest) agreeing.push_back(&seen);
+    if (seen && seen->digest == own.digest) agreeing.push_back(&seen);
   }
-  if (agreeing.size() < process_.cluster.f()) return std::nullopt;
-  // The longest leases first, for the sake of a gateway whose clock runs ahead.
-  std::ranges::sort(agreeing, std::greater{},
-                    [](const auto* seen) { return (*seen)->endorsement.lease.terms.expires; });
+  if (agreeing.size() < process_.cluster.f()) return {};
+  std::ranges::sort(agreeing, std::greater{}, [&](const auto* seen) {
+    const Endorsement& endorsement = (*seen)->endorsement;
+    return std::pair(process_.verifier.remembers(endorsement, own.digest), endorsement.lease.terms.expires);
+  });
+  return agreeing;
+}
+
+bool Attestations::precheck(Height height) {
+  Own* own = find(height);
+  if (own == nullptr) return false;
+  if (!own->precheck) {
+    const auto agreeing = agreeing_with(*own);
+    if (agreeing.empty()) return false;
+    std::vector<Precheck::Claim> claims;
+    for (const auto* seen : std::span(agreeing).first(process_.cluster.f())) {
+      claims.push_back({(*seen)->endorsement, own->digest});
+    }
+    own->precheck.emplace(process_, std::move(claims));
+  }
+  return own->precheck->is_done();
+}
+
+std::optional<AttestedHeader> Attestations::attested(Height height) {
+  Own* own = find(height);
+  if (own == nullptr) return std::nullopt;
+  const auto agreeing = agreeing_with(*own);
+  if (agreeing.empty()) return std::nullopt;
 
   AttestedHeader attested{own->header, {endorsement_of(*own)}};
   for (std::optional<Seen>* seen : agreeing) {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "ordering/context.hpp"
+#include "ordering/precheck.hpp"
 #include "protocol/recovery_messages.hpp"
 
 namespace keelhold {
@@ -29,6 +29,8 @@ class Attestations {
 
   // Nothing until f other seats have signed the same.
   std::optional<AttestedHeader> attested(Height height);
+  // True once attested() is worth asking, and will not have to check signatures itself.
+  bool precheck(Height height);
   std::optional<AttestedHeader> newest_attested();
   std::optional<AttestedHeader> newest_synced(const std::function<bool(LogMark)>& is_synced);
 
@@ -42,6 +44,7 @@ class Attestations {
     Block block;
     LogMark mark = 0;
     std::optional<Endorsement> endorsement;
+    std::optional<Precheck> precheck;
   };
 
   struct Seen {
@@ -50,6 +53,7 @@ class Attestations {
   };
 
   Own* find(Height height);
+  std::vector<std::optional<Seen>*> agreeing_with(const Own& own);
   const Endorsement& endorsement_of(Own& own);
   void check_divergence(Height height);
 

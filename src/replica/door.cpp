@@ -189,6 +189,7 @@ bool Door::try_answer(Height height, Answers& answers, Attestations& attestation
     }
     return true;
   }
+  if (!attestations.precheck(height)) return false;
   auto attested = attestations.attested(height);
   if (!attested) return false;
   const auto shared = std::make_shared<const AttestedHeader>(std::move(*attested));

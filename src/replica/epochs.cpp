@@ -37,6 +37,7 @@ void Epochs::follow(const Chain& chain, const std::vector<Tip>& reached) {
     closing_->close();
   }
   current_ = begin(chain.terms, height, chain.tips);
+  if (closing_) current_->go_on_from(*closing_);
   for (const auto& [sender, early] : std::exchange(early_, {})) {
     for (const auto& [from, message] : early.messages) {
       if (process_.now() < from.terms.expires) on_message(from, message);

@@ -49,6 +49,7 @@ Time Replica::poll() {
     wake = std::min(wake, log_.poll());
     wake = std::min(wake, checkpoints_.poll(log_.synced()));
   }
+  just_lost_.clear();
   if (beat_at_ <= process_.now()) on_beat();
   door_.set_state(door_state());
   return std::min({wake, beat_at_, transfer_state(), door_.poll(), supplier_.poll(), archive_.poll()});

@@ -74,6 +74,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   Time transfer_state();
   void on_installed(StateMachine state);
   void consider_voting();
+  bool has_lost_leader(const Ordering& ordering) const;
 
   void on_message(PeerId from, Peer& peer, const OrderingMessage& message);
   void on_message(PeerId from, Peer& peer, const RecoveryMessage& message);
@@ -111,6 +112,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   LogMark state_logged_ = 0;
   Memory memory_ = Memory::in_doubt;
   std::set<Seat> recalled_by_;
+  std::vector<Lease> just_lost_;  // peers whose links have gone since the last poll
   bool caught_up_ = false;
   std::optional<Time> first_vote_;
 

@@ -108,7 +108,16 @@ void Replica::consider_voting() {
   }
   Ordering& ordering = epochs_.current();
   const Seat leader = ordering.views().leader();
-  if (evidence_.accuses(leader, ordering.terms().roster[leader])) ordering.complain();
+  if (evidence_.accuses(leader, ordering.terms().roster[leader]) || has_lost_leader(ordering)) ordering.complain();
+}
+
+// The kernel closes a dead process's links, which is quicker than any timeout.
+bool Replica::has_lost_leader(const Ordering& ordering) const {
+  const auto leads = [&](const Lease& lease) {
+    return lease.terms.seat == ordering.views().leader() && ordering.terms().has_member(lease);
+  };
+  return std::ranges::any_of(just_lost_, leads) &&
+         std::ranges::none_of(peers_.all(), [&](const auto& peer) { return leads(peer.second.lease); });
 }
 
 // Blocks are cheaper than a checkpoint, so a replica that has state turns to this only when they do not come.

@@ -31,6 +31,7 @@ void Replica::on_peer_up(PeerId peer, const Lease& lease) {
 
 void Replica::on_peer_down(PeerId peer) {
   archive_.on_peer_down(peer);
+  if (const Peer* known = peers_.find(peer)) just_lost_.push_back(known->lease);
   peers_.remove(peer);
 }
 
