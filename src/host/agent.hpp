@@ -60,6 +60,7 @@ class Agent {
     bool wiping = false;
     bool empty = true;
     std::string trouble;
+    std::optional<VaultReport> last_words;
   };
 
   void on_order(const BayOrder& order);

@@ -36,6 +36,8 @@ class Pool {
   // Null unless a process runs on the disk under its lease.
   const ProcessReport* process(const Disk& disk) const;
   std::string trouble(const Disk& disk) const;
+  // What a shard that has ended reported last.
+  const VaultReport* last_words(const Disk& disk) const;
   bool lease_has_ended(const Disk& disk) const;
 
   // An empty bay that the state has no use for, on a host that answers and can start something.

@@ -12,6 +12,10 @@ constexpr u32 restarts_before_moving = 4;
 // The newest segments may still be on their way to a vault that is complete.
 constexpr SegmentNumber segments_in_flight = 2;
 
+SegmentNumber claim_in(const VaultReport& report) {
+  return std::max(report.held_below, report.stored_below);
+}
+
 }  // namespace
 
 VaultKeeper::VaultKeeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime,
@@ -113,28 +117,37 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   Disk& disk = old.disk;
   const bool caught_up = watch_.header() && holds(newest, watch_.sealed());
   if (!disk.is_ordered_to<Kill>()) {
+    stopped_at_.erase(disk.incarnation);
     // An attested header may be an old one, so the copy itself is asked what it has, if it can run at all.
     const VaultReport* report = report_of(old);
     const bool may_yet_report = report == nullptr && disk.quick_restarts < restarts_before_moving;
     if (!caught_up || may_yet_report) return keep_alive(old);
-    old.claimed = report != nullptr ? std::max(report->held_below, report->stored_below)
-                                    : settings_.range_of(old.shard).end;
+    old.claimed = report != nullptr ? claim_in(*report) : settings_.range_of(old.shard).end;
     return pool_.kill(disk);
   }
+  // The order may have taken long to arrive, and the copy went on filling until then.
+  if (const VaultReport* last = pool_.last_words(disk)) old.claimed = std::max(old.claimed, claim_in(*last));
   // A claim that a block of a whole period later does not bear out was false.
-  const bool is_disproved = caught_up && watch_.header()->time > disk.ordered + settings_.period;
-  const SegmentNumber claimed = is_disproved ? 0 : old.claimed;
-  const Condition condition = pool_.condition(disk);
-  const bool gains_no_more = condition == Condition::stopped ||
-                             (condition == Condition::unreachable && now > disk.ordered + schedule_.lease());
-  if (caught_up && gains_no_more && holds(newest, claimed) &&
-      watch_.is_fresh_since(disk.ordered + settling_time)) {
+  const std::optional<Time> stopped = stopped_since(disk);
+  const bool is_disproved = caught_up && stopped && watch_.header()->time > *stopped + settings_.period;
+  if (caught_up && stopped && holds(newest, is_disproved ? 0 : old.claimed) &&
+      watch_.is_fresh_since(*stopped + settling_time)) {
     runtime_.info("wiping the old copy of shard {}", old.shard);
     ++state_.shard_rebuilds;
+    stopped_at_.erase(disk.incarnation);
     pool_.wipe(disk);
   } else if (!caught_up && now > disk.ordered + catch_up_limit) {
     keep_alive(old);
   }
+}
+
+std::optional<Time> VaultKeeper::stopped_since(const Disk& disk) {
+  const Time now = runtime_.now();
+  const Condition condition = pool_.condition(disk);
+  const bool gains_no_more = condition == Condition::stopped ||
+                             (condition == Condition::unreachable && now > disk.ordered + schedule_.lease());
+  if (!gains_no_more) return std::nullopt;
+  return stopped_at_.try_emplace(disk.incarnation, now).first->second;
 }
 
 const VaultReport* VaultKeeper::report_of(const ShardDisk& copy) const {

@@ -27,6 +27,7 @@ class VaultKeeper {
   std::optional<Place> fresh_place(u32 shard) const;
   void keep_alive(ShardDisk& copy);
   void retire(ShardDisk& old, const ShardDisk& newest);
+  std::optional<Time> stopped_since(const Disk& disk);
 
   const VaultReport* report_of(const ShardDisk& copy) const;
   // It has verified and synced its share of the first `sealed` segments.
@@ -42,6 +43,8 @@ class VaultKeeper {
   const RosterWatch& watch_;
   Schedule schedule_;
   bool has_vault_hosts_;
+  // When an old copy was first known to gain no more. A restart of the warden only makes that later.
+  std::map<Incarnation, Time> stopped_at_;
 };
 
 }  // namespace keelhold

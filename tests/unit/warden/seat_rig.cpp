@@ -136,6 +136,8 @@ void SeatRig::to_warden(std::function<void()> event) {
 
 void SeatRig::send_to_agent(HostId host, const ToAgent& message) {
   if (!runtime_->running()) return;
+  const auto* order = std::get_if<BayOrder>(&message);
+  if (!kills_arrive && order != nullptr && std::holds_alternative<Kill>(order->action)) return;
   hosts[host]->deliver(message);
   if (on_warden_acts) on_warden_acts();
 }

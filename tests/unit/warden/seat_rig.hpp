@@ -101,6 +101,7 @@ class SeatRig final : public WardenLinks {
   bool successors_get_ready = true;
   bool archives_hold_the_rest = true;
   bool vaults_copy = true;
+  bool kills_arrive = true;
   Seat seats_that_sync = 3;
   SegmentNumber sealed = 0;
   std::function<void(Seat, DoorStanding&)> tamper;

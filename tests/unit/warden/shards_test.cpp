@@ -92,6 +92,22 @@ TEST(Shards, AnOldCopyThatWasDownIsAskedWhatItHasBeforeItIsWiped) {
   EXPECT_TRUE(old.disks.empty());
 }
 
+TEST(Shards, WhatAnOldCopyGainsWhileTheOrderToStopIsOnItsWayIsNotWipedWithIt) {
+  SeatRig rig;
+  rig.sealed = 2;
+  rig.kills_arrive = false;
+  ASSERT_TRUE(rig.run_until([&] { return rig.disks_in_use(Role::vault) == 2; }, 1min));
+  rig.run_for(2s);
+  rig.hosts[rig.settings.first_shard_place(0).host]->disks.at(0).held_below = 4;
+  rig.run_for(1s);
+  rig.kills_arrive = true;
+  rig.run_for(3s);
+  EXPECT_EQ(rig.disks_in_use(Role::vault), 2U);
+  rig.sealed = 4;
+  rig.run_for(2s);
+  EXPECT_EQ(rig.disks_in_use(Role::vault), 1U);
+}
+
 TEST(Shards, OneWhoseHostIsLostIsFilledElsewhere) {
   SeatRig rig([](WardenSettings& settings) { settings.period = 16min; });
   rig.sealed = 5;
