@@ -102,9 +102,9 @@ struct Context : Process {
 // stream. Each costs every replica work that grows with the cluster, so larger clusters group more.
 struct Cadence {
   explicit Cadence(const Cluster& cluster)
-      : batches(1ms + 500us * cluster.f()),
-        summaries(700us * cluster.f()),
-        blocks(500us + 1500us * cluster.f()) {}
+      : batches(1ms * cluster.f()),
+        summaries(900us * cluster.f() - 400us),
+        blocks(2ms * cluster.f() - 700us) {}
 
   Duration batches;
   Duration summaries;

@@ -6,7 +6,7 @@ namespace keelhold {
 namespace {
 
 // Room for signatures, the gap between blocks, and a busy scheduler.
-constexpr Duration least_bound = 15ms;
+constexpr Duration least_bound = 5ms;
 constexpr Duration longest_bound = 4s;
 constexpr unsigned most_doublings = 8;
 // An honest machine hiccups now and then. So a leader may overrun the bound by this much in all, and earns it
@@ -14,7 +14,7 @@ constexpr unsigned most_doublings = 8;
 constexpr Duration grace = 80ms;
 constexpr int time_to_earn_grace = 200;
 // The leader gets the same summaries at the same time, so a reminder is rarely needed.
-constexpr Duration least_reminder_wait = 5ms;
+constexpr Duration least_reminder_wait = 3ms;
 constexpr Duration sampling_gap = 3ms;
 constexpr std::size_t certificates_timed = 32;
 
