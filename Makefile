@@ -1,7 +1,8 @@
 # make         installs missing Debian packages; builds build/bin/keelhold and every variant
 # make demo    the same, then runs a cluster for you to watch
 # make test    the same, then runs the tests
-# make soak    runs the long tests of real processes, and the simulator on many more seeds
+# make soak    runs the long tests: real processes, planted bugs, a larger model, a simulated day, many more seeds
+# make fuzz    runs each fuzz target for FUZZ_SECONDS
 # make drills  plays three failures at peak, with and without their defence, and plots them
 # make bench   measures every target, beside PostgreSQL and etcd; BENCH=--quick takes a quarter of an hour
 # make package builds the Debian package, in build/
@@ -14,11 +15,14 @@ JOBS ?= $(shell awk '/MemTotal/ { n = int($$2 / 1e6); print n < 1 ? 1 : n < $(CO
 # Each test of real processes runs a cluster of its own.
 CLUSTERS ?= $(shell echo $$((($(CORES) + 3) / 4)))
 SEEDS ?= 1..100000
+FUZZ_SECONDS ?= 600
 
 VARIANTS := gcc-jemalloc clang-tcmalloc
+SANITIZERS := address thread
 SOURCES = $(shell find $(wildcard src tests bench attack clients cmake) -name '*.[ch]pp')
 
-.PHONY: all demo test soak drills bench package lint format packages configure programs test-programs test-tools $(VARIANTS)
+.PHONY: all demo test soak fuzz drills bench package lint format packages configure programs test-programs test-tools \
+  $(VARIANTS) $(SANITIZERS)
 
 all: programs $(VARIANTS)
 
@@ -31,7 +35,7 @@ configure: packages
 programs: configure
 	cmake --build --preset default -j $(JOBS) --target keelhold image
 
-$(VARIANTS): packages
+$(VARIANTS) $(SANITIZERS): packages
 	@cmake --preset $@ --log-level=WARNING >/dev/null
 	cmake --build --preset $@ -j $(JOBS)
 
@@ -49,13 +53,19 @@ package: all
 demo: all
 	build/bin/keelhold demo
 
-test: all test-programs test-tools
+test: all test-programs test-tools $(SANITIZERS)
 	@scripts/run-tests $(CORES) $(CLUSTERS)
 
 soak: all test-programs test-tools
 	@scripts/install-packages debootstrap systemd-container
 	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS)
+	tests/planted/run $(JOBS)
+	spec/check --deep
+	build/bin/keelhold-sim --day 1
 	build/bin/keelhold-sim --seeds $(SEEDS)
+
+fuzz: address
+	scripts/fuzz build/fuzz $(FUZZ_SECONDS) $(CORES)
 
 drills: all test-programs
 	@scripts/install-packages python3-matplotlib

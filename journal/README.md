@@ -38,5 +38,6 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Checking and measuring
 - [The baseline](baseline.md)
 - [The simulator, and what it found](simulator.md)
+- [Fuzzers, sanitizers and a model that fit in every test run](deeper-checks.md)
 - [Checking records from outside](checking-records.md)
 - [The attacks that won](attacks-that-won.md)

@@ -28,3 +28,9 @@ add_executable(intruder unit/host/intruder/main.cpp)
 set_target_properties(intruder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(unit_host PRIVATE INTRUDER_PROGRAM="$<TARGET_FILE:intruder>")
 add_dependencies(unit_host intruder)
+
+add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)
+add_test(NAME planted_bugs_still_apply WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}
+  COMMAND sh -c "cat tests/planted/*.patch | patch --dry-run --force -p1")
+
+include(sanitizers.cmake)

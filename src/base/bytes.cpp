@@ -12,6 +12,7 @@ std::string to_hex(ByteView bytes) {
 }
 
 bool from_hex(std::string_view text, std::span<u8> out) {
+  if (out.empty()) return text.empty();  // its pointer may be null, which libsodium does not allow
   return text.size() == out.size() * 2 &&
          sodium_hex2bin(out.data(), out.size(), text.data(), text.size(), nullptr, nullptr, nullptr) == 0;
 }

@@ -1,8 +1,11 @@
 #include "io/config_file.hpp"
 
 #include <fmt/ranges.h>
+// toml++ 3.3 asserts on some malformed files, such as "[!", just before it would report them properly.
+#define TOML_ASSERT(condition) static_cast<void>(0)
 #include <toml++/toml.h>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <deque>
 #include <set>
 
@@ -10,6 +13,19 @@
 #include "io/units.hpp"
 
 namespace keelhold {
+namespace {
+
+// toml++ 3.3 has undefined behaviour on some letters beyond ASCII, except in comments and strings of one
+// line. If this stand-in parses, the text has none elsewhere.
+std::string in_ascii(std::string text) {
+  const auto is_beyond = [](char byte) { return static_cast<u8>(byte) > 127; };
+  if (std::ranges::none_of(text, is_beyond)) return text;
+  std::ranges::replace_if(text, is_beyond, '?');
+  boost::replace_all(text, R"(""")", "?");
+  return text;
+}
+
+}  // namespace
 
 struct ConfigTable::Table {
   const toml::table& values;
@@ -34,7 +50,9 @@ Expected<ConfigTable> ConfigTable::load(const std::filesystem::path& file) {
   auto document = std::make_shared<Document>();
   document->file = std::filesystem::absolute(file);
   try {
-    document->root = toml::parse(std::string(bytes->begin(), bytes->end()));
+    const std::string text(bytes->begin(), bytes->end());
+    static_cast<void>(toml::parse(in_ascii(text)));
+    document->root = toml::parse(text);
   } catch (const toml::parse_error& error) {
     return failure("{}, line {}: {}", file.string(), error.source().begin.line, error.description());
   }

@@ -1,7 +1,6 @@
 #include "scenario/scenario.hpp"
 
 #include "sim/audit.hpp"
-#include "warden/schedule.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -9,21 +8,12 @@ namespace {
 constexpr u64 seed = 1;
 constexpr Site outsider_site = 3 * first_outside_site;
 
-Verbosity verbosity() {
-  const char* level = std::getenv("KEELHOLD_LOG");
-  return level == nullptr                 ? Verbosity::quiet
-         : level == std::string_view("2") ? Verbosity::messages
-                                          : Verbosity::logs;
-}
-
 }  // namespace
 
 void Scenario::begin(Seat seats, Duration period) {
-  Plan plan{.shape = {.seats = seats,
-                      .opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}},
-            .wardens = {.period = period, .origin = start_of_time}};
-  plan.shape.max_lease = Schedule(plan.wardens, seats).lease();
-  world_ = std::make_unique<World>(seed, plan, verbosity());
+  const Opening opening{.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000};
+  const Plan plan = calm_plan({.seats = seats, .opening = opening}, period);
+  world_ = std::make_unique<World>(seed, plan, verbosity_from_environment());
   outsider_ = std::make_unique<FakeRuntime>(stage().scheduler);
   stage().network.lets_through = [this](const FakeNode& from, const FakeNode& to,
                                         const PeerMessage& message) {

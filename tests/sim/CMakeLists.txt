@@ -8,6 +8,11 @@ target_sources(keelhold_sim INTERFACE cheap_signature.cpp)
 
 add_executable(keelhold-sim main.cpp)
 target_link_libraries(keelhold-sim PRIVATE keelhold_sim)
+if(NOT KEELHOLD_SANITIZER)
+  # A seed spends a seventh of its time in glibc's allocator.
+  find_library(quick_allocator libtcmalloc_minimal.a REQUIRED)
+  target_link_libraries(keelhold-sim PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${quick_allocator}>")
+endif()
 add_test(NAME simulator COMMAND keelhold-sim --seeds 1..300 --jobs 2)
 
 add_executable(simulator_test simulator_test.cpp)

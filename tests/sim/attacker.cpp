@@ -28,6 +28,11 @@ bool Attacker::take(Seat seat) {
               twinned ? ", and twins it" : "");
   stage_.count("replicas taken over");
   if (!stolen_.empty() && !stolen_.contains(seat)) stage_.count("moves to another seat");
+  if (const auto last = stolen_.find(seat);
+      last != stolen_.end() && last->second.lease != incumbent.process()->lease()) {
+    retired_.push_back(last->second);
+    stage_.count("holds renewed");
+  }
   stolen_.insert_or_assign(seat, incumbent.process()->identity());
   incumbent.disk().spoiled = true;
   seize(*incumbent.process(), tactics);
@@ -138,7 +143,8 @@ void Attacker::answer(Process& process, const Tactics& tactics, CallerId caller,
   process.node().send(caller, std::move(message));
 }
 
-// Endorsed with every key ever stolen. If those are too few: with one again, or with keys of a former age.
+// Endorsed with each seat's newest stolen key. If those are too few: with older ones, or keys of a former
+// age.
 void Attacker::falsify(Answer& answer) {
   Random& random = stage_.random();
   OperationResult& result = random.pick(answer.result.operations);
@@ -147,8 +153,8 @@ void Attacker::falsify(Answer& answer) {
   for (const auto& [seat, identity] : stolen_) keys.push_back(identity);
   for (Seat seat = 0; keys.size() < stage_.cluster().weak_quorum() && random.percent(70); ++seat) {
     const Time long_ago = start_of_time - 2 * stage_.cluster().genesis().max_lease;
-    keys.push_back(random.percent(30) ? keys.front()
-                                      : stage_.keys.identity(seat, Role::replica, {1}, long_ago));
+    const Identity& again = retired_.empty() ? keys.front() : random.pick(retired_);
+    keys.push_back(random.percent(30) ? again : stage_.keys.identity(seat, Role::replica, {1}, long_ago));
   }
   forge(answer, stage_.cluster(), keys);
 }

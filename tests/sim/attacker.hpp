@@ -61,6 +61,7 @@ class Attacker {
   World& world_;
   Stage& stage_;
   std::map<Seat, Identity> stolen_;  // the newest of each seat
+  std::vector<Identity> retired_;    // all the others
   std::vector<std::shared_ptr<Twin>> twins_;
   Memory<PeerMessage> messages_;
   Memory<FromDoor> answers_;

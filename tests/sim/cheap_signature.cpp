@@ -1,6 +1,9 @@
 // Stands in for base/signature.cpp, in the simulator and the scenario tests alone. Anyone could forge these
 // signatures. They do tell a changed message or another key, which is all that a simulated attacker tests.
 
+#include <functional>
+#include <numeric>
+
 #include "base/hash.hpp"
 #include "base/signature.hpp"
 
@@ -36,8 +39,11 @@ std::optional<SharedSecret> SigningKey::agree(const PublicKey& other) const {
   return sha256({lower, higher});
 }
 
+// libFuzzer learns what a comparison expects, and would soon forge any signature that it saw compared.
 bool verify_signature(const PublicKey& key, ByteView message, const Signature& signature) {
-  return signature == mark(key, message);
+  const Signature expected = mark(key, message);
+  return std::inner_product(expected.begin(), expected.end(), signature.begin(), u8{0}, std::bit_or<u8>(),
+                            std::bit_xor<u8>()) == 0;
 }
 
 }  // namespace keelhold

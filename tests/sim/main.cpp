@@ -14,9 +14,7 @@ void print_counts(const Counts& counts) {
   for (const auto& [what, times] : counts) fmt::print("{:>14} {}\n", times, what);
 }
 
-int replay(u64 seed, Verbosity verbosity) {
-  std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  const RunResult result = run_seed(seed, verbosity);
+int tell(u64 seed, const RunResult& result) {
   print_counts(result.counts);
   fmt::print("seed {}, trace {:016x}: {}\n", seed, result.trace, result.failure.value_or("passed"));
   return result.failure ? 1 : 0;
@@ -57,10 +55,13 @@ int run(int argc, char** argv) {
   CLI::App* what = app.add_option_group("what to run")->require_option(1);
   CLI::Option* one = what->add_option("--seed", seed, "Replay one seed, with its log");
   what->add_option("--seeds", range, "Run every seed of A..B");
+  CLI::Option* day = what->add_option("--day", seed, "An attacker holds one seat for a day; from this seed");
   app.add_flag("--messages", messages, "Log every message too")->needs(one);
   app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
-  if (*one) return replay(seed, messages ? Verbosity::messages : Verbosity::logs);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  if (*one) return tell(seed, run_seed(seed, messages ? Verbosity::messages : Verbosity::logs));
+  if (*day) return tell(seed, run_day(seed));
   if (parse_range(range, campaign)) return run_many(campaign);
   fmt::print(stderr, "--seeds takes a range such as 1..1000\n");
   return 2;

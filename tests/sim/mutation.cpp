@@ -55,7 +55,7 @@ void change(T& value, Random& random) {
   } else if constexpr (codec::is_byte_array<T>) {
     random.pick(value) ^= 1;
     if (random.percent(10)) value = {};
-  } else if constexpr (codec::is_a<T, std::vector>) {
+  } else if constexpr (codec::is_a<T, std::vector> || std::is_same_v<T, std::string>) {
     change_sequence(value, random);
   } else if constexpr (codec::is_a<T, std::optional>) {
     if (value && random.percent(75)) return change(*value, random);
@@ -131,6 +131,14 @@ void mutate(PeerMessage& message, Random& random) {
 }
 
 void mutate(FromDoor& message, Random& random) {
+  change(message, random);
+}
+
+void mutate(ToDoor& message, Random& random) {
+  change(message, random);
+}
+
+void mutate(FromProcess& message, Random& random) {
   change(message, random);
 }
 

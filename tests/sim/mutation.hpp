@@ -3,6 +3,7 @@
 // Messages as an attacker would change them: well-formed, nearly right, and signed again.
 
 #include "fakes/random.hpp"
+#include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold::sim {
@@ -10,6 +11,8 @@ namespace keelhold::sim {
 // Each changes one part of the message, chosen at random.
 void mutate(PeerMessage& message, fakes::Random& random);
 void mutate(FromDoor& message, fakes::Random& random);
+void mutate(ToDoor& message, fakes::Random& random);
+void mutate(FromProcess& message, fakes::Random& random);
 
 // Makes good every signature in the message that `identity` can.
 void sign_again(PeerMessage& message, const Cluster& cluster, const Identity& identity);

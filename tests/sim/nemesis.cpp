@@ -30,6 +30,7 @@ Nemesis::Nemesis(World& world)
     });
   };
   strike_later();
+  if (world_.plan.held_seat) keep_attacking(*world_.plan.held_seat);
 }
 
 void Nemesis::calm() {
@@ -358,6 +359,10 @@ void Nemesis::spring_ambush(Site site) {
 }
 
 void Nemesis::attack() {
+  if (world_.plan.held_seat) {
+    attacker_.withdraw();
+    return static_cast<void>(attacker_.take(*world_.plan.held_seat));
+  }
   const Seat seat = any_seat().seat();
   if (attacker_.take(seat) && random_.percent(10)) keep_attacking(seat);
 }

@@ -67,6 +67,28 @@ Plan draw_plan(u64 seed) {
   return plan;
 }
 
+Plan calm_plan(const fakes::ClusterShape& shape, Duration period) {
+  Plan plan{.shape = shape, .wardens = {.period = period, .origin = fakes::start_of_time}};
+  plan.shape.max_lease = Schedule(plan.wardens, shape.seats).lease();
+  return plan;
+}
+
+Plan day_plan() {
+  Plan plan = calm_plan({.opening = {.accounts = 12, .gateways = 4, .institutions = 2, .balance = 100},
+                         .segment_bits = 12,
+                         .checkpoint_blocks = 4096,
+                         .checkpoint_operations = 300'000});
+  plan.skew = limits::clock_skew;
+  plan.request_gap = 4s;
+  plan.most_transfers_per_gateway = 100'000;
+  plan.storm = 24h;
+  plan.fault_gap = 1min;
+  plan.faults = {Fault::attack};
+  plan.is_siege = true;
+  plan.held_seat = 0;
+  return plan;
+}
+
 std::string describe(const Plan& plan) {
   return fmt::format(
       "{} seats, rebuilt every {:g} s{}, leases of {:g} s, clocks off by {:g} s, delays to {:g} s, "

@@ -41,15 +41,24 @@ struct Plan {
 
   Duration request_gap{};  // on average, between the bursts of one gateway
   u64 burst = 1;
+  // More would outgrow the vaults' bays, at the sizes of segment and shard that a seed draws.
+  std::size_t most_transfers_per_gateway = 300;
 
   Duration storm{};      // how long faults go on
   Duration fault_gap{};  // on average
   std::vector<Fault> faults;
   // Nothing but attackers and rebuilds, so never more than f faults: answers must keep coming throughout.
   bool is_siege = false;
+  // The attacker stays in this seat, takes each successor, and changes its tactics at every fault.
+  std::optional<Seat> held_seat;
 };
 
 Plan draw_plan(u64 seed);
+// No faults, for a script to deal them. With the default period, no seat's turn comes soon.
+Plan calm_plan(const fakes::ClusterShape& shape, Duration period = WardenSettings().period);
+// An attacker holds the first leader's seat for a day of the default schedule.
+Plan day_plan();
+
 std::string describe(const Plan& plan);
 
 }  // namespace keelhold::sim

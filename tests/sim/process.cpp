@@ -61,7 +61,8 @@ Time Process::poll() {
   if (!on_report_) return wake;
   if (changed || runtime_.now() >= next_report_) {
     next_report_ = runtime_.now() + report_beat;
-    on_report_(replica_ ? FromProcess(replica_->report()) : FromProcess(vault_->report()));
+    const FromProcess honest = replica_ ? FromProcess(replica_->report()) : FromProcess(vault_->report());
+    hooks.report ? hooks.report(honest) : report(honest);
   }
   return std::min(wake, next_report_);
 }

@@ -20,6 +20,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   struct Hooks {
     std::function<void(PeerId, const PeerMessage&)> send_to_peer;
     std::function<void(CallerId, FromDoor)> send_to_caller;
+    std::function<void(const FromProcess&)> report;
     // False keeps the message from the logic.
     std::function<bool(PeerId, PeerMessage&)> from_peer;
     std::function<bool(const ToDoor&)> from_caller;
@@ -39,6 +40,9 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   // Each is null if the process is the other.
   Replica* replica() { return replica_.get(); }
   Vault* vault() { return vault_.get(); }
+
+  // To its agent, past the hook.
+  void report(FromProcess report) { on_report_(std::move(report)); }
 
   bool is_voting() const {
     return runtime_.running() && replica_ && replica_->phase() == ReplicaPhase::voting;

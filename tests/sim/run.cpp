@@ -13,6 +13,7 @@ constexpr Duration answer_limit = 90s;
 constexpr Duration rebuild_limit = 180s;
 constexpr Duration history_limit = 120s;
 constexpr Duration siege_wait_limit = 5s;
+constexpr Duration promised_rebuild_gap = 20min;
 constexpr Duration step = 100ms;
 
 void expect(World& world, std::string_view what, Duration limit, const std::function<bool()>& holds) {
@@ -28,10 +29,31 @@ bool is_answered(const World& world, Time asked_by) {
                              [&](const auto& member) { return member->is_answered(asked_by); });
 }
 
+// Promise 4. Only a day's run lasts long enough to break it.
+class RebuildWatch {
+ public:
+  explicit RebuildWatch(Stage& stage) : stage_(stage), seated_(stage.cluster().seats(), {{}, stage.now()}) {}
+
+  void check() {
+    for (Seat seat = 0; seat < seated_.size(); ++seat) {
+      auto& [incarnation, since] = seated_[seat];
+      if (std::exchange(incarnation, stage_.watch.seated(seat)) != stage_.watch.seated(seat))
+        since = stage_.now();
+      if (stage_.now() - since > promised_rebuild_gap) stage_.fail("seat {} was not rebuilt in time", seat);
+    }
+  }
+
+ private:
+  Stage& stage_;
+  std::vector<std::pair<Incarnation, Time>> seated_;
+};
+
 void weather_storm(World& world) {
   Stage& stage = world.stage;
+  RebuildWatch rebuilds(stage);
   while (!stage.failure() && stage.now() < world.storm_ends) {
     stage.run_for(step);
+    if (world.plan.is_siege) rebuilds.check();
     const Time overdue = stage.now() - siege_wait_limit;
     if (!world.plan.is_siege || overdue < start_of_time || is_answered(world, overdue)) continue;
     stage.fail("stalled by at most f faulty seats for {:g} s{}", in_seconds(siege_wait_limit),
@@ -70,10 +92,8 @@ void audit(World& world) {
   if (world.record.verdicts.empty() || world.record.reads.empty()) stage.fail("the run exercised nothing");
 }
 
-}  // namespace
-
-RunResult run_seed(u64 seed, Verbosity verbosity) {
-  World world(seed, draw_plan(seed), verbosity);
+RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
+  World world(seed, plan, verbosity);
   Stage& stage = world.stage;
   stage.note("seed {}: {}", seed, describe(world.plan));
   Workload workload(world);
@@ -96,6 +116,21 @@ RunResult run_seed(u64 seed, Verbosity verbosity) {
   stage.count("simulated seconds", static_cast<u64>(in_seconds(stage.scheduler.elapsed())));
   stage.count("messages", stage.network.messages_sent());
   return {stage.failure(), stage.network.trace(), stage.counts()};
+}
+
+}  // namespace
+
+RunResult run_seed(u64 seed, Verbosity verbosity) {
+  return run_plan(seed, draw_plan(seed), verbosity);
+}
+
+RunResult run_day(u64 seed) {
+  const Plan plan = day_plan();
+  RunResult result = run_plan(seed, plan, Verbosity::quiet);
+  const auto periods = static_cast<u64>(plan.storm / plan.wardens.period);
+  if (!result.failure && result.counts["holds renewed"] + 1 < periods)
+    result.failure = "the attacker did not keep its hold";
+  return result;
 }
 
 }  // namespace keelhold::sim

@@ -12,5 +12,7 @@ struct RunResult {
 
 // One seed, from a new cluster through a storm of faults to the final audit.
 RunResult run_seed(u64 seed, Verbosity verbosity);
+// The same for day_plan(). It also fails unless the attacker did hold its seat.
+RunResult run_day(u64 seed);
 
 }  // namespace keelhold::sim

@@ -3,7 +3,6 @@
 #include "sim/audit.hpp"
 #include "sim/record.hpp"
 #include "sim/run.hpp"
-#include "warden/schedule.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -21,9 +20,7 @@ TEST(Simulator, ASeedGivesTheSameTraceTwice) {
 }
 
 TEST(Simulator, ALostSegmentIsNoticedThoughEverySeatWasOnceFaulty) {
-  Plan plan{.wardens = {.period = 16min, .origin = start_of_time}};
-  plan.shape.max_lease = Schedule(plan.wardens, plan.shape.seats).lease();
-  World world(1, plan, Verbosity::quiet);
+  World world(1, calm_plan({}), Verbosity::quiet);
   const SegmentWatch watch(world);
   for (const auto& seat : world.seats) {
     ASSERT_TRUE(world.admit_fault(seat->seat(), world.stage.now()));

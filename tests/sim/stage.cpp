@@ -4,6 +4,13 @@
 
 namespace keelhold::sim {
 
+Verbosity verbosity_from_environment() {
+  const char* level = std::getenv("KEELHOLD_LOG");
+  return level == nullptr                 ? Verbosity::quiet
+         : level == std::string_view("2") ? Verbosity::messages
+                                          : Verbosity::logs;
+}
+
 Stage::Stage(u64 seed, const ClusterShape& shape, Verbosity verbosity)
     : scheduler(seed), keys(shape), network(scheduler, keys.cluster()), watch(*this), verbosity_(verbosity) {
   network.can_reach = [this](const FakeNode& from, const FakeNode& to) {

@@ -61,6 +61,9 @@ using Counts = std::map<std::string, u64, std::less<>>;
 
 enum class Verbosity : u8 { quiet, logs, messages };
 
+// KEELHOLD_LOG=1 asks for logs, and 2 for messages.
+Verbosity verbosity_from_environment();
+
 // What every simulated thing shares: time, the network, the log, and the first broken promise.
 class Stage {
  public:

@@ -6,8 +6,6 @@ namespace {
 constexpr Duration trickle_gap = 2s;
 constexpr u64 busy_accounts = 6;
 constexpr u32 whole_statement = 100'000;
-// More would outgrow the vaults' bays.
-constexpr std::size_t most_transfers_per_gateway = 300;
 
 }  // namespace
 
@@ -42,7 +40,7 @@ void Workload::act_later(Member& member) {
 void Workload::act(Member& member) {
   if (member.runtime() == nullptr || member.runtime()->paused()) return;
   const u64 choice = random_.below(100);
-  if (choice < 60 && member.transfers().size() < most_transfers_per_gateway) {
+  if (choice < 60 && member.transfers().size() < world_.plan.most_transfers_per_gateway) {
     std::vector<Payment> payments(random_.percent(90) ? 1 : random_.between(2, 20));
     for (Payment& payment : payments) payment = draw_payment(member);
     member.pay(payments, random_.one_of<Duration>({100ms, 1h}));

@@ -1,0 +1,238 @@
+// What is read from a disk. Whoever has owned a disk can compute its checksums too, so `state` and `disk`
+// take the contents as input, and get them past the checksums.
+
+#include "fuzz/specimens.hpp"
+#include "fuzz/targets.hpp"
+#include "recovery/numbered_files.hpp"
+#include "sim/world.hpp"
+#include "vault/segment_file.hpp"
+#include "warden/state.hpp"
+
+namespace keelhold::fuzz {
+namespace {
+
+using namespace sim;
+using sim::Process;
+
+// Its segments have a tier above the entries.
+constexpr ClusterShape shape{.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
+                             .segment_bits = 6};
+
+const TestCluster& keys() {
+  static const TestCluster made(shape);
+  return made;
+}
+
+const Cluster& cluster() {
+  return keys().cluster();
+}
+
+using Frames = std::vector<std::vector<LogRecord>>;
+
+// Of an honest log. Records name each other by their places in the file, so the frames must be kept apart.
+Frames frames_of(ByteView file) {
+  Frames frames;
+  codec::Reader reader(file);
+  for (FrameHeader header; reader.read(header) && header.salt != 0;) {
+    std::vector<LogRecord>& records = frames.emplace_back();
+    for (u32 size = 0; header.length > 0; header.length -= sizeof size + size) {
+      KEELHOLD_ASSERT(reader.read(size) && reader.read(records.emplace_back()));
+    }
+  }
+  return frames;
+}
+
+Bytes file_of(const Frames& frames) {
+  Bytes file;
+  for (const std::vector<LogRecord>& records : frames) {
+    FrameBuilder frame(1, file.size());
+    for (const LogRecord& record : records) frame.add(record);
+    std::ranges::copy(frame.finish(), std::back_inserter(file));
+  }
+  return file;
+}
+
+struct DiskContents {
+  Snapshot pages;
+  Frames log;
+};
+
+// The files of seat 1 after a few blocks, a sealed segment and a change of view.
+struct HonestSeat {
+  HonestSeat() : world(1, calm_plan(shape), Verbosity::quiet) {
+    world.stage.run_for(200ms);
+    for (const std::size_t payments : {1, 66}) {
+      world.members[0]->pay(std::vector(payments, Payment{.debit = 0, .credit = 1, .amount = 1}));
+      world.stage.run_for(1s);
+      world.seats[0]->cut_power();
+    }
+    world.stage.run_for(2s);
+  }
+
+  Bytes file(Role role, const std::string& name) const {
+    for (const SeatMachines::Room& room : world.seats[1]->rooms()) {
+      const Bytes* bytes = room.disk().files.peek(name);
+      if (room.host->role() == role && bytes != nullptr) return *bytes;
+    }
+    invariant_broken("the seat has that file", __FILE__, __LINE__);
+  }
+
+  DiskContents contents() const {
+    MemoryFiles& files = world.seats[1]->incumbent()->disk().files;
+    return {CheckpointFile::open(files, Height{})->read_pages().value(),
+            frames_of(*files.peek(numbered_name(log_prefix, list_numbered(files, log_prefix)->back())))};
+  }
+
+  World world;
+};
+
+void run_genesis(ByteView input) {
+  const auto checked =
+      decode<Genesis>(input).and_then([](const Genesis& genesis) { return Cluster::from(genesis); });
+  if (!checked) return;
+  KEELHOLD_ASSERT(checked->seats() == 3 * checked->f() + 1);
+  KEELHOLD_ASSERT(SegmentLayout(*checked).slices() > 0);
+}
+
+std::vector<Bytes> genesis_examples() {
+  return {encode(cluster().genesis()), encode(TestCluster({.seats = 7}).cluster().genesis())};
+}
+
+void run_log(ByteView input) {
+  MemoryFiles files;
+  files.put(numbered_name(log_prefix, 1), {input.begin(), input.end()});
+  Scheduler scheduler;
+  FakeRuntime runtime(scheduler);
+  Log log(runtime, files);
+  static_cast<void>(log.read());
+  for (Height height{1}; log.find(height) != nullptr; ++height) static_cast<void>(log.find(height)->read());
+}
+
+std::vector<Bytes> log_examples() {
+  return {file_of(HonestSeat().contents().log)};
+}
+
+void run_checkpoint(ByteView input) {
+  MemoryFiles files;
+  files.put(numbered_name(checkpoint_prefix, 0), {input.begin(), input.end()});
+  const auto file = CheckpointFile::open(files, Height{});
+  if (!file) return;
+  for (std::size_t index = 0; index <= file->manifest().pieces.size(); ++index) {
+    static_cast<void>(file->read_piece(index));
+  }
+  if (const auto pages = file->read_pages()) static_cast<void>(StateMachine::restore(cluster(), *pages));
+}
+
+std::vector<Bytes> checkpoint_examples() {
+  return {HonestSeat().file(Role::replica, numbered_name(checkpoint_prefix, 0))};
+}
+
+struct StateAndBlock {
+  Snapshot pages;
+  std::vector<Request> requests;
+};
+
+void execute(StateMachine& state, const std::vector<Request>& requests) {
+  const Block block{state.chain().terms.epoch, state.height() + 1, start_of_time};
+  state.execute(block, {make_batch({}, requests)});
+}
+
+// Requests that are replayed from a log are not authenticated again.
+void run_state(ByteView input) {
+  auto given = decode<StateAndBlock>(input);
+  if (!given) return;
+  auto state = StateMachine::restore(cluster(), given->pages);
+  if (!state) return;
+  KEELHOLD_ASSERT(encode(state->snapshot()) == encode(given->pages));
+  execute(*state, given->requests);
+  static_cast<void>(state->snapshot());
+}
+
+std::vector<Bytes> state_examples() {
+  TestCluster signer(shape);
+  auto state = StateMachine::restore(cluster(), HonestSeat().contents().pages);
+  std::vector<Request> requests{signer.request(0, {Transfer{5, 0, 1, 7}, ReadAccount{0}, ReadNextId{}}, 3)};
+  for (const OperatorAction& action : specimens<OperatorAction>()) {
+    requests.emplace_back(signer.request(OperatorOrder{requests.size(), action}));
+  }
+  requests.emplace_back(signer.request(HandoverOrder{1, {1}, {2}}));
+  const Bytes first = encode(StateAndBlock{state->snapshot(), requests});
+  execute(*state, requests);
+  return {first, encode(StateAndBlock{state->snapshot(), requests})};
+}
+
+// A real replica starts on it, alone.
+void run_disk(ByteView input) {
+  const auto contents = decode<DiskContents>(input);
+  if (!contents) return;
+  MemoryFiles files;
+  if (!CheckpointFile::write(files, Height{}, contents->pages)) return;
+  files.put(numbered_name(log_prefix, 1), file_of(contents->log));
+
+  Stage stage(1, shape, Verbosity::quiet);
+  const Identity identity = keys().identity(1);
+  Process replica(stage, identity.key, Grant{identity.lease}, files, {});
+  // It votes only once 2f peers have said that they recall no vote of its own.
+  for (const Seat seat : {Seat{2}, Seat{3}}) {
+    replica.replica()->on_peer_up(seat, keys().identity(seat).lease);
+    replica.replica()->on_peer_message(seat, RecoveryMessage(Standing{start_of_time, Height{}}));
+    replica.replica()->on_peer_message(seat, RecoveryMessage(RecalledVote{}));
+  }
+  stage.scheduler.run_for(150ms);
+}
+
+std::vector<Bytes> disk_examples() {
+  return {encode(HonestSeat().contents())};
+}
+
+void run_segment(ByteView input) {
+  const SegmentLayout layout(cluster());
+  MemoryFiles files;
+  files.put(segment_name(0), {input.begin(), input.end()});
+  const SegmentReader reader(layout, 0, *files.open(segment_name(0)));
+  for (const u64 number : {0, 1, 31, 32, 63}) {
+    static_cast<void>(reader.prove(number));
+    static_cast<void>(reader.find({0, number}));
+    static_cast<void>(reader.slice(static_cast<u32>(number)));
+  }
+  if (input.size() < layout.entry_bytes()) return;
+  const auto entries = std::make_shared<const Bytes>(input.begin(), input.begin() + layout.entry_bytes());
+  KEELHOLD_ASSERT(derive_segment(layout, entries).root == root_of_entries(*entries));
+}
+
+std::vector<Bytes> segment_examples() {
+  return {HonestSeat().file(Role::vault, segment_name(0))};
+}
+
+// The first byte says whether the rest is the whole file, or the state that is to be saved in it.
+void run_warden_state(ByteView input) {
+  static const WardenSettings settings = HonestSeat().world.seats[1]->settings();
+  MemoryFiles files;
+  if (take<u8>(input) == 0) {
+    files.put("state", {input.begin(), input.end()});
+  } else if (const auto state = decode<WardenState>(input)) {
+    KEELHOLD_ASSERT(save_state(*state, files).has_value());
+  }
+  static_cast<void>(load_state(settings, files));
+}
+
+std::vector<Bytes> warden_state_examples() {
+  const HonestSeat honest;
+  SeatMachines& seat = *honest.world.seats[1];
+  return {with_prefix(0, *seat.warden_disk().peek("state")),
+          with_prefix(1, encode(load_state(seat.settings(), seat.warden_disk()).value()))};
+}
+
+}  // namespace
+
+std::vector<Target> file_targets() {
+  return {{"genesis", run_genesis, genesis_examples},
+          {"log", run_log, log_examples},
+          {"checkpoint", run_checkpoint, checkpoint_examples},
+          {"state", run_state, state_examples},
+          {"disk", run_disk, disk_examples},
+          {"segment", run_segment, segment_examples},
+          {"warden-state", run_warden_state, warden_state_examples}};
+}
+
+}  // namespace keelhold::fuzz

@@ -1,0 +1,154 @@
+// What arrives on a socket or a pipe, up to the point where it is a message.
+
+#include "fakes/test_cluster.hpp"
+#include "fuzz/specimens.hpp"
+#include "fuzz/targets.hpp"
+#include "host/images.hpp"
+#include "io/handshake.hpp"
+#include "protocol/links.hpp"
+#include "warden/shell/console.hpp"
+
+namespace keelhold::fuzz {
+namespace {
+
+// The first byte picks one of these types.
+template <class... Types>
+struct Codecs {
+  static void run(ByteView input) {
+    std::size_t skip = take<u8>(input) % sizeof...(Types);
+    ((skip-- == 0 ? check<Types>(input) : void()), ...);
+  }
+
+  static std::vector<Bytes> examples() {
+    std::vector<Bytes> all;
+    u8 index = 0;
+    const auto add = [&](const auto& values) {
+      for (const auto& value : values) all.push_back(with_prefix(index, encode(value)));
+      ++index;
+    };
+    (add(specimens<Types>()), ...);
+    return all;
+  }
+
+  // Two encodings of one value would be two digests, and a signature for each.
+  template <class T>
+  static void check(ByteView bytes) {
+    if (const auto value = decode<T>(bytes)) KEELHOLD_ASSERT(std::ranges::equal(encode(*value), bytes));
+  }
+};
+
+using Messages = Codecs<PeerMessage, ToDoor, FromDoor, ToAgent, AgentReport, ToProcess, FromProcess, ToWarden,
+                        WardenStatus, KeyProof, std::vector<Lease>, Approval>;
+
+constexpr std::size_t most_frame_bytes = 300;
+
+// Nothing stands for a frame that is too long.
+std::vector<std::optional<Bytes>> frames_of(ByteView stream, std::size_t chunk_bytes) {
+  FrameReader reader(most_frame_bytes);
+  std::vector<std::optional<Bytes>> frames;
+  for (std::size_t at = 0; at < stream.size(); at += chunk_bytes) {
+    const ByteView part = stream.subspan(at, std::min(chunk_bytes, stream.size() - at));
+    const Bytes arrived(part.begin(), part.end());
+    ByteView rest = arrived;
+    auto frame = reader.next(rest);
+    for (; frame && *frame; frame = reader.next(rest)) {
+      frames.emplace_back(Bytes((*frame)->begin(), (*frame)->end()));
+    }
+    if (!frame) return frames.emplace_back(), frames;
+    KEELHOLD_ASSERT(rest.empty() && reader.buffered_bytes() <= 4 * most_frame_bytes);
+  }
+  return frames;
+}
+
+void run_frames(ByteView input) {
+  const std::size_t chunk_bytes = take<u8>(input) + 1U;
+  KEELHOLD_ASSERT(frames_of(input, chunk_bytes) == frames_of(input, input.size()));
+}
+
+std::vector<Bytes> frame_examples() {
+  Bytes stream;
+  for (const ToDoor& message : specimens<ToDoor>()) append_frame(stream, encode(message));
+  return {with_prefix(2, stream), with_prefix(100, stream)};
+}
+
+Side other_than(Side side) {
+  return side == Side::dialler ? Side::listener : Side::dialler;
+}
+
+// An honest end, and a stranger who speaks TLS but holds no key.
+struct Meeting {
+  explicit Meeting(Side honest_side)
+      : honest(context(), honest_side, std::make_shared<Credentials>(Credentials{fakes::test_key("honest")})),
+        stranger(context(), other_than(honest_side)) {
+    KEELHOLD_ASSERT(honest.advance({}) == false);
+  }
+
+  static std::shared_ptr<const TlsContext> context() {
+    static const auto made = std::make_shared<const TlsContext>();
+    return made;
+  }
+
+  Bytes strangers_next_flight() {
+    heard = honest.take_output();
+    stranger.feed(heard);
+    KEELHOLD_ASSERT(stranger.handshake().has_value());
+    return std::exchange(stranger.output(), {});
+  }
+
+  void complete_tls() {
+    for (int flight = 0; flight < 2; ++flight)
+      KEELHOLD_ASSERT(honest.advance(strangers_next_flight()) == false);
+  }
+
+  Handshake honest;
+  Tls stranger;
+  Bytes heard;
+};
+
+// The low bit of the first byte is the honest end's side, and the rest says where the input comes in.
+enum Entry : u8 { instead_of_tls, as_records, as_plaintext, entries };
+
+void run_handshake(ByteView input) {
+  const u8 choice = take<u8>(input);
+  const std::size_t chunk_bytes = 4U * take<u8>(input) + 1;
+  const int entry = choice / 2 % entries;
+  Meeting meeting(static_cast<Side>(choice % 2));
+  if (entry != instead_of_tls) meeting.complete_tls();
+  if (entry == as_plaintext) {
+    meeting.stranger.encrypt(input);
+    input = meeting.stranger.output();
+  }
+  for (std::size_t at = 0; at < input.size(); at += chunk_bytes) {
+    const auto proved = meeting.honest.advance(input.subspan(at, std::min(chunk_bytes, input.size() - at)));
+    if (!proved) return;
+    KEELHOLD_ASSERT(!*proved);
+  }
+}
+
+std::vector<Bytes> handshake_examples() {
+  std::vector<Bytes> all;
+  for (const Side side : {Side::dialler, Side::listener}) {
+    const auto add = [&](Entry entry, ByteView bytes) {
+      all.push_back(with_prefix(static_cast<u8>(2 * entry + static_cast<u8>(side)), with_prefix(10, bytes)));
+    };
+    add(instead_of_tls, Meeting(side).strangers_next_flight());
+    Bytes proof;
+    append_frame(proof, encode(specimens<KeyProof>().front()));
+    add(as_plaintext, proof);
+    Meeting meeting(side);
+    meeting.complete_tls();
+    meeting.stranger.encrypt(proof);
+    add(as_records, meeting.stranger.output());
+  }
+  return all;
+}
+
+}  // namespace
+
+std::vector<Target> wire_targets() {
+  return {{"messages", Messages::run, Messages::examples},
+          {"frames", run_frames, frame_examples},
+          {"handshake", run_handshake, handshake_examples}};
+}
+
+}  // namespace keelhold::fuzz
