@@ -7,6 +7,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [When to give up on a leader](watching-the-leader.md)
 - [Through lanes, or through the leader?](lanes-or-through-the-leader.md)
 - [Who checks a gateway's signature](who-checks-a-signature.md)
+- [A prepare vote that waits for no sync](votes-without-syncs.md)
 - [One log, and what a sync costs](log-writes.md)
 
 ## The ledger and its gateways

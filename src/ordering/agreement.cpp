@@ -10,8 +10,6 @@ namespace {
 // Above: votes may arrive while execution here waits for a batch.
 constexpr u64 window_below = 2 * limits::pipeline_depth;
 constexpr u64 window_above = 4 * limits::pipeline_depth;
-// A reservation is renewed when half of it is left.
-constexpr u64 reserved_ahead = 8;
 
 }  // namespace
 
@@ -147,7 +145,12 @@ void Agreement::show_leader_if_contradicted(Slot& slot) const {
 }
 
 void Agreement::poll() {
-  reserve();
+  if (context_.outlet.is_synced(reservation_logged_)) {
+    synced_reservation_ = reservation_;
+    reservation_logged_ = 0;
+  }
+  // Usually it is renewed along with a lock, which costs no sync of its own.
+  if (reservation_.view != view_ || reservation_.through <= std::max(accepted_, executed_) + 1) reserve();
   for (auto& [height, slot] : slots_) {
     if (!slot.round) continue;
     Round& round = *slot.round;
@@ -161,24 +164,19 @@ void Agreement::poll() {
   advance_decided();
 }
 
+// It follows the record of the last executed block in the log, so once it is synced, that block is too.
 void Agreement::reserve() {
-  if (context_.outlet.is_synced(reservation_logged_)) {
-    synced_reservation_ = reservation_;
-  } else if (reservation_logged_ != 0 && reservation_.view == view_) {
-    return;
-  }
-  const Height needed = std::clamp(accepted_, executed_, executed_ + limits::pipeline_depth);
-  if (reservation_.view == view_ && needed + reserved_ahead / 2 <= reservation_.through) return;
-  reservation_ = {context_.terms.epoch, view_, needed + reserved_ahead};
+  const Reservation wanted{context_.terms.epoch, view_, executed_ + limits::pipeline_depth};
+  if (wanted <= reservation_ || (reservation_logged_ != 0 && reservation_.view == view_)) return;
+  reservation_ = wanted;
   reservation_logged_ = context_.outlet.persist(reservation_);
 }
 
 void Agreement::try_prepare(Slot& slot, Round& round) {
-  if (round.prepare_sent || round.ballot.height > executed_ + limits::pipeline_depth) return;
-  if (!synced_reservation_.covers(round.ballot) || before_restart_.covers(round.ballot)) return;
+  if (round.prepare_sent || !synced_reservation_.covers(round.ballot) || before_restart_.covers(round.ballot))
+    return;
   round.prepare_sent = true;
-  slot.prepares[context_.seat()] =
-      SignedBallot{round.ballot, context_.endorse(digest_of(round.ballot))};
+  slot.prepares[context_.seat()] = SignedBallot{round.ballot, context_.endorse(digest_of(round.ballot))};
   send_prepare(slot, round);
 }
 
@@ -197,7 +195,8 @@ std::optional<Lock> Agreement::make_lock(Slot& slot, Round& round) {
   const Time now = context_.now();
   std::vector<std::optional<SignedBallot>*> votes;
   for (auto& vote : slot.prepares) {
-    if (vote && vote->ballot == round.ballot && now < vote->endorsement.lease.terms.expires) votes.push_back(&vote);
+    if (vote && vote->ballot == round.ballot && now < vote->endorsement.lease.terms.expires)
+      votes.push_back(&vote);
   }
   const std::size_t quorum = context_.cluster.quorum();
   if (votes.size() < quorum) return std::nullopt;
@@ -231,6 +230,7 @@ void Agreement::try_lock(Slot& slot, Round& round) {
     if (!lock) return;
     keep_lock(*lock);
     round.lock_logged = context_.outlet.persist(std::move(*lock));
+    reserve();
   }
   if (!round.prepare_sent || !context_.outlet.is_synced(round.lock_logged)) return;
   round.commit_sent = true;

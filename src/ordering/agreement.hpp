@@ -12,7 +12,7 @@ namespace keelhold {
 //
 // Invariants:
 // - This replica prepares at most one block for each view and height, and none in a view that it has left.
-// - It prepares height h only when it has executed h - pipeline_depth.
+// - It prepares height h only when it has executed h - pipeline_depth, and that is on its disk.
 // - A prepare vote lies within a synced Reservation. After a restart the replica does not know which of those
 //   votes it cast, so it casts none of them. If that leaves no quorum, the view changes.
 // - The lock behind a commit vote is synced before the vote is sent or counted.
@@ -72,7 +72,7 @@ class Agreement {
     Block block;
     Ballot ballot;
     std::optional<Summaries> certificate;  // if this replica proposed it
-    std::optional<Precheck> precheck;  // of the first quorum of prepare votes
+    std::optional<Precheck> precheck;      // of the first quorum of prepare votes
     LogMark lock_logged = 0;
     bool prepare_sent = false;
     bool commit_sent = false;
@@ -113,7 +113,7 @@ class Agreement {
   Reservation before_restart_;
   Reservation synced_reservation_;
   Reservation reservation_;
-  LogMark reservation_logged_ = 0;
+  LogMark reservation_logged_ = 0;  // while it is being synced
   std::map<Height, Slot> slots_;
   std::map<Height, Lock> locks_;  // a lock is dropped only for one that is a pipeline's depth higher
   std::vector<std::optional<SignedBallot>> newest_votes_;

@@ -1,5 +1,6 @@
 // Power cuts at the worst moment. Those between a vote and its sending are in view_change_test.cpp.
 
+#include "protocol/limits.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -56,6 +57,35 @@ TEST_F(Restarts, StatementsAskedForDuringABlackoutAreNotFetchedAFewAtATime) {
   const Time back = stage().now();
   ASSERT_TRUE(eventually([&] { return member().is_answered(never); }, 5min));
   EXPECT_LT(stage().now() - back, 12s);
+}
+
+// A lock says that the block a pipeline below it can be learned from those who prepared. That must hold after
+// a power cut too, or no view would carry that block over.
+TEST_F(Restarts, NoLockOutrunsTheBlocksThatItsVotersHaveOnDisk) {
+  begin();
+  constexpr GatewayId gateway = 1;
+  const Height first = report(1).executed + 1;
+  bool first_may_commit = false;
+  drop([&](Seat, Seat, const PeerMessage& message) {
+    const Commit* commit = as<Commit>(message);
+    return commit != nullptr && !(first_may_commit && commit->ballot.height == first);
+  });
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
+  for (u64 count = 0; count <= limits::pipeline_depth; ++count) {
+    submit(1, TestCluster::gateway_key(gateway), stage().keys.request(gateway, {ReadAccount{1}}));
+    stage().run_for(30ms);
+  }
+  replica(2).runtime().stall_log(10s);
+  replica(3).runtime().stall_log(10s);
+  first_may_commit = true;
+  ASSERT_TRUE(eventually([&] { return report(2).executed == first && report(3).executed == first; }));
+  stage().run_for(50ms);
+
+  silence(0);
+  restart({1, 2, 3});
+  heal();
+  pay();
+  EXPECT_TRUE(settles());
 }
 
 }  // namespace
