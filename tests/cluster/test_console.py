@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 from urllib.error import HTTPError
 
@@ -17,6 +18,8 @@ MARKUP = "<img src=x onerror=alert(1)>"
 # What the attack `lie` adds to its figures, and the longest wait that a report can hold.
 BOAST = 1_000_000
 LONGEST_MS = 10_000
+RFC_8032_SEED = bytes.fromhex("9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60")
+RFC_8032_PUBLIC_KEY = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a"
 
 
 @pytest.fixture
@@ -98,6 +101,22 @@ def test_it_only_reads_and_only_for_this_machine(cluster):
             assert refusal.value.code == status
         taken = cluster.run("console", "--listen", console.url.split("/")[2], check=False)
         assert taken.returncode != 0 and "--listen" in taken.stderr
+
+
+def test_a_watcher_sees_all_and_can_ask_for_nothing(cluster, scratch):
+    key = scratch / "watcher"
+    key.write_bytes(RFC_8032_SEED)
+    cluster.down()
+    for seat in (0, 1, 2):
+        config = cluster.dir / "wardens" / f"seat{seat}" / "warden.toml"
+        config.write_text(config.read_text().replace('# watcher_key = ""', f'watcher_key = "{RFC_8032_PUBLIC_KEY}"'))
+    cluster.up()
+    with Console(cluster, "--key", key) as console:
+        wait_until("only the wardens that know the key answer",
+                   lambda: [seat["answers"] for seat in console.state()["seats"]] == [True, True, True, False])
+        shutil.copy(key, cluster.dir / "keys" / "console")
+        assert cluster.run("rebuild", "--seat", 0, check=False).returncode != 0
+        assert "an operator asked" not in cluster.log(0)
 
 
 def test_the_demo_has_a_console_and_ends_an_attack():

@@ -47,15 +47,19 @@ std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenCon
 }
 
 void ConsoleServer::accept(Session session) {
-  if (session.peer_key != console_key_) return;
+  const bool may_rebuild = session.peer_key == console_key_;
+  if (!may_rebuild && session.peer_key != watcher_key_) return;
   if (callers_.size() >= most_callers) callers_.erase(callers_.begin());
   const u64 id = ++last_caller_;
   using CallerLink = Link<ToWarden, WardenStatus>;
   callers_[id].link = std::make_unique<CallerLink>(
       loop_, std::move(session), warden_limits,
       CallerLink::Handlers{.on_message =
-                               [this, id](ToWarden question) {
-                                 if (std::holds_alternative<AskRebuild>(question)) warden_.rebuild_now();
+                               [this, id, may_rebuild](ToWarden question) {
+                                 if (std::holds_alternative<AskRebuild>(question)) {
+                                   if (!may_rebuild) return;
+                                   warden_.rebuild_now();
+                                 }
                                  callers_.at(id).question = question;
                                },
                            .on_down = [this, id](const Error& /*reason*/) { callers_.erase(id); }});

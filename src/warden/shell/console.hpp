@@ -28,8 +28,9 @@ std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenCon
 // A warden's end.
 class ConsoleServer {
  public:
-  ConsoleServer(EventLoop& loop, Warden& warden, const PublicKey& console_key)
-      : loop_(loop), warden_(warden), console_key_(console_key) {}
+  ConsoleServer(EventLoop& loop, Warden& warden, const PublicKey& console_key,
+                const std::optional<PublicKey>& watcher_key)
+      : loop_(loop), warden_(warden), console_key_(console_key), watcher_key_(watcher_key) {}
 
   void accept(Session session);
   // After each of the warden's polls.
@@ -44,6 +45,7 @@ class ConsoleServer {
   EventLoop& loop_;
   Warden& warden_;
   PublicKey console_key_;
+  std::optional<PublicKey> watcher_key_;
   std::map<u64, Caller> callers_;
   u64 last_caller_ = 0;
 };

@@ -30,7 +30,7 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   const auto warden = Warden::open(*cluster, config->settings, *key, loop, **files, network);
   KEELHOLD_TRY(warden);
   network.deliver_to(**warden);
-  ConsoleServer console(loop, **warden, config->console);
+  ConsoleServer console(loop, **warden, config->console, config->watcher);
   const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
                                        [&](Session session) { console.accept(std::move(session)); });
   if (!listener)
