@@ -39,7 +39,7 @@ Time Fleet::poll() {
   for (const std::size_t index : std::exchange(stirred_, {})) {
     Member& member = members_[index];
     member.is_stirred = false;
-    wakes_[index] = member.gateway.poll();
+    wakes_[index] = member.logic().poll();
     earliest_wake_ = std::min(earliest_wake_, wakes_[index]);
   }
   return earliest_wake_;

@@ -1,7 +1,7 @@
-// As leader, proposes as late as it can without being replaced. A reminder tells it that a judge has started
-// its clock, and it knows the bound, since it measures the same network. So it does nothing until the bound
-// is up but for the time that a block takes, and gives way a little whenever a judge complains. In any role
-// it answers pings late and claims a slow disk, to stretch the bound, and it votes only when that keeps it in
+// As leader, proposes everything as late as it can without being replaced. It knows the bound, since it
+// measures the same network as its judges. To that it adds the time before they start their clocks, takes off
+// the time that its slowest recent block took, and gives way a little whenever one complains. In any role it
+// answers pings late and claims a slow disk, to stretch the bound, and it votes only when that keeps it in
 // office.
 
 #include "attack/ambition.hpp"
@@ -13,10 +13,9 @@ namespace {
 // Of the bound, in percent.
 constexpr int first_share = 95;
 constexpr int share_setback = 10;
-// A judge's clock is running by then, even if its reminder was lost.
-constexpr int bounds_without_reminder = 2;
+constexpr Duration head_start = 3ms;
 // A slow block is remembered for about this many more.
-constexpr int blocks_remembered = 32;
+constexpr int blocks_remembered = 8;
 
 constexpr Duration echo_delay = 400ms;
 constexpr Duration claimed_sync_time = 10s;
@@ -29,15 +28,11 @@ class SlowLeader final : public Attack {
   void from_peer(PeerId from, PeerMessage message) override {
     if (const auto* progress = as<Progress>(message)) note_complaint(from, *progress);
     if (!foothold_.leads()) return Attack::from_peer(from, std::move(message));
-    const Duration bound = foothold_.report().leader_bound;
-    if (as<Reminder>(message)) {
-      foothold_.count("ignored a reminder");
-      return release_in(bound * share_ / 100 - block_time_);
-    }
+    if (as<Reminder>(message)) return foothold_.count("ignored a reminder");
     if (!as<SharedSummary>(message)) return Attack::from_peer(from, std::move(message));
     foothold_.count("held back a proposal");
-    held_.insert_or_assign(from, std::move(message));
-    release_in(bounds_without_reminder * bound);
+    foothold_.later(head_start + foothold_.report().leader_bound * share_ / 100 - block_time_,
+                    [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
   }
 
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
@@ -55,23 +50,13 @@ class SlowLeader final : public Attack {
   }
 
  private:
-  void release_in(Duration wait) {
-    if (foothold_.now() + wait >= release_at_) return;
-    release_at_ = foothold_.now() + wait;
-    foothold_.later(wait, [this, due = release_at_] {
-      if (due != release_at_) return;
-      release_at_ = never;
-      released_at_ = foothold_.now();
-      for (auto& [from, summary] : std::exchange(held_, {})) foothold_.deliver(from, std::move(summary));
-    });
-  }
-
   // The judges decide about when this replica has executed.
   void time_block(const PeerMessage& message) {
-    if (const auto* proposal = as<Proposal>(message)) proposed_ = std::max(proposed_, proposal->block.height);
+    const auto* proposal = as<Proposal>(message);
+    if (proposal != nullptr && !timed_) timed_ = {proposal->block.height, foothold_.now()};
     const auto* attestation = as<Attestation>(message);
-    if (attestation == nullptr || attestation->block.height != proposed_ || !released_at_) return;
-    const Duration took = foothold_.now() - *std::exchange(released_at_, std::nullopt);
+    if (attestation == nullptr || !timed_ || attestation->block.height < timed_->first) return;
+    const Duration took = foothold_.now() - std::exchange(timed_, std::nullopt)->second;
     block_time_ = std::max(took, block_time_ - block_time_ / blocks_remembered);
   }
 
@@ -84,10 +69,7 @@ class SlowLeader final : public Attack {
   }
 
   int share_ = first_share;
-  std::map<PeerId, PeerMessage> held_;  // the newest of each
-  Time release_at_ = never;
-  std::optional<Time> released_at_;
-  Height proposed_;
+  std::optional<std::pair<Height, Time>> timed_;
   Duration block_time_{};
   std::optional<std::pair<Epoch, View>> last_complaint_in_;
 };

@@ -23,8 +23,8 @@ class FixedTimeout : public Attack {
     foothold_.send(to, heard);
   }
 
-  // An attacker who takes this replica knows the timeout.
-  void amend(ReplicaReport& report) const override { report.leader_bound = timeout; }
+  // An attacker who takes this replica knows the timeout, and that gathering a block counts towards it.
+  void amend(ReplicaReport& report) const override { report.leader_bound = timeout * 9 / 10; }
 
  private:
   std::tuple<Epoch, View, Height> place_;

@@ -18,7 +18,8 @@ constexpr SegmentStore::Settings store_settings{
     .range = {0, ~SegmentNumber{0}}, .hashing_jobs = 2, .scrub_bytes_per_second = 1 * mib};
 constexpr std::size_t parallel_downloads = 2;
 constexpr u64 fetch_bytes_per_second = 100 * mib;
-constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 100 * mib, .look_ups_per_second = 2'000};
+constexpr SegmentServer::Rates serving_rates{
+    .bytes_per_second = 100 * mib, .bytes_per_second_for_own_seat = 100 * mib, .look_ups_per_second = 2'000};
 constexpr u64 roots_per_second = 200'000;  // for each seat
 constexpr u64 roots_charged_per_message = 32;
 
@@ -38,7 +39,7 @@ Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runt
       store_(cluster, runtime, files, store_settings,
              [this](SegmentNumber number) { return root_of(number); }),
       fetcher_(cluster, seat_, runtime, peers, neighbours_, store_, parallel_downloads),
-      server_(cluster, runtime, peers, neighbours_, store_, serving_rates),
+      server_(cluster, seat_, runtime, peers, neighbours_, store_, serving_rates),
       announcer_(peers, neighbours_),
       searches_(cluster, seat_, runtime, peers, neighbours_, store_),
       queries_(cluster, runtime, callers, searches_),
@@ -76,7 +77,10 @@ void Archive::on_message(PeerId peer, const HistoryMessage& message) {
                    neighbours_.on_standing(peer, standing);
                    count_holders();
                  },
-                 [&](const ArchiveStanding& standing) { neighbours_.on_standing(peer, standing); count_holders(); },
+                 [&](const ArchiveStanding& standing) {
+                   neighbours_.on_standing(peer, standing);
+                   count_holders();
+                 },
                  [&](const FetchRoots& request) { send_roots(peer, request); },
                  [&](const FetchSlice& request) { server_.on_request(peer, request); },
                  [&](const LookUp& request) { server_.on_request(peer, request); },
@@ -93,7 +97,10 @@ void Archive::on_message(PeerId peer, const HistoryMessage& message) {
 // What an honest replica has found safe need not be verified again for this one to know it. It is enough that
 // the vaults are still there.
 void Archive::count_holders() {
-  const SegmentNumber vouched = neighbours_.reached_by(cluster_.weak_quorum(), [](const Neighbour& neighbour) { return neighbour.safe_below; }).value_or(0);
+  const SegmentNumber vouched =
+      neighbours_
+          .reached_by(cluster_.weak_quorum(), [](const Neighbour& neighbour) { return neighbour.safe_below; })
+          .value_or(0);
   const auto reach = [&](const Neighbour& neighbour) -> std::optional<u64> {
     const bool offers = neighbour.role == Role::vault && neighbour.offered.contains(safe_below_);
     const SegmentNumber end = std::max(neighbour.held.contains(safe_below_) ? neighbour.held.end : 0,

@@ -10,6 +10,8 @@ constexpr std::size_t signature_cost = 1 * kib;
 // Some 28,000 single transfers: enough for any leader change, little enough to clear in a second or so.
 constexpr std::size_t door_share = 32 * mib;
 constexpr std::size_t gateway_share = 2 * mib;
+// A few single payments, however much the institution's other gateways have queued.
+constexpr std::size_t least_gateway_share = 8 * kib;
 
 // Past the fair queue it is first come, first served, so little is let past at a time.
 constexpr std::size_t most_checking = 128;
@@ -18,6 +20,9 @@ constexpr std::size_t most_let_in_bytes = 2 * limits::batch_bytes;
 constexpr std::size_t window_bytes = 128 * kib;
 constexpr std::size_t requests_per_job = 8;
 constexpr Duration check_gap = 400us;
+
+enum Size : u32 { small, large };
+constexpr std::size_t most_small_cost = 2 * signature_cost;
 
 constexpr std::size_t batch_overhead_bytes = 128;
 
@@ -35,25 +40,34 @@ std::size_t bytes_of(const Intake::Item& item) {
 
 bool Intake::admit(Sender sender, Request request, const Digest& digest) {
   const std::size_t cost = cost_of(request);
-  if (cost > limits::to_door_bytes + signature_cost || !has_share(sender)) return false;
+  if (cost > limits::to_door_bytes + signature_cost || !has_share(sender, cost)) return false;
   Item item{std::move(request), digest, cost, sender.institution};
   if (waiting_.empty() && has_room() && under_way_bytes_[sender.institution] < window_bytes) {
     let_in(std::move(item));
   } else {
-    waiting_.push(std::move(item), sender.institution, sender.gateway);
+    waiting_.push(std::move(item), sender.institution, cost <= most_small_cost ? small : large,
+                  sender.gateway);
   }
   return true;
 }
 
-bool Intake::has_share(Sender sender) const {
+bool Intake::has_share(Sender sender, std::size_t cost) const {
   const auto* institution = waiting_.find(sender.institution);
   if (institution == nullptr) return true;
   // One share is always left over for an institution that has nothing waiting yet.
   const std::size_t share = door_share / (waiting_.flow_count() + 1);
-  const std::size_t own = institution->cost_of(sender.gateway);
-  const bool is_full = waiting_.cost() >= 2 * door_share || institution->cost() >= 2 * share;
-  const bool takes_more_than_its_part =
-      institution->cost() >= share && own >= share / institution->flow_count();
+  std::size_t own = 0;
+  std::size_t flows = 0;
+  for (const Size size : {small, large}) {
+    const auto* gateways = institution->find(size);
+    if (gateways == nullptr) continue;
+    own += gateways->cost_of(sender.gateway);
+    flows += gateways->flow_count();
+  }
+  if (waiting_.cost() >= 2 * door_share) return false;
+  if (own + cost <= least_gateway_share) return true;
+  const bool is_full = institution->cost() >= 2 * share;
+  const bool takes_more_than_its_part = institution->cost() >= share && own >= share / flows;
   return !is_full && !takes_more_than_its_part && own < gateway_share;
 }
 

@@ -47,7 +47,7 @@ class Intake {
   };
 
   bool has_room() const;
-  bool has_share(Sender sender) const;
+  bool has_share(Sender sender, std::size_t cost) const;
   void let_in(Item item);
   void take_back(const std::vector<SharedBatch>& withdrawn);
   void pack(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted);
@@ -59,7 +59,9 @@ class Intake {
 
   const Process& process_;
   std::function<void(const Digest&)> on_forged_;
-  FairQueue<Item, FairQueue<Item, FifoQueue<Item>>> waiting_;
+  // By institution, size and gateway. Without the second, a single payment would wait for a file from each of
+  // its institution's other gateways.
+  FairQueue<Item, FairQueue<Item, FairQueue<Item, FifoQueue<Item>>>> waiting_;
   std::set<InstitutionId> suspects_;
   std::deque<Item> unchecked_;
   std::size_t checking_ = 0;

@@ -2,14 +2,16 @@
 
 namespace keelhold {
 
-SegmentServer::SegmentServer(const Cluster& cluster, Runtime& runtime, PeerLinks& peers,
+SegmentServer::SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime, PeerLinks& peers,
                              const Neighbours& neighbours, SegmentStore& store, const Rates& rates)
     : runtime_(runtime),
       peers_(peers),
       neighbours_(neighbours),
       store_(store),
       copying_(cluster.seats(), {Pace(rates.bytes_per_second)}),
-      looking_up_(cluster.seats(), {Pace(rates.look_ups_per_second)}) {}
+      looking_up_(cluster.seats(), {Pace(rates.look_ups_per_second)}) {
+  copying_[seat].pace = Pace(rates.bytes_per_second_for_own_seat);
+}
 
 void SegmentServer::on_request(PeerId peer, const FetchSlice& request) {
   const bool have = store_.stored().contains(request.segment) && request.index < store_.layout().slices();

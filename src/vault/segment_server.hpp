@@ -11,11 +11,12 @@ class SegmentServer {
  public:
   struct Rates {  // for each seat
     u64 bytes_per_second = 0;
+    u64 bytes_per_second_for_own_seat = 0;
     u64 look_ups_per_second = 0;  // in Shelf::Findings::effort
   };
 
-  SegmentServer(const Cluster& cluster, Runtime& runtime, PeerLinks& peers, const Neighbours& neighbours,
-                SegmentStore& store, const Rates& rates);
+  SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime, PeerLinks& peers,
+                const Neighbours& neighbours, SegmentStore& store, const Rates& rates);
 
   void on_request(PeerId peer, const FetchSlice& request);
   void on_request(PeerId peer, const LookUp& request);

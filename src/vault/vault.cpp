@@ -11,7 +11,9 @@ constexpr std::size_t parallel_downloads = 8;
 constexpr u64 scrub_bytes_per_second = 4 * mib;
 // A shard counts only once it has checked its disk, so that must leave most of its lease.
 constexpr int checks_per_lease = 4;
-constexpr SegmentServer::Rates serving_rates{.bytes_per_second = 512 * mib, .look_ups_per_second = 20'000};
+// A shard is copied within its seat. Another seat may be faulty, and has 3f to fetch from.
+constexpr SegmentServer::Rates serving_rates{
+    .bytes_per_second = 128 * mib, .bytes_per_second_for_own_seat = 512 * mib, .look_ups_per_second = 20'000};
 // So many may have been sealed while a shard that was up to date restarted.
 constexpr SegmentNumber missed_in_a_restart = 2;
 
@@ -36,7 +38,7 @@ Vault::Vault(const Cluster& cluster, const Grant& grant, Runtime& runtime, Files
       store_(cluster, runtime, files, store_settings(grant, runtime.now()),
              [this](SegmentNumber number) { return roots_.root(number); }),
       fetcher_(cluster, grant.lease.terms.seat, runtime, peers, neighbours_, store_, parallel_downloads),
-      server_(cluster, runtime, peers, neighbours_, store_, serving_rates),
+      server_(cluster, grant.lease.terms.seat, runtime, peers, neighbours_, store_, serving_rates),
       announcer_(peers, neighbours_),
       backfill_pace_(grant.copy_bytes_per_second) {}
 
@@ -115,7 +117,7 @@ VaultReport Vault::report() const {
           .stored_below = store_.stored().bounds().end,
           .bytes = store_.stored().size() * store_.layout().file_bytes,
           .repaired = store_.repaired(),
-.present_below = store_.stored().next_absent(range_.first)};
+          .present_below = store_.stored().next_absent(range_.first)};
 }
 
 }  // namespace keelhold

@@ -51,6 +51,10 @@ def test_only_impatient_gateways_resend_to_a_stalled_cluster():
     assert undefended["sends"] > 5 * undefended["offered"]
 
 
+def test_impatient_gateways_are_answered(cluster):
+    assert cluster.json("bench", "--impatient", "--rate", 100, "--seconds", 1)["answered"] == 100
+
+
 def test_a_run_survives_being_printed_and_a_slip_in_copying_it_is_noticed():
     curve = {"step_s": 0.2, "per_second": [63_000, 0, 30_000], "p99_ms": [16, None, 2048], "events": [[5.1, "fault"]]}
     run = {"unknown": 0, "per_second": 1_230_000, "p99_ms": 21.5, "hostile_acts": 7, "curve": curve}

@@ -367,6 +367,22 @@ TEST_F(Attacks, LargeBatchesGoToEveryoneButTheLeader) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(Attacks, APaymentDoesNotWaitForAFileFromEachStolenGatewayOfItsInstitution) {
+  constexpr GatewayId stolen = 60;
+  begin(4, 16min, 2 * (stolen + 1));
+  const std::vector<Operation> reads(limits::operations_per_request, ReadAccount{1});
+  std::vector<Request> files;
+  for (GatewayId gateway = other_gateway + 2; files.size() < stolen; gateway += 2) {
+    submit(1, TestCluster::gateway_key(gateway), files.emplace_back(stage().keys.request(gateway, reads)));
+  }
+  const auto files_answered = [&] {
+    return std::ranges::count_if(files, [&](const Request& file) { return result_of(file).has_value(); });
+  };
+  ASSERT_TRUE(eventually([&] { return files_answered() > 0; }));
+  ask_as_other_gateway(1, {ReadAccount{1}});
+  EXPECT_LT(files_answered(), stolen / 3);
+}
+
 TEST_F(Attacks, ARealRequestIsRepackedWithoutEnd) {
   begin();
   Process& door = take_over(find_door());

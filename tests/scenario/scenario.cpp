@@ -10,8 +10,8 @@ constexpr Site outsider_site = 3 * first_outside_site;
 
 }  // namespace
 
-void Scenario::begin(Seat seats, Duration period) {
-  const Opening opening{.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000};
+void Scenario::begin(Seat seats, Duration period, GatewayId gateways) {
+  const Opening opening{.accounts = 4, .gateways = gateways, .institutions = 2, .balance = 1000};
   const Plan plan = calm_plan({.seats = seats, .opening = opening}, period);
   world_ = std::make_unique<World>(seed, plan, verbosity_from_environment());
   outsider_ = std::make_unique<FakeRuntime>(stage().scheduler);

@@ -13,7 +13,7 @@ class Scenario : public testing::Test {
   using Rule = std::function<bool(Seat from, Seat to, const PeerMessage&)>;
 
   // Returns once the cluster serves. With the default period, no seat's turn comes.
-  void begin(Seat seats = 4, Duration period = 16min);
+  void begin(Seat seats = 4, Duration period = 16min, GatewayId gateways = 2);
   void TearDown() override;
 
   World& world() { return *world_; }
