@@ -48,7 +48,7 @@ Expected<Console> Console::open(const ClusterDirectory& directory,
   std::vector<WardenContact> wardens;
   wardens.reserve(cluster->seats());
   for (Seat seat = 0; seat < cluster->seats(); ++seat) {
-    wardens.push_back({(*configs)[seat].listen, cluster->genesis().seats[seat].warden});
+    wardens.push_back({(*configs)[seat].listen, warden_of(*cluster, cluster->wardens().list, seat).key});
   }
   return Console(directory, std::move(*configs), std::move(wardens), *key);
 }

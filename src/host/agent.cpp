@@ -19,7 +19,19 @@ constexpr Duration own_pause = 1s;
 Agent::Agent(Bay bays, Runtime& runtime, Machine& machine)
     : bay_count_(bays), runtime_(runtime), machine_(machine), last_poll_(runtime.now()) {
   for (Bay bay = 0; bay < bays; ++bay) {
-    if (!machine.is_empty(bay)) bays_[bay].empty = false;
+    if (!machine.is_empty(bay)) look_into(bay);
+  }
+}
+
+void Agent::look_into(Bay bay) {
+  bays_[bay].empty = machine_.is_empty(bay);
+  bays_[bay].segment = machine_.any_segment(bay);
+}
+
+void Agent::on_new_warden() {
+  for (auto& [bay, state] : bays_) {
+    state.serial = 0;
+    state.pending = BayOrder{bay, 0, Kill{}};
   }
 }
 
@@ -151,6 +163,8 @@ void Agent::carry_out(Bay bay, BayState& state) {
   } else if (std::holds_alternative<Wipe>(order.action)) {
     state.wiping = true;
     machine_.wipe(bay);
+  } else if (order.serial == 0) {
+    look_into(bay);
   }
 }
 
@@ -158,7 +172,7 @@ AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}};
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(
-        BayReport{bay, state.serial, state.pending || state.wiping, state.empty, {}, state.trouble, state.last_words});
+        BayReport{bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble, state.last_words});
     if (state.process && state.process->serial == state.serial) {
       entry.process = state.process->report;
       entry.process->silent_for = std::max(now - state.process->heard, Duration{0});

@@ -15,6 +15,7 @@ class Machine {
   virtual std::vector<std::string> approved_variants() = 0;
   virtual bool has_sandbox() = 0;
   virtual bool is_empty(Bay bay) = 0;
+  virtual std::optional<SegmentNumber> any_segment(Bay bay) = 0;
 
   // Nothing runs in the bay. Returns the image's digest. Agent::on_exit follows, sooner or later.
   virtual Expected<Digest> start(Bay bay, const std::string& variant) = 0;
@@ -35,6 +36,8 @@ class Agent {
   Agent(Bay bays, Runtime& runtime, Machine& machine);
 
   void on_warden_up() { news_ = true; }
+  // Ends all that the last one started, and forgets its orders. The disks stay.
+  void on_new_warden();
   void on_warden_message(const ToAgent& message);
 
   void on_process_message(Bay bay, FromProcess message);
@@ -59,10 +62,12 @@ class Agent {
     std::optional<Process> process;
     bool wiping = false;
     bool empty = true;
+    std::optional<SegmentNumber> segment;
     std::string trouble;
     std::optional<VaultReport> last_words;
   };
 
+  void look_into(Bay bay);
   void on_order(const BayOrder& order);
   void on_relay(const Relay& relay);
   Process* process_in(Bay bay);

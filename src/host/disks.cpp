@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "vault/segment_file.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -14,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr Duration claim_step = 10ms;
 constexpr int claim_steps = 100;
+constexpr int most_names_searched = 1000;
 // A file system frees a file's blocks in one transaction, and every sync waits for that.
 constexpr off_t bytes_freed_at_once = 8 * mib;
 constexpr Duration pause_between_frees = 4ms;
@@ -42,6 +45,16 @@ void shrink_gradually(const fs::path& path) {
 bool HostDisks::is_empty(Bay bay) const {
   std::error_code error;
   return fs::is_empty(path(bay), error) || error == std::errc::no_such_file_or_directory;
+}
+
+std::optional<SegmentNumber> HostDisks::any_segment(Bay bay) const {
+  std::error_code error;
+  fs::directory_iterator entry(path(bay), error);
+  for (int names = 0; names < most_names_searched && !error && entry != fs::directory_iterator(); ++names) {
+    if (const auto number = segment_number(entry->path().filename().native())) return number;
+    entry.increment(error);
+  }
+  return {};
 }
 
 Expected<Descriptor> HostDisks::claim(Bay bay) const {

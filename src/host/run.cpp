@@ -6,6 +6,7 @@
 #include "host/config.hpp"
 #include "host/disks.hpp"
 #include "host/log_relay.hpp"
+#include "host/master.hpp"
 #include "host/sandbox.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
@@ -25,9 +26,9 @@ constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 
 // The real host under an Agent.
 class Host final : public Machine {
  public:
-  Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, LogicLoop& loop)
+  Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master, LogicLoop& loop)
       : config_(config),
-        warden_key_(cluster.genesis().seats[config.seat].warden),
+        master_(std::move(master)),
         loop_(loop),
         home_(home),
         disks_(home),
@@ -40,7 +41,14 @@ class Host final : public Machine {
   }
 
   void accept(Session session) {
-    if (session.peer_key != warden_key_) return;
+    const Term before = master_.warden().term;
+    const auto admitted = master_.admits(session.peer_key, session.peer_hello);
+    if (!admitted) return loop_.halt(admitted.error());
+    if (!*admitted) return;
+    if (master_.warden().term != before) {
+      loop_.warn("obeying the warden of term {} from now on", master_.warden().term);
+      agent_.on_new_warden();
+    }
     warden_.emplace(
         loop_, std::move(session), warden_limits,
         WardenLink::Handlers{.on_message = [this](const ToAgent& order) { agent_.on_warden_message(order); },
@@ -63,6 +71,7 @@ class Host final : public Machine {
 
   bool has_sandbox() override { return !sandbox_.missing(); }
   bool is_empty(Bay bay) override { return disks_.is_empty(bay); }
+  std::optional<SegmentNumber> any_segment(Bay bay) override { return disks_.any_segment(bay); }
 
   Expected<Digest> start(Bay bay, const std::string& variant) override {
     refresh_approval();
@@ -178,7 +187,7 @@ class Host final : public Machine {
   }
 
   const AgentConfig& config_;
-  const PublicKey warden_key_;
+  Master master_;
   LogicLoop& loop_;
   const std::filesystem::path home_;
   const HostDisks disks_;
@@ -207,12 +216,14 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
     return failure("the cluster has no seat {}: set `seat` in {}", config->seat, config_file.string());
   const auto key = load_key(home / "key");
   KEELHOLD_TRY(key);
+  auto master = Master::load(*cluster, config->seat, home);
+  KEELHOLD_TRY(master);
 
   // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   LogicLoop loop(LogSource{"agent", {{"seat", config->seat}, {"host", config->name}}}, 1);
   Handshaker handshaker;
-  Host host(*config, home, *cluster, loop);
+  Host host(*config, home, *cluster, std::move(*master), loop);
   const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
                                        [&](Session session) { host.accept(std::move(session)); });
   if (!listener)

@@ -18,9 +18,9 @@ class Link {
 
   // Dials once.
   Link(EventLoop& loop, Handshaker& handshaker, const Address& address, const SigningKey& key,
-       FrameLimits limits, Handlers handlers)
+       FrameLimits limits, Handlers handlers, Bytes hello = {})
       : handlers_(std::make_shared<Handlers>(std::move(handlers))) {
-    dial_.emplace(loop, handshaker, address, Credentials{key},
+    dial_.emplace(loop, handshaker, address, Credentials{key, std::move(hello)},
                   [this, &loop, limits](Expected<Session> session) {
                     if (!session) return go_down(session.error());
                     const PublicKey peer_key = session->peer_key;

@@ -35,6 +35,10 @@ bool Pool::is_silent(HostId host) const {
   return runtime_.now() - hosts_[host].heard > host_silence_limit;
 }
 
+const AgentReport* Pool::report(HostId host) const {
+  return !is_silent(host) && hosts_[host].report ? &*hosts_[host].report : nullptr;
+}
+
 const BayReport* Pool::bay(Place place) const {
   const auto& report = hosts_[place.host].report;
   if (!report) return nullptr;
@@ -101,6 +105,7 @@ bool Pool::is_used(Place place) const {
 
 std::optional<Place> Pool::free_place(HostId host, Role role) const {
   if (settings_.hosts[host].role != role || variants(host).empty()) return {};
+  if (std::ranges::count(state_.unsurveyed, host) > 0) return {};
   for (Place place{host, 0}; place.bay < settings_.hosts[host].bays; ++place.bay) {
     const BayReport* report = bay(place);
     if ((report == nullptr || (report->empty && !report->busy)) && !is_used(place)) return place;
@@ -168,7 +173,8 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
                               .key = *report->process->key,
                               .image = report->process->image,
                               .addresses = settings_.hosts[disk.place.host].addresses_of(disk.place.bay),
-                              .expires = runtime_.now() + schedule_.lease()});
+                              .expires = runtime_.now() + schedule_.lease(),
+ .wardens = state_.wardens});
   duties.first_start = !disk.leased;
   disk.leased = true;
   disk.grant = duties;

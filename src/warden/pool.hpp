@@ -32,6 +32,8 @@ class Pool {
   // The warden itself has stood still, so the silence until now says nothing about any host.
   void on_wake();
 
+  // Null unless the host answers.
+  const AgentReport* report(HostId host) const;
   Condition condition(const Disk& disk) const;
   // Null unless a process runs on the disk under its lease.
   const ProcessReport* process(const Disk& disk) const;

@@ -72,8 +72,7 @@ void RosterWatch::learn_synced(const AttestedHeader& synced) {
 
 void RosterWatch::learn_door(const Lease& lease) {
   const LeaseTerms& terms = lease.terms;
-  if (terms.role != Role::replica || !is_live(cluster_, lease, runtime_.now())) return;
-  if (!verifier_.is_genuine(lease)) return;
+  if (terms.role != Role::replica || !verifier_.is_live(lease, runtime_.now())) return;
   auto found = doors_.find(terms.addresses.door);
   if (found == doors_.end()) {
     const auto learned = std::ranges::count_if(

@@ -32,6 +32,9 @@ class RosterWatch {
   // Whether 2f + 1 other seats seem to serve. Doors may lie: this only decides how long to wait.
   bool others_can_commit() const;
 
+  // What leases have shown of the wardens.
+  Verifier& verifier() { return verifier_; }
+
   bool has_evidence_against(Incarnation incarnation) const;
   std::vector<Equivocation> evidence() const;
 

@@ -68,6 +68,11 @@ struct WardenState {
   SegmentNumber shard_segments = 0;
   u64 last_serial = 0;
 
+  Term term = 0;
+  SignedWardenList wardens;        // for its leases; it names this warden
+  std::vector<HostId> unsurveyed;  // hosts that may hold an earlier warden's disks
+  std::vector<Disk> inherited;     // that warden's replicas' disks
+
   std::vector<ReplicaDisk> replicas;  // by incarnation
   Incarnation seated;                 // the latest that was attested to fill the seat
   Incarnation last_incarnation;
@@ -94,6 +99,7 @@ struct WardenState {
   static void for_each_disk(Self& state, Visit visit) {
     for (auto& replica : state.replicas) visit(replica.disk);
     for (auto& shard : state.shards) visit(shard.disk);
+    for (auto& disk : state.inherited) visit(disk);
   }
 };
 

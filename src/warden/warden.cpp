@@ -4,6 +4,7 @@
 
 #include "protocol/limits.hpp"
 #include "recovery/first_disk.hpp"
+#include "warden/inheritance.hpp"
 #include "warden/replica_keeper.hpp"
 #include "warden/vault_keeper.hpp"
 
@@ -35,6 +36,7 @@ WardenStatus describe_state(const WardenState& state, Describe describe) {
       status.kept.push_back(describe(disk));
     }
   }
+  for (const Disk& disk : state.inherited) status.kept.push_back(describe(disk));
   for (const ShardDisk& copy : state.shards)
     status.shards.emplace_back(describe(copy.disk)).shard = copy.shard;
   std::ranges::sort(status.shards, {},
@@ -63,6 +65,25 @@ struct Warden::Parts {
   RosterWatch watch{cluster, settings.seat, runtime, links};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
+  Inheritance inheritance{cluster, settings, runtime, state, pool, watch};
+
+  Expected<> check_still_appointed() {
+    const auto& header = watch.header();
+    const Incarnation seated = header ? header->roster[settings.seat] : Incarnation{};
+    if (std::max<u64>(watch.verifier().warden(settings.seat).term, term_of(seated)) > state.term) {
+      return failure("the operators have replaced this warden of seat {}: take it out of service", settings.seat);
+    }
+    if (state.last_incarnation == start_of_term(state.term) && seated > state.last_incarnation) {
+      return failure("another warden has already served term {} of seat {}: propose the replacement again, with a new key",
+                     state.term, settings.seat);
+    }
+    return {};
+  }
+
+  void pass_on_newest_wardens() {
+    const SignedWardenList& newest = watch.verifier().wardens();
+    if (warden_of(cluster, newest.list, settings.seat).key == key.public_key()) state.wardens = newest;
+  }
 
   void save(Bytes encoded) {
     saving = true;
@@ -83,7 +104,7 @@ struct Warden::Parts {
     const std::optional<HandoverOrder> order = replicas.handover();
     if (!order || runtime.now() < next_submit) return;
     next_submit = runtime.now() + submit_beat;
-    watch.submit({*order, cluster.sign(key, digest_of(*order))});
+    watch.submit({*order, cluster.sign(key, digest_of(*order)), state.wardens});
   }
 
   // A lease, unless some disk has already gone unwiped for longer.
@@ -118,20 +139,33 @@ Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& file
   return save_state(state, files);
 }
 
+Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens, Files& files) {
+  WardenState state{.seat = settings.seat,
+                    .shard_segments = settings.shard_segments,
+                    .term = term,
+                    .wardens = wardens,
+                    .last_incarnation = start_of_term(term),
+                    .last_shard_incarnation = start_of_term(term)};
+  for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host) state.unsurveyed.push_back(host);
+  return save_state(state, files);
+}
+
 Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSettings settings,
                                                const SigningKey& key, Runtime& runtime, Files& files,
                                                WardenLinks& links) {
   KEELHOLD_TRY(check_settings(cluster, settings));
-  if (key.public_key() != cluster.genesis().seats[settings.seat].warden) {
-    return failure("this is not the key of seat {}'s warden", settings.seat);
-  }
   auto state = load_state(settings, files);
   KEELHOLD_TRY(state);
+  if (key.public_key() != warden_of(cluster, state->wardens.list, settings.seat).key) {
+    return failure("this is not the key of seat {}'s warden", settings.seat);
+  }
   // The last warden may have died between naming this state and making that name durable.
   KEELHOLD_TRY(files.sync_names());
   std::unique_ptr<Parts> parts(
       new Parts{cluster, std::move(settings), key, runtime, files, links, std::move(*state)});
   parts->state.forget_future(runtime.now());
+  parts->watch.verifier().learn(parts->state.wardens);
+  KEELHOLD_TRY(parts->check_still_appointed());
   return std::unique_ptr<Warden>(new Warden(std::move(parts)));
 }
 
@@ -147,6 +181,14 @@ void Warden::on_door_message(const Address& door, const FromDoor& message) {
   if (const auto* standing = std::get_if<DoorStanding>(&message)) parts_->watch.on_standing(door, *standing);
 }
 
+void Warden::learn(const SignedWardenList& wardens) {
+  parts_->watch.verifier().learn(wardens);
+}
+
+const SignedWardenList& Warden::wardens() const {
+  return parts_->state.wardens;
+}
+
 void Warden::rebuild_now() {
   parts_->replicas.begin_rebuild("an operator asked for it");
 }
@@ -159,8 +201,14 @@ Time Warden::poll() {
   Parts& parts = *parts_;
   const Time now = parts.runtime.now();
   if (now - std::exchange(parts.last_poll, now) > own_pause) parts.pool.on_wake();
+  if (const auto appointed = parts.check_still_appointed(); !appointed) {
+    parts.runtime.halt(appointed.error());
+    return never;
+  }
   if (!parts.saving && is_saved()) {
     parts.act();
+    parts.pass_on_newest_wardens();
+    parts.inheritance.decide();
     parts.replicas.decide();
     parts.vault.decide();
   }
@@ -187,6 +235,7 @@ WardenStatus Warden::status() const {
   }
   parts.replicas.describe(status);
   parts.vault.describe(status);
+  parts.inheritance.describe(status);
   parts.pool.add_alarms(status.alarms);
   status.window_of_vulnerability = parts.window_of_vulnerability();
   status.evidence = parts.watch.evidence();

@@ -11,6 +11,9 @@ namespace keelhold {
 // their first places (see WardenSettings), and nothing has held a lease. A shard's disk may be empty.
 Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& files);
 
+// The same for a warden that `wardens` appoints in another's place. It knows nothing of its seat.
+Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens, Files& files);
+
 // A seat's warden, without any I/O. Each poll decides, saves what it decided, and only then acts, and every
 // action follows from the saved state, so it may be killed at any moment.
 class Warden {
@@ -25,6 +28,11 @@ class Warden {
 
   void on_agent_report(HostId host, AgentReport report);
   void on_door_message(const Address& door, const FromDoor& message);
+
+  // Takes note of replaced wardens, as it also does from leases. It halts once it knows itself replaced.
+  void learn(const SignedWardenList& wardens);
+  // Shows its agents who it is.
+  const SignedWardenList& wardens() const;
 
   // Brings the seat's rebuild forward. It is on disk once is_saved().
   void rebuild_now();

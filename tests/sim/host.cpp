@@ -1,5 +1,7 @@
 #include "sim/host.hpp"
 
+#include "vault/segment_file.hpp"
+
 namespace keelhold::sim {
 namespace {
 
@@ -48,6 +50,23 @@ void Host::freeze() {
   for (Slot& slot : slots_) {
     if (slot.process) slot.process->runtime().stop();
   }
+}
+
+bool Host::obeys(Term term) {
+  if (is_up() && term > term_) {
+    term_ = term;
+    agent_->on_new_warden();
+    runtime_->wake();
+    return false;  // what is under way is of the old connection
+  }
+  return term == term_;
+}
+
+std::optional<SegmentNumber> Host::any_segment(Bay bay) {
+  for (const std::string& name : disk(bay).files.names()) {
+    if (const auto number = segment_number(name)) return number;
+  }
+  return {};
 }
 
 void Host::deliver(const ToAgent& message, Duration delay) {

@@ -28,6 +28,8 @@ class Host final : Machine {
   void freeze();
   bool is_up() const { return agent_ != nullptr; }
 
+  // As the real host does, it obeys the latest warden that it has met, and remembers that one.
+  bool obeys(Term term);
   void deliver(const ToAgent& message, Duration delay);
   void crash(Bay bay, std::string reason);
 
@@ -48,6 +50,7 @@ class Host final : Machine {
   std::vector<std::string> approved_variants() override { return {"alder", "birch", "cedar"}; }
   bool has_sandbox() override { return true; }
   bool is_empty(Bay bay) override { return disk(bay).files.names().empty(); }
+  std::optional<SegmentNumber> any_segment(Bay bay) override;
   Expected<Digest> start(Bay bay, const std::string& variant) override;
   u32 pid(Bay bay) override { return bay + 1U; }
   void tell(Bay bay, const ToProcess& message) override;
@@ -65,6 +68,7 @@ class Host final : Machine {
   Role role_;
   Duration skew_;
   std::string name_;
+  Term term_ = 0;
   std::function<void(const AgentReport&)> to_warden_;
   std::vector<Slot> slots_;
   std::unique_ptr<FakeRuntime> runtime_;

@@ -60,6 +60,15 @@ void SeatMachines::boot_warden() {
   running_->runtime.drive([this] { return running_->warden->poll(); });
 }
 
+void SeatMachines::replace_warden(const SigningKey& key, const SignedWardenList& wardens) {
+  stop_warden();
+  key_ = key;
+  term_ = warden_of(stage_.cluster(), wardens.list, seat()).term;
+  warden_disk_.wipe();
+  KEELHOLD_ASSERT(format_later_warden(settings_, term_, wardens, warden_disk_).has_value());
+  boot_warden();
+}
+
 void SeatMachines::cut_power() {
   for (const auto& host : hosts_) host->cut_power();
   stop_warden();
@@ -96,6 +105,7 @@ void SeatMachines::send_to_agent(HostId host, const ToAgent& message) {
 
 void SeatMachines::on_agent_report(HostId host, const AgentReport& report) {
   if (!running_ || !stage_.reaches(hosts_[host]->site(), warden_site(seat()))) return;
+  if (!hosts_[host]->obeys(term_)) return;
   running_->runtime.post(stream_delay, [this, host, copy = over_the_wire(report)]() mutable {
     running_->warden->on_agent_report(host, std::move(copy));
   });

@@ -17,6 +17,8 @@ class SeatMachines final : WardenLinks {
   void boot_warden();
   void stop_warden() { running_.reset(); }
   void cut_power();
+  // The warden's machine is gone, with all that it knew, and the one that `wardens` names starts.
+  void replace_warden(const SigningKey& key, const SignedWardenList& wardens);
 
   Seat seat() const { return settings_.seat; }
   const WardenSettings& settings() const { return settings_; }
@@ -58,6 +60,7 @@ class SeatMachines final : WardenLinks {
   Stage& stage_;
   WardenSettings settings_;
   SigningKey key_;
+  Term term_ = 0;
   Duration warden_skew_;
   MemoryFiles warden_disk_;
   std::vector<std::unique_ptr<Host>> hosts_;

@@ -22,6 +22,7 @@ Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
   settings.origin = Time(std::chrono::seconds(table->number<u32>("schedule_origin")));
   settings.kill_first = table->flag("kill_first", false);
   settings.shard_segments = table->number<u32>("shard_segments");
+  config.first_shards = table->number<u32>("first_shards", 1);
   settings.copy_bytes_per_second = table->size("copy_rate", 0);
   for (ConfigTable& host : table->tables("host")) {
     const std::string role = host.text("role");
@@ -52,13 +53,14 @@ schedule_origin = {}
 
 kill_first = {}
 shard_segments = {}  # cannot be changed
+first_shards = {}  # with which the cluster began
 copy_rate = {}  # bytes a second for each shard; 0 is no limit
 
 # Add hosts at the end. Never remove or reorder them.
 )",
       settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console), watcher,
       format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.kill_first,
-      settings.shard_segments, settings.copy_bytes_per_second);
+      settings.shard_segments, config.first_shards, settings.copy_bytes_per_second);
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];
     text += fmt::format("\n[[host]]\nname = \"{}\"\nrole = \"{}\"\nagent = \"{}\"\nkey = \"{}\"\nbays = {}\n",

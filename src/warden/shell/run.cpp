@@ -8,8 +8,14 @@
 #include "warden/shell/alarm_log.hpp"
 #include "warden/shell/console.hpp"
 #include "warden/shell/network.hpp"
+#include "warden/shell/office.hpp"
 
 namespace keelhold {
+namespace {
+
+constexpr Duration list_beat = 500ms;
+
+}  // namespace
 
 Expected<> run_warden(const std::filesystem::path& config_file) {
   const auto config = load_warden_config(config_file);
@@ -19,10 +25,10 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(lock);
   const auto cluster = load_cluster(config->genesis);
   KEELHOLD_TRY(cluster);
-  const auto key = load_key(home / "key");
-  KEELHOLD_TRY(key);
   const auto files = open_disk_files(home);
   KEELHOLD_TRY(files);
+  const auto key = take_office(*cluster, *config, home, **files);
+  KEELHOLD_TRY(key);
 
   LogicLoop loop(LogSource{"warden", {{"seat", config->settings.seat}}}, 1);
   Handshaker handshaker;
@@ -39,8 +45,13 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   AlarmLog alarm_log(**warden, loop.logger());
 
   loop.info("keeping seat {}", config->settings.seat);
+  Time next_list;
   loop.run([&] {
     if (const auto clock = check_not_set_back(loop.now()); !clock) loop.halt(clock.error());
+    if (loop.now() >= next_list) {
+      next_list = loop.now() + list_beat;
+      if (const auto list = load_warden_list(config->genesis.parent_path())) (*warden)->learn(*list);
+    }
     const Time wake = std::min((*warden)->poll(), network.poll());
     console.answer(alarm_log);
     alarm_log.poll(loop.now());

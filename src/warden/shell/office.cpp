@@ -1,0 +1,46 @@
+#include "warden/shell/office.hpp"
+
+#include "io/cluster_files.hpp"
+#include "warden/warden.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* key_name = "key";
+
+Expected<> begin_term(const Cluster& cluster, const WardenConfig& config, Term term, Files& files) {
+  KEELHOLD_TRY(term == 0 ? format_warden(config.settings, config.first_shards, files)
+                         : format_later_warden(config.settings, term, cluster.wardens(), files));
+  KEELHOLD_TRY(files.rename(unused_key_name, key_name));
+  return files.sync_names();
+}
+
+}  // namespace
+
+Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& config, const fs::path& home, Files& files) {
+  KEELHOLD_TRY(check_settings(cluster, config.settings));
+  const Seat seat = config.settings.seat;
+  const Appointment appointed = warden_of(cluster, cluster.wardens().list, seat);
+  auto used = load_key(home / key_name);
+  if (fs::exists(home / unused_key_name) && (!used || used->public_key() != appointed.key)) {
+    auto unused = load_key(home / unused_key_name);
+    KEELHOLD_TRY(unused);
+    if (unused->public_key() == appointed.key) {
+      KEELHOLD_TRY(begin_term(cluster, config, appointed.term, files));
+      return unused;
+    }
+    if (!used) {
+      return failure("{} is not appointed as seat {}'s warden: submit that proposal here, or copy `{}` beside {}",
+                     (home / unused_key_name).string(), seat, warden_list_name, config.genesis.string());
+    }
+  }
+  if (!used || !fs::exists(home / "state")) {
+    return failure("{} has lost its {}, so the operators must replace this warden: see `keelhold admin replace-warden --help`",
+                   home.string(), used ? "state" : "key");
+  }
+  return used;
+}
+
+}  // namespace keelhold
