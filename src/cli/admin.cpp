@@ -1,172 +1,115 @@
-#include "cli/gateway_options.hpp"
-#include "cli/operator_desk.hpp"
-#include "io/cluster_files.hpp"
-#include "io/random.hpp"
-#include "protocol/limits.hpp"
+#include "cli/admin_propose.hpp"
+#include "cli/admin_submit.hpp"
+#include "cluster/plain_words.hpp"
 
 namespace keelhold::cli {
 namespace {
 
-struct Options {
-  std::filesystem::path directory;
-  std::vector<std::filesystem::path> key_files;
-  u64 serial = 0;  // the next one, if 0
-  u32 timeout_s = 30;
-  OperatorAction action;
-};
+namespace fs = std::filesystem;
 
-std::string describe_done(const OpenAccounts& open, AccountId first) {
-  return fmt::format("Opened accounts {} to {} for institution {}", first, first + open.count - 1,
-                     open.institution);
-}
-
-std::string describe_done(const FundAccount& fund, u64 /*value*/) {
-  return fmt::format("Funded account {} with {}", fund.account, fund.amount);
-}
-
-std::string describe_done(const AdmitGateway& admit, u64 /*value*/) {
-  return fmt::format("Admitted gateway {} for institution {}", admit.gateway, admit.institution);
-}
-
-std::string describe_done(const RevokeGateway& revoke, u64 /*value*/) {
-  return fmt::format("Revoked gateway {}", revoke.gateway);
-}
-
-std::string describe_invalid(const OpenAccounts& /*open*/) {
-  return fmt::format("a cluster has at most {} accounts", limits::accounts);
-}
-
-std::string describe_invalid(const FundAccount& fund) {
-  return fmt::format("there is no account {}, or all money together would exceed {}", fund.account,
-                     limits::money);
-}
-
-std::string describe_invalid(const AdmitGateway& admit) {
-  return fmt::format("{} is neither the next free gateway number nor a gateway of institution {}",
-                     admit.gateway, admit.institution);
-}
-
-std::string describe_invalid(const RevokeGateway& revoke) {
-  return fmt::format("there is no gateway {}", revoke.gateway);
-}
-
-std::string options_to_repeat(const OperatorOrder& order) {
-  const auto* fund = std::get_if<FundAccount>(&order.action);
-  return fmt::format("--serial {}{}", order.serial, fund ? " --reference " + to_hex(fund->reference) : "");
-}
-
-Expected<> report(const OperatorOrder& order, const OperationResult& result, Output& output) {
-  if (result.outcome == Outcome::decided_earlier) {
-    return failure("serial {} went to another order, so this one did nothing: send it again under the next",
-                   order.serial);
-  }
-  output.json["outcome"] = to_string(result.outcome);
-  output.json["position"] = result.position;
-  if (result.outcome != Outcome::ok) {
-    return failure("the order is invalid and did nothing: {}",
-                   std::visit([](const auto& action) { return describe_invalid(action); }, order.action));
-  }
-  if (std::holds_alternative<OpenAccounts>(order.action)) output.json["first_account"] = result.value;
-  output.say(
-      "{} (serial {}, journal position {}).",
-      std::visit([&](const auto& action) { return describe_done(action, result.value); }, order.action),
-      order.serial, result.position);
+Expected<> say_public_key(const Expected<PublicKey>& key, Output& output) {
+  KEELHOLD_TRY(key);
+  output.json["public_key"] = to_hex(*key);
+  output.say("{}", to_hex(*key));
   return {};
 }
 
-Expected<> run_admin(const Options& options, Output& output) {
-  const auto cluster = load_cluster(options.directory / "genesis");
-  KEELHOLD_TRY(cluster);
-  auto keys = load_operator_keys(*cluster, options.directory, options.key_files,
-                                 cluster->genesis().operator_threshold);
-  KEELHOLD_TRY(keys);
-  OperatorDesk desk(*cluster, std::move(*keys), std::chrono::seconds(options.timeout_s));
-  const auto next = desk.next_serial();
-  if (!next) return failure("the order was not sent: {}", next.error().message);
-  // Once signed, an order stays good until its serial is spent, and any door could send it in then.
-  if (options.serial > *next) return failure("the order was not sent: the next serial is {}", *next);
-  const OperatorOrder order{options.serial == 0 ? *next : options.serial, options.action};
-  output.json["serial"] = order.serial;
-  const auto result = desk.execute(order);
-  if (!result) {
-    output.json["outcome"] = "unknown";
-    return failure("the outcome is unknown ({}): ask again by adding {}", result.error().message,
-                   options_to_repeat(order));
+Action make_key_command(CLI::App& command) {
+  auto file = std::make_shared<fs::path>();
+  command.add_option("file", *file, "Where the secret half goes; a warden's is wardens/seatN/key.new")->required();
+  return [file](Output& output) { return say_public_key(make_key(*file), output); };
+}
+
+// A motion brings its own genesis file, so only one that the reader already has can say whose it is.
+Expected<> compare(const Motion& motion, const fs::path& directory, Output& output) {
+  const auto known = load_cluster(directory / "genesis");
+  KEELHOLD_TRY(known);
+  const Genesis& moved = motion.genesis;
+  if (digest_of(moved) == known->id()) {
+    output.say("It is for the cluster in {}.", directory.string());
+    return {};
   }
-  return report(order, *result, output);
+  if (!moved.descent || moved.descent->parent != known->id() || moved.descent->origin != known->ledger_id() ||
+      moved.operators != known->genesis().operators || moved.operator_threshold != known->genesis().operator_threshold) {
+    return failure("this motion is neither for the cluster in {} nor its recovery: do not act on it", directory.string());
+  }
+  output.say("It carries on the ledger of the cluster in {}, under the same operators.", directory.string());
+  return {};
 }
 
-template <class Number>
-CLI::Option* add_number(CLI::App& command, const char* name, Number& number, const char* description) {
-  return command.add_option(name, number, description)->transform(whole_number());
+Expected<> show_file(const fs::path& file, const fs::path& directory, Output& output) {
+  if (looks_like_motion(file)) {
+    const auto motion = load_motion(file);
+    KEELHOLD_TRY(motion);
+    show(*motion, output);
+    return directory.empty() ? Expected<>{} : compare(*motion, directory, output);
+  }
+  if (!directory.empty()) return failure("{} is not a motion, so leave --dir out", file.string());
+  if (const auto key = load_single_key(file)) return say_public_key(key->public_key(), output);
+  const auto cluster = load_cluster(file);
+  if (!cluster) return failure("{}: name a motion, a genesis file or a key", cluster.error().message);
+  output.json = {{"cluster", to_hex(cluster->id())}, {"text", describe(*cluster)}};
+  for (const std::string& line : describe(*cluster)) output.say("{}", line);
+  return {};
 }
 
-template <std::size_t size>
-CLI::Option* add_hex_option(CLI::App& command, const std::string& name, std::array<u8, size>& bytes,
-                            const std::string& description) {
-  const auto parse = [name, &bytes](const std::string& text) {
-    if (!from_hex(text, bytes))
-      throw CLI::ValidationError(name, fmt::format("needs {} hexadecimal digits", 2 * size));
+Action show_command(CLI::App& command) {
+  auto file = std::make_shared<fs::path>();
+  command.add_option("file", *file, "A motion, a genesis file, or a key, of which only the public half is shown")->required();
+  auto directory = std::make_shared<fs::path>();
+  command.add_option("--dir", *directory, "Fail unless the motion is for this directory's cluster, or recovers it");
+  return [file, directory](Output& output) { return show_file(*file, *directory, output); };
+}
+
+Action sign_command(CLI::App& command) {
+  auto file = std::make_shared<fs::path>();
+  command.add_option("file", *file, "The motion, which gains the signature")->required();
+  auto key_files = std::make_shared<std::vector<fs::path>>();
+  command.add_option("--key", *key_files, "An operator's key file")->required()->allow_extra_args(false);
+  return [file, key_files](Output& output) -> Expected<> {
+    auto motion = load_motion(*file);
+    KEELHOLD_TRY(motion);
+    const auto keys = load_operator_keys(motion->cluster(), *key_files);
+    KEELHOLD_TRY(keys);
+    motion->sign(*keys);
+    KEELHOLD_TRY(store_motion(*motion, *file));
+    show(*motion, output);
+    return {};
   };
-  return command.add_option_function<std::string>(name, parse, description)->type_name("HEX");
 }
 
-// Adds a subcommand, whose own options `describe` ties to the fields of an OperatorAction.
-template <class Kind>
-void add_action(CLI::App& admin, const std::shared_ptr<Options>& options, const char* name,
-                const char* summary, void (*describe)(CLI::App&, Kind&)) {
-  CLI::App& command = *admin.add_subcommand(name, summary);
+Action submit_command(CLI::App& command) {
+  auto file = std::make_shared<fs::path>();
+  command.add_option("file", *file, "A motion that enough operators have signed")->required();
+  auto options = std::make_shared<AdminOptions>();
   command.add_option("--dir", options->directory, "The cluster's directory")->required();
-  command.add_option("--key", options->key_files,
-                     "An operator's key file, instead of those in the directory");
-  add_number(command, "--serial", options->serial,
-             "Ask again about the order that was sent under this serial");
+  command.add_option("--key", options->key_files, "The clerk's key file, instead of the directory's")->allow_extra_args(false);
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();
-  auto action = std::make_shared<Kind>();
-  describe(command, *action);
-  command.callback([options, action] { options->action = *action; });
-}
-
-void describe_opening(CLI::App& command, OpenAccounts& open) {
-  add_number(command, "--institution", open.institution, "Whose accounts they are")->required();
-  add_number(command, "--count", open.count, "How many")
-      ->required()
-      ->check(CLI::Range(u64{1}, limits::accounts_per_order));
-}
-
-void describe_funding(CLI::App& command, FundAccount& fund) {
-  add_number(command, "--account", fund.account, "The account to credit")->required();
-  add_number(command, "--amount", fund.amount, "In minor units")
-      ->required()
-      ->check(CLI::Range(u64{1}, limits::money));
-  // It tells this order from an equal one that somebody else sends at the same moment.
-  fund.reference = random_bytes<Reference>();
-  command.get_option("--serial")
-      ->needs(add_hex_option(command, "--reference", fund.reference,
-                             "16 bytes for the journal; random by default"));
-}
-
-void describe_admission(CLI::App& command, AdmitGateway& admit) {
-  add_number(command, "--gateway", admit.gateway, "The next free number, or an old gateway's")->required();
-  add_number(command, "--institution", admit.institution, "Whose gateway it is")->required();
-  add_hex_option(command, "--public-key", admit.key, "The gateway's Ed25519 public key")->required();
-}
-
-void describe_revocation(CLI::App& command, RevokeGateway& revoke) {
-  add_number(command, "--gateway", revoke.gateway, "Its number")->required();
+  return [file, options](Output& output) {
+    return load_motion(*file).and_then([&](const Motion& motion) { return submit(motion, *options, "submitting the same file", output); });
+  };
 }
 
 }  // namespace
 
 Action admin_command(CLI::App& command) {
-  auto options = std::make_shared<Options>();
   command.require_subcommand(1);
-  add_action(command, options, "open-accounts", "Open empty accounts under the next free numbers",
-             describe_opening);
-  add_action(command, options, "fund", "Create money in an account", describe_funding);
-  add_action(command, options, "admit-gateway", "Admit a gateway, or give one a new key", describe_admission);
-  add_action(command, options, "revoke-gateway", "Shut a gateway's key out", describe_revocation);
-  return [options](Output& output) { return run_admin(*options, output); };
+  auto chosen = std::make_shared<Action>();
+  const auto add = [&](const char* name, const char* summary, Action (*describe)(CLI::App&)) {
+    CLI::App& nested = *command.add_subcommand(name, summary);
+    nested.callback([chosen, action = describe(nested)] { *chosen = action; });
+  };
+  add("make-key", "Make a key, and print its public half", make_key_command);
+  add("open-accounts", "Open empty accounts under the next free numbers", open_accounts_command);
+  add("fund", "Create money in an account", fund_command);
+  add("admit-gateway", "Admit a gateway, or give one a new key", admit_gateway_command);
+  add("revoke-gateway", "Shut a gateway's key out", revoke_gateway_command);
+  add("approve-images", "Approve new images, which upgrades the cluster within one period", approve_images_command);
+  add("replace-warden", "Give a seat a new warden, and shut the old one's key out", replace_warden_command);
+  add("show", "Say in plain words what a motion or a genesis file means", show_command);
+  add("sign", "Add an operator's signature to a motion; needs no network", sign_command);
+  add("submit", "Carry out a motion that enough operators have signed", submit_command);
+  return [chosen](Output& output) { return (*chosen)(output); };
 }
 
 }  // namespace keelhold::cli

@@ -5,7 +5,7 @@
 #include "audit/door_source.hpp"
 #include "audit/net_positions.hpp"
 #include "cli/command.hpp"
-#include "cli/operator_keys.hpp"
+#include "cluster/operator_keys.hpp"
 #include "client/text_forms.hpp"
 #include "io/cluster_files.hpp"
 
@@ -130,8 +130,8 @@ Expected<> run_audit(const Options& options, Output& output) {
   KEELHOLD_TRY(range);
   const auto cluster = load_cluster(options.directory / "genesis");
   KEELHOLD_TRY(cluster);
-  const auto keys = load_operator_keys(*cluster, options.directory, options.key_files, 1);
-  KEELHOLD_TRY(keys);
+  const auto key = load_clerk_key(*cluster, ClusterDirectory(options.directory), options.key_files);
+  KEELHOLD_TRY(key);
   auto seeds = load_gateway_seeds(options.directory);
   KEELHOLD_TRY(seeds);
   std::optional<Export> rows;
@@ -141,7 +141,7 @@ Expected<> run_audit(const Options& options, Output& output) {
     positions.add(position, entry);
     if (rows) rows->add(position, entry);
   };
-  DoorSource source(*cluster, keys->begin()->second, std::move(*seeds),
+  DoorSource source(*cluster, *key, std::move(*seeds),
                     std::chrono::seconds(options.timeout_s));
   std::ifstream copy(options.copy_file, std::ios::binary);
   if (!options.copy_file.empty() && !copy) return failure("cannot open {}", options.copy_file.string());
@@ -165,7 +165,7 @@ Action audit_command(CLI::App& command) {
   command.add_option("--copy", options->copy_file,
                      "A file or pipe with the journal's first entries. They are checked, but not fetched");
   command.add_option("--key", options->key_files,
-                     "An operator's key file, instead of those in the directory");
+                     "The clerk's or an operator's key file, instead of the directory's");
   command.add_option("--timeout", options->timeout_s, "Give up after this many seconds without an answer")
       ->capture_default_str();
   return [options](Output& output) { return run_audit(*options, output); };

@@ -18,7 +18,9 @@ Action deploy_command(CLI::App& command) {
     for (const std::filesystem::path& part : cluster.parts()) {
       if (std::filesystem::exists(part)) return failure("{} is in the way of a new cluster", part.string());
     }
-    KEELHOLD_TRY(deploy(*plan, images->value_or(built_images(plan->drill)), cluster));
+    const auto founding = deploy(*plan, images->value_or(built_images(plan->drill)), cluster);
+    KEELHOLD_TRY(founding);
+    if (!plan->keys) KEELHOLD_TRY(approve_alone(*founding, cluster));
     const auto configs = cluster.load_warden_configs();
     KEELHOLD_TRY(configs);
     const auto list = [&](const std::filesystem::path& home, const Address& address) {
@@ -31,6 +33,14 @@ Action deploy_command(CLI::App& command) {
       for (std::size_t host = 0; host < config.agents.size(); ++host) {
         list(cluster.host_home(config.settings.hosts[host].name), config.agents[host].address);
       }
+    }
+    output.json["cluster"] = to_hex(digest_of(founding->genesis));
+    output.json["founded"] = !plan->keys;
+    if (plan->keys) {
+      output.say("No host starts anything until {} operators have signed {}, and it is submitted.", founding->missing(),
+                 cluster.founding_motion().string());
+    } else {
+      output.say("The plan names no keys, so ALL were made here. That is for trials only.");
     }
     return {};
   };

@@ -30,23 +30,31 @@ bool records(const JournalEntry& entry, const OperatorAction& action) {
 
 }  // namespace
 
-OperatorDesk::OperatorDesk(const Cluster& cluster, OperatorKeys keys, Duration patience)
+OperatorDesk::OperatorDesk(const Cluster& cluster, const SigningKey& clerk, Duration patience)
     : cluster_(cluster),
-      keys_(std::move(keys)),
+      key_(clerk),
       patience_(patience),
-      client_(cluster, keys_.begin()->second),
-      courier_(client_.trust(), client_.loop(), client_.links(), keys_.begin()->second.public_key()) {}
+      client_(cluster, key_),
+      courier_(client_.trust(), client_.loop(), client_.links(), key_.public_key()) {}
 
 // Serial 0 is never due, so this order only asks. Its reference keeps an old answer from passing for a new
 // one.
 Expected<u64> OperatorDesk::next_serial() {
-  const auto answer = submit({.serial = 0, .action = FundAccount{.reference = random_bytes<Reference>()}});
+  const auto answer = submit({{.serial = 0, .action = FundAccount{.reference = random_bytes<Reference>()}}});
   KEELHOLD_TRY(answer);
   return answer->result.operations.front().value;
 }
 
-Expected<OperationResult> OperatorDesk::execute(const OperatorOrder& order) {
-  const auto answer = submit(order);
+Expected<Roster> OperatorDesk::roster() {
+  std::optional<Roster> roster;
+  courier_.fetch_header([&](const AttestedHeader& attested) { roster = attested.header.roster; });
+  KEELHOLD_TRY(wait_for([&] { return roster.has_value(); }));
+  return *roster;
+}
+
+Expected<OperationResult> OperatorDesk::execute(const OperatorRequest& request) {
+  const OperatorOrder& order = request.order;
+  const auto answer = submit(request);
   KEELHOLD_TRY(answer);
   const OperationResult& result = answer->result.operations.front();
   if (result.outcome != Outcome::decided_earlier) return result;
@@ -57,14 +65,9 @@ Expected<OperationResult> OperatorDesk::execute(const OperatorOrder& order) {
   return OperationResult{entry.outcome, position, entry.kind == EntryKind::opening ? entry.credit : 0};
 }
 
-Expected<Answer> OperatorDesk::submit(const OperatorOrder& order) {
-  OperatorRequest request{order};
-  for (const auto& [index, key] : keys_) {
-    if (order.serial == 0) break;
-    request.signatures.push_back({index, cluster_.sign(key, digest_of(order))});
-  }
+Expected<Answer> OperatorDesk::submit(const OperatorRequest& request) {
   std::optional<Answer> answer;
-  courier_.submit(std::move(request), [&](const Answer& attested) { answer = attested; });
+  courier_.submit(request, [&](const Answer& attested) { answer = attested; });
   KEELHOLD_TRY(wait_for([&] { return answer.has_value(); }));
   return *answer;
 }

@@ -1,22 +1,25 @@
 #pragma once
 
-#include "cli/operator_keys.hpp"
 #include "client/client_loop.hpp"
 #include "client/core/courier.hpp"
 
 namespace keelhold::cli {
 
-// Signs operators' orders and sees them through. After a failure it is of no further use.
+// Sees operators' orders through. After a failure it is of no further use.
 class OperatorDesk {
  public:
   // A call fails once nothing has arrived for `patience`.
-  OperatorDesk(const Cluster& cluster, OperatorKeys keys, Duration patience);
+  OperatorDesk(const Cluster& cluster, const SigningKey& clerk, Duration patience);
 
   Expected<u64> next_serial();
+  // As attested. Anybody may ask.
+  Expected<Roster> roster();
+  // The newest that any lease has shown.
+  const WardenList& wardens() { return client_.trust().wardens().list; }
 
   // The serial must be due or spent. Gives the order's verdict, even if an earlier copy got it, or
   // decided_earlier if the serial went to another order. A failure means that the outcome is unknown.
-  Expected<OperationResult> execute(const OperatorOrder& order);
+  Expected<OperationResult> execute(const OperatorRequest& request);
 
  private:
   struct Found {
@@ -24,12 +27,12 @@ class OperatorDesk {
     JournalEntry entry;
   };
 
-  Expected<Answer> submit(const OperatorOrder& order);
+  Expected<Answer> submit(const OperatorRequest& request);
   Expected<Found> find_entry(u64 serial, const BlockHeader& header);
   Expected<> wait_for(const std::function<bool()>& is_done);
 
   const Cluster& cluster_;
-  OperatorKeys keys_;
+  SigningKey key_;
   Duration patience_;
   ClientLoop client_;
   Courier courier_;

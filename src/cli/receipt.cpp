@@ -1,6 +1,6 @@
 #include "audit/door_source.hpp"
 #include "cli/gateway_options.hpp"
-#include "cli/operator_keys.hpp"
+#include "cluster/operator_keys.hpp"
 #include "client/text_forms.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
@@ -43,9 +43,9 @@ Expected<Receipt> fetch_by_id(const FetchOptions& options) {
 Expected<Receipt> fetch_by_position(const FetchOptions& options) {
   const auto cluster = load_cluster(options.directory / "genesis");
   KEELHOLD_TRY(cluster);
-  const auto keys = load_operator_keys(*cluster, options.directory, options.operator_keys, 1);
-  KEELHOLD_TRY(keys);
-  return DoorSource(*cluster, keys->begin()->second, {}, options.timeout()).receipt(*options.position);
+  const auto key = load_clerk_key(*cluster, ClusterDirectory(options.directory), options.operator_keys);
+  KEELHOLD_TRY(key);
+  return DoorSource(*cluster, *key, {}, options.timeout()).receipt(*options.position);
 }
 
 Expected<> fetch(const FetchOptions& options, Output& output) {

@@ -76,6 +76,14 @@ Expected<> check_unchanged(const ClusterPlan& made, const ClusterPlan& asked) {
   return {};
 }
 
+Expected<> approve(const std::filesystem::path& images, const ClusterDirectory& directory) {
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  const auto list = file_images(*cluster, images, directory.images());
+  KEELHOLD_TRY(list);
+  return approve_alone({cluster->genesis(), *list}, directory);
+}
+
 Expected<ClusterPlan> reopen(const UpOptions& options, const ClusterDirectory& directory) {
   const auto made = load_plan(directory.plan());
   KEELHOLD_TRY(made);
@@ -85,7 +93,7 @@ Expected<ClusterPlan> reopen(const UpOptions& options, const ClusterDirectory& d
   KEELHOLD_TRY(plan);
   KEELHOLD_TRY(check_unchanged(*made, *plan));
   KEELHOLD_TRY(stop_local(directory));
-  if (options.images) KEELHOLD_TRY(approve(*options.images, {}, directory));
+  if (options.images) KEELHOLD_TRY(approve(*options.images, directory));
   return plan;
 }
 

@@ -1,14 +1,14 @@
 #include "cluster/deploy.hpp"
 
+#include "cluster/provision.hpp"
 #include "host/config.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
-#include "io/disk_files.hpp"
 #include "io/random.hpp"
 #include "io/spawn.hpp"
 #include "ledger/preload.hpp"
 #include "warden/schedule.hpp"
-#include "warden/warden.hpp"
+#include "warden/shell/office.hpp"
 
 namespace keelhold {
 namespace {
@@ -26,12 +26,8 @@ constexpr u64 most_accounts = 1'000'000'000;
 constexpr u32 most_gateways = 1'000'000;
 constexpr u16 most_operators = 64;
 
-// A seat before it is written.
-struct SeatDraft {
-  SigningKey warden_key = fresh_key();
-  std::vector<SigningKey> agent_keys;
-  WardenConfig config;
-};
+// The seeds of keys that are made here, by the file that will hold them.
+using Secrets = std::map<fs::path, std::vector<KeySeed>>;
 
 Time whole_seconds_now() {
   return std::chrono::floor<std::chrono::seconds>(Clock().now());
@@ -63,30 +59,57 @@ Expected<> store_warden_config(WardenConfig config, const ClusterDirectory& dire
   return store_file(directory.warden_config(seat), bytes_of(to_toml(config)), Readers::everyone);
 }
 
-Expected<> store_key(const fs::path& path, const SigningKey& key) {
-  return store_key_seeds(path, {&key.seed(), 1});
+std::string host_name(std::size_t seat, Role role, std::size_t index) {
+  return fmt::format("seat{}-{}{}", seat, role == Role::replica ? "replica" : "vault", index);
 }
 
-SeatDraft draft_seat(const ClusterPlan& plan, Seat seat, const PublicKey& console) {
-  SeatDraft draft;
-  WardenConfig& config = draft.config;
-  config = {.listen = plan.seats[seat].warden, .console = console, .settings = {.seat = seat}};
+// A recovered cluster keeps its people's keys, and only its machines get new ones.
+Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor, const ClusterDirectory& directory, Secrets& secrets) {
+  const auto make = [&](const fs::path& file) {
+    const SigningKey key = fresh_key();
+    secrets[file].push_back(key.seed());
+    return key.public_key();
+  };
+  PlanKeys keys;
+  if (ancestor != nullptr) {
+    const auto config = load_warden_config(ancestor->directory.warden_config(0));
+    KEELHOLD_TRY(config);
+    keys = {ancestor->cluster.genesis().operators, ancestor->cluster.genesis().clerk, config->console};
+  } else {
+    keys = {.clerk = make(directory.clerk_key()), .console = make(directory.console_key())};
+    while (keys.operators.size() < plan.operators) keys.operators.push_back(make(directory.operator_key(keys.operators.size())));
+    secrets[directory.gateway_keys()] = {};
+    while (keys.gateways.size() < plan.opening.gateways) keys.gateways.push_back(make(directory.gateway_keys()));
+  }
+  for (Seat seat = 0; seat < static_cast<Seat>(plan.seats.size()); ++seat) {
+    const auto for_hosts = [&](Role role, std::size_t count) {
+      std::vector<PublicKey> made;
+      while (made.size() < count) made.push_back(make(directory.host_home(host_name(seat, role, made.size())) / "key"));
+      return made;
+    };
+    keys.seats.push_back({make(directory.warden_home(seat) / unused_key_name), for_hosts(Role::replica, plan.seats[seat].replica_hosts.size()),
+                          for_hosts(Role::vault, plan.seats[seat].vault_hosts.size())});
+  }
+  return keys;
+}
+
+WardenConfig draft_seat(const ClusterPlan& plan, const PlanKeys& keys, Seat seat) {
+  WardenConfig config{.listen = plan.seats[seat].warden, .console = keys.console, .settings = {.seat = seat}};
   apply_schedule(plan, plan.created, config.settings);
-  const auto add_hosts = [&](const std::vector<Address>& agents, Role role, const char* kind, Bay bays) {
+  const auto add_hosts = [&](const std::vector<Address>& agents, const std::vector<PublicKey>& agent_keys, Role role, Bay bays) {
     for (std::size_t index = 0; index < agents.size(); ++index) {
-      config.agents.push_back({agents[index], draft.agent_keys.emplace_back(fresh_key()).public_key()});
-      config.settings.hosts.push_back(
-          pool_host(fmt::format("seat{}-{}{}", seat, kind, index), role, agents[index], bays));
+      config.agents.push_back({agents[index], agent_keys[index]});
+      config.settings.hosts.push_back(pool_host(host_name(seat, role, index), role, agents[index], bays));
     }
   };
-  add_hosts(plan.seats[seat].replica_hosts, Role::replica, "replica", 1);
-  add_hosts(plan.seats[seat].vault_hosts, Role::vault, "vault", plan.vault_bays);
-  return draft;
+  add_hosts(plan.seats[seat].replica_hosts, keys.seats[seat].replica_hosts, Role::replica, 1);
+  add_hosts(plan.seats[seat].vault_hosts, keys.seats[seat].vault_hosts, Role::vault, plan.vault_bays);
+  return config;
 }
 
-SeatCharter charter_of(const SeatDraft& draft) {
-  SeatCharter charter{.warden = draft.warden_key.public_key()};
-  for (const PoolHost& host : draft.config.settings.hosts) {
+SeatCharter charter_of(const WardenConfig& config, const PublicKey& warden) {
+  SeatCharter charter{.warden = warden};
+  for (const PoolHost& host : config.settings.hosts) {
     if (host.role == Role::replica) {
       charter.replica_hosts.push_back(host.addresses);
     } else {
@@ -96,12 +119,46 @@ SeatCharter charter_of(const SeatDraft& draft) {
   return charter;
 }
 
-Expected<> check_addresses(const std::vector<SeatDraft>& seats) {
+Genesis draft_genesis(const ClusterPlan& plan, const PlanKeys& keys, const std::vector<WardenConfig>& seats, const Ancestor* ancestor) {
+  Genesis genesis{.salt = random_bytes<Digest>(),
+                  .operators = keys.operators,
+                  .operator_threshold = plan.operator_threshold,
+                  .opening = plan.opening,
+                  .max_lease = Schedule::promise,
+                  .min_handover_gap = min_handover_gap,
+                  .segment_bits = plan.segment_bits,
+                  .checkpoint_blocks = checkpoint_blocks,
+                  .checkpoint_operations = checkpoint_operations,
+                  .gateway_keys = ancestor != nullptr ? ancestor->cluster.genesis().gateway_keys : sha256({encode(keys.gateways)}),
+                  .clerk = keys.clerk};
+  if (ancestor != nullptr) genesis.descent = ancestor->descent;
+  for (const WardenConfig& seat : seats) genesis.seats.push_back(charter_of(seat, keys.seats[seat.settings.seat].warden));
+  return genesis;
+}
+
+// One key in two places would make two faults of one theft.
+Expected<> check_keys(const PlanKeys& keys) {
+  std::vector<PublicKey> all{keys.clerk, keys.console};
+  const auto add = [&](const std::vector<PublicKey>& more) { all.insert(all.end(), more.begin(), more.end()); };
+  add(keys.operators);
+  add(keys.gateways);
+  for (const SeatKeys& seat : keys.seats) {
+    all.push_back(seat.warden);
+    add(seat.replica_hosts);
+    add(seat.vault_hosts);
+  }
+  std::ranges::sort(all);
+  const auto twice = std::ranges::adjacent_find(all);
+  if (twice == all.end()) return {};
+  return failure("the plan names key {} twice: have each holder make its own", to_hex(*twice));
+}
+
+Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
   std::vector<Address> all;
-  for (const SeatDraft& seat : seats) {
-    all.push_back(seat.config.listen);
-    for (const AgentContact& agent : seat.config.agents) all.push_back(agent.address);
-    for (const PoolHost& host : seat.config.settings.hosts) {
+  for (const WardenConfig& seat : seats) {
+    all.push_back(seat.listen);
+    for (const AgentContact& agent : seat.agents) all.push_back(agent.address);
+    for (const PoolHost& host : seat.settings.hosts) {
       for (Bay bay = 0; bay < host.bays; ++bay) {
         all.push_back(host.addresses_of(bay).peers);
         if (host.role == Role::replica) all.push_back(host.addresses_of(bay).door);
@@ -129,14 +186,18 @@ Expected<> check_plan(const ClusterPlan& plan) {
   return {};
 }
 
-Expected<> write_seat(const SeatDraft& draft, u64 history_segments, const ClusterDirectory& directory) {
-  const WardenSettings& settings = draft.config.settings;
-  const fs::path warden_home = directory.warden_home(settings.seat);
-  KEELHOLD_TRY(store_key(warden_home / "key", draft.warden_key));
-  KEELHOLD_TRY(store_warden_config(draft.config, directory));
-  const auto files = open_disk_files(warden_home);
-  KEELHOLD_TRY(files);
-  KEELHOLD_TRY(format_warden(settings, history_segments / settings.shard_segments + 1, **files));
+Expected<> fit_shards(const Cluster& cluster, const ClusterPlan& plan, WardenConfig& config) {
+  WardenSettings& settings = config.settings;
+  settings.shard_segments = segments_for(cluster, plan.shard_bytes);
+  KEELHOLD_TRY(check_settings(cluster, settings));
+  config.first_shards = static_cast<u32>(first_segments(cluster, plan) / settings.shard_segments + 1);
+  if (settings.first_shard_place(config.first_shards - 1).bay < plan.vault_bays) return {};
+  return failure("seat {} has too few vault bays for {} shards", settings.seat, config.first_shards);
+}
+
+Expected<> write_seat(const WardenConfig& config, const ClusterDirectory& directory) {
+  const WardenSettings& settings = config.settings;
+  KEELHOLD_TRY(store_warden_config(config, directory));
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];
     const fs::path home = directory.host_home(host.name);
@@ -144,67 +205,41 @@ Expected<> write_seat(const SeatDraft& draft, u64 history_segments, const Cluste
                             settings.seat,
                             host.role,
                             host.bays,
-                            draft.config.agents[index].address,
+                            config.agents[index].address,
                             directory.genesis().lexically_relative(home),
                             directory.images().lexically_relative(home)};
-    KEELHOLD_TRY(store_key(home / "key", draft.agent_keys[index]));
     KEELHOLD_TRY(store_file(directory.agent_config(host.name), bytes_of(to_toml(agent)), Readers::everyone));
     fs::permissions(home, fs::perms::owner_all);
   }
   return {};
 }
 
-Expected<> write_gateway_keys(u32 gateways, const ClusterDirectory& directory) {
-  std::vector<KeySeed> seeds;
-  std::vector<PublicKey> keys;
-  for (u32 gateway = 0; gateway < gateways; ++gateway) {
-    const SigningKey key = fresh_key();
-    seeds.push_back(key.seed());
-    keys.push_back(key.public_key());
-  }
-  KEELHOLD_TRY(store_key_seeds(directory.gateway_keys(), seeds));
-  return store_file(directory.gateway_public_keys(), encode(keys), Readers::everyone);
-}
-
 }  // namespace
 
-Expected<> deploy(ClusterPlan plan, const fs::path& images, const ClusterDirectory& directory) {
+Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterDirectory& directory, const Ancestor* ancestor) {
   KEELHOLD_TRY(check_plan(plan));
   plan.created = whole_seconds_now();
-  const SigningKey console = fresh_key();
-  Genesis genesis{.salt = random_bytes<Digest>(),
-                  .operator_threshold = plan.operator_threshold,
-                  .opening = plan.opening,
-                  .max_lease = Schedule::promise,
-                  .min_handover_gap = min_handover_gap,
-                  .segment_bits = plan.segment_bits,
-                  .checkpoint_blocks = checkpoint_blocks,
-                  .checkpoint_operations = checkpoint_operations};
-  std::vector<SeatDraft> seats;
-  for (Seat seat = 0; seat < static_cast<Seat>(plan.seats.size()); ++seat) {
-    genesis.seats.push_back(charter_of(seats.emplace_back(draft_seat(plan, seat, console.public_key()))));
-  }
-  std::vector<SigningKey> operators;
-  while (operators.size() < plan.operators)
-    genesis.operators.push_back(operators.emplace_back(fresh_key()).public_key());
-  const auto cluster = Cluster::from(genesis);
+  Secrets secrets;
+  const auto keys = plan.keys ? *plan.keys : make_keys(plan, ancestor, directory, secrets);
+  KEELHOLD_TRY(keys);
+  KEELHOLD_TRY(check_keys(*keys));
+  std::vector<WardenConfig> seats;
+  while (seats.size() < plan.seats.size()) seats.push_back(draft_seat(plan, *keys, static_cast<Seat>(seats.size())));
+  const auto cluster = Cluster::from(draft_genesis(plan, *keys, seats, ancestor));
   KEELHOLD_TRY(cluster);
-  for (SeatDraft& seat : seats) {
-    seat.config.settings.shard_segments = segments_for(*cluster, plan.shard_bytes);
-    KEELHOLD_TRY(check_settings(*cluster, seat.config.settings));
-  }
+  for (WardenConfig& seat : seats) KEELHOLD_TRY(fit_shards(*cluster, plan, seat));
   KEELHOLD_TRY(check_addresses(seats));
 
-  KEELHOLD_TRY(approve_images(*cluster, operators, images, directory.images()));
-  KEELHOLD_TRY(write_gateway_keys(plan.opening.gateways, directory));
-  KEELHOLD_TRY(store_key(directory.console_key(), console));
-  for (std::size_t index = 0; index < operators.size(); ++index) {
-    KEELHOLD_TRY(store_key(directory.operator_key(index), operators[index]));
-  }
-  for (const SeatDraft& seat : seats)
-    KEELHOLD_TRY(write_seat(seat, segments_for(*cluster, plan.history_bytes), directory));
+  const auto list = file_images(*cluster, images, directory.images());
+  KEELHOLD_TRY(list);
+  for (const auto& [file, seeds] : secrets) KEELHOLD_TRY(store_key_seeds(file, seeds));
+  if (ancestor == nullptr) KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(keys->gateways), Readers::everyone));
+  for (const WardenConfig& seat : seats) KEELHOLD_TRY(write_seat(seat, directory));
   KEELHOLD_TRY(store_plan(plan, directory.plan()));
-  return store_file(directory.genesis(), encode(genesis), Readers::everyone);
+  KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));
+  Motion founding{cluster->genesis(), *list};
+  KEELHOLD_TRY(store_motion(founding, directory.founding_motion()));
+  return founding;
 }
 
 Expected<> reschedule(const ClusterPlan& plan, const ClusterDirectory& directory) {
@@ -216,24 +251,6 @@ Expected<> reschedule(const ClusterPlan& plan, const ClusterDirectory& directory
     KEELHOLD_TRY(store_warden_config(config, directory));
   }
   return store_plan(plan, directory.plan());
-}
-
-Expected<ImageList> approve(const fs::path& images, std::vector<fs::path> key_files,
-                            const ClusterDirectory& directory) {
-  const auto cluster = load_cluster(directory.genesis());
-  KEELHOLD_TRY(cluster);
-  if (key_files.empty()) {
-    for (std::size_t index = 0; index < cluster->genesis().operators.size(); ++index) {
-      if (fs::exists(directory.operator_key(index))) key_files.push_back(directory.operator_key(index));
-    }
-  }
-  std::vector<SigningKey> keys;
-  for (const fs::path& file : key_files) {
-    const auto key = load_key(file);
-    KEELHOLD_TRY(key);
-    keys.push_back(*key);
-  }
-  return approve_images(*cluster, keys, images, directory.images());
 }
 
 fs::path built_images(bool drill) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "io/cluster_files.hpp"
 #include "warden/shell/config.hpp"
 
 namespace keelhold {
@@ -22,11 +23,16 @@ class ClusterDirectory {
   Path genesis() const { return root_ / "genesis"; }
   Path gateway_public_keys() const { return root_ / "gateway-public-keys"; }
   Path images() const { return root_ / "images"; }
+  Path warden_list() const { return root_ / warden_list_name; }
+  Path founding_motion() const { return root_ / "founding.motion"; }
+  // The ledger and the segments that a recovered cluster starts from.
+  Path recovered() const { return root_ / "recovered"; }
 
   // Secret.
   Path keys() const { return root_ / "keys"; }
   Path gateway_keys() const { return keys() / "gateways"; }
   Path operator_key(std::size_t index) const { return keys() / fmt::format("operator-{}", index); }
+  Path clerk_key() const { return keys() / "clerk"; }
   Path console_key() const { return keys() / "console"; }
 
   // One machine's each. Both kinds of home hold a `key` and a `lock`.
@@ -43,9 +49,9 @@ class ClusterDirectory {
   Path up_lock() const { return root_ / "up.lock"; }
   Path unfinished_mark() const { return root_ / "unfinished"; }
 
-  // What making a cluster writes.
+  // What making a cluster writes. The genesis file comes last.
   std::vector<Path> parts() const {
-    return {plan(), genesis(), gateway_public_keys(), images(), keys(), wardens(), hosts()};
+    return {plan(), gateway_public_keys(), images(), warden_list(), founding_motion(), recovered(), keys(), wardens(), hosts(), genesis()};
   }
 
   // By seat.

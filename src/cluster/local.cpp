@@ -102,7 +102,7 @@ Expected<> create_local(const ClusterPlan& plan, const fs::path& images, const C
     if (fs::exists(part)) return failure("{} is in the way of a new cluster", part.string());
   }
   KEELHOLD_TRY(store_file(directory.unfinished_mark(), {}, Readers::everyone));
-  Expected<> made = deploy(plan, images, directory).and_then([&] {
+  Expected<> made = deploy(plan, images, directory).and_then([&](const Motion& founding) { return approve_alone(founding, directory); }).and_then([&] {
     return provision(directory, {}).map([](std::size_t /*disks*/) {});
   });
   if (!made) remove_parts(directory);

@@ -25,6 +25,26 @@ std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
   return texts;
 }
 
+void read_keys(ConfigTable& table, ClusterPlan& plan) {
+  plan.keys = {table.public_keys("operator_keys"), table.public_key("clerk_key"), table.public_key("console_key"),
+               table.has("gateway_keys") ? table.public_keys("gateway_keys") : std::vector<PublicKey>{}};
+  const auto count = [&]<class Number>(const char* name, Number& number, const std::vector<PublicKey>& keys) {
+    if (table.has(name) && number != keys.size()) table.reject(name, fmt::format("must be {}, as many as have keys", keys.size()));
+    number = static_cast<Number>(std::min<std::size_t>(keys.size(), std::numeric_limits<Number>::max()));
+  };
+  count("operators", plan.operators, plan.keys->operators);
+  count("gateways", plan.opening.gateways, plan.keys->gateways);
+}
+
+SeatKeys read_keys(ConfigTable& table, const SeatPlan& seat) {
+  const auto for_each = [&](const char* name, const std::vector<Address>& hosts) {
+    std::vector<PublicKey> keys = table.public_keys(name);
+    if (keys.size() != hosts.size()) table.reject(name, fmt::format("must have {} keys, one for each host", hosts.size()));
+    return keys;
+  };
+  return {table.public_key("warden_key"), for_each("replica_host_keys", seat.replica_hosts), for_each("vault_host_keys", seat.vault_hosts)};
+}
+
 }  // namespace
 
 Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
@@ -50,9 +70,14 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   plan.rebuild_period = table->duration("rebuild_period", plan.rebuild_period);
   if (table->has("copy_rate")) plan.copy_bytes_per_second = table->size("copy_rate", 0);
   plan.kill_first = table->flag("kill_first", false);
+  if (table->has("operator_keys")) read_keys(*table, plan);
   for (ConfigTable& seat : table->tables("seat")) {
     plan.seats.push_back(
         {seat.address("warden"), seat.addresses("replica_hosts"), seat.addresses("vault_hosts")});
+    if (plan.keys) plan.keys->seats.push_back(read_keys(seat, plan.seats.back()));
+    if (!plan.keys && seat.has("warden_key")) {
+      return failure("{} names some keys, so it must name all: add operator_keys", file.string());
+    }
   }
   KEELHOLD_TRY(table->finish());
   return plan;

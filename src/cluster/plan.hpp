@@ -13,9 +13,25 @@ struct SeatPlan {
   std::vector<Address> vault_hosts;
 };
 
+struct SeatKeys {
+  PublicKey warden{};
+  std::vector<PublicKey> replica_hosts;
+  std::vector<PublicKey> vault_hosts;
+};
+
+// The public halves of keys that their holders have made.
+struct PlanKeys {
+  std::vector<PublicKey> operators;
+  PublicKey clerk{};
+  PublicKey console{};
+  std::vector<PublicKey> gateways;
+  std::vector<SeatKeys> seats;
+};
+
 // All that has to be decided to make a cluster. It holds no secret.
 struct ClusterPlan {
   std::vector<SeatPlan> seats;
+  std::optional<PlanKeys> keys;  // without them, every key is made in one place, which is for trials
   Opening opening{.accounts = 10'000, .gateways = 100, .institutions = 4, .balance = 1'000'000};
   u16 operators = 3;
   u16 operator_threshold = 2;
@@ -36,6 +52,7 @@ struct ClusterPlan {
 };
 
 Expected<ClusterPlan> load_plan(const std::filesystem::path& file);
+// Leaves the keys out: the genesis file and the configurations have them.
 Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file);
 
 // Gives every host its own loopback address, in a block and on a port that are drawn at random.

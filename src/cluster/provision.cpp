@@ -5,7 +5,6 @@
 #include <future>
 #include <map>
 
-#include "cluster/plan.hpp"
 #include "host/disks.hpp"
 #include "io/cluster_files.hpp"
 #include "io/disk_files.hpp"
@@ -108,11 +107,8 @@ Expected<> write_disks(const Cluster& cluster, const HistoryPlan& history, const
     KEELHOLD_TRY(preload_ranges(cluster, history, ranges, threads, sink));
     return writer.finish();
   }
-  const auto keys =
-      load_file(directory.gateway_public_keys(), max_key_file_bytes).and_then(decode<std::vector<PublicKey>>);
-  if (!keys || keys->size() != cluster.genesis().opening.gateways) {
-    return failure("{} is missing or damaged", directory.gateway_public_keys().string());
-  }
+  const auto keys = load_gateway_keys(cluster, directory);
+  KEELHOLD_TRY(keys);
   auto ledger = preload_history(cluster, *keys, history, threads, sink);
   KEELHOLD_TRY(ledger);
   for (const auto& [seat, disk] : disks.replicas)
@@ -122,10 +118,22 @@ Expected<> write_disks(const Cluster& cluster, const HistoryPlan& history, const
 
 HistoryPlan history_of(const Cluster& cluster, const ClusterPlan& plan) {
   // Well before now, so that a slow clock cannot date the first real entry before the last invented one.
-  return {DigestHash()(cluster.id()), segments_for(cluster, plan.history_bytes), plan.created - 1h};
+  return {DigestHash()(cluster.id()), first_segments(cluster, plan), plan.created - 1h};
 }
 
 }  // namespace
+
+SegmentNumber first_segments(const Cluster& cluster, const ClusterPlan& plan) {
+  const auto& descent = cluster.genesis().descent;
+  return descent ? descent->journal_size / cluster.segment_entries() : segments_for(cluster, plan.history_bytes);
+}
+
+Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster, const ClusterDirectory& directory) {
+  const auto bytes = load_file(directory.gateway_public_keys(), max_key_file_bytes);
+  auto keys = bytes.and_then(decode<std::vector<PublicKey>>);
+  if (keys && sha256({*bytes}) == cluster.genesis().gateway_keys && keys->size() == cluster.genesis().opening.gateways) return keys;
+  return failure("{} is missing, or not the one that the genesis file names: copy it here again", directory.gateway_public_keys().string());
+}
 
 Expected<> export_history(const ClusterDirectory& directory, const fs::path& file) {
   const auto cluster = load_cluster(directory.genesis());

@@ -1,8 +1,15 @@
 #pragma once
 
 #include "cluster/directory.hpp"
+#include "cluster/plan.hpp"
 
 namespace keelhold {
+
+// The sealed segments that a cluster starts with: invented, or recovered.
+SegmentNumber first_segments(const Cluster& cluster, const ClusterPlan& plan);
+
+// Those of the opening, checked against the genesis file.
+Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster, const ClusterDirectory& directory);
 
 // Writes what the named hosts hold before their wardens first run: a seat's first replica disk, and each
 // vault shard's share of the preloaded history. With no names, it does so for every host. It needs no secret,

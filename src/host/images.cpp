@@ -34,6 +34,11 @@ Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u
   return approval;
 }
 
+Expected<ImageList> list_in_force(const Cluster& cluster, const fs::path& store) {
+  if (!fs::exists(store / approval_name)) return ImageList{};
+  return load_approval(cluster, store / approval_name).map([](const Approval& last) { return last.list; });
+}
+
 Expected<Digest> file_program(const fs::path& variant, Role role, const fs::path& store) {
   const auto program = load_file(variant / program_name(role), max_program_bytes);
   KEELHOLD_TRY(program);
@@ -75,29 +80,31 @@ void remove_unlisted(const ImageList& list, const fs::path& store) {
 
 }  // namespace
 
-Expected<ImageList> approve_images(const Cluster& cluster, std::span<const SigningKey> operators,
-                                   const fs::path& source, const fs::path& store) {
+Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, const fs::path& store) {
   const auto variants = file_variants(source, store);
   KEELHOLD_TRY(variants);
-  Approval approval{{1, *variants}};
-  if (fs::exists(store / approval_name)) {
-    const auto last = load_approval(cluster, store / approval_name);
-    KEELHOLD_TRY(last);
-    approval.list.version = last->list.version + 1;
+  const auto last = list_in_force(cluster, store);
+  KEELHOLD_TRY(last);
+  return ImageList{last->version + 1, *variants};
+}
+
+Expected<> install_approval(const Cluster& cluster, const Approval& approval, const fs::path& store) {
+  const ImageList& list = approval.list;
+  if (!is_signed_by_operators(cluster, digest_of(list), approval.signatures)) {
+    return failure("approving images takes the signatures of {} operators", cluster.genesis().operator_threshold);
   }
-  const Digest subject = digest_of(approval.list);
-  const std::vector<PublicKey>& named = cluster.genesis().operators;
-  for (u16 index = 0; index < static_cast<u16>(named.size()); ++index) {
-    const auto key = std::ranges::find(operators, named[index], &SigningKey::public_key);
-    if (key != operators.end()) approval.signatures.push_back({index, cluster.sign(*key, subject)});
+  const auto last = list_in_force(cluster, store);
+  KEELHOLD_TRY(last);
+  if (list.version <= last->version && encode(list) != encode(*last)) {
+    return failure("list {} has been approved since this was proposed: propose it again", last->version);
   }
-  if (!is_signed_by_operators(cluster, subject, approval.signatures)) {
-    return failure("approving images takes the keys of {} operators, not {}",
-                   cluster.genesis().operator_threshold, approval.signatures.size());
+  for (const Variant& variant : list.variants) {
+    if (fs::exists(shelf_of(store, variant.replica)) && fs::exists(shelf_of(store, variant.vault))) continue;
+    return failure("{} lacks the programs of {:?}: submit this where it was proposed", store.string(), variant.name);
   }
   KEELHOLD_TRY(store_file(store / approval_name, encode(approval), Readers::everyone));
-  remove_unlisted(approval.list, store);
-  return approval.list;
+  remove_unlisted(list, store);
+  return {};
 }
 
 ApprovedImages::ApprovedImages(const Cluster& cluster, fs::path store, fs::path memory)

@@ -131,6 +131,17 @@ PublicKey ConfigTable::public_key(std::string_view key) {
   return value;
 }
 
+std::vector<PublicKey> ConfigTable::public_keys(std::string_view key) {
+  const toml::node* node = table_->find(key);
+  std::vector<PublicKey> all;
+  bool good = node != nullptr && node->is_array();
+  for (std::size_t index = 0; good && index < node->as_array()->size(); ++index) {
+    good = from_hex((*node->as_array())[index].value_or(std::string()), all.emplace_back());
+  }
+  if (!good) reject(key, "must be a list of public keys, each of 64 hexadecimal digits in quotes");
+  return all;
+}
+
 std::filesystem::path ConfigTable::path(std::string_view key) {
   return std::filesystem::weakly_canonical(document_->file.parent_path() / text(key));
 }

@@ -22,6 +22,7 @@ class ConfigTable {
   Address address(std::string_view key);
   std::vector<Address> addresses(std::string_view key);
   PublicKey public_key(std::string_view key);
+  std::vector<PublicKey> public_keys(std::string_view key);
   // Relative to the file's own directory.
   std::filesystem::path path(std::string_view key);
   std::vector<ConfigTable> tables(std::string_view key);

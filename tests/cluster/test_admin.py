@@ -1,9 +1,8 @@
 """Operators' orders, and the audit's view of them."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import keelhold
+from harness import machines
 
 # RFC 8032, test 1.
 SEED = bytes.fromhex("9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60")
@@ -11,10 +10,7 @@ PUBLIC_KEY = "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a"
 
 
 def admin(cluster, action, *arguments, check=True):
-    result = keelhold("admin", action, "--dir", cluster.dir, "--json", *arguments, check=check)
-    answer = json.loads(result.stdout)
-    assert (result.returncode != 0) == ("error" in answer)
-    return answer
+    return machines.admin(action, "--dir", cluster.dir, *arguments, check=check)
 
 
 def test_a_new_institution_is_opened_funded_admitted_and_revoked(cluster):

@@ -23,11 +23,12 @@ def test_approving_images_upgrades_every_replica_and_shard(new_cluster, scratch)
             with program.open("ab") as file:
                 file.write(name.encode())
 
+    approve = ["admin", "approve-images", "--dir", cluster.dir, "--images", scratch / "images"]
     one_key = ["--key", cluster.dir / "keys" / "operator-0"]
-    refused = cluster.run("approve", "--images", scratch / "images", *one_key, check=False)
+    refused = keelhold(*approve, *one_key, check=False)
     assert refused.returncode != 0 and "2 operators" in refused.stderr
 
-    assert cluster.json("approve", "--images", scratch / "images")["version"] == 2
+    assert json.loads(keelhold(*approve, "--json").stdout)["version"] == 2
     wait_until("only new images run", lambda: running_variants(cluster.seats()) <= {"new-a", "new-b"})
     load.finish()
     cluster.verify()
@@ -46,7 +47,7 @@ def write_plan(path):
 
 def hand_out(origin, part, machine):
     """What docs/operator/operating.md says to copy: the public files, and one machine's own home."""
-    shutil.copytree(origin, machine, ignore=shutil.ignore_patterns("keys", "hosts", "images", "key", "state"))
+    shutil.copytree(origin, machine, ignore=shutil.ignore_patterns("keys", "hosts", "images", "key.new"))
     (machine / "images").symlink_to(origin / "images")
     shutil.copytree(origin / part, machine / part, dirs_exist_ok=True)
 

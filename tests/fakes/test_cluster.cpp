@@ -79,6 +79,15 @@ AttestedHeader TestCluster::attest(const BlockHeader& header) const {
   return attested;
 }
 
+SignedWardenList TestCluster::replace_warden(Seat seat, const WardenList& before) const {
+  const Term term = warden_of(cluster_, before, seat).term + 1;
+  SignedWardenList wardens{before.with_next(seat, later_warden_key(seat, term).public_key())};
+  for (u16 index = 0; index < cluster_.genesis().operator_threshold; ++index) {
+    wardens.signatures.push_back({index, cluster_.sign(operator_key(index), digest_of(wardens.list))});
+  }
+  return wardens;
+}
+
 GatewayRequest TestCluster::request(GatewayId gateway, std::vector<Operation> operations, TransferId floor) {
   const SigningKey key = gateway_key(gateway);
   const GatewayOrder order{gateway, key.public_key(), nonces_.bytes<16>(), floor, std::move(operations)};

@@ -32,6 +32,7 @@ class TestCluster {
   const Cluster& cluster() const { return cluster_; }
 
   static SigningKey warden_key(Seat seat) { return test_key("warden", seat); }
+  static SigningKey later_warden_key(Seat seat, Term term) { return test_key(fmt::format("warden {}", seat), term); }
   static SigningKey operator_key(u16 index) { return test_key("operator", index); }
   static SigningKey gateway_key(GatewayId gateway) { return test_key("gateway", gateway); }
   std::vector<PublicKey> gateway_keys() const;
@@ -42,6 +43,9 @@ class TestCluster {
 
   // Endorsed by the first f + 1 seats' identity().
   AttestedHeader attest(const BlockHeader& header) const;
+
+  // `before`, with later_warden_key() as the seat's next warden.
+  SignedWardenList replace_warden(Seat seat, const WardenList& before = {}) const;
 
   // Each call takes a new nonce.
   GatewayRequest request(GatewayId gateway, std::vector<Operation> operations, TransferId floor = 1);

@@ -14,14 +14,18 @@ using fakes::TestCluster;
 
 class ImagesTest : public testing::Test {
  protected:
-  Expected<ImageList> approve(const std::string& variant,
+  Expected<> approve(const std::string& variant,
                               const std::vector<SigningKey>& keys = {TestCluster::operator_key(0),
-                                                                     TestCluster::operator_key(2)}) {
+                                                                     TestCluster::operator_key(1)}) {
     const fs::path source = scratch_.path / variant;
     for (const char* program : {"keelhold-replica", "keelhold-vault"}) {
       KEELHOLD_TRY(store_file(source / variant / program, bytes_of(variant + program), Readers::everyone));
     }
-    return approve_images(cluster_.cluster(), keys, source, store_);
+    Approval approval{file_images(cluster_.cluster(), source, store_).value()};
+    for (u16 index = 0; index < keys.size(); ++index) {
+      approval.signatures.push_back({index, cluster_.cluster().sign(keys[index], digest_of(approval.list))});
+    }
+    return install_approval(cluster_.cluster(), approval, store_);
   }
 
   ApprovedImages start_host() { return {cluster_.cluster(), store_, scratch_.path / "memory"}; }

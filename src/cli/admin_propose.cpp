@@ -1,0 +1,210 @@
+#include "cli/admin_propose.hpp"
+
+#include "cli/admin_submit.hpp"
+#include "cli/gateway_options.hpp"
+#include "cli/operator_desk.hpp"
+#include "cluster/plain_words.hpp"
+#include "io/cluster_files.hpp"
+#include "io/random.hpp"
+#include "protocol/limits.hpp"
+#include "warden/shell/office.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options : AdminOptions {
+  fs::path motion_file;
+};
+
+// Works out what is to be signed.
+using Draft = std::function<Expected<Matter>(const Cluster&, const Options&)>;
+
+std::string to_ask_again(const Matter& matter) {
+  const auto* order = std::get_if<OperatorOrder>(&matter);
+  if (order == nullptr) return "";
+  const auto* fund = std::get_if<FundAccount>(&order->action);
+  return fmt::format("adding --serial {}{}", order->serial, fund ? " --reference " + to_hex(fund->reference) : "");
+}
+
+Expected<> propose(const Cluster& cluster, const Draft& draft, const Options& options, Output& output) {
+  if (fs::exists(options.motion_file)) return failure("{} exists: give --propose another name", options.motion_file.string());
+  const auto matter = draft(cluster, options);
+  KEELHOLD_TRY(matter);
+  const Motion motion{cluster.genesis(), *matter};
+  KEELHOLD_TRY(store_motion(motion, options.motion_file));
+  show(motion, output);
+  return {};
+}
+
+Expected<> run(const Draft& draft, const Options& options, Output& output) {
+  const ClusterDirectory directory(options.directory);
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  if (!options.motion_file.empty()) return propose(*cluster, draft, options, output);
+  const auto keys = load_quorum_of_keys(*cluster, directory, options.key_files);
+  KEELHOLD_TRY(keys);
+  const auto matter = draft(*cluster, options);
+  KEELHOLD_TRY(matter);
+  Motion motion{cluster->genesis(), *matter};
+  motion.sign(*keys);
+  return submit(motion, options, to_ask_again(*matter), output);
+}
+
+Action motion_action(CLI::App& command, Draft draft) {
+  auto options = std::make_shared<Options>();
+  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  command.add_option("--propose", options->motion_file, "Only write the motion to this file, for the operators to sign");
+  command.add_option("--key", options->key_files,
+                     "An operator's key file, to sign and submit at once (those in the directory); with --propose, the clerk's");
+  command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();
+  return [options, draft = std::move(draft)](Output& output) { return run(draft, *options, output); };
+}
+
+template <class Number>
+CLI::Option* add_number(CLI::App& command, const char* name, Number& number, const char* description) {
+  return command.add_option(name, number, description)->transform(whole_number());
+}
+
+template <std::size_t size>
+CLI::Option* add_hex_option(CLI::App& command, const std::string& name, std::array<u8, size>& bytes,
+                            const std::string& description) {
+  const auto parse = [name, &bytes](const std::string& text) {
+    if (!from_hex(text, bytes))
+      throw CLI::ValidationError(name, fmt::format("needs {} hexadecimal digits", 2 * size));
+  };
+  return command.add_option_function<std::string>(name, parse, description)->type_name("HEX");
+}
+
+// `describe` ties the command's own options to the fields of an OperatorAction.
+template <class Kind>
+Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
+  auto serial = std::make_shared<u64>();
+  add_number(command, "--serial", *serial, "The order's number, if not the next: to ask again, or to propose several at once");
+  auto action = std::make_shared<Kind>();
+  describe(command, *action);
+  return motion_action(command, [serial, action](const Cluster& cluster, const Options& options) -> Expected<Matter> {
+    if (*serial != 0) return OperatorOrder{*serial, *action};
+    const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
+    KEELHOLD_TRY(key);
+    const auto next = OperatorDesk(cluster, *key, std::chrono::seconds(options.timeout_s)).next_serial();
+    if (!next) return failure("the order was not sent: {}", next.error().message);
+    return OperatorOrder{*next, *action};
+  });
+}
+
+void describe_opening(CLI::App& command, OpenAccounts& open) {
+  add_number(command, "--institution", open.institution, "Whose accounts they are")->required();
+  add_number(command, "--count", open.count, "How many")
+      ->required()
+      ->check(CLI::Range(u64{1}, limits::accounts_per_order));
+}
+
+void describe_funding(CLI::App& command, FundAccount& fund) {
+  add_number(command, "--account", fund.account, "The account to credit")->required();
+  add_number(command, "--amount", fund.amount, "In minor units")
+      ->required()
+      ->check(CLI::Range(u64{1}, limits::money));
+  // It tells this order from an equal one that somebody else sends at the same moment.
+  fund.reference = random_bytes<Reference>();
+  command.get_option("--serial")
+      ->needs(add_hex_option(command, "--reference", fund.reference,
+                             "16 bytes for the journal; random by default"));
+}
+
+void describe_admission(CLI::App& command, AdmitGateway& admit) {
+  add_number(command, "--gateway", admit.gateway, "The next free number, or an old gateway's")->required();
+  add_number(command, "--institution", admit.institution, "Whose gateway it is")->required();
+  add_hex_option(command, "--public-key", admit.key, "The gateway's Ed25519 public key")->required();
+}
+
+void describe_revocation(CLI::App& command, RevokeGateway& revoke) {
+  add_number(command, "--gateway", revoke.gateway, "Its number")->required();
+}
+
+// A warden that got a term for the second time could reuse its incarnations, so the cluster itself is asked.
+Expected<WardenList> present_wardens(const Cluster& cluster, const Options& options) {
+  OperatorDesk desk(cluster, fresh_key(), std::chrono::seconds(options.timeout_s));
+  const auto roster = desk.roster();
+  if (!roster) {
+    return failure("the other seats must run while a warden is replaced ({}): start them, or see `keelhold recover --help`",
+                   roster.error().message);
+  }
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    if (term_of(roster->at(seat)) <= warden_of(cluster, desk.wardens(), seat).term) continue;
+    return failure("seat {}'s warden has been replaced before: copy `{}` from its machine into {}", seat, warden_list_name,
+                   options.directory.string());
+  }
+  return desk.wardens();
+}
+
+Expected<PublicKey> unused_key_here(const ClusterDirectory& directory, Seat seat) {
+  if (!fs::exists(directory.warden_config(seat))) {
+    return failure("there is no {}: copy it from another machine, or give --public-key", directory.warden_config(seat).string());
+  }
+  const fs::path file = directory.warden_home(seat) / unused_key_name;
+  return fs::exists(file) ? load_single_key(file).map(&SigningKey::public_key) : make_key(file);
+}
+
+Expected<Matter> draft_replacement(const Cluster& cluster, const Options& options, Seat seat, const PublicKey& named) {
+  if (seat >= cluster.seats()) return failure("--seat: there is no seat {}: they are 0 to {}", seat, cluster.seats() - 1);
+  const auto present = present_wardens(cluster, options);
+  KEELHOLD_TRY(present);
+  const auto key = named != PublicKey{} ? named : unused_key_here(ClusterDirectory(options.directory), seat);
+  KEELHOLD_TRY(key);
+  if (std::ranges::count(cluster.genesis().seats, *key, &SeatCharter::warden) > 0 ||
+      std::ranges::count(present->appointments, *key, &Appointment::key) > 0) {
+    return failure("key {} has been a warden's already: make a new one with `keelhold admin make-key`", to_hex(*key));
+  }
+  const SignedWardenList next{present->with_next(seat, *key), std::vector<OperatorSignature>(cluster.genesis().operator_threshold)};
+  if (encoded_size(next) > limits::warden_list_bytes) {
+    return failure("a lease has no room for {} replaced wardens: found a new cluster with `keelhold recover`", next.list.appointments.size());
+  }
+  return next.list;
+}
+
+}  // namespace
+
+void show(const Motion& motion, Output& output) {
+  output.json["cluster"] = to_hex(digest_of(motion.genesis));
+  output.json["signatures_missing"] = motion.missing();
+  output.json["text"] = describe(motion);
+  for (const std::string& line : describe(motion)) output.say("{}", line);
+}
+
+Action open_accounts_command(CLI::App& command) {
+  return order_action(command, describe_opening);
+}
+
+Action fund_command(CLI::App& command) {
+  return order_action(command, describe_funding);
+}
+
+Action admit_gateway_command(CLI::App& command) {
+  return order_action(command, describe_admission);
+}
+
+Action revoke_gateway_command(CLI::App& command) {
+  return order_action(command, describe_revocation);
+}
+
+Action approve_images_command(CLI::App& command) {
+  auto images = std::make_shared<fs::path>();
+  command.add_option("--images", *images, "A directory with one folder for each variant")->required();
+  return motion_action(command, [images](const Cluster& cluster, const Options& options) -> Expected<Matter> {
+    return file_images(cluster, *images, ClusterDirectory(options.directory).images());
+  });
+}
+
+Action replace_warden_command(CLI::App& command) {
+  auto seat = std::make_shared<Seat>();
+  add_number(command, "--seat", *seat, "Whose warden is lost or stolen")->required();
+  auto key = std::make_shared<PublicKey>();
+  add_hex_option(command, "--public-key", *key, "The new warden's; by default one is made here, as wardens/seatN/key.new");
+  return motion_action(command, [seat, key](const Cluster& cluster, const Options& options) {
+    return draft_replacement(cluster, options, *seat, *key);
+  });
+}
+
+}  // namespace keelhold::cli

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "cli/command.hpp"
+#include "cluster/motion.hpp"
+
+namespace keelhold::cli {
+
+// Where, and through whom, the operators deal with a cluster.
+struct AdminOptions {
+  std::filesystem::path directory;
+  std::vector<std::filesystem::path> key_files;
+  u32 timeout_s = 30;
+};
+
+// Carries out a motion that enough operators have signed. To do so twice is harmless. `to_ask_again` completes
+// "ask again by ...", for when the outcome of an order is unknown.
+Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again, Output& output);
+
+}  // namespace keelhold::cli

@@ -1,0 +1,35 @@
+#pragma once
+
+// A motion is something that m of the n operators must sign, as a file that is passed from one to the next. It
+// holds no secret, and all that a signer needs, so it can be read and signed on a machine that has nothing else.
+
+#include "cluster/operator_keys.hpp"
+#include "host/images.hpp"
+
+namespace keelhold {
+
+using Matter = std::variant<OperatorOrder, ImageList, WardenList>;
+
+struct Motion {
+  Genesis genesis;
+  Matter matter;
+  std::vector<OperatorSignature> signatures;  // by increasing index
+
+  // Only for one that load_motion() returned, or that was made from a Cluster.
+  Cluster cluster() const { return Cluster::from(genesis).value(); }
+  std::size_t missing() const {
+    return genesis.operator_threshold - std::min<std::size_t>(signatures.size(), genesis.operator_threshold);
+  }
+
+  void sign(const OperatorKeys& keys);
+};
+
+bool looks_like_motion(const std::filesystem::path& file);
+// Every signature in it is good.
+Expected<Motion> load_motion(const std::filesystem::path& file);
+Expected<> store_motion(const Motion& motion, const std::filesystem::path& file);
+
+// For a directory that holds enough operators' keys itself: signs a list of images, and puts it in force there.
+Expected<> approve_alone(Motion motion, const ClusterDirectory& directory);
+
+}  // namespace keelhold

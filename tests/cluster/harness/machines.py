@@ -1,0 +1,100 @@
+"""A cluster whose every key is made by its holder, in a directory that stands for the holder's own machine."""
+
+import json
+import random
+import shutil
+import subprocess
+
+from .programs import KEELHOLD, keelhold
+from .waiting import wait_until
+
+HOSTS = ["replica0", "replica1", "replica2", "vault0", "vault1"]
+
+
+def admin(*arguments, check=True):
+    result = keelhold("admin", *arguments, "--json", check=check)
+    answer = json.loads(result.stdout)
+    assert (result.returncode != 0) == ("error" in answer) and result.stderr.count("\n") <= 1
+    return answer
+
+
+def make_key(file):
+    return admin("make-key", file)["public_key"]
+
+
+class People:
+    """Three operators, and an office that has the clerk's, the console's and the gateways' keys."""
+
+    def __init__(self, home, shape, office):
+        self.operators = [home / f"operator{index}" / "key" for index in range(3)]
+        gateways = [home / "gateways" / str(index) for index in range(shape.gateways)]
+        self.plan = [f"accounts = {shape.accounts}", f"institutions = {shape.institutions}",
+                     f"opening_balance = {shape.opening_balance}", "segment_bits = 8", 'shard_size = "100KB"',
+                     f"operator_keys = {[make_key(file) for file in self.operators]}",
+                     f"gateway_keys = {[make_key(file) for file in gateways]}",
+                     f"clerk_key = '{make_key(office / 'keys' / 'clerk')}'",
+                     f"console_key = '{make_key(office / 'keys' / 'console')}'"]
+        (office / "keys" / "gateways").write_bytes(b"".join(file.read_bytes() for file in gateways))
+
+    def sign(self, motion, who=(2, 0)):
+        """Each on a copy of its own, beside nothing but its key."""
+        for index in who:
+            copy = shutil.copy(motion, self.operators[index].parent)
+            admin("sign", copy, "--key", self.operators[index])
+            shutil.move(copy, motion)
+
+
+class Machines:
+    """One for each warden and each host of four seats. `parts` are their homes, as in a cluster's directory."""
+
+    def __init__(self, home, request):
+        self.home, self._request, self.running = home, request, {}
+        self.parts, self.plan = [], []
+        block = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
+        for seat in range(4):
+            parts = [f"wardens/seat{seat}"] + [f"hosts/seat{seat}-{host}" for host in HOSTS]
+            keys = [make_key(self.dir(part) / part / ("key" if "hosts" in part else "key.new")) for part in parts]
+            addresses = [f"{block}.{10 * seat + index + 1}:9000" for index in range(len(parts))]
+            self.parts += parts
+            self.plan += ["[[seat]]", f"warden = '{addresses[0]}'", f"warden_key = '{keys[0]}'",
+                          f"replica_hosts = {addresses[1:4]}", f"replica_host_keys = {keys[1:4]}",
+                          f"vault_hosts = {addresses[4:]}", f"vault_host_keys = {keys[4:]}"]
+
+    def dir(self, part):
+        return self.home / part.split("/")[1]
+
+    def write_plan(self, people):
+        plan = self.home / "plan.toml"
+        plan.write_text("\n".join(people.plan + self.plan))
+        return plan
+
+    def start(self, origin):
+        """Hands out the public files, and starts everything."""
+        for part in self.parts:
+            hand_out(origin, self.dir(part))
+            if part.startswith("hosts"):
+                keelhold("provision", "--dir", self.dir(part), "--host", self.dir(part).name)
+            self.running[part] = self.run(self.dir(part), part)
+
+    def run(self, machine, part):
+        command = "agent" if part.startswith("hosts") else "warden"
+        with machine.with_suffix(".log").open("a") as log:
+            process = subprocess.Popen([KEELHOLD, command, "--config", machine / part / f"{command}.toml"], stderr=log)
+        self._request.addfinalizer(lambda: (process.kill(), process.wait()))
+        return process
+
+    def stop(self):
+        for process in self.running.values():
+            process.kill()
+        for process in self.running.values():
+            process.wait()
+
+
+def hand_out(origin, machine):
+    shutil.copytree(origin, machine, ignore=shutil.ignore_patterns("keys", "images"), dirs_exist_ok=True)
+    (machine / "images").unlink(missing_ok=True)
+    (machine / "images").symlink_to(origin / "images")
+
+
+def wait_until_whole(cluster):
+    wait_until("every seat is whole", lambda: all(seat["voting"] and seat["history_complete"] for seat in cluster.seats()))

@@ -1,0 +1,123 @@
+"""Motions that are passed round, and wardens that are replaced."""
+
+import shutil
+
+from harness import Cluster, keelhold
+from harness.disks import is_empty
+from harness.machines import Machines, People, admin, hand_out, make_key, wait_until_whole
+from harness.processes import Process
+from harness.waiting import wait_until
+
+FIRST_OF_TERM_1 = 1_000_000_001
+
+
+def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request):
+    cluster = Cluster(scratch)
+    request.addfinalizer(cluster.destroy)
+    people, machines = People(scratch, cluster.shape, cluster.dir), Machines(scratch / "machines", request)
+    origin = scratch / "origin"
+    keelhold("deploy", "--plan", machines.write_plan(people), "--dir", origin)
+    assert not (origin / "keys").exists() and not list(origin.rglob("key*/")) and not list(origin.rglob("key"))
+    founding = origin / "founding.motion"
+    assert "FOUNDS" in admin("show", founding)["text"][0]
+    people.sign(founding, who=[1])
+    assert "1 more" in admin("submit", founding, "--dir", origin, check=False)["error"]
+    people.sign(founding, who=[1, 2])
+    admin("submit", founding, "--dir", origin)
+    hand_out(origin, cluster.dir)
+    machines.start(origin)
+    wait_until_whole(cluster)
+    load = cluster.start_load()
+
+    motion = scratch / "open.motion"
+    admin("open-accounts", "--dir", cluster.dir, "--institution", 9, "--count", 2, "--propose", motion)
+    people.sign(motion)
+    assert admin("submit", motion, "--dir", cluster.dir) == admin("submit", motion, "--dir", cluster.dir)
+
+    # The thief has the warden's machine, and it runs on. Only the new machine is given the new list.
+    part, heir, motion = "wardens/seat2", scratch / "heir", scratch / "warden.motion"
+    thief, old = machines.running[part], cluster.seat(2)
+    old_processes = [Process.of(process["pid"]) for process in [old, *old["shards"]]]
+    hand_out(origin, heir)
+    admin("replace-warden", "--dir", heir, "--seat", 2, "--propose", motion)
+    assert "is not appointed" in keelhold("warden", "--config", heir / part / "warden.toml", check=False).stderr
+    people.sign(motion)
+    admin("submit", motion, "--dir", heir)
+    config = heir / part / "warden.toml"
+    config.write_text(config.read_text().replace(':9000"\nconsole', ':9500"\nconsole'))
+    machines.run(heir, part)
+    wait_until("the old warden finds itself replaced", lambda: thief.poll() is not None)
+    wait_until("all that it started is gone", lambda: not any(process.alive() for process in old_processes))
+    shutil.copy(config, cluster.dir / part)
+    shutil.copy(heir / "warden-list", cluster.dir)
+    wait_until_whole(cluster)
+    assert cluster.seat(2)["incarnation"] == FIRST_OF_TERM_1
+
+    # The seat counts again: without it nothing would settle now.
+    for other in machines.parts[:6]:
+        machines.running[other].kill()
+    (cluster.dir / "warden-list").unlink()
+    cluster.wait_for_progress()
+    load.finish()
+    cluster.verify()
+
+
+def test_a_warden_that_lost_its_state_signs_nothing_until_it_is_replaced(new_cluster):
+    cluster = new_cluster(rebuild_period="20s", shard_size="40KB")
+    load = cluster.start_load()
+    wait_until("there are several shards", lambda: len({shard["shard"] for shard in cluster.seat(1)["shards"]}) > 1)
+    home, warden = cluster.dir / "wardens" / "seat1", cluster.warden(1)
+    old = cluster.seat(1)
+    warden.pause()
+    (home / "state").unlink()
+    warden.kill()
+    wait_until("it says what to do", lambda: "admin replace-warden" in cluster.log(1))
+
+    old_key = admin("show", home / "key")["public_key"]
+    replace = ["replace-warden", "--dir", cluster.dir, "--seat", 1]
+    assert "make a new one" in admin(*replace, "--public-key", old_key, check=False)["error"]
+    assert admin(*replace)["wardens"][0]["term"] == 1
+    wait_until("the new warden's replica votes", lambda: (seat := cluster.seat(1))["voting"] and seat["incarnation"] >= FIRST_OF_TERM_1)
+    wait_until("the old disk is wiped", lambda: is_empty(old["data_dir"]))
+    wait_until_whole(cluster)
+    assert "taking over a copy of shard 0" in cluster.log(1)
+    cluster.prove_that_it_votes(1)
+    load.finish()
+    cluster.verify()
+
+
+def test_bad_motions_and_keys_say_what_to_change(new_cluster, scratch):
+    cluster = new_cluster()
+    motion, operator = scratch / "fund.motion", cluster.dir / "keys" / "operator-0"
+    fund = ["fund", "--dir", cluster.dir, "--account", 3, "--amount", 255]
+    assert "CREATE 255 minor units of money in account 3" in admin(*fund, "--propose", motion)["text"][1]
+    admin("sign", motion, "--key", operator)
+    assert admin("sign", motion, "--key", operator)["signatures_missing"] == 1
+
+    def complaint(*arguments):
+        return admin(*arguments, check=False)["error"]
+
+    def altered(change):
+        (scratch / "altered").write_text(change(motion.read_text()))
+        return scratch / "altered"
+
+    make_key(scratch / "stranger")
+    assert "never written over" in complaint("make-key", operator)
+    assert "another name" in complaint(*fund, "--propose", motion)
+    assert "not an operator's key" in complaint("sign", motion, "--key", scratch / "stranger")
+    assert "not one secret key" in complaint("sign", motion, "--key", cluster.dir / "keys" / "gateways")
+    assert "not a motion" in complaint("sign", operator, "--key", operator)
+    assert "ask for it again" in complaint("show", altered(lambda text: text[:-9]))
+    more_money = altered(lambda text: text.replace("0300000000000000ff00", "0300000000000000ffff"))
+    assert "changed since operator 0 signed" in complaint("sign", more_money, "--key", operator)
+    assert "1 more" in complaint("submit", motion, "--dir", cluster.dir)
+    assert "no seat 4" in complaint("replace-warden", "--dir", cluster.dir, "--seat", 4)
+
+    admin("sign", motion, "--key", cluster.dir / "keys" / "operator-1")
+    other = new_cluster()
+    assert "another cluster" in complaint("submit", motion, "--dir", other.dir)
+    assert "do not act on it" in complaint("show", motion, "--dir", other.dir)
+    assert "nor its clerk's" in complaint("submit", motion, "--dir", cluster.dir, "--key", scratch / "stranger")
+    assert cluster.json("audit")["funded"] == 0
+    admin("submit", motion, "--dir", cluster.dir)
+    assert cluster.json("audit")["funded"] == 255

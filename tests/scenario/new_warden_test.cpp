@@ -1,0 +1,147 @@
+// A warden is replaced. Throughout, the simulator fails any incarnation that votes twice, and any seated one
+// whose disk was wiped.
+
+#include "client/core/trust.hpp"
+#include "scenario/scenario.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+class NewWardens : public Scenario {
+ protected:
+  void replace(Seat seat) {
+    wardens = stage().keys.replace_warden(seat, wardens.list);
+    const Term term = warden_of(stage().cluster(), wardens.list, seat).term;
+    machines(seat).replace_warden(TestCluster::later_warden_key(seat, term), wardens);
+  }
+
+  std::size_t disks_before(Seat seat, Term term, Role role) {
+    return std::ranges::count_if(machines(seat).rooms(), [&](const SeatMachines::Room& room) {
+      const LeaseTerms& terms = room.disk().last_lease->terms;
+      return terms.role == role && term_of(terms.incarnation) < term;
+    });
+  }
+
+  bool takes_over(Seat seat, Term term = 1) {
+    return eventually([&] {
+      return term_of(seated(seat)) == term && machines(seat).is_voting() && disks_before(seat, term, Role::replica) == 0 &&
+             machines(seat).warden()->status().history_complete;
+    });
+  }
+
+  void seal_segments() {
+    member().pay(std::vector(40, Payment{.debit = 0, .credit = 1, .amount = 1}));
+    stage().run_for(2s);
+  }
+
+  SignedWardenList wardens;
+};
+
+class NewWardensMidRebuild : public NewWardens, public testing::WithParamInterface<int> {};
+
+// The drain takes 3 s, so these fall on every step: start, fetch, drain, handover, kill and wipe.
+INSTANTIATE_TEST_SUITE_P(AfterMilliseconds, NewWardensMidRebuild,
+                         testing::Values(5, 60, 200, 1500, 3050, 3100, 3150, 3200, 3250, 3300, 3400, 3600));
+
+TEST_P(NewWardensMidRebuild, TakeTheLeadersSeatOverAndItCountsAgain) {
+  begin();
+  seal_segments();
+  rebuild(0);
+  stage().run_for(std::chrono::milliseconds(GetParam()));
+  pay();
+  replace(0);
+  ASSERT_TRUE(takes_over(0));
+  silence(3);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {
+  begin();
+  const auto thief_hands_over = [&](Incarnation from, Incarnation to) {
+    const HandoverRequest request = stage().keys.request(HandoverOrder{1, from, to});
+    for (const Seat door : {0, 2, 3}) submit(door, TestCluster::warden_key(1), request);
+    stage().run_for(10ms);
+  };
+  machines(1).stop_warden();
+  for (int round = 0; round < 300; ++round) thief_hands_over(seated(1), round % 2 == 0 ? seated(1) + 1 : start_of_term(7));
+  ASSERT_GE(seated(1), Incarnation{3});
+  ASSERT_EQ(term_of(seated(1)), 0);
+
+  replace(1);
+  for (int round = 0; round < 100; ++round) thief_hands_over(seated(1), seated(1) + 1);
+  ASSERT_EQ(seated(1), start_of_term(1) + 1);
+  ASSERT_TRUE(takes_over(1));
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NewWardens, KeepEveryDiskUntilTheirOwnReplicaIsSeated) {
+  begin();
+  seal_segments();
+  silence(3);
+  replace(1);
+  stage().run_for(20s);
+  EXPECT_EQ(seated(1), Incarnation{1});
+  EXPECT_EQ(disks_before(1, 1, Role::replica), 1);
+  for (const SeatMachines::Room& room : machines(1).rooms()) {
+    EXPECT_TRUE(room.process() == nullptr || term_of(room.process()->lease().terms.incarnation) == 1);
+  }
+}
+
+TEST_F(NewWardens, TakeAVaultOverWithoutCopyingIt) {
+  begin();
+  seal_segments();
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
+  member().pay(std::vector(1, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  const u64 held = machines(1).warden()->status().history_bytes;
+  ASSERT_GT(held, 0);
+  replace(1);
+  EXPECT_TRUE(eventually([&] { return machines(1).warden()->status().history_bytes == held; }));
+  heal();
+  EXPECT_TRUE(takes_over(1));
+}
+
+TEST_F(NewWardens, AHostThatWasCutOffKeepsItsOldReplicaWhichCountsForNothing) {
+  begin();
+  const SeatMachines::Room old = machines(1).incumbent().value();
+  const u64 cut = stage().add_cut([site = old.host->site()](Site from, Site to) {
+    return std::minmax(from, to) == std::minmax(site, warden_site(1));
+  });
+  replace(1);
+  ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1 && machines(1).is_voting(); }));
+  ASSERT_NE(old.process(), nullptr);
+  EXPECT_TRUE(settles());
+  stage().remove_cut(cut);
+  EXPECT_TRUE(takes_over(1));
+}
+
+TEST_F(NewWardens, WithinALeaseNoReplicasKeyHelpsAnOldWardensToFoolAStranger) {
+  begin(4, 20s);
+  for (const Seat seat : {1, 2, 1}) {
+    replace(seat);
+    ASSERT_TRUE(takes_over(seat, warden_of(stage().cluster(), wardens.list, seat).term));
+  }
+  stage().run_for(lease());
+  const BlockHeader forged{.height = {1'000'000}};
+  for (const Seat replaced : {1, 2}) {
+    const Identity thief = stage().keys.identity(replaced, Role::replica, {1}, stage().now());
+    for (Seat broken_into = 0; broken_into < 4; ++broken_into) {
+      const AttestedHeader attested{forged, {thief.endorse(stage().cluster(), digest_of(forged)),
+                                             replica(broken_into).identity().endorse(stage().cluster(), digest_of(forged))}};
+      EXPECT_FALSE(Trust(stage().cluster()).verify(attested, stage().now())) << replaced << " and " << broken_into;
+    }
+  }
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NewWardens, OneThatIsGivenATermForTheSecondTimeSignsNothing) {
+  begin();
+  replace(1);
+  ASSERT_TRUE(takes_over(1));
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), wardens);
+  EXPECT_TRUE(eventually([&] { return machines(1).warden_runtime()->halted().has_value(); }));
+  EXPECT_EQ(machines(1).rooms().size(), 2);
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace keelhold::sim

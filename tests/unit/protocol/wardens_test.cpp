@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include "fakes/test_cluster.hpp"
+#include "protocol/verifier.hpp"
+
+namespace keelhold {
+namespace {
+
+using fakes::TestCluster;
+
+class ReplacedWardens : public testing::Test {
+ protected:
+  Endorsement endorsement(Seat seat, const SigningKey& warden, Incarnation incarnation, const SignedWardenList& wardens) const {
+    Identity identity = keys.identity(seat);
+    identity.lease.terms.incarnation = incarnation;
+    identity.lease.terms.wardens = wardens;
+    identity.lease = grant_lease(cluster, warden, identity.lease.terms);
+    return identity.endorse(cluster, subject);
+  }
+
+  // As by a gateway that has slept, and has only the genesis file.
+  bool fools_a_stranger(const std::vector<Endorsement>& endorsements) const {
+    return Verifier(cluster).attests(endorsements, subject, 2, now);
+  }
+
+  TestCluster keys;
+  const Cluster& cluster = keys.cluster();
+  const Time now = fakes::start_of_time;
+  const Digest subject{1};
+  const SignedWardenList list = keys.replace_warden(1);
+  const SigningKey old_key = TestCluster::warden_key(1);
+  const SigningKey new_key = TestCluster::later_warden_key(1, 1);
+  const Incarnation first = start_of_term(1) + 1;
+
+  const Endorsement thiefs = endorsement(1, old_key, {7}, {});
+  const Endorsement heirs = endorsement(1, new_key, first, list);
+  const Endorsement informed = endorsement(2, TestCluster::warden_key(2), {1}, list);
+  const Endorsement uninformed = endorsement(3, TestCluster::warden_key(3), {1}, {});
+};
+
+TEST_F(ReplacedWardens, TheNewOneCountsFromTheGenesisFileAlone) {
+  EXPECT_TRUE(fools_a_stranger({heirs, informed}));
+  EXPECT_TRUE(fools_a_stranger({uninformed, heirs}));
+}
+
+TEST_F(ReplacedWardens, TheOldKeyIsWorthNothingBesideAnyLeaseThatKnowsOfIt) {
+  EXPECT_TRUE(fools_a_stranger({thiefs, uninformed}));
+  EXPECT_FALSE(fools_a_stranger({thiefs, informed}));
+  EXPECT_FALSE(fools_a_stranger({informed, thiefs}));
+  Endorsement stripped = informed;
+  stripped.lease.terms.wardens = {};
+  EXPECT_FALSE(fools_a_stranger({thiefs, stripped}));
+}
+
+TEST_F(ReplacedWardens, ASeatCountsOnce) {
+  EXPECT_FALSE(fools_a_stranger({thiefs, heirs}));
+}
+
+TEST_F(ReplacedWardens, WhatWasLearnedOrGivenIsKept) {
+  Verifier verifier(cluster);
+  ASSERT_TRUE(verifier.attests({thiefs, uninformed}, subject, 2, now));
+  ASSERT_TRUE(verifier.is_live(informed.lease, now));
+  EXPECT_FALSE(verifier.attests({thiefs, uninformed}, subject, 2, now));
+  // A lock that was made before the replacement must still hold in a view change.
+  EXPECT_TRUE(verifier.is_genuine(thiefs, subject));
+
+  const Cluster told = Cluster::from(cluster.genesis(), list).value();
+  EXPECT_FALSE(Verifier(told).attests({thiefs, uninformed}, subject, 2, now));
+}
+
+TEST_F(ReplacedWardens, EachLeasesAndSeatsOnlyIncarnationsOfItsOwnTerm) {
+  Verifier verifier(cluster);
+  EXPECT_FALSE(verifier.is_genuine(endorsement(1, old_key, first, {}).lease));
+  EXPECT_FALSE(verifier.is_genuine(endorsement(1, old_key, first, list).lease));
+  EXPECT_FALSE(verifier.is_genuine(endorsement(1, new_key, {7}, list).lease));
+  const auto hands_over = [&](const SigningKey& key, Incarnation to, const SignedWardenList& wardens) {
+    const HandoverOrder order{1, {1}, to};
+    return is_authentic(cluster, HandoverRequest{order, cluster.sign(key, digest_of(order)), wardens});
+  };
+  EXPECT_TRUE(hands_over(new_key, first, list));
+  EXPECT_FALSE(hands_over(old_key, first, {}));
+  EXPECT_FALSE(hands_over(old_key, first, list));
+  EXPECT_FALSE(hands_over(new_key, start_of_term(2) + 1, list));
+}
+
+TEST_F(ReplacedWardens, TooFewOperatorsAppointAndOustNobody) {
+  SignedWardenList weak = list;
+  weak.signatures.pop_back();
+  Verifier verifier(cluster);
+  EXPECT_FALSE(verifier.is_genuine(endorsement(1, new_key, first, weak).lease));
+  EXPECT_FALSE(verifier.is_genuine(endorsement(2, TestCluster::warden_key(2), {1}, weak).lease));
+  EXPECT_TRUE(verifier.is_live(thiefs.lease, now));
+  EXPECT_FALSE(Cluster::from(cluster.genesis(), weak));
+}
+
+TEST_F(ReplacedWardens, ASecondReplacementEndsTheFirst) {
+  const SignedWardenList second = keys.replace_warden(1, list.list);
+  EXPECT_FALSE(fools_a_stranger({heirs, endorsement(2, TestCluster::warden_key(2), {1}, second)}));
+}
+
+}  // namespace
+}  // namespace keelhold
