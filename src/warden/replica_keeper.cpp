@@ -144,6 +144,7 @@ bool ReplicaKeeper::may_start_successor(Rebuild& rebuild) {
 void ReplicaKeeper::start_successor(Rebuild& rebuild) {
   const std::optional<Place> place = fresh_place();
   if (!place) {
+    if (state_.replicas.empty()) return;
     // Disks that a signed handover may still seat fill the pool. Seating the newest frees all the others.
     ReplicaDisk& newest = state_.replicas.back();
     if (!newest.offered || newest.disk.incarnation <= state_.seated || !pool_.restart(newest.disk)) return;
