@@ -47,7 +47,13 @@ struct ReadJournal {
   std::optional<u64> journal_size;
 };
 
-using ToDoor = std::variant<Submit, Probe, WalkAccount, FindVerdict, ReadJournal>;
+// From a warden, to a door that still shows endorsements under a replaced warden's leases. Otherwise a thief with
+// the longest lease could spoil every attestation for those who know better.
+struct ShowWardens {
+  SignedWardenList wardens;
+};
+
+using ToDoor = std::variant<Submit, Probe, WalkAccount, FindVerdict, ReadJournal, ShowWardens>;
 
 enum class DoorState : u8 {
   joining,  // not in the roster yet, or catching up

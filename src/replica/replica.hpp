@@ -84,6 +84,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch);
   void on_fetch_attestations(PeerId from, const Peer& peer, const FetchAttestations& fetch);
   void on_recalled_vote(const Peer& peer, const RecalledVote& recalled);
+  void on_wardens_shown(CallerId caller, const SignedWardenList& wardens);
   void on_probe(CallerId caller, const Probe& probe);
 
   Identity identity_;
@@ -118,6 +119,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
 
   Time beat_at_;
   Time executed_at_;
+  Time check_wardens_at_;
   std::optional<std::pair<Time, DoorStanding>> door_standing_;  // shared by probes that come together
 };
 

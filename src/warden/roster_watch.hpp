@@ -54,6 +54,7 @@ class RosterWatch {
     Time synced_until;
   };
 
+  bool rests_on_replaced_warden(const AttestedHeader& attested) const;
   void learn_attested(const AttestedHeader& attested, Seat from);
   void learn_synced(const AttestedHeader& synced);
   void learn_door(const Lease& lease);

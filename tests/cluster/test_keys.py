@@ -17,7 +17,7 @@ def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request
     people, machines = People(scratch, cluster.shape, cluster.dir), Machines(scratch / "machines", request)
     origin = scratch / "origin"
     keelhold("deploy", "--plan", machines.write_plan(people), "--dir", origin)
-    assert not (origin / "keys").exists() and not list(origin.rglob("key*/")) and not list(origin.rglob("key"))
+    assert not (origin / "keys").exists() and not list(origin.rglob("key")) + list(origin.rglob("key.new"))
     founding = origin / "founding.motion"
     assert "FOUNDS" in admin("show", founding)["text"][0]
     people.sign(founding, who=[1])
@@ -29,8 +29,9 @@ def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request
     wait_until_whole(cluster)
     load = cluster.start_load()
 
-    motion = scratch / "open.motion"
-    admin("open-accounts", "--dir", cluster.dir, "--institution", 9, "--count", 2, "--propose", motion)
+    motion = scratch / "gateway.motion"
+    admin("admit-gateway", "--dir", cluster.dir, "--gateway", cluster.shape.gateways, "--institution", 0,
+          "--public-key", make_key(scratch / "newcomer" / "key"), "--propose", motion)
     people.sign(motion)
     assert admin("submit", motion, "--dir", cluster.dir) == admin("submit", motion, "--dir", cluster.dir)
 

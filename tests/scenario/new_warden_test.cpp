@@ -74,6 +74,16 @@ TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NewWardens, AThiefWhoKeepsTheHostsAndHasTheLongestLeaseSpoilsNoAttestation) {
+  begin();
+  rebuild(1);
+  ASSERT_TRUE(eventually([&] { return seated(1) == Incarnation{2}; }));
+  stage().add_cut([](Site from, Site to) { return seat_of(from) == 1 && seat_of(to) == 1; });
+  replace(1);
+  EXPECT_TRUE(eventually([&] { return machines(1).warden()->status().epoch == Epoch{1}; }, 1s));
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NewWardens, KeepEveryDiskUntilTheirOwnReplicaIsSeated) {
   begin();
   seal_segments();
