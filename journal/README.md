@@ -24,6 +24,11 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Running exactly the approved bytes, and leaving nothing behind](sandbox.md)
 - [Three variants of one image](variants.md)
 
+## Operators
+- [Signing apart](motions.md)
+- [Replacing a warden](replacing-a-warden.md)
+- [Recovering from the survivors](recovering.md)
+
 ## History
 - [What a segment's file stores besides its entries](segment-file.md)
 - [Finding an id among 35,000 segments](finding-old-verdicts.md)

@@ -16,7 +16,8 @@ Expected<> say_public_key(const Expected<PublicKey>& key, Output& output) {
 
 Action make_key_command(CLI::App& command) {
   auto file = std::make_shared<fs::path>();
-  command.add_option("file", *file, "Where the secret half goes; a warden's is wardens/seatN/key.new")->required();
+  command.add_option("file", *file, "Where the secret half goes; a warden's is wardens/seatN/key.new")
+      ->required();
   return [file](Output& output) { return say_public_key(make_key(*file), output); };
 }
 
@@ -30,8 +31,10 @@ Expected<> compare(const Motion& motion, const fs::path& directory, Output& outp
     return {};
   }
   if (!moved.descent || moved.descent->parent != known->id() || moved.descent->origin != known->ledger_id() ||
-      moved.operators != known->genesis().operators || moved.operator_threshold != known->genesis().operator_threshold) {
-    return failure("this motion is neither for the cluster in {} nor its recovery: do not act on it", directory.string());
+      moved.operators != known->genesis().operators ||
+      moved.operator_threshold != known->genesis().operator_threshold) {
+    return failure("this motion is neither for the cluster in {} nor its recovery: do not act on it",
+                   directory.string());
   }
   output.say("It carries on the ledger of the cluster in {}, under the same operators.", directory.string());
   return {};
@@ -55,9 +58,12 @@ Expected<> show_file(const fs::path& file, const fs::path& directory, Output& ou
 
 Action show_command(CLI::App& command) {
   auto file = std::make_shared<fs::path>();
-  command.add_option("file", *file, "A motion, a genesis file, or a key, of which only the public half is shown")->required();
+  command
+      .add_option("file", *file, "A motion, a genesis file, or a key, of which only the public half is shown")
+      ->required();
   auto directory = std::make_shared<fs::path>();
-  command.add_option("--dir", *directory, "Fail unless the motion is for this directory's cluster, or recovers it");
+  command.add_option("--dir", *directory,
+                     "Fail unless the motion is for this directory's cluster, or recovers it");
   return [file, directory](Output& output) { return show_file(*file, *directory, output); };
 }
 
@@ -83,10 +89,12 @@ Action submit_command(CLI::App& command) {
   command.add_option("file", *file, "A motion that enough operators have signed")->required();
   auto options = std::make_shared<AdminOptions>();
   command.add_option("--dir", options->directory, "The cluster's directory")->required();
-  command.add_option("--key", options->key_files, "The clerk's key file, instead of the directory's")->allow_extra_args(false);
+  command.add_option("--key", options->key_files, "The clerk's key file, instead of the directory's")
+      ->allow_extra_args(false);
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();
   return [file, options](Output& output) {
-    return load_motion(*file).and_then([&](const Motion& motion) { return submit(motion, *options, "submitting the same file", output); });
+    return load_motion(*file).and_then(
+        [&](const Motion& motion) { return submit(motion, *options, "submitting the same file", output); });
   };
 }
 
@@ -104,7 +112,8 @@ Action admin_command(CLI::App& command) {
   add("fund", "Create money in an account", fund_command);
   add("admit-gateway", "Admit a gateway, or give one a new key", admit_gateway_command);
   add("revoke-gateway", "Shut a gateway's key out", revoke_gateway_command);
-  add("approve-images", "Approve new images, which upgrades the cluster within one period", approve_images_command);
+  add("approve-images", "Approve new images, which upgrades the cluster within one period",
+      approve_images_command);
   add("replace-warden", "Give a seat a new warden, and shut the old one's key out", replace_warden_command);
   add("show", "Say in plain words what a motion or a genesis file means", show_command);
   add("sign", "Add an operator's signature to a motion; needs no network", sign_command);

@@ -25,11 +25,13 @@ std::string to_ask_again(const Matter& matter) {
   const auto* order = std::get_if<OperatorOrder>(&matter);
   if (order == nullptr) return "";
   const auto* fund = std::get_if<FundAccount>(&order->action);
-  return fmt::format("adding --serial {}{}", order->serial, fund ? " --reference " + to_hex(fund->reference) : "");
+  return fmt::format("adding --serial {}{}", order->serial,
+                     fund ? " --reference " + to_hex(fund->reference) : "");
 }
 
 Expected<> propose(const Cluster& cluster, const Draft& draft, const Options& options, Output& output) {
-  if (fs::exists(options.motion_file)) return failure("{} exists: give --propose another name", options.motion_file.string());
+  if (fs::exists(options.motion_file))
+    return failure("{} exists: give --propose another name", options.motion_file.string());
   const auto matter = draft(cluster, options);
   KEELHOLD_TRY(matter);
   const Motion motion{cluster.genesis(), *matter};
@@ -55,9 +57,11 @@ Expected<> run(const Draft& draft, const Options& options, Output& output) {
 Action motion_action(CLI::App& command, Draft draft) {
   auto options = std::make_shared<Options>();
   command.add_option("--dir", options->directory, "The cluster's directory")->required();
-  command.add_option("--propose", options->motion_file, "Only write the motion to this file, for the operators to sign");
+  command.add_option("--propose", options->motion_file,
+                     "Only write the motion to this file, for the operators to sign");
   command.add_option("--key", options->key_files,
-                     "An operator's key file, to sign and submit at once (those in the directory); with --propose, the clerk's");
+                     "An operator's key file, to sign and submit at once (those in the directory); with "
+                     "--propose, the clerk's");
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();
   return [options, draft = std::move(draft)](Output& output) { return run(draft, *options, output); };
 }
@@ -81,17 +85,19 @@ CLI::Option* add_hex_option(CLI::App& command, const std::string& name, std::arr
 template <class Kind>
 Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
   auto serial = std::make_shared<u64>();
-  add_number(command, "--serial", *serial, "The order's number, if not the next: to ask again, or to propose several at once");
+  add_number(command, "--serial", *serial,
+             "The order's number, if not the next: to ask again, or to propose several at once");
   auto action = std::make_shared<Kind>();
   describe(command, *action);
-  return motion_action(command, [serial, action](const Cluster& cluster, const Options& options) -> Expected<Matter> {
-    if (*serial != 0) return OperatorOrder{*serial, *action};
-    const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
-    KEELHOLD_TRY(key);
-    const auto next = OperatorDesk(cluster, *key, std::chrono::seconds(options.timeout_s)).next_serial();
-    if (!next) return failure("the order was not sent: {}", next.error().message);
-    return OperatorOrder{*next, *action};
-  });
+  return motion_action(
+      command, [serial, action](const Cluster& cluster, const Options& options) -> Expected<Matter> {
+        if (*serial != 0) return OperatorOrder{*serial, *action};
+        const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
+        KEELHOLD_TRY(key);
+        const auto next = OperatorDesk(cluster, *key, std::chrono::seconds(options.timeout_s)).next_serial();
+        if (!next) return failure("the order was not sent: {}", next.error().message);
+        return OperatorOrder{*next, *action};
+      });
 }
 
 void describe_opening(CLI::App& command, OpenAccounts& open) {
@@ -128,38 +134,46 @@ Expected<WardenList> present_wardens(const Cluster& cluster, const Options& opti
   OperatorDesk desk(cluster, fresh_key(), std::chrono::seconds(options.timeout_s));
   const auto roster = desk.roster();
   if (!roster) {
-    return failure("the other seats must run while a warden is replaced ({}): start them, or see `keelhold recover --help`",
-                   roster.error().message);
+    return failure(
+        "the other seats must run while a warden is replaced ({}): start them, or see `keelhold recover "
+        "--help`",
+        roster.error().message);
   }
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     if (term_of(roster->at(seat)) <= warden_of(cluster, desk.wardens(), seat).term) continue;
-    return failure("seat {}'s warden has been replaced before: copy `{}` from its machine into {}", seat, warden_list_name,
-                   options.directory.string());
+    return failure("seat {}'s warden has been replaced before: copy `{}` from its machine into {}", seat,
+                   warden_list_name, options.directory.string());
   }
   return desk.wardens();
 }
 
 Expected<PublicKey> unused_key_here(const ClusterDirectory& directory, Seat seat) {
   if (!fs::exists(directory.warden_config(seat))) {
-    return failure("there is no {}: copy it from another machine, or give --public-key", directory.warden_config(seat).string());
+    return failure("there is no {}: copy it from another machine, or give --public-key",
+                   directory.warden_config(seat).string());
   }
   const fs::path file = directory.warden_home(seat) / unused_key_name;
   return fs::exists(file) ? load_single_key(file).map(&SigningKey::public_key) : make_key(file);
 }
 
-Expected<Matter> draft_replacement(const Cluster& cluster, const Options& options, Seat seat, const PublicKey& named) {
-  if (seat >= cluster.seats()) return failure("--seat: there is no seat {}: they are 0 to {}", seat, cluster.seats() - 1);
+Expected<Matter> draft_replacement(const Cluster& cluster, const Options& options, Seat seat,
+                                   const PublicKey& named) {
+  if (seat >= cluster.seats())
+    return failure("--seat: there is no seat {}: they are 0 to {}", seat, cluster.seats() - 1);
   const auto present = present_wardens(cluster, options);
   KEELHOLD_TRY(present);
   const auto key = named != PublicKey{} ? named : unused_key_here(ClusterDirectory(options.directory), seat);
   KEELHOLD_TRY(key);
   if (std::ranges::count(cluster.genesis().seats, *key, &SeatCharter::warden) > 0 ||
       std::ranges::count(present->appointments, *key, &Appointment::key) > 0) {
-    return failure("key {} has been a warden's already: make a new one with `keelhold admin make-key`", to_hex(*key));
+    return failure("key {} has been a warden's already: make a new one with `keelhold admin make-key`",
+                   to_hex(*key));
   }
-  const SignedWardenList next{present->with_next(seat, *key), std::vector<OperatorSignature>(cluster.genesis().operator_threshold)};
+  const SignedWardenList next{present->with_next(seat, *key),
+                              std::vector<OperatorSignature>(cluster.genesis().operator_threshold)};
   if (encoded_size(next) > limits::warden_list_bytes) {
-    return failure("a lease has no room for {} replaced wardens: found a new cluster with `keelhold recover`", next.list.appointments.size());
+    return failure("a lease has no room for {} replaced wardens: found a new cluster with `keelhold recover`",
+                   next.list.appointments.size());
   }
   return next.list;
 }
@@ -201,7 +215,8 @@ Action replace_warden_command(CLI::App& command) {
   auto seat = std::make_shared<Seat>();
   add_number(command, "--seat", *seat, "Whose warden is lost or stolen")->required();
   auto key = std::make_shared<PublicKey>();
-  add_hex_option(command, "--public-key", *key, "The new warden's; by default one is made here, as wardens/seatN/key.new");
+  add_hex_option(command, "--public-key", *key,
+                 "The new warden's; by default one is made here, as wardens/seatN/key.new");
   return motion_action(command, [seat, key](const Cluster& cluster, const Options& options) {
     return draft_replacement(cluster, options, *seat, *key);
   });

@@ -1,7 +1,7 @@
 #pragma once
 
-// The subcommands of `admin` that make a motion. With --propose each only writes it to a file. Without, it also
-// signs and submits it, for somebody who holds enough keys.
+// The subcommands of `admin` that make a motion. With --propose each only writes it to a file. Without, it
+// also signs and submits it, for somebody who holds enough keys.
 
 #include "cli/command.hpp"
 #include "cluster/motion.hpp"

@@ -70,7 +70,8 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
   const auto next = desk.next_serial();
   if (!next) return failure("the order was not sent: {}", next.error().message);
   // Once signed, an order stays good until its serial is spent, and any door could send it in then.
-  if (request.order.serial > *next) return failure("the order was not sent: the next serial is {}, so submit that one first", *next);
+  if (request.order.serial > *next)
+    return failure("the order was not sent: the next serial is {}, so submit that one first", *next);
   output.json["serial"] = request.order.serial;
   const auto result = desk.execute(request);
   if (result) return report(request.order, *result, output);
@@ -78,21 +79,25 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
   return failure("the outcome is unknown ({}): ask again by {}", result.error().message, to_ask_again);
 }
 
-Expected<> submit_images(const Cluster& cluster, const Approval& approval, const ClusterDirectory& directory, Output& output) {
+Expected<> submit_images(const Cluster& cluster, const Approval& approval, const ClusterDirectory& directory,
+                         Output& output) {
   KEELHOLD_TRY(install_approval(cluster, approval, directory.images()));
   output.json["version"] = approval.list.version;
   for (const Variant& variant : approval.list.variants) {
-    output.json["variants"].push_back({{"name", variant.name}, {"replica", to_hex(variant.replica)}, {"vault", to_hex(variant.vault)}});
+    output.json["variants"].push_back(
+        {{"name", variant.name}, {"replica", to_hex(variant.replica)}, {"vault", to_hex(variant.vault)}});
   }
-  output.say("List {} approves {} variants. Once a host has {}, it starts nothing else.", approval.list.version,
-             approval.list.variants.size(), directory.images().string());
+  output.say("List {} approves {} variants. Once a host has {}, it starts nothing else.",
+             approval.list.version, approval.list.variants.size(), directory.images().string());
   return {};
 }
 
-Expected<> submit_wardens(const Cluster& cluster, SignedWardenList wardens, const ClusterDirectory& directory, Output& output) {
+Expected<> submit_wardens(const Cluster& cluster, SignedWardenList wardens, const ClusterDirectory& directory,
+                          Output& output) {
   // Every lease will carry these.
   wardens.signatures.resize(cluster.genesis().operator_threshold);
-  if (!is_authentic(cluster, wardens)) return failure("this list of wardens is malformed: propose the replacement again");
+  if (!is_authentic(cluster, wardens))
+    return failure("this list of wardens is malformed: propose the replacement again");
   for (const Appointment& known : cluster.wardens().list.appointments) {
     const Appointment moved = warden_of(cluster, wardens.list, known.seat);
     if (moved != known && moved.term <= known.term) {
@@ -103,27 +108,38 @@ Expected<> submit_wardens(const Cluster& cluster, SignedWardenList wardens, cons
   for (const Appointment& one : wardens.list.appointments) {
     output.json["wardens"].push_back({{"seat", one.seat}, {"term", one.term}, {"key", to_hex(one.key)}});
   }
-  output.say("Wrote {}. The new warden takes its seat over as soon as it runs with that file beside the genesis file.",
-             directory.warden_list().string());
+  output.say(
+      "Wrote {}. The new warden takes its seat over as soon as it runs with that file beside the genesis "
+      "file.",
+      directory.warden_list().string());
   return {};
 }
 
 }  // namespace
 
-Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again, Output& output) {
+Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again,
+                  Output& output) {
   const ClusterDirectory directory(options.directory);
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
   if (digest_of(motion.genesis) != cluster->id()) {
-    return failure("this motion is for another cluster than the one in {}: change --dir", directory.root().string());
+    return failure("this motion is for another cluster than the one in {}: change --dir",
+                   directory.root().string());
   }
   if (motion.missing() > 0) {
-    return failure("{} more of the operators must sign this motion, with `keelhold admin sign`", motion.missing());
+    return failure("{} more of the operators must sign this motion, with `keelhold admin sign`",
+                   motion.missing());
   }
   return std::visit(
-      Overloaded{[&](const OperatorOrder& order) { return submit_order(*cluster, {order, motion.signatures}, options, to_ask_again, output); },
-                 [&](const ImageList& list) { return submit_images(*cluster, {list, motion.signatures}, directory, output); },
-                 [&](const WardenList& list) { return submit_wardens(*cluster, {list, motion.signatures}, directory, output); }},
+      Overloaded{[&](const OperatorOrder& order) {
+                   return submit_order(*cluster, {order, motion.signatures}, options, to_ask_again, output);
+                 },
+                 [&](const ImageList& list) {
+                   return submit_images(*cluster, {list, motion.signatures}, directory, output);
+                 },
+                 [&](const WardenList& list) {
+                   return submit_wardens(*cluster, {list, motion.signatures}, directory, output);
+                 }},
       motion.matter);
 }
 

@@ -12,8 +12,9 @@ struct AdminOptions {
   u32 timeout_s = 30;
 };
 
-// Carries out a motion that enough operators have signed. To do so twice is harmless. `to_ask_again` completes
-// "ask again by ...", for when the outcome of an order is unknown.
-Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again, Output& output);
+// Carries out a motion that enough operators have signed. To do so twice is harmless. `to_ask_again`
+// completes "ask again by ...", for when the outcome of an order is unknown.
+Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again,
+                  Output& output);
 
 }  // namespace keelhold::cli

@@ -15,9 +15,7 @@ Action deploy_command(CLI::App& command) {
     const ClusterDirectory cluster(*directory);
     const auto plan = load_plan(*plan_file);
     KEELHOLD_TRY(plan);
-    for (const std::filesystem::path& part : cluster.parts()) {
-      if (std::filesystem::exists(part)) return failure("{} is in the way of a new cluster", part.string());
-    }
+    KEELHOLD_TRY(cluster.check_vacant());
     const auto founding = deploy(*plan, images->value_or(built_images(plan->drill)), cluster);
     KEELHOLD_TRY(founding);
     if (!plan->keys) KEELHOLD_TRY(approve_alone(*founding, cluster));
@@ -37,8 +35,8 @@ Action deploy_command(CLI::App& command) {
     output.json["cluster"] = to_hex(digest_of(founding->genesis));
     output.json["founded"] = !plan->keys;
     if (plan->keys) {
-      output.say("No host starts anything until {} operators have signed {}, and it is submitted.", founding->missing(),
-                 cluster.founding_motion().string());
+      output.say("No host starts anything until {} operators have signed {}, and it is submitted.",
+                 founding->missing(), cluster.founding_motion().string());
     } else {
       output.say("The plan names no keys, so ALL were made here. That is for trials only.");
     }

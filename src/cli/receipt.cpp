@@ -1,7 +1,7 @@
 #include "audit/door_source.hpp"
 #include "cli/gateway_options.hpp"
-#include "cluster/operator_keys.hpp"
 #include "client/text_forms.hpp"
+#include "cluster/operator_keys.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 

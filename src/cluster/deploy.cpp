@@ -37,7 +37,8 @@ u64 default_copy_rate(const ClusterPlan& plan, const WardenSettings& settings) {
   if (plan.one_machine) {
     // Shards take turns, so the machine's rate has to be shared only if the period is too short for that.
     const auto period_s = static_cast<u64>(plan.rebuild_period / 1s);
-    if (plan.seats.size() * plan.history_bytes <= one_machine_copy_rate * period_s) return least_default_copy_rate;
+    if (plan.seats.size() * plan.history_bytes <= one_machine_copy_rate * period_s)
+      return least_default_copy_rate;
     const u64 shards = plan.seats.size() * (plan.history_bytes / std::max<u64>(plan.shard_bytes, 1) + 1);
     return std::clamp(one_machine_copy_rate / std::max<u64>(shards, 1), least_one_machine_shard_rate,
                       least_default_copy_rate);
@@ -64,7 +65,8 @@ std::string host_name(std::size_t seat, Role role, std::size_t index) {
 }
 
 // A recovered cluster keeps its people's keys, and only its machines get new ones.
-Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor, const ClusterDirectory& directory, Secrets& secrets) {
+Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor,
+                             const ClusterDirectory& directory, Secrets& secrets) {
   const auto make = [&](const fs::path& file) {
     const SigningKey key = fresh_key();
     secrets[file].push_back(key.seed());
@@ -77,17 +79,21 @@ Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor, 
     keys = {ancestor->cluster.genesis().operators, ancestor->cluster.genesis().clerk, config->console};
   } else {
     keys = {.clerk = make(directory.clerk_key()), .console = make(directory.console_key())};
-    while (keys.operators.size() < plan.operators) keys.operators.push_back(make(directory.operator_key(keys.operators.size())));
+    while (keys.operators.size() < plan.operators)
+      keys.operators.push_back(make(directory.operator_key(keys.operators.size())));
     secrets[directory.gateway_keys()] = {};
-    while (keys.gateways.size() < plan.opening.gateways) keys.gateways.push_back(make(directory.gateway_keys()));
+    while (keys.gateways.size() < plan.opening.gateways)
+      keys.gateways.push_back(make(directory.gateway_keys()));
   }
   for (Seat seat = 0; seat < static_cast<Seat>(plan.seats.size()); ++seat) {
     const auto for_hosts = [&](Role role, std::size_t count) {
       std::vector<PublicKey> made;
-      while (made.size() < count) made.push_back(make(directory.host_home(host_name(seat, role, made.size())) / "key"));
+      while (made.size() < count)
+        made.push_back(make(directory.host_home(host_name(seat, role, made.size())) / "key"));
       return made;
     };
-    keys.seats.push_back({make(directory.warden_home(seat) / unused_key_name), for_hosts(Role::replica, plan.seats[seat].replica_hosts.size()),
+    keys.seats.push_back({make(directory.warden_home(seat) / unused_key_name),
+                          for_hosts(Role::replica, plan.seats[seat].replica_hosts.size()),
                           for_hosts(Role::vault, plan.seats[seat].vault_hosts.size())});
   }
   return keys;
@@ -96,7 +102,8 @@ Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor, 
 WardenConfig draft_seat(const ClusterPlan& plan, const PlanKeys& keys, Seat seat) {
   WardenConfig config{.listen = plan.seats[seat].warden, .console = keys.console, .settings = {.seat = seat}};
   apply_schedule(plan, plan.created, config.settings);
-  const auto add_hosts = [&](const std::vector<Address>& agents, const std::vector<PublicKey>& agent_keys, Role role, Bay bays) {
+  const auto add_hosts = [&](const std::vector<Address>& agents, const std::vector<PublicKey>& agent_keys,
+                             Role role, Bay bays) {
     for (std::size_t index = 0; index < agents.size(); ++index) {
       config.agents.push_back({agents[index], agent_keys[index]});
       config.settings.hosts.push_back(pool_host(host_name(seat, role, index), role, agents[index], bays));
@@ -119,7 +126,8 @@ SeatCharter charter_of(const WardenConfig& config, const PublicKey& warden) {
   return charter;
 }
 
-Genesis draft_genesis(const ClusterPlan& plan, const PlanKeys& keys, const std::vector<WardenConfig>& seats, const Ancestor* ancestor) {
+Genesis draft_genesis(const ClusterPlan& plan, const PlanKeys& keys, const std::vector<WardenConfig>& seats,
+                      const Ancestor* ancestor) {
   Genesis genesis{.salt = random_bytes<Digest>(),
                   .operators = keys.operators,
                   .operator_threshold = plan.operator_threshold,
@@ -129,17 +137,21 @@ Genesis draft_genesis(const ClusterPlan& plan, const PlanKeys& keys, const std::
                   .segment_bits = plan.segment_bits,
                   .checkpoint_blocks = checkpoint_blocks,
                   .checkpoint_operations = checkpoint_operations,
-                  .gateway_keys = ancestor != nullptr ? ancestor->cluster.genesis().gateway_keys : sha256({encode(keys.gateways)}),
+                  .gateway_keys = ancestor != nullptr ? ancestor->cluster.genesis().gateway_keys
+                                                      : sha256({encode(keys.gateways)}),
                   .clerk = keys.clerk};
   if (ancestor != nullptr) genesis.descent = ancestor->descent;
-  for (const WardenConfig& seat : seats) genesis.seats.push_back(charter_of(seat, keys.seats[seat.settings.seat].warden));
+  for (const WardenConfig& seat : seats)
+    genesis.seats.push_back(charter_of(seat, keys.seats[seat.settings.seat].warden));
   return genesis;
 }
 
 // One key in two places would make two faults of one theft.
 Expected<> check_keys(const PlanKeys& keys) {
   std::vector<PublicKey> all{keys.clerk, keys.console};
-  const auto add = [&](const std::vector<PublicKey>& more) { all.insert(all.end(), more.begin(), more.end()); };
+  const auto add = [&](const std::vector<PublicKey>& more) {
+    all.insert(all.end(), more.begin(), more.end());
+  };
   add(keys.operators);
   add(keys.gateways);
   for (const SeatKeys& seat : keys.seats) {
@@ -216,7 +228,8 @@ Expected<> write_seat(const WardenConfig& config, const ClusterDirectory& direct
 
 }  // namespace
 
-Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterDirectory& directory, const Ancestor* ancestor) {
+Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterDirectory& directory,
+                        const Ancestor* ancestor) {
   KEELHOLD_TRY(check_plan(plan));
   plan.created = whole_seconds_now();
   Secrets secrets;
@@ -224,7 +237,8 @@ Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterD
   KEELHOLD_TRY(keys);
   KEELHOLD_TRY(check_keys(*keys));
   std::vector<WardenConfig> seats;
-  while (seats.size() < plan.seats.size()) seats.push_back(draft_seat(plan, *keys, static_cast<Seat>(seats.size())));
+  while (seats.size() < plan.seats.size())
+    seats.push_back(draft_seat(plan, *keys, static_cast<Seat>(seats.size())));
   const auto cluster = Cluster::from(draft_genesis(plan, *keys, seats, ancestor));
   KEELHOLD_TRY(cluster);
   for (WardenConfig& seat : seats) KEELHOLD_TRY(fit_shards(*cluster, plan, seat));
@@ -233,7 +247,8 @@ Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterD
   const auto list = file_images(*cluster, images, directory.images());
   KEELHOLD_TRY(list);
   for (const auto& [file, seeds] : secrets) KEELHOLD_TRY(store_key_seeds(file, seeds));
-  if (ancestor == nullptr) KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(keys->gateways), Readers::everyone));
+  if (ancestor == nullptr)
+    KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(keys->gateways), Readers::everyone));
   for (const WardenConfig& seat : seats) KEELHOLD_TRY(write_seat(seat, directory));
   KEELHOLD_TRY(store_plan(plan, directory.plan()));
   KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));

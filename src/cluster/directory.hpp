@@ -48,11 +48,27 @@ class ClusterDirectory {
   Path supervisor_lock() const { return root_ / "supervisor.lock"; }
   Path up_lock() const { return root_ / "up.lock"; }
   Path unfinished_mark() const { return root_ / "unfinished"; }
+  // A recovery makes the new cluster here, and marks it once it is whole and about to take the old one's
+  // place.
+  Path next_cluster() const { return root_ / "recovering"; }
+  Path recovery_mark() const { return next_cluster() / "whole"; }
 
   // What making a cluster writes. The genesis file comes last.
   std::vector<Path> parts() const {
-    return {plan(), gateway_public_keys(), images(), warden_list(), founding_motion(), recovered(), keys(), wardens(), hosts(), genesis()};
+    return {plan(),
+            gateway_public_keys(),
+            images(),
+            warden_list(),
+            founding_motion(),
+            recovered(),
+            keys(),
+            wardens(),
+            hosts(),
+            genesis()};
   }
+
+  Expected<> check_vacant() const;
+  void remove_parts() const;
 
   // By seat.
   Expected<std::vector<WardenConfig>> load_warden_configs() const;

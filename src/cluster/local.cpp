@@ -22,10 +22,6 @@ constexpr Duration history_limit = 30s;
 constexpr Duration stop_limit = 20s;
 constexpr Duration dying_limit = 300ms;
 
-void remove_parts(const ClusterDirectory& directory) {
-  for (const fs::path& part : directory.parts()) fs::remove_all(part);
-}
-
 std::optional<ProcessHandle> holder_of(const fs::path& lock) {
   const std::optional<pid_t> pid = process_lock_holder(lock);
   if (!pid) return {};
@@ -93,19 +89,18 @@ Expected<Descriptor> reserve_local(const ClusterDirectory& directory) {
 }
 
 bool holds_cluster(const ClusterDirectory& directory) {
-  return fs::exists(directory.genesis()) && !fs::exists(directory.unfinished_mark());
+  return fs::exists(directory.genesis()) && !fs::exists(directory.unfinished_mark()) &&
+         !fs::exists(directory.recovery_mark());
 }
 
 Expected<> create_local(const ClusterPlan& plan, const fs::path& images, const ClusterDirectory& directory) {
-  if (fs::exists(directory.unfinished_mark())) remove_parts(directory);
-  for (const fs::path& part : directory.parts()) {
-    if (fs::exists(part)) return failure("{} is in the way of a new cluster", part.string());
-  }
+  if (fs::exists(directory.unfinished_mark())) directory.remove_parts();
+  KEELHOLD_TRY(directory.check_vacant());
   KEELHOLD_TRY(store_file(directory.unfinished_mark(), {}, Readers::everyone));
-  Expected<> made = deploy(plan, images, directory).and_then([&](const Motion& founding) { return approve_alone(founding, directory); }).and_then([&] {
-    return provision(directory, {}).map([](std::size_t /*disks*/) {});
-  });
-  if (!made) remove_parts(directory);
+  Expected<> made = deploy(plan, images, directory)
+                        .and_then([&](const Motion& founding) { return approve_alone(founding, directory); })
+                        .and_then([&] { return provision(directory, {}).map([](std::size_t /*disks*/) {}); });
+  if (!made) directory.remove_parts();
   // start_local() syncs this directory before anything runs, so the mark cannot come back over real data.
   fs::remove(directory.unfinished_mark());
   return made;

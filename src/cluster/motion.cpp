@@ -45,15 +45,18 @@ bool looks_like_motion(const fs::path& file) {
 Expected<Motion> load_motion(const fs::path& file) {
   const auto bytes = load_file(file, max_motion_bytes);
   KEELHOLD_TRY(bytes);
-  if (!text_of(*bytes).starts_with(prefix)) return failure("{} is not a motion: name a file that --propose wrote", file.string());
+  if (!text_of(*bytes).starts_with(prefix))
+    return failure("{} is not a motion: name a file that --propose wrote", file.string());
   auto motion = parse(text_of(*bytes));
   const auto cluster = motion.and_then([](const Motion& read) { return Cluster::from(read.genesis); });
   if (!cluster) return failure("{} is cut short or damaged: ask for it again", file.string());
   const std::vector<PublicKey>& operators = motion->genesis.operators;
   std::size_t lowest_unused = 0;
   for (const auto& [index, signature] : motion->signatures) {
-    if (index < lowest_unused || index >= operators.size() || !cluster->verify(operators[index], subject_of(motion->matter), signature)) {
-      return failure("{} has been changed since operator {} signed it: start again from a new motion", file.string(), index);
+    if (index < lowest_unused || index >= operators.size() ||
+        !cluster->verify(operators[index], subject_of(motion->matter), signature)) {
+      return failure("{} has been changed since operator {} signed it: start again from a new motion",
+                     file.string(), index);
     }
     lowest_unused = index + 1U;
   }

@@ -1,7 +1,8 @@
 #pragma once
 
-// A motion is something that m of the n operators must sign, as a file that is passed from one to the next. It
-// holds no secret, and all that a signer needs, so it can be read and signed on a machine that has nothing else.
+// A motion is something that m of the n operators must sign, as a file that is passed from one to the next.
+// It holds no secret, and all that a signer needs, so it can be read and signed on a machine that has nothing
+// else.
 
 #include "cluster/operator_keys.hpp"
 #include "host/images.hpp"
@@ -29,7 +30,8 @@ bool looks_like_motion(const std::filesystem::path& file);
 Expected<Motion> load_motion(const std::filesystem::path& file);
 Expected<> store_motion(const Motion& motion, const std::filesystem::path& file);
 
-// For a directory that holds enough operators' keys itself: signs a list of images, and puts it in force there.
+// For a directory that holds enough operators' keys itself: signs a list of images, and puts it in force
+// there.
 Expected<> approve_alone(Motion motion, const ClusterDirectory& directory);
 
 }  // namespace keelhold

@@ -10,12 +10,15 @@ namespace fs = std::filesystem;
 Expected<SigningKey> load_single_key(const fs::path& file) {
   const auto seeds = load_key_seeds(file);
   KEELHOLD_TRY(seeds);
-  if (seeds->size() != 1) return failure("{} is not one secret key: name a file that `keelhold admin make-key` wrote", file.string());
+  if (seeds->size() != 1)
+    return failure("{} is not one secret key: name a file that `keelhold admin make-key` wrote",
+                   file.string());
   return SigningKey(seeds->front());
 }
 
 Expected<PublicKey> make_key(const fs::path& file) {
-  if (fs::exists(fs::symlink_status(file))) return failure("{} exists, and a key is never written over: name another file", file.string());
+  if (fs::exists(fs::symlink_status(file)))
+    return failure("{} exists, and a key is never written over: name another file", file.string());
   const SigningKey key = fresh_key();
   KEELHOLD_TRY(store_key_seeds(file, {&key.seed(), 1}));
   return key.public_key();
@@ -29,14 +32,17 @@ Expected<OperatorKeys> load_operator_keys(const Cluster& cluster, const std::vec
     KEELHOLD_TRY(key);
     const auto found = std::ranges::find(operators, key->public_key());
     if (found == operators.end()) {
-      return failure("{} is not an operator's key of this cluster: `keelhold admin show` lists those of a genesis file", file.string());
+      return failure(
+          "{} is not an operator's key of this cluster: `keelhold admin show` lists those of a genesis file",
+          file.string());
     }
     keys.emplace(static_cast<u16>(found - operators.begin()), *key);
   }
   return keys;
 }
 
-Expected<OperatorKeys> load_quorum_of_keys(const Cluster& cluster, const ClusterDirectory& directory, std::vector<fs::path> files) {
+Expected<OperatorKeys> load_quorum_of_keys(const Cluster& cluster, const ClusterDirectory& directory,
+                                           std::vector<fs::path> files) {
   const Genesis& genesis = cluster.genesis();
   if (files.empty()) {
     for (std::size_t index = 0; index < genesis.operators.size(); ++index) {
@@ -45,18 +51,24 @@ Expected<OperatorKeys> load_quorum_of_keys(const Cluster& cluster, const Cluster
   }
   auto keys = load_operator_keys(cluster, files);
   if (!keys || keys->size() >= genesis.operator_threshold) return keys;
-  return failure("this needs the keys of {} operators, and has {}: name each with --key, or have them sign a motion (--propose)",
-                 genesis.operator_threshold, keys->size());
+  return failure(
+      "this needs the keys of {} operators, and has {}: name each with --key, or have them sign a motion "
+      "(--propose)",
+      genesis.operator_threshold, keys->size());
 }
 
-Expected<SigningKey> load_clerk_key(const Cluster& cluster, const ClusterDirectory& directory, const std::vector<fs::path>& files) {
+Expected<SigningKey> load_clerk_key(const Cluster& cluster, const ClusterDirectory& directory,
+                                    const std::vector<fs::path>& files) {
   const fs::path file = files.empty() ? directory.clerk_key() : files.front();
-  if (files.empty() && !fs::exists(file)) return failure("this needs the clerk's key: put it at {}, or name it with --key", file.string());
+  if (files.empty() && !fs::exists(file))
+    return failure("this needs the clerk's key: put it at {}, or name it with --key", file.string());
   auto key = load_single_key(file);
   KEELHOLD_TRY(key);
   const Genesis& genesis = cluster.genesis();
-  if (key->public_key() == genesis.clerk || std::ranges::count(genesis.operators, key->public_key()) > 0) return key;
-  return failure("{} is not an operator's key of this cluster, nor its clerk's: name one of those with --key", file.string());
+  if (key->public_key() == genesis.clerk || std::ranges::count(genesis.operators, key->public_key()) > 0)
+    return key;
+  return failure("{} is not an operator's key of this cluster, nor its clerk's: name one of those with --key",
+                 file.string());
 }
 
 }  // namespace keelhold

@@ -13,7 +13,8 @@ Expected<SigningKey> load_single_key(const std::filesystem::path& file);
 // Never writes over a file.
 Expected<PublicKey> make_key(const std::filesystem::path& file);
 
-Expected<OperatorKeys> load_operator_keys(const Cluster& cluster, const std::vector<std::filesystem::path>& files);
+Expected<OperatorKeys> load_operator_keys(const Cluster& cluster,
+                                          const std::vector<std::filesystem::path>& files);
 
 // Enough to sign alone: from `files`, or if there are none, whichever the directory holds.
 Expected<OperatorKeys> load_quorum_of_keys(const Cluster& cluster, const ClusterDirectory& directory,

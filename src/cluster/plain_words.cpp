@@ -24,24 +24,29 @@ std::string words_for(const OperatorAction& action) {
             return fmt::format("Open {} empty accounts for institution {}.", open.count, open.institution);
           },
           [](const FundAccount& fund) {
-            return fmt::format("CREATE {} minor units of money in account {}, under reference {}.", fund.amount, fund.account,
-                               to_hex(fund.reference));
+            return fmt::format("CREATE {} minor units of money in account {}, under reference {}.",
+                               fund.amount, fund.account, to_hex(fund.reference));
           },
           [](const AdmitGateway& admit) {
-            return fmt::format("Let the holder of key {} spend from every account of institution {}, as gateway {}.",
-                               to_hex(admit.key), admit.institution, admit.gateway);
+            return fmt::format(
+                "Let the holder of key {} spend from every account of institution {}, as gateway {}.",
+                to_hex(admit.key), admit.institution, admit.gateway);
           },
           [](const RevokeGateway& revoke) { return fmt::format("Shut gateway {} out.", revoke.gateway); }},
       action);
 }
 
 Lines describe(const OperatorOrder& order) {
-  return {words_for(order.action), fmt::format("It is order number {}, and can be carried out only once.", order.serial)};
+  return {words_for(order.action),
+          fmt::format("It is order number {}, and can be carried out only once.", order.serial)};
 }
 
 Lines describe(const ImageList& list) {
   Lines lines;
-  add(lines, "Let hosts run these programs, and no others (list {}). Compare the digests with sha256sum of your own build.", list.version);
+  add(lines,
+      "Let hosts run these programs, and no others (list {}). Compare the digests with sha256sum of your own "
+      "build.",
+      list.version);
   for (const Variant& variant : list.variants) {
     add(lines, "  {:?}  keelhold-replica {}", variant.name, to_hex(variant.replica));
     add(lines, "  {:?}  keelhold-vault   {}", variant.name, to_hex(variant.vault));
@@ -50,8 +55,11 @@ Lines describe(const ImageList& list) {
 }
 
 Lines describe(const WardenList& list) {
-  Lines lines{"Give these seats to these wardens, and shut their earlier wardens out. The other seats keep their first."};
-  for (const Appointment& one : list.appointments) add(lines, "  seat {}, term {}: key {}", one.seat, one.term, to_hex(one.key));
+  Lines lines{
+      "Give these seats to these wardens, and shut their earlier wardens out. The other seats keep their "
+      "first."};
+  for (const Appointment& one : list.appointments)
+    add(lines, "  seat {}, term {}: key {}", one.seat, one.term, to_hex(one.key));
   return lines;
 }
 
@@ -60,19 +68,24 @@ Lines describe(const WardenList& list) {
 Lines describe(const Descent& descent, std::size_t seats) {
   const std::size_t f = (seats - 1) / 3;
   Lines lines;
-  add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(descent.parent), descent.journal_size,
-      to_hex(descent.journal_root));
-  add(lines, "  Replicas' logs of {} of {} seats survived: {}.", descent.survivors.size(), seats, descent.survivors);
-  add(lines, "  Proved: the first {} entries, by the word of {} seats or the votes of {}.", descent.proved_size, f + 1, 2 * f + 1);
+  add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(descent.parent),
+      descent.journal_size, to_hex(descent.journal_root));
+  add(lines, "  Replicas' logs of {} of {} seats survived: {}.", descent.survivors.size(), seats,
+      descent.survivors);
+  add(lines, "  Proved: the first {} entries, on which {} seats agree.", descent.proved_size, f + 1);
   if (const u64 rest = descent.journal_size - descent.proved_size; rest > 0) {
     add(lines, "  NOT proved: the last {}. {}", rest,
-        descent.trusted ? fmt::format("They rest on the word of seat {}, which could have forged them.", *descent.trusted)
-                        : "Their senders signed them, but may have been told another position or verdict.");
+        descent.trusted
+            ? fmt::format("They rest on the word of seat {}, which could have forged them.", *descent.trusted)
+            : "They were in flight. Their senders did send them, but may have been told otherwise.");
   }
   if (descent.survivors.size() > f) {
-    add(lines, "  If {} of those logs are honest and were in use to the end, every saved transfer is here.", f + 1);
+    add(lines, "  If {} of those logs are honest and were in use to the end, every saved transfer is here.",
+        f + 1);
   } else {
-    add(lines, "  NOT known: whether later transfers were saved, on the lost disks alone. Have gateways compare their records.");
+    add(lines,
+        "  NOT known: whether later transfers were saved, on the lost disks alone. Have gateways compare "
+        "their records.");
   }
   return lines;
 }
@@ -81,18 +94,24 @@ Lines describe(const Cluster& cluster) {
   const Genesis& genesis = cluster.genesis();
   const Opening& opening = genesis.opening;
   Lines lines;
-  add(lines, "Cluster {} has {} seats, of which {} may be faulty.", to_hex(cluster.id()), cluster.seats(), cluster.f());
-  add(lines, "It is run by any {} of these {} operators:", genesis.operator_threshold, genesis.operators.size());
-  for (std::size_t index = 0; index < genesis.operators.size(); ++index) add(lines, "  operator {}: key {}", index, to_hex(genesis.operators[index]));
+  add(lines, "Cluster {} has {} seats, of which {} may be faulty.", to_hex(cluster.id()), cluster.seats(),
+      cluster.f());
+  add(lines, "It is run by any {} of these {} operators:", genesis.operator_threshold,
+      genesis.operators.size());
+  for (std::size_t index = 0; index < genesis.operators.size(); ++index)
+    add(lines, "  operator {}: key {}", index, to_hex(genesis.operators[index]));
   add(lines, "Its clerk, who may read the whole journal, has key {}.", to_hex(genesis.clerk));
   add(lines, "Its first wardens, whose leases last at most {}:", format_duration(genesis.max_lease));
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     std::vector<std::string> doors;
     for (const HostAddresses& host : genesis.seats[seat].replica_hosts) doors.push_back(to_string(host.door));
-    add(lines, "  seat {}: key {}, doors at {}", seat, to_hex(genesis.seats[seat].warden), fmt::join(doors, " "));
+    add(lines, "  seat {}: key {}, doors at {}", seat, to_hex(genesis.seats[seat].warden),
+        fmt::join(doors, " "));
   }
-  add(lines, "The ledger opened with {} accounts of {} institutions, each holding {}.", opening.accounts, opening.institutions, opening.balance);
-  add(lines, "It opened with {} gateways, whose gateway-public-keys has sha256sum {}.", opening.gateways, to_hex(genesis.gateway_keys));
+  add(lines, "The ledger opened with {} accounts of {} institutions, each holding {}.", opening.accounts,
+      opening.institutions, opening.balance);
+  add(lines, "It opened with {} gateways, whose gateway-public-keys has sha256sum {}.", opening.gateways,
+      to_hex(genesis.gateway_keys));
   if (genesis.descent) append(lines, describe(*genesis.descent, cluster.seats()));
   return lines;
 }

@@ -26,10 +26,12 @@ std::vector<std::string> texts_of(const std::vector<Address>& addresses) {
 }
 
 void read_keys(ConfigTable& table, ClusterPlan& plan) {
-  plan.keys = {table.public_keys("operator_keys"), table.public_key("clerk_key"), table.public_key("console_key"),
+  plan.keys = {table.public_keys("operator_keys"), table.public_key("clerk_key"),
+               table.public_key("console_key"),
                table.has("gateway_keys") ? table.public_keys("gateway_keys") : std::vector<PublicKey>{}};
   const auto count = [&]<class Number>(const char* name, Number& number, const std::vector<PublicKey>& keys) {
-    if (table.has(name) && number != keys.size()) table.reject(name, fmt::format("must be {}, as many as have keys", keys.size()));
+    if (table.has(name) && number != keys.size())
+      table.reject(name, fmt::format("must be {}, as many as have keys", keys.size()));
     number = static_cast<Number>(std::min<std::size_t>(keys.size(), std::numeric_limits<Number>::max()));
   };
   count("operators", plan.operators, plan.keys->operators);
@@ -39,10 +41,12 @@ void read_keys(ConfigTable& table, ClusterPlan& plan) {
 SeatKeys read_keys(ConfigTable& table, const SeatPlan& seat) {
   const auto for_each = [&](const char* name, const std::vector<Address>& hosts) {
     std::vector<PublicKey> keys = table.public_keys(name);
-    if (keys.size() != hosts.size()) table.reject(name, fmt::format("must have {} keys, one for each host", hosts.size()));
+    if (keys.size() != hosts.size())
+      table.reject(name, fmt::format("must have {} keys, one for each host", hosts.size()));
     return keys;
   };
-  return {table.public_key("warden_key"), for_each("replica_host_keys", seat.replica_hosts), for_each("vault_host_keys", seat.vault_hosts)};
+  return {table.public_key("warden_key"), for_each("replica_host_keys", seat.replica_hosts),
+          for_each("vault_host_keys", seat.vault_hosts)};
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "io/threads.hpp"
 #include "io/units.hpp"
 #include "ledger/preload.hpp"
+#include "recovery/checkpoint_file.hpp"
 #include "recovery/first_disk.hpp"
 #include "vault/segment_file.hpp"
 
@@ -116,6 +117,41 @@ Expected<> write_disks(const Cluster& cluster, const HistoryPlan& history, const
   return writer.finish();
 }
 
+// A vault checks its files for itself.
+Expected<> copy_recovered_segments(const Cluster& cluster, SegmentNumber sealed, const fs::path& source,
+                                   const FirstDisks& disks) {
+  for (const auto& [shard, copies] : disks.shards) {
+    const SegmentRange range{shard * disks.shard_segments,
+                             std::min((shard + 1) * disks.shard_segments, sealed)};
+    for (SegmentNumber number = range.first; number < range.end; ++number) {
+      const auto bytes = load_file(source / segment_name(number), SegmentLayout(cluster).file_bytes);
+      if (!bytes)
+        return failure("this host needs {} to {} in {}: copy them here", segment_name(number),
+                       segment_name(range.end - 1), source.string());
+      for (const auto& disk : copies) KEELHOLD_TRY(write_atomically(*disk, segment_name(number), *bytes));
+    }
+  }
+  return {};
+}
+
+Expected<> write_recovered_disks(const Cluster& cluster, SegmentNumber sealed, const fs::path& source,
+                                 const FirstDisks& disks) {
+  KEELHOLD_TRY(copy_recovered_segments(cluster, sealed, source, disks));
+  if (disks.replicas.empty()) return {};
+  const auto files = open_disk_files(source);
+  KEELHOLD_TRY(files);
+  const auto file = CheckpointFile::open(**files, Height{});
+  const auto pages = file.and_then([](const CheckpointFile& found) { return found.read_pages(); });
+  if (!pages || file->name().manifest != cluster.genesis().descent->ledger) {
+    return failure("{} lacks the checkpoint that the genesis file names: copy it here", source.string());
+  }
+  auto ledger = Ledger::restore(cluster, *pages);
+  KEELHOLD_TRY(ledger);
+  for (const auto& [seat, disk] : disks.replicas)
+    KEELHOLD_TRY(format_first_disk(cluster, seat, *ledger, *disk));
+  return {};
+}
+
 HistoryPlan history_of(const Cluster& cluster, const ClusterPlan& plan) {
   // Well before now, so that a slow clock cannot date the first real entry before the last invented one.
   return {DigestHash()(cluster.id()), first_segments(cluster, plan), plan.created - 1h};
@@ -125,14 +161,19 @@ HistoryPlan history_of(const Cluster& cluster, const ClusterPlan& plan) {
 
 SegmentNumber first_segments(const Cluster& cluster, const ClusterPlan& plan) {
   const auto& descent = cluster.genesis().descent;
-  return descent ? descent->journal_size / cluster.segment_entries() : segments_for(cluster, plan.history_bytes);
+  return descent ? descent->journal_size / cluster.segment_entries()
+                 : segments_for(cluster, plan.history_bytes);
 }
 
-Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster, const ClusterDirectory& directory) {
+Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster,
+                                                   const ClusterDirectory& directory) {
   const auto bytes = load_file(directory.gateway_public_keys(), max_key_file_bytes);
   auto keys = bytes.and_then(decode<std::vector<PublicKey>>);
-  if (keys && sha256({*bytes}) == cluster.genesis().gateway_keys && keys->size() == cluster.genesis().opening.gateways) return keys;
-  return failure("{} is missing, or not the one that the genesis file names: copy it here again", directory.gateway_public_keys().string());
+  if (keys && sha256({*bytes}) == cluster.genesis().gateway_keys &&
+      keys->size() == cluster.genesis().opening.gateways)
+    return keys;
+  return failure("{} is missing, or not the one that the genesis file names: copy it here again",
+                 directory.gateway_public_keys().string());
 }
 
 Expected<> export_history(const ClusterDirectory& directory, const fs::path& file) {
@@ -140,6 +181,8 @@ Expected<> export_history(const ClusterDirectory& directory, const fs::path& fil
   KEELHOLD_TRY(cluster);
   const auto plan = load_plan(directory.plan());
   KEELHOLD_TRY(plan);
+  if (cluster->genesis().descent)
+    return failure("a recovered cluster's history is not invented: audit it without a copy");
   const HistoryPlan history = history_of(*cluster, *plan);
   auto past = Past::begin(*cluster, history);
   KEELHOLD_TRY(past);
@@ -179,7 +222,9 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
     return failure("this history needs {} of disk here, and {} is free", format_size(needed),
                    format_size(free));
   }
-  KEELHOLD_TRY(write_disks(*cluster, history, directory, disks));
+  KEELHOLD_TRY(cluster->genesis().descent
+                   ? write_recovered_disks(*cluster, history.segments, directory.recovered(), disks)
+                   : write_disks(*cluster, history, directory, disks));
   for (const std::string& name : chosen) {
     KEELHOLD_TRY(store_file(directory.host_home(name) / done_mark, {}, Readers::everyone));
   }

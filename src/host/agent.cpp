@@ -171,8 +171,14 @@ void Agent::carry_out(Bay bay, BayState& state) {
 AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}};
   for (const auto& [bay, state] : bays_) {
-    BayReport& entry = report.bays.emplace_back(
-        BayReport{bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble, state.last_words});
+    BayReport& entry = report.bays.emplace_back(BayReport{bay,
+                                                          state.serial,
+                                                          state.pending || state.wiping,
+                                                          state.empty,
+                                                          state.segment,
+                                                          {},
+                                                          state.trouble,
+                                                          state.last_words});
     if (state.process && state.process->serial == state.serial) {
       entry.process = state.process->report;
       entry.process->silent_for = std::max(now - state.process->heard, Duration{0});

@@ -91,7 +91,8 @@ Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, 
 Expected<> install_approval(const Cluster& cluster, const Approval& approval, const fs::path& store) {
   const ImageList& list = approval.list;
   if (!is_signed_by_operators(cluster, digest_of(list), approval.signatures)) {
-    return failure("approving images takes the signatures of {} operators", cluster.genesis().operator_threshold);
+    return failure("approving images takes the signatures of {} operators",
+                   cluster.genesis().operator_threshold);
   }
   const auto last = list_in_force(cluster, store);
   KEELHOLD_TRY(last);
@@ -100,7 +101,8 @@ Expected<> install_approval(const Cluster& cluster, const Approval& approval, co
   }
   for (const Variant& variant : list.variants) {
     if (fs::exists(shelf_of(store, variant.replica)) && fs::exists(shelf_of(store, variant.vault))) continue;
-    return failure("{} lacks the programs of {:?}: submit this where it was proposed", store.string(), variant.name);
+    return failure("{} lacks the programs of {:?}: submit this where it was proposed", store.string(),
+                   variant.name);
   }
   KEELHOLD_TRY(store_file(store / approval_name, encode(approval), Readers::everyone));
   remove_unlisted(list, store);

@@ -28,12 +28,14 @@ struct Approval {
   std::vector<OperatorSignature> signatures;
 };
 
-// Files `source`/<variant>/keelhold-{replica,vault} in the store. Returns the list that would approve those and
-// no others.
-Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::path& source, const std::filesystem::path& store);
+// Files `source`/<variant>/keelhold-{replica,vault} in the store. Returns the list that would approve those
+// and no others.
+Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::path& source,
+                                const std::filesystem::path& store);
 
 // Puts a signed list in force, and removes the programs that it leaves out.
-Expected<> install_approval(const Cluster& cluster, const Approval& approval, const std::filesystem::path& store);
+Expected<> install_approval(const Cluster& cluster, const Approval& approval,
+                            const std::filesystem::path& store);
 
 // The bytes that were checked are the bytes that run, whatever happens to the file afterwards.
 struct Image {

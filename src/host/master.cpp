@@ -8,10 +8,12 @@ Expected<Master> Master::load(const Cluster& cluster, Seat seat, std::filesystem
   const auto remembered = load_warden_list(home);
   KEELHOLD_TRY(remembered);
   if (!is_authentic(cluster, *remembered)) {
-    return failure("{} is damaged or another cluster's: copy the present one over it", (home / warden_list_name).string());
+    return failure("{} is damaged or another cluster's: copy the present one over it",
+                   (home / warden_list_name).string());
   }
-  const Appointment warden = std::ranges::max(warden_of(cluster, remembered->list, seat),
-                                              warden_of(cluster, cluster.wardens().list, seat), {}, &Appointment::term);
+  const Appointment warden =
+      std::ranges::max(warden_of(cluster, remembered->list, seat),
+                       warden_of(cluster, cluster.wardens().list, seat), {}, &Appointment::term);
   return Master(cluster, warden, std::move(home));
 }
 

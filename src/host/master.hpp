@@ -15,7 +15,8 @@ class Master {
 
   const Appointment& warden() const { return warden_; }
 
-  // For a caller that has proved `key` and shown `hello`. True if it is the warden, from now on if not before.
+  // For a caller that has proved `key` and shown `hello`. True if it is the warden, from now on if not
+  // before.
   Expected<bool> admits(const PublicKey& key, ByteView hello);
 
  private:

@@ -26,7 +26,8 @@ constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 
 // The real host under an Agent.
 class Host final : public Machine {
  public:
-  Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master, LogicLoop& loop)
+  Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master,
+       LogicLoop& loop)
       : config_(config),
         master_(std::move(master)),
         loop_(loop),

@@ -5,22 +5,18 @@
 #include "protocol/limits.hpp"
 
 namespace keelhold {
-namespace {
 
-bool is_valid(const Context& context, const Lock& lock) {
-  if (lock.block.epoch != context.terms.epoch || lock.prepares.size() != context.cluster.quorum())
-    return false;
+bool is_valid(Verifier& verifier, const EpochTerms& terms, const Lock& lock) {
+  if (lock.block.epoch != terms.epoch || lock.prepares.size() != verifier.cluster().quorum()) return false;
   const Digest subject = digest_of(ballot_of(lock.view, lock.block));
   std::size_t lowest_unused = 0;
   for (const Endorsement& prepare : lock.prepares) {
-    if (!context.terms.has_member(prepare.lease) || prepare.seat() < lowest_unused) return false;
-    if (!context.verifier.is_genuine(prepare, subject)) return false;
+    if (!terms.has_member(prepare.lease) || prepare.seat() < lowest_unused) return false;
+    if (!verifier.is_genuine(prepare, subject)) return false;
     lowest_unused = prepare.seat() + 1U;
   }
   return true;
 }
-
-}  // namespace
 
 Ballot ballot_of(View view, const Block& block) {
   return {block.epoch, view, block.height, digest_of(block)};
@@ -32,7 +28,7 @@ bool is_valid(const Context& context, const SignedViewChange& signed_change) {
          context.terms.has_member(signed_change.endorsement.lease) &&
          context.verifier.is_genuine(signed_change.endorsement, digest_of(change)) &&
          std::ranges::all_of(change.locks, [&](const Lock& lock) {
-           return lock.view <= change.view && is_valid(context, lock);
+           return lock.view <= change.view && is_valid(context.verifier, context.terms, lock);
          });
 }
 

@@ -12,6 +12,9 @@ namespace keelhold {
 
 Ballot ballot_of(View view, const Block& block);
 
+// 2f + 1 members of that epoch prepared its block. Their leases may have ended since.
+bool is_valid(Verifier& verifier, const EpochTerms& terms, const Lock& lock);
+
 // Signed by a member, with locks that 2f + 1 members signed. Their leases may have ended since.
 bool is_valid(const Context& context, const SignedViewChange& change);
 

@@ -68,7 +68,8 @@ struct BayReport {
   u64 serial = 0;     // of the last order taken; 0 if none since the agent started
   bool busy = false;  // still carrying that order out
   bool empty = true;
-  // One that the disk held when the agent started or met a new warden. It tells that warden which shard this is.
+  // One that the disk held when the agent started or met a new warden. It tells that warden which shard this
+  // is.
   std::optional<SegmentNumber> segment;
   std::optional<ProcessReport> process;
   std::string trouble;  // why the last process ended, or the last order failed

@@ -47,8 +47,8 @@ struct ReadJournal {
   std::optional<u64> journal_size;
 };
 
-// From a warden, to a door that still shows endorsements under a replaced warden's leases. Otherwise a thief with
-// the longest lease could spoil every attestation for those who know better.
+// From a warden, to a door that still shows endorsements under a replaced warden's leases. Otherwise a thief
+// with the longest lease could spoil every attestation for those who know better.
 struct ShowWardens {
   SignedWardenList wardens;
 };

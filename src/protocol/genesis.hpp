@@ -50,8 +50,8 @@ struct Descent {
   Time time;        // of its last block
   u64 journal_size = 0;
   Digest journal_root{};
-  u64 proved_size = 0;  // the entries below this are the parent's, whatever f seats may claim
-  std::vector<Seat> survivors;
+  u64 proved_size = 0;          // the entries below this are the parent's, whatever f seats may claim
+  std::vector<Seat> survivors;  // whose logs were read
   std::optional<Seat> trusted;  // believed without proof
 };
 

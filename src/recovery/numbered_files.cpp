@@ -8,6 +8,13 @@ std::string numbered_name(std::string_view prefix, u64 number) {
   return fmt::format("{}{:020}", prefix, number);
 }
 
+std::optional<u64> number_in(std::string_view name, std::string_view prefix) {
+  u64 number = 0;
+  if (name.starts_with(prefix))
+    std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
+  return name == numbered_name(prefix, number) ? std::optional(number) : std::nullopt;
+}
+
 Expected<std::vector<u64>> list_numbered(Files& files, std::string_view prefix) {
   const auto names = files.list();
   KEELHOLD_TRY(names);
@@ -15,9 +22,7 @@ Expected<std::vector<u64>> list_numbered(Files& files, std::string_view prefix) 
   for (const std::string& name : *names) {
     if (!name.starts_with(prefix)) continue;
     if (name.ends_with(partial_suffix)) KEELHOLD_TRY(files.remove(name));
-    u64 number = 0;
-    std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
-    if (name == numbered_name(prefix, number)) numbers.push_back(number);
+    if (const auto number = number_in(name, prefix)) numbers.push_back(*number);
   }
   return numbers;
 }

@@ -162,8 +162,8 @@ void Replica::on_caller_message(CallerId caller, ToDoor message) {
              message);
 }
 
-// Anybody may show one, and it is checked on the thread that votes. So a forger gets one try for each connection,
-// and all forgers together little time.
+// Anybody may show one, and it is checked on the thread that votes. So a forger gets one try for each
+// connection, and all forgers together little time.
 void Replica::on_wardens_shown(CallerId caller, const SignedWardenList& wardens) {
   if (process_.now() < check_wardens_at_) return callers_.close(caller);
   if (verifier_.learn(wardens)) return;

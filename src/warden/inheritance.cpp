@@ -7,7 +7,8 @@ namespace keelhold {
 void Inheritance::decide() {
   if (!watch_.header()) return;
   std::erase_if(state_.unsurveyed, [&](HostId host) { return survey(host); });
-  std::erase_if(state_.inherited, [&](const Disk& disk) { return pool_.condition(disk) == Condition::wiped; });
+  std::erase_if(state_.inherited,
+                [&](const Disk& disk) { return pool_.condition(disk) == Condition::wiped; });
   for (Disk& disk : state_.inherited) {
     if (disk.is_ordered_to<Wipe>() || is_whole_without_them()) pool_.wipe(disk);
   }
@@ -46,8 +47,8 @@ bool Inheritance::is_whole_without_them() const {
 void Inheritance::describe(WardenStatus& status) const {
   for (const Disk& disk : state_.inherited) {
     if (runtime_.now() < disk.created + schedule_.slack()) continue;
-    status.alarms.push_back(
-        {"wipe_delayed", fmt::format("the last warden's disk on {} is still kept", settings_.hosts[disk.place.host].name)});
+    status.alarms.push_back({"wipe_delayed", fmt::format("the last warden's disk on {} is still kept",
+                                                         settings_.hosts[disk.place.host].name)});
   }
 }
 

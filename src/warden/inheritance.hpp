@@ -12,9 +12,14 @@ namespace keelhold {
 // nobody can vouch for, so nothing is ever started on it. It is kept until the seat is whole without it.
 class Inheritance {
  public:
-  Inheritance(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime, WardenState& state, Pool& pool,
-              const RosterWatch& watch)
-      : settings_(settings), runtime_(runtime), state_(state), pool_(pool), watch_(watch), schedule_(settings, cluster.seats()) {}
+  Inheritance(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime, WardenState& state,
+              Pool& pool, const RosterWatch& watch)
+      : settings_(settings),
+        runtime_(runtime),
+        state_(state),
+        pool_(pool),
+        watch_(watch),
+        schedule_(settings, cluster.seats()) {}
 
   void decide();
   void describe(WardenStatus& status) const;

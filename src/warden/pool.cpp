@@ -174,7 +174,7 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
                               .image = report->process->image,
                               .addresses = settings_.hosts[disk.place.host].addresses_of(disk.place.bay),
                               .expires = runtime_.now() + schedule_.lease(),
- .wardens = state_.wardens});
+                              .wardens = state_.wardens});
   duties.first_start = !disk.leased;
   disk.leased = true;
   disk.grant = duties;

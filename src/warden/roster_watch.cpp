@@ -42,7 +42,8 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
     seats_[from].serving = runtime_.now();
   }
   if (standing.attested) learn_attested(*standing.attested, from);
-  if (standing.attested && rests_on_replaced_warden(*standing.attested)) links_.send_to_door(door, ShowWardens{verifier_.wardens()});
+  if (standing.attested && rests_on_replaced_warden(*standing.attested))
+    links_.send_to_door(door, ShowWardens{verifier_.wardens()});
   if (standing.synced) learn_synced(*standing.synced);
   for (const Lease& lease : standing.replicas) learn_door(lease);
   for (const Equivocation& evidence : standing.evidence) learn_evidence(evidence);

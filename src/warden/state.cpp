@@ -57,7 +57,8 @@ Expected<WardenState> load_state(const WardenSettings& settings, Files& files) {
   if (state.shard_segments != settings.shard_segments) {
     return failure("this seat's shards keep {} segments each, which cannot be changed", state.shard_segments);
   }
-  bool in_pool = std::ranges::all_of(state.unsurveyed, [&](HostId host) { return host < settings.hosts.size(); });
+  bool in_pool =
+      std::ranges::all_of(state.unsurveyed, [&](HostId host) { return host < settings.hosts.size(); });
   WardenState::for_each_disk(state, [&](const Disk& disk) {
     const auto [host, bay] = disk.place;
     in_pool = in_pool && host < settings.hosts.size() && bay < settings.hosts[host].bays;

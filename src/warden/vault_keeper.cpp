@@ -31,7 +31,9 @@ VaultKeeper::VaultKeeper(const Cluster& cluster, const WardenSettings& settings,
 void VaultKeeper::decide() {
   std::erase_if(state_.shards,
                 [&](const ShardDisk& one) { return pool_.condition(one.disk) == Condition::wiped; });
-  while (state_.shard_count < shards_needed() && (!copies_of(state_.shard_count).empty() || add_copy(state_.shard_count))) ++state_.shard_count;
+  while (state_.shard_count < shards_needed() &&
+         (!copies_of(state_.shard_count).empty() || add_copy(state_.shard_count)))
+    ++state_.shard_count;
   for (u32 shard = 0; shard < state_.shard_count; ++shard) tend(shard);
   for (ShardDisk& copy : state_.shards) {
     if (copy.disk.is_ordered_to<Wipe>()) pool_.wipe(copy.disk);

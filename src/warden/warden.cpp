@@ -71,11 +71,14 @@ struct Warden::Parts {
     const auto& header = watch.header();
     const Incarnation seated = header ? header->roster[settings.seat] : Incarnation{};
     if (std::max<u64>(watch.verifier().warden(settings.seat).term, term_of(seated)) > state.term) {
-      return failure("the operators have replaced this warden of seat {}: take it out of service", settings.seat);
+      return failure("the operators have replaced this warden of seat {}: take it out of service",
+                     settings.seat);
     }
     if (state.last_incarnation == start_of_term(state.term) && seated > state.last_incarnation) {
-      return failure("another warden has already served term {} of seat {}: propose the replacement again, with a new key",
-                     state.term, settings.seat);
+      return failure(
+          "another warden has already served term {} of seat {}: propose the replacement again, with a new "
+          "key",
+          state.term, settings.seat);
     }
     return {};
   }
@@ -139,14 +142,16 @@ Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& file
   return save_state(state, files);
 }
 
-Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens, Files& files) {
+Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens,
+                               Files& files) {
   WardenState state{.seat = settings.seat,
                     .shard_segments = settings.shard_segments,
                     .term = term,
                     .wardens = wardens,
                     .last_incarnation = start_of_term(term),
                     .last_shard_incarnation = start_of_term(term)};
-  for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host) state.unsurveyed.push_back(host);
+  for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host)
+    state.unsurveyed.push_back(host);
   return save_state(state, files);
 }
 

@@ -12,7 +12,8 @@ namespace keelhold {
 Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& files);
 
 // The same for a warden that `wardens` appoints in another's place. It knows nothing of its seat.
-Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens, Files& files);
+Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens,
+                               Files& files);
 
 // A seat's warden, without any I/O. Each poll decides, saves what it decided, and only then acts, and every
 // action follows from the saved state, so it may be killed at any moment.

@@ -32,7 +32,9 @@ class TestCluster {
   const Cluster& cluster() const { return cluster_; }
 
   static SigningKey warden_key(Seat seat) { return test_key("warden", seat); }
-  static SigningKey later_warden_key(Seat seat, Term term) { return test_key(fmt::format("warden {}", seat), term); }
+  static SigningKey later_warden_key(Seat seat, Term term) {
+    return test_key(fmt::format("warden {}", seat), term);
+  }
   static SigningKey operator_key(u16 index) { return test_key("operator", index); }
   static SigningKey gateway_key(GatewayId gateway) { return test_key("gateway", gateway); }
   std::vector<PublicKey> gateway_keys() const;

@@ -24,7 +24,8 @@ class NewWardens : public Scenario {
 
   bool takes_over(Seat seat, Term term = 1) {
     return eventually([&] {
-      return term_of(seated(seat)) == term && machines(seat).is_voting() && disks_before(seat, term, Role::replica) == 0 &&
+      return term_of(seated(seat)) == term && machines(seat).is_voting() &&
+             disks_before(seat, term, Role::replica) == 0 &&
              machines(seat).warden()->status().history_complete;
     });
   }
@@ -63,7 +64,8 @@ TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {
     stage().run_for(10ms);
   };
   machines(1).stop_warden();
-  for (int round = 0; round < 300; ++round) thief_hands_over(seated(1), round % 2 == 0 ? seated(1) + 1 : start_of_term(7));
+  for (int round = 0; round < 300; ++round)
+    thief_hands_over(seated(1), round % 2 == 0 ? seated(1) + 1 : start_of_term(7));
   ASSERT_GE(seated(1), Incarnation{3});
   ASSERT_EQ(term_of(seated(1)), 0);
 
@@ -74,7 +76,7 @@ TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(NewWardens, AThiefWhoKeepsTheHostsAndHasTheLongestLeaseSpoilsNoAttestation) {
+TEST_F(NewWardens, AThiefWhoKeepsTheHostsAndHasTheLongestLeaseNeitherAttestsNorVotes) {
   begin();
   rebuild(1);
   ASSERT_TRUE(eventually([&] { return seated(1) == Incarnation{2}; }));
@@ -82,6 +84,13 @@ TEST_F(NewWardens, AThiefWhoKeepsTheHostsAndHasTheLongestLeaseSpoilsNoAttestatio
   replace(1);
   EXPECT_TRUE(eventually([&] { return machines(1).warden()->status().epoch == Epoch{1}; }, 1s));
   EXPECT_TRUE(settles());
+
+  ASSERT_TRUE(machines(1).is_voting());
+  const Height before = report(0).executed;
+  stage().add_cut([](Site from, Site to) { return seat_of(from) == 3 || seat_of(to) == 3; });
+  pay();
+  stage().run_for(5s);
+  EXPECT_EQ(report(0).executed, before);
 }
 
 TEST_F(NewWardens, KeepEveryDiskUntilTheirOwnReplicaIsSeated) {
@@ -135,9 +144,12 @@ TEST_F(NewWardens, WithinALeaseNoReplicasKeyHelpsAnOldWardensToFoolAStranger) {
   for (const Seat replaced : {1, 2}) {
     const Identity thief = stage().keys.identity(replaced, Role::replica, {1}, stage().now());
     for (Seat broken_into = 0; broken_into < 4; ++broken_into) {
-      const AttestedHeader attested{forged, {thief.endorse(stage().cluster(), digest_of(forged)),
-                                             replica(broken_into).identity().endorse(stage().cluster(), digest_of(forged))}};
-      EXPECT_FALSE(Trust(stage().cluster()).verify(attested, stage().now())) << replaced << " and " << broken_into;
+      const AttestedHeader attested{
+          forged,
+          {thief.endorse(stage().cluster(), digest_of(forged)),
+           replica(broken_into).identity().endorse(stage().cluster(), digest_of(forged))}};
+      EXPECT_FALSE(Trust(stage().cluster()).verify(attested, stage().now()))
+          << replaced << " and " << broken_into;
     }
   }
   EXPECT_TRUE(settles());

@@ -19,7 +19,7 @@ struct WardenConfig {
   std::optional<PublicKey> watcher;  // may ask only for the status
   WardenSettings settings;
   std::vector<AgentContact> agents;  // one for each of the settings' hosts
-  u32 first_shards = 1;  // those that were provisioned
+  u32 first_shards = 1;              // those that were provisioned
 };
 
 Expected<WardenConfig> load_warden_config(const std::filesystem::path& file);

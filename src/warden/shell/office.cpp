@@ -19,7 +19,8 @@ Expected<> begin_term(const Cluster& cluster, const WardenConfig& config, Term t
 
 }  // namespace
 
-Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& config, const fs::path& home, Files& files) {
+Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& config, const fs::path& home,
+                                 Files& files) {
   KEELHOLD_TRY(check_settings(cluster, config.settings));
   const Seat seat = config.settings.seat;
   const Appointment appointed = warden_of(cluster, cluster.wardens().list, seat);
@@ -32,13 +33,16 @@ Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& con
       return unused;
     }
     if (!used) {
-      return failure("{} is not appointed as seat {}'s warden: submit that proposal here, or copy `{}` beside {}",
-                     (home / unused_key_name).string(), seat, warden_list_name, config.genesis.string());
+      return failure(
+          "{} is not appointed as seat {}'s warden: submit that proposal here, or copy `{}` beside {}",
+          (home / unused_key_name).string(), seat, warden_list_name, config.genesis.string());
     }
   }
   if (!used || !fs::exists(home / "state")) {
-    return failure("{} has lost its {}, so the operators must replace this warden: see `keelhold admin replace-warden --help`",
-                   home.string(), used ? "state" : "key");
+    return failure(
+        "{} has lost its {}, so the operators must replace this warden: see `keelhold admin replace-warden "
+        "--help`",
+        home.string(), used ? "state" : "key");
   }
   return used;
 }

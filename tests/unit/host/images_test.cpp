@@ -15,8 +15,8 @@ using fakes::TestCluster;
 class ImagesTest : public testing::Test {
  protected:
   Expected<> approve(const std::string& variant,
-                              const std::vector<SigningKey>& keys = {TestCluster::operator_key(0),
-                                                                     TestCluster::operator_key(1)}) {
+                     const std::vector<SigningKey>& keys = {TestCluster::operator_key(0),
+                                                            TestCluster::operator_key(1)}) {
     const fs::path source = scratch_.path / variant;
     for (const char* program : {"keelhold-replica", "keelhold-vault"}) {
       KEELHOLD_TRY(store_file(source / variant / program, bytes_of(variant + program), Readers::everyone));

@@ -14,7 +14,10 @@ TEST(Masters, AHostFollowsOnlyTheOperatorsAndNeverGoesBack) {
   const Scratch scratch;
   const TestCluster keys;
   const auto admits = [&](const SigningKey& key, const SignedWardenList& shown) {
-    return Master::load(keys.cluster(), 1, scratch.path).value().admits(key.public_key(), encode(shown)).value();
+    return Master::load(keys.cluster(), 1, scratch.path)
+        .value()
+        .admits(key.public_key(), encode(shown))
+        .value();
   };
   const SignedWardenList first = keys.replace_warden(1);
   const SignedWardenList second = keys.replace_warden(1, first.list);

@@ -146,6 +146,31 @@ TEST_F(Meshes, OnlyTheHolderOfAGenuineLiveLeaseGetsIn) {
   EXPECT_TRUE(knock(honest.key, honest.lease));
 }
 
+TEST_F(Meshes, ANewWardensFirstProcessEndsEveryLinkOfTheOldWardens) {
+  const auto stays = start(identity(0, listed_port, Role::vault));
+  const Identity old = identity(1);
+  const auto thief = start(old);
+  ASSERT_TRUE(run_until(loop, [&] { return !stays->peers.empty(); }));
+
+  Identity heir = identity(1, listed_port + 1);
+  LeaseTerms& terms = heir.lease.terms;
+  terms.incarnation = start_of_term(1) + 1;
+  terms.wardens.list = WardenList{}.with_next(1, TestCluster::later_warden_key(1, 1).public_key());
+  for (const u16 index : {0, 1}) {
+    terms.wardens.signatures.push_back(
+        {index, cluster.sign(TestCluster::operator_key(index), digest_of(terms.wardens.list))});
+  }
+  heir.lease = grant_lease(cluster, TestCluster::later_warden_key(1, 1), terms);
+  const auto successor = start(heir);
+  ASSERT_TRUE(run_until(
+      loop, [&] { return stays->peers.size() == 1 && stays->peers.begin()->second == heir.lease; }));
+  const std::size_t ups = stays->ups;
+  const auto again = knock(old.key, old.lease);
+  run_for(loop, 100ms);
+  EXPECT_EQ(stays->ups, ups);
+  EXPECT_EQ(successor->ups, 1U);
+}
+
 TEST_F(Meshes, ASilentPeerIsDropped) {
   const auto process = start(identity(0));
   const Identity peer = identity(1);

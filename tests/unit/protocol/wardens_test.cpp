@@ -10,7 +10,8 @@ using fakes::TestCluster;
 
 class ReplacedWardens : public testing::Test {
  protected:
-  Endorsement endorsement(Seat seat, const SigningKey& warden, Incarnation incarnation, const SignedWardenList& wardens) const {
+  Endorsement endorsement(Seat seat, const SigningKey& warden, Incarnation incarnation,
+                          const SignedWardenList& wardens) const {
     Identity identity = keys.identity(seat);
     identity.lease.terms.incarnation = incarnation;
     identity.lease.terms.wardens = wardens;

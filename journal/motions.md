@@ -1,0 +1,15 @@
+# Signing apart
+
+**The problem.** `deploy` made every key on one machine, and `admin` wanted m operators' keys in one process, on the network.
+
+Three things kept the keys together, and were found by following one order from an offline machine to the journal:
+
+- Doors took orders only over a connection that proved an operator's key. Opening them to everybody would let anyone fill the operators'
+  queue with forgeries, so the genesis file names a **clerk**, who can carry orders and sign none.
+- Asking for the next serial was itself a signed order. A door's unproved hint was rejected on paper: a liar could have the operators sign
+  a later serial, and then both orders would execute. Serial 0 now needs no signature, and its answer is attested.
+- The opening gateways' keys were in a file that nothing vouched for. The genesis file now has its hash.
+
+Threshold signatures would hide who signed and need rounds between the signers. A list of plain signatures needs neither, nor any new
+primitive. Orders, images, wardens, a founding and a recovery are all one kind of file, and the one-step commands make that file too, so there
+is one path to test.

@@ -1,0 +1,136 @@
+#include "cluster/recover.hpp"
+
+#include <charconv>
+
+#include "cli/command.hpp"
+#include "cli/operator_desk.hpp"
+#include "cluster/local.hpp"
+#include "cluster/plain_words.hpp"
+#include "io/random.hpp"
+
+namespace keelhold::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration listening_time = 2s;
+
+struct Options {
+  fs::path directory;
+  std::vector<std::string> survivors;
+  std::optional<Seat> trusted;
+  std::vector<Seat> ignored;
+  bool only_examine = false;
+  fs::path into;
+  fs::path plan;
+  std::optional<fs::path> images;
+};
+
+Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
+  auto survivors = options.survivors.empty() ? survivors_in(lost) : Survivors{};
+  KEELHOLD_TRY(survivors);
+  for (const std::string& text : options.survivors) {
+    Seat seat = 0;
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seat);
+    if (error != std::errc() || *end != '=')
+      return failure("--survivor: {} should look like 2=/mnt/seat2", text);
+    survivors->directories.emplace(seat, end + 1);
+  }
+  for (const Seat seat : options.ignored) {
+    if (survivors->directories.erase(seat) == 0)
+      return failure("--ignore-seat: seat {} is not among the survivors", seat);
+  }
+  survivors->trusted = options.trusted;
+  return survivors;
+}
+
+void report(const Descent& descent, std::size_t seats, Output& output) {
+  output.json = {{"entries", descent.journal_size},
+                 {"journal_root", to_hex(descent.journal_root)},
+                 {"proved_entries", descent.proved_size},
+                 {"surviving_logs", descent.survivors},
+                 {"trusted_seat", descent.trusted ? nlohmann::ordered_json(*descent.trusted) : nullptr},
+                 {"text", describe(descent, seats)}};
+  for (const std::string& line : describe(descent, seats)) output.say("{}", line);
+}
+
+Expected<> recover_here(const Options& options, const ClusterDirectory& directory, Output& output) {
+  const auto reservation = reserve_local(directory);
+  KEELHOLD_TRY(reservation);
+  Expected<Survivors> survivors;
+  if (!fs::exists(directory.recovery_mark())) {
+    const auto plan = load_plan(directory.plan());
+    KEELHOLD_TRY(plan);
+    if (!plan->one_machine)
+      return failure("this cluster is deployed on many machines: add --into and --plan");
+    KEELHOLD_TRY(stop_local(directory));
+    survivors = gather(options, directory);
+    KEELHOLD_TRY(survivors);
+  }
+  const auto kept = recover_in_place(directory, *survivors, options.images);
+  KEELHOLD_TRY(kept);
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  report(*cluster->genesis().descent, cluster->seats(), output);
+  output.json["kept"] = *kept;
+  output.say("The old disks are kept in {}. `keelhold up` starts the new cluster.", kept->string());
+  return {};
+}
+
+Expected<> recover_elsewhere(const Options& options, const Cluster& cluster, const ClusterDirectory& lost,
+                             const Survivors& survivors, Output& output) {
+  const auto plan = load_plan(options.plan);
+  KEELHOLD_TRY(plan);
+  // What it saved after its disks were copied would be lost, and it could pay out beside the new one.
+  if (OperatorDesk(cluster, fresh_key(), listening_time).roster()) {
+    return failure("the old cluster still answers: stop its wardens and agents, and copy the disks again");
+  }
+  const ClusterDirectory directory(options.into);
+  const auto founding =
+      recover_into(lost, survivors, *plan, options.images.value_or(built_images(plan->drill)), directory);
+  KEELHOLD_TRY(founding);
+  report(*founding->genesis.descent, cluster.seats(), output);
+  output.json["signatures_missing"] = founding->missing();
+  if (founding->missing() == 0) return {};
+  output.say("No host starts anything until {} operators have signed {}, and it is submitted.",
+             founding->missing(), directory.founding_motion().string());
+  return {};
+}
+
+Expected<> recover(const Options& options, Output& output) {
+  const ClusterDirectory lost(options.directory);
+  if (!fs::exists(lost.genesis()) && !fs::exists(lost.recovery_mark()))
+    return failure("there is no cluster in {}: change --dir", lost.root().string());
+  if (!options.only_examine && options.into.empty()) return recover_here(options, lost, output);
+  const auto cluster = load_cluster(lost.genesis());
+  KEELHOLD_TRY(cluster);
+  const auto survivors = gather(options, lost);
+  KEELHOLD_TRY(survivors);
+  if (!options.only_examine) return recover_elsewhere(options, *cluster, lost, *survivors, output);
+  return examine(lost, *survivors).map([&](const Descent& descent) {
+    report(descent, cluster->seats(), output);
+  });
+}
+
+}  // namespace
+
+Action recover_command(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command.add_option("--dir", options->directory, "The lost cluster's directory")->required();
+  command
+      .add_option("--survivor", options->survivors,
+                  "A directory with that seat's surviving disks in it; repeat it (the hosts in --dir)")
+      ->type_name("SEAT=DIR");
+  command.add_option("--trust-seat", options->trusted, "Believe this seat where nothing can be proved");
+  command.add_option("--ignore-seat", options->ignored, "Leave this seat's disks out; repeat it");
+  CLI::Option* into =
+      command.add_option("--into", options->into, "For many machines: the new cluster's directory");
+  into->needs(
+      command.add_option("--plan", options->plan, "The new cluster's machines and keys, as for `deploy`")
+          ->needs(into));
+  command.add_flag("--examine", options->only_examine, "Only say what would be recovered")->excludes(into);
+  command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");
+  return [options](Output& output) { return recover(*options, output); };
+}
+
+}  // namespace keelhold::cli

@@ -1,0 +1,33 @@
+#pragma once
+
+// Founds a new cluster on what is left of a lost one. It has another genesis file, so nothing that was ever
+// signed for the old one, by whatever key, means anything to it.
+
+#include "cluster/deploy.hpp"
+
+namespace keelhold {
+
+struct Survivors {
+  // Each is searched for replicas' and vaults' disks.
+  std::multimap<Seat, std::filesystem::path> directories;
+  std::optional<Seat> trusted;
+};
+
+// The hosts' homes that are in the directory.
+Expected<Survivors> survivors_in(const ClusterDirectory& directory);
+
+// Writes nothing.
+Expected<Descent> examine(const ClusterDirectory& lost, const Survivors& survivors);
+
+// As deploy() does, but the ledger and the operators are those of `lost`. If the plan names no keys, those in
+// `lost` are copied, and sign the founding motion.
+Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& survivors, ClusterPlan plan,
+                              const std::filesystem::path& images, const ClusterDirectory& directory);
+
+// For a cluster on one machine, which is stopped. What was there is kept in a folder, which it returns. A
+// recovery that was cut short is begun again, or finished.
+Expected<std::filesystem::path> recover_in_place(const ClusterDirectory& directory,
+                                                 const Survivors& survivors,
+                                                 const std::optional<std::filesystem::path>& images);
+
+}  // namespace keelhold

@@ -1,0 +1,1 @@
+keelhold_layer(salvage USES keelhold_recovery keelhold_vault)

@@ -1,0 +1,63 @@
+#include "salvage/reenactment.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+
+Expected<> Reenactment::apply(ByteView entries) {
+  for (codec::Reader reader(entries); !reader.at_end();) {
+    const Position position = ledger_.journal().size();
+    JournalEntry entry;
+    if (reader.read(entry) && entry.time >= time_) execute(entry);
+    if (ledger_.journal().size() != position + 1)
+      return failure("entry {} breaks the ledger's rules", position);
+    time_ = entry.time;
+  }
+  return {};
+}
+
+void Reenactment::execute(const JournalEntry& entry) {
+  const auto institution = static_cast<InstitutionId>(entry.debit);
+  const auto order = [&](OperatorAction action) {
+    ledger_.execute(OperatorOrder{entry.id, action}, entry.time);
+  };
+  switch (entry.kind) {
+    case EntryKind::transfer:
+      // The journal does not show the floor. It was at least this, and all that it voided came before.
+      return execute_as_gateway(
+          entry, entry.id - std::min(entry.id, limits::id_window - 1),
+          {Transfer{entry.id, entry.debit, entry.credit, entry.amount, entry.reference}});
+    case EntryKind::void_ids:
+      return execute_as_gateway(entry, entry.id + entry.amount, {});
+    case EntryKind::funding:
+      return order(FundAccount{entry.credit, entry.amount, entry.reference});
+    case EntryKind::opening:
+      return order(OpenAccounts{institution, static_cast<u32>(entry.amount)});
+    case EntryKind::admission:
+      return order(AdmitGateway{entry.gateway, institution, key_admitted_by(entry)});
+    case EntryKind::revocation:
+      return order(RevokeGateway{entry.gateway});
+  }
+}
+
+void Reenactment::execute_as_gateway(const JournalEntry& entry, TransferId floor,
+                                     std::vector<Operation> operations) {
+  const auto admitted = ledger_.gateway(entry.gateway);
+  if (!admitted) return;
+  ledger_.execute(GatewayOrder{.gateway = entry.gateway,
+                               .key = admitted->key,
+                               .floor = floor,
+                               .operations = std::move(operations)},
+                  entry.time);
+}
+
+PublicKey Reenactment::key_admitted_by(const JournalEntry& entry) const {
+  const auto seen = last_seen_ != nullptr ? last_seen_->gateway(entry.gateway) : std::nullopt;
+  PublicKey key = seen ? seen->key : PublicKey{};
+  if (std::equal(entry.reference.begin(), entry.reference.end(), key.begin())) return key;
+  key = {};
+  std::ranges::copy(entry.reference, key.begin());
+  return key;
+}
+
+}  // namespace keelhold

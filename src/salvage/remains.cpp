@@ -1,0 +1,117 @@
+#include "salvage/remains.hpp"
+
+#include "base/overloaded.hpp"
+#include "recovery/log_format.hpp"
+#include "recovery/numbered_files.hpp"
+#include "vault/segment_file.hpp"
+
+namespace keelhold {
+namespace {
+
+// Several times what an honest seat keeps.
+constexpr std::size_t checkpoints_per_seat = 256;
+constexpr u64 log_bytes_per_seat = u64{4096} * mib;
+constexpr std::size_t segments_per_seat = 4'000'000;
+
+// Unlike list_numbered(), this removes nothing.
+std::vector<u64> numbers_among(const std::vector<std::string>& names, std::string_view prefix) {
+  std::vector<u64> numbers;
+  for (const std::string& name : names) {
+    if (const auto number = number_in(name, prefix)) numbers.push_back(*number);
+  }
+  return numbers;
+}
+
+class Reader {
+ public:
+  explicit Reader(const Cluster& cluster) : cluster_(cluster), loads_(cluster.seats()) {}
+
+  Expected<> read(const SurvivingDisk& disk) {
+    const auto names = disk.files->list();
+    KEELHOLD_TRY(names);
+    bool is_foreign = false;
+    for (const u64 number : numbers_among(*names, log_prefix))
+      is_foreign = !read_log(disk, number) || is_foreign;
+    if (is_foreign) return {};
+    Load& load = loads_[disk.seat];
+    for (const u64 height : numbers_among(*names, checkpoint_prefix)) {
+      if (++load.checkpoints > checkpoints_per_seat) break;
+      const auto file = CheckpointFile::open(*disk.files, Height{height});
+      if (file) remains_.checkpoints[file->name()].emplace(disk.seat, *file);
+    }
+    for (const std::string& name : *names) {
+      const auto number = segment_number(name);
+      if (number && ++load.segments <= segments_per_seat) remains_.segments[*number].push_back(disk);
+    }
+    if (load.log_bytes <= log_bytes_per_seat && load.checkpoints <= checkpoints_per_seat &&
+        load.segments <= segments_per_seat)
+      return {};
+    return failure(
+        "seat {0}'s disks hold far more than an honest seat's: leave them out with --ignore-seat {0}",
+        disk.seat);
+  }
+
+  Remains take() { return std::move(remains_); }
+
+ private:
+  struct Load {
+    u64 log_bytes = 0;
+    std::size_t checkpoints = 0;
+    std::size_t segments = 0;
+  };
+
+  // False for the log of another cluster or seat, which would let one disk speak twice.
+  bool read_log(const SurvivingDisk& disk, u64 number) {
+    const auto file = disk.files->open(numbered_name(log_prefix, number));
+    if (!file) return true;
+    std::optional<bool> is_own;
+    read_frames(**file, [&](ByteView bytes) {
+      auto record = decode<LogRecord>(bytes);
+      if (!record) return false;
+      if (const auto* start = std::get_if<LogStart>(&*record))
+        is_own = start->cluster == cluster_.id() && start->seat == disk.seat;
+      if (!is_own.value_or(false)) return false;
+      remains_.logs.insert(disk.seat);
+      if (keep(disk.seat, *record)) loads_[disk.seat].log_bytes += bytes.size();
+      return loads_[disk.seat].log_bytes <= log_bytes_per_seat;
+    });
+    return is_own.value_or(true);
+  }
+
+  // False if it took no memory.
+  bool keep(Seat seat, const LogRecord& record) {
+    const auto keep_batch = [&](const SharedBatch& batch) {
+      return remains_.batches.try_emplace(batch->digest(), batch).second;
+    };
+    const auto keep_vote = Overloaded{keep_batch,
+                                      [&](const Lock& lock) {
+                                        remains_.locks.emplace(lock.block.height, lock);
+                                        return true;
+                                      },
+                                      [](const auto& /*its own vote*/) { return false; }};
+    return std::visit(Overloaded{[](const LogStart& /*start*/) { return false; },
+                                 [&](const OrderingRecord& vote) { return std::visit(keep_vote, vote); },
+                                 [&](const FetchedBatch& fetched) { return keep_batch(fetched.batch); },
+                                 [&](const LoggedBlock& logged) {
+                                   Remains::Claim& claim =
+                                       remains_.executed[logged.block.height][digest_of(logged.block)];
+                                   claim.block = logged.block;
+                                   return claim.seats.insert(seat).second;
+                                 }},
+                      record);
+  }
+
+  const Cluster& cluster_;
+  std::vector<Load> loads_;  // by seat
+  Remains remains_;
+};
+
+}  // namespace
+
+Expected<Remains> read_remains(const Cluster& cluster, const std::vector<SurvivingDisk>& disks) {
+  Reader reader(cluster);
+  for (const SurvivingDisk& disk : disks) KEELHOLD_TRY(reader.read(disk));
+  return reader.take();
+}
+
+}  // namespace keelhold

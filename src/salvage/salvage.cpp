@@ -1,0 +1,227 @@
+#include "salvage/salvage.hpp"
+
+#include <fmt/ranges.h>
+
+#include "salvage/reenactment.hpp"
+#include "salvage/trail.hpp"
+#include "vault/segment_file.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t entry_bytes = JournalEntry::encoded_bytes;
+// A time far ahead would stop the ledger's clock until then.
+constexpr Duration latest_after_now = 24h;
+
+tl::unexpected<Error> disputed(std::string_view what) {
+  return failure(
+      "{}: add --trust-seat N for a seat that you know was not broken into, or --ignore-seat N for one that "
+      "was",
+      what);
+}
+
+bool is_unexecuted(const Batch& batch, const Chain& chain) {
+  if (batch.epoch != chain.terms.epoch) return batch.epoch > chain.terms.epoch;
+  return batch.lane < chain.tips.size() && batch.number > chain.tips[batch.lane].number;
+}
+
+bool pays(const GatewayOrder& order) {
+  return std::ranges::any_of(order.operations,
+                             [](const Operation& one) { return std::holds_alternative<Transfer>(one); });
+}
+
+class Salvager {
+ public:
+  Salvager(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink,
+           const Remains& remains, const Trail& trail, JournalMark proved)
+      : cluster_(cluster),
+        orders_(orders),
+        sink_(sink),
+        remains_(remains),
+        trail_(trail),
+        proved_(proved),
+        proved_size_(proved.size),
+        reenactment_(cluster, orders.opening_keys, trail.state ? &trail.state->ledger() : nullptr) {}
+
+  Expected<> run() {
+    if (trail_.state) KEELHOLD_TRY(take_journal(trail_.state->ledger().journal()));
+    while (remains_.segments.lower_bound(sealed()) != remains_.segments.end()) {
+      const auto taken = take_later_segment();
+      KEELHOLD_TRY(taken);
+      if (!*taken) break;
+    }
+    if (journal().size() < proved_.size) return contradiction("it ends too soon");
+    if (reenactment_.time() > orders_.now + latest_after_now)
+      return contradiction("it is dated in the future, by this machine's clock");
+    take_stragglers();
+    for (const SealedSegment& segment : journal().take_sealed()) KEELHOLD_TRY(sink_(segment));
+    return {};
+  }
+
+  Salvaged finish(bool trail_needed_trust) {
+    const Descent descent{.origin = cluster_.ledger_id(),
+                          .parent = cluster_.id(),
+                          .time = reenactment_.time(),
+                          .journal_size = journal().size(),
+                          .journal_root = journal().root(),
+                          .proved_size = proved_size_,
+                          .survivors = {remains_.logs.begin(), remains_.logs.end()},
+                          .trusted = trail_needed_trust || used_trust_ ? orders_.trusted : std::nullopt};
+    return {std::move(reenactment_.ledger()), descent};
+  }
+
+ private:
+  struct Copy {
+    Bytes entries;
+    std::set<Seat> seats;
+  };
+
+  Journal& journal() { return reenactment_.ledger().journal(); }
+  SegmentNumber sealed() { return journal().segment_roots().size(); }
+
+  static tl::unexpected<Error> contradiction(std::string_view how) {
+    return failure(
+        "the survivors' journal cannot be right, as {}: a seat has lied, so change --trust-seat or add "
+        "--ignore-seat",
+        how);
+  }
+
+  // By root. It reads no more once `needed` seats have shown the one that is `wanted`.
+  std::map<Digest, Copy> copies_of(SegmentNumber number, const std::optional<Digest>& wanted,
+                                   std::size_t needed) const {
+    std::map<Digest, Copy> copies;
+    const auto found = remains_.segments.find(number);
+    if (found == remains_.segments.end()) return copies;
+    for (const SurvivingDisk& disk : found->second) {
+      auto entries = disk.files->open(segment_name(number)).and_then([&](const auto& file) {
+        return file->read(0, cluster_.segment_entries() * entry_bytes);
+      });
+      if (!entries) continue;
+      const Digest root = root_of_entries(*entries);
+      if (root != wanted.value_or(root)) continue;
+      Copy& copy = copies[root];
+      copy.entries = std::move(*entries);
+      copy.seats.insert(disk.seat);
+      if (wanted && copy.seats.size() >= needed) break;
+    }
+    return copies;
+  }
+
+  Expected<> take_journal(const Journal& followed) {
+    for (SegmentNumber number = 0; number < followed.segment_roots().size(); ++number) {
+      const Digest root = followed.segment_roots().leaf(number);
+      const bool adds_proof = proved_size_ / cluster_.segment_entries() == number;
+      auto copies = copies_of(number, root, adds_proof ? cluster_.weak_quorum() : 1);
+      if (const auto fresh = trail_.sealed.find(number); fresh != trail_.sealed.end())
+        copies[root].entries = *fresh->second;
+      if (copies.empty()) {
+        return failure(
+            "no survivor has {} intact, and a ledger cannot run without its history: add the disks of a "
+            "vault that has it",
+            segment_name(number));
+      }
+      KEELHOLD_TRY(take_segment(root, copies[root]));
+    }
+    KEELHOLD_TRY(take_entries(followed.tail_entries()));
+    if (journal().root() != followed.root())
+      return contradiction("its last entries break the ledger's rules");
+    return {};
+  }
+
+  // A vault may have outlived its seat's replica, and be ahead of every surviving log.
+  Expected<bool> take_later_segment() {
+    const std::map<Digest, Copy> copies = copies_of(sealed(), {}, 0);
+    for (const bool on_trust : {false, true}) {
+      for (const auto& [root, copy] : copies) {
+        const bool is_trusted = orders_.trusted && copy.seats.contains(*orders_.trusted);
+        if (on_trust ? !is_trusted : copy.seats.size() < cluster_.weak_quorum()) continue;
+        used_trust_ = used_trust_ || on_trust;
+        return take_segment(root, copy).map([] { return true; });
+      }
+    }
+    std::set<Seat> ahead;
+    for (const SurvivingDisk& disk : remains_.segments.rbegin()->second) ahead.insert(disk.seat);
+    if (orders_.trusted && !ahead.contains(*orders_.trusted)) return false;
+    return disputed(fmt::format("nothing confirms {}, and seats {} claim {}", segment_name(sealed()), ahead,
+                                segment_name(remains_.segments.rbegin()->first)));
+  }
+
+  Expected<> take_segment(const Digest& root, const Copy& copy) {
+    const SegmentNumber number = sealed();
+    KEELHOLD_TRY(take_entries(ByteView(copy.entries).subspan(journal().tail_entries().size())));
+    const SealedSegment segment = journal().take_sealed().at(0);
+    if (segment.root != root)
+      return contradiction(fmt::format("{} does not follow from what goes before", segment_name(number)));
+    if (copy.seats.size() >= cluster_.weak_quorum() && proved_size_ / cluster_.segment_entries() == number)
+      proved_size_ = journal().size();
+    return sink_(segment);
+  }
+
+  // Whoever is trusted, the journal must begin with what f + 1 seats agree on.
+  Expected<> take_entries(ByteView entries) {
+    const u64 size = journal().size();
+    const bool passes_mark = size < proved_.size && proved_.size - size <= entries.size() / entry_bytes;
+    const std::size_t split = passes_mark ? (proved_.size - size) * entry_bytes : 0;
+    auto applied = reenactment_.apply(entries.first(split));
+    if (applied && passes_mark && journal().root() != proved_.root)
+      return contradiction("it differs from what other seats agree on");
+    if (applied) applied = reenactment_.apply(entries.subspan(split));
+    return applied ? applied : contradiction(applied.error().message);
+  }
+
+  // Any door could have ordered these at any time, and an id that has a verdict does nothing, so none can do
+  // harm.
+  void take_stragglers() {
+    std::multimap<u64, OperatorOrder> by_serial;
+    // A floor voids the ids below it, so those go first.
+    std::multimap<TransferId, GatewayOrder> by_floor;
+    for (const auto& [digest, batch] : remains_.batches) {
+      if (trail_.certain && !is_unexecuted(*batch, *trail_.certain)) continue;
+      for (const Request& request : batch->requests()) {
+        const auto* gateways = std::get_if<GatewayRequest>(&request);
+        const auto* operators = std::get_if<OperatorRequest>(&request);
+        if (gateways != nullptr && pays(gateways->order) && is_authentic(cluster_, request))
+          by_floor.emplace(gateways->order.floor, gateways->order);
+        if (operators != nullptr && is_authentic(cluster_, request))
+          by_serial.emplace(operators->order.serial, operators->order);
+      }
+    }
+    for (const auto& [serial, order] : by_serial) reenactment_.ledger().execute(order, reenactment_.time());
+    for (const auto& [floor, order] : by_floor) reenactment_.ledger().execute(order, reenactment_.time());
+  }
+
+  const Cluster& cluster_;
+  const SalvageOrders& orders_;
+  const SegmentSink& sink_;
+  const Remains& remains_;
+  const Trail& trail_;
+  const JournalMark proved_;
+  u64 proved_size_;  // that, and the segments after it that f + 1 seats hold
+  bool used_trust_ = false;
+  Reenactment reenactment_;
+};
+
+}  // namespace
+
+Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink) {
+  const auto remains = read_remains(cluster, orders.disks);
+  KEELHOLD_TRY(remains);
+  if (remains->checkpoints.empty() && remains->segments.empty()) {
+    return failure(
+        "these disks hold no checkpoint or segment of this cluster: check which seat each one belongs to");
+  }
+  const Trail checked = follow_trail(cluster, *remains, {});
+  if (checked.dispute && !orders.trusted) return disputed(*checked.dispute);
+  const Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted) : Trail{};
+  if (checked.dispute && !believed.state && remains->logs.contains(*orders.trusted)) {
+    return failure(
+        "seat {} has no intact checkpoint: trust another, or remove the replicas' disks to recover from "
+        "vaults alone",
+        *orders.trusted);
+  }
+  Salvager salvager(cluster, orders, sink, *remains, checked.dispute ? believed : checked, checked.proved);
+  KEELHOLD_TRY(salvager.run());
+  return salvager.finish(checked.dispute.has_value());
+}
+
+}  // namespace keelhold

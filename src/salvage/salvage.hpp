@@ -1,0 +1,33 @@
+#pragma once
+
+// Recovers a ledger from the disks that have outlasted a cluster, any f seats' of which may be an attacker's.
+//
+//   1. remains       what each seat's disks say
+//   2. trail         the journal, from a checkpoint and the blocks after it
+//   3. reenactment   the ledger, from that whole journal, and from any later segments that vaults hold
+//   4. stragglers    signed requests that survivors hold outside any block: they may have been saved too
+//
+// The same disks always give the same ledger, so each operator can check the result alone.
+
+#include "ledger/preload.hpp"
+#include "salvage/remains.hpp"
+
+namespace keelhold {
+
+struct SalvageOrders {
+  std::vector<SurvivingDisk> disks;
+  std::vector<PublicKey> opening_keys;  // of the gateways
+  std::optional<Seat> trusted;          // settles what cannot be proved
+  Time now;                             // no entry may be much later
+};
+
+struct Salvaged {
+  Ledger ledger;
+  Descent descent;  // all but the ledger's digest
+};
+
+// Hands `sink` every sealed segment, in order. Rather than guess, it fails, and says what the operators must
+// decide.
+Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink);
+
+}  // namespace keelhold

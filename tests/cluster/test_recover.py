@@ -1,0 +1,118 @@
+"""More than f seats lose their disks for good, under load."""
+
+import json
+import shutil
+from pathlib import Path
+
+from harness import Cluster, keelhold
+from harness.load import reference_of
+from harness.machines import Machines, People, admin, hand_out, wait_until_whole
+from harness.trace import Row
+from harness.waiting import wait_until
+
+
+def lose_disks(cluster, *seats):
+    for seat in seats:
+        for disks in cluster.dir.glob(f"hosts/seat{seat}-*/disks"):
+            shutil.rmtree(disks)
+
+
+def wait_for_history(cluster):
+    wait_until("vaults hold segments", lambda: all(seat["history_bytes"] > 0 for seat in cluster.seats()))
+
+
+def lose_everything_under_load(cluster, kill):
+    """Returns every transfer that was sent. The gateways stay with the old genesis file, so many stay unknown."""
+    load = cluster.start_load(rate=400)
+    wait_for_history(cluster)
+    kill()
+    load.finish(all_answered=False)
+    return [row for row in load.rows() if row.op == "transfer"]
+
+
+def contents(row):
+    return [row.a, row.b, row.amount, "--gateway", row.gateway, "--id", row.id, "--reference", reference_of(row)]
+
+
+def check_retries(cluster, sent):
+    saved = [row for row in sent if row.outcome != "unknown"]
+    for row in saved[:2] + sorted(saved, key=lambda row: row.position)[-4:]:
+        said = cluster.transfer(*contents(row))
+        assert (said["outcome"], said["position"]) == (row.outcome, row.position)
+    # Each of these was in flight or never sent. It may be void by now, for which a record has no word.
+    for row in [row for row in sent if row.outcome == "unknown"][:4]:
+        said = cluster.json("transfer", *contents(row), check=False)
+        assert said == cluster.json("transfer", *contents(row), check=False) and said["outcome"] != "unknown"
+        cluster.run("audit", "--export", cluster.home / "so-far")
+        entries = [line.split(",") for line in (cluster.home / "so-far").read_text().splitlines()]
+        verdicts = [entry[-1] for entry in entries if entry[1:3] == [str(row.gateway), str(row.id)]]
+        assert verdicts == ([] if said["outcome"] == "void" else [said["outcome"]])
+    cluster.ask([Row(0, cluster.shape.spare_gateway(account), "statement", account, 1000) for account in range(8)])
+
+
+def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
+    cluster = new_cluster(rebuild_period="20s")
+    assert "keelhold down" in cluster.run("recover", check=False).stderr
+    by_hand = cluster.transfer(0, 1, 5)
+    sent = lose_everything_under_load(cluster, cluster.kill_everything)
+    lose_disks(cluster, 0, 1)
+    old = shutil.copytree(cluster.dir, scratch / "old", ignore=shutil.ignore_patterns("hosts", "images", "logs"))
+
+    found = cluster.json("recover", "--examine")
+    recovered = cluster.json("recover")
+    assert recovered["journal_root"] == found["journal_root"]
+    assert (recovered["surviving_logs"], recovered["trusted_seat"]) == ([2, 3], None)
+    assert admin("show", cluster.dir / "founding.motion", "--dir", old)["signatures_missing"] == 0
+    cluster.up()
+    # The same addresses, but nothing that is signed for the one cluster means anything to the other.
+    assert keelhold("balance", "--dir", old, 0, "--timeout", 1, check=False).returncode != 0
+    assert not list(Path(recovered["kept"]).glob("wardens/*/key"))
+    assert cluster.transfer(0, 1, 5)["id"] > by_hand["id"]
+    check_retries(cluster, sent)
+
+    cluster.rebuild(0)
+    cluster.kill_everything()
+    lose_disks(cluster, 1, 2, 3)
+    assert "--trust-seat" in cluster.run("recover", check=False).stderr
+    assert "not among the survivors" in cluster.run("recover", "--trust-seat", 1, check=False).stderr
+    # Something in the way stops it half way through swapping the clusters.
+    obstacle = cluster.dir / f"lost-{admin('show', cluster.dir / 'genesis')['cluster'][:8]}" / "hosts"
+    (obstacle / "something").mkdir(parents=True)
+    assert cluster.run("recover", "--trust-seat", 0, check=False).returncode != 0
+    assert "cut short" in cluster.run("up", "--detach", check=False).stderr
+    shutil.rmtree(obstacle)
+    assert "NOT known" in "".join(cluster.json("recover", "--trust-seat", 0)["text"])
+    cluster.up()
+    cluster.verify()
+
+
+def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, request):
+    cluster = Cluster(scratch)
+    request.addfinalizer(cluster.destroy)
+    people = People(scratch, cluster.shape, cluster.dir)
+    lost, fresh = Machines(scratch / "lost", request), Machines(scratch / "fresh", request)
+
+    def found(origin, machines):
+        people.sign(origin / "founding.motion")
+        admin("submit", origin / "founding.motion", "--dir", origin)
+        hand_out(origin, cluster.dir)
+        machines.start(origin)
+        wait_until_whole(cluster)
+
+    def recover(machines, *survivors):
+        named = [word for seat, host in survivors for word in ("--survivor", f"{seat}={lost.home / host}")]
+        return json.loads(keelhold("recover", "--dir", scratch / "first", "--into", scratch / "second", *named,
+                                   "--plan", machines.write_plan(people), "--json", check=False).stdout)
+
+    keelhold("deploy", "--plan", lost.write_plan(people), "--dir", scratch / "first")
+    found(scratch / "first", lost)
+    survivors = [(seat, f"seat{seat}-{host}") for seat in (0, 3) for host in ("replica0", "vault0", "vault1")]
+    assert "still answers" in recover(fresh, *survivors)["error"]
+    sent = lose_everything_under_load(cluster, lost.stop)
+
+    assert "served the lost cluster" in recover(lost, *survivors)["error"]
+    assert recover(fresh, *survivors)["signatures_missing"] == 2
+    assert "recovered from" in "".join(admin("show", scratch / "second" / "founding.motion", "--dir", scratch / "first")["text"])
+    found(scratch / "second", fresh)
+    check_retries(cluster, sent)
+    cluster.verify()

@@ -1,0 +1,308 @@
+// More than f seats' disks are lost, at a chosen moment, and a survivor may be an attacker's.
+
+#include "salvage/salvage.hpp"
+
+#include <gmock/gmock.h>
+
+#include "ordering/view_change.hpp"
+#include "recovery/log_format.hpp"
+#include "recovery/numbered_files.hpp"
+#include "recovery/state_machine.hpp"
+#include "scenario/scenario.hpp"
+#include "vault/segment_file.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Salvages : public Scenario {
+ protected:
+  void pay_for(Duration duration) {
+    for (const Time end = stage().now() + duration; stage().now() < end; stage().run_for(2ms)) pay();
+  }
+
+  void cut_all_power() {
+    for (Seat seat = 0; seat < stage().cluster().seats(); ++seat) machines(seat).cut_power();
+  }
+
+  std::vector<SurvivingDisk> disks_of(std::initializer_list<Seat> seats, std::optional<Role> only = {}) {
+    std::vector<SurvivingDisk> disks;
+    for (const Seat seat : seats) {
+      for (const SeatMachines::Room& room : machines(seat).rooms()) {
+        if (room.host->role() == only.value_or(room.host->role()))
+          disks.push_back({seat, &room.disk().files});
+      }
+    }
+    return disks;
+  }
+
+  Expected<Salvaged> salvage_from(const std::vector<SurvivingDisk>& disks, std::optional<Seat> trusted = {}) {
+    entries.clear();
+    const auto append = [&](ByteView more) { entries.insert(entries.end(), more.begin(), more.end()); };
+    auto salvaged = salvage(stage().cluster(), {disks, stage().keys.gateway_keys(), trusted, stage().now()},
+                            [&](const SealedSegment& segment) {
+                              append(*segment.entries);
+                              return Expected<>{};
+                            });
+    if (salvaged) append(salvaged->ledger.journal().tail_entries());
+    return salvaged;
+  }
+
+  // Of all that any replica has executed, and so of all that any gateway was told.
+  BlockHeader last_header() {
+    Height height;
+    while (stage().watch.header_at(height + 1) != nullptr) ++height;
+    return *stage().watch.header_at(height);
+  }
+
+  testing::AssertionResult keeps_everything(const Expected<Salvaged>& salvaged) {
+    if (!salvaged) return testing::AssertionFailure() << salvaged.error().message;
+    const BlockHeader header = last_header();
+    const std::size_t bytes = header.journal_size * JournalEntry::encoded_bytes;
+    if (entries.size() >= bytes && tree_of(ByteView(entries).first(bytes)).root() == header.journal_root)
+      return testing::AssertionSuccess();
+    return testing::AssertionFailure()
+           << salvaged->descent.journal_size << " entries do not begin with the " << header.journal_size;
+  }
+
+  // Gateway 1 is otherwise idle, and may spend from account 1.
+  GatewayRequest order(TransferId id, Amount amount) {
+    return stage().keys.request(1, {Transfer{id, 1, 3, amount}}, id);
+  }
+
+  Outcome settle_at_seat_0(const Request& request, const SigningKey& key = TestCluster::gateway_key(1)) {
+    submit(0, key, request);
+    EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
+    return result_of(request).value().operations.at(0).outcome;
+  }
+
+  void expect_paid_once(Salvaged& salvaged, const GatewayRequest& request, Amount balance) {
+    EXPECT_EQ(salvaged.ledger.execute(request.order, stage().now()).at(0).outcome, Outcome::decided_earlier);
+    EXPECT_EQ(salvaged.ledger.accounts()[3].balance, balance);
+  }
+
+  void forge_log(Seat seat, const std::vector<LogRecord>& records) {
+    FrameBuilder frame(1, 0);
+    frame.add(LogStart{stage().cluster().id(), seat});
+    for (const LogRecord& record : records) frame.add(record);
+    const ByteView bytes = frame.finish();
+    machines(seat).incumbent()->disk().files.put(numbered_name(log_prefix, 1000),
+                                                 {bytes.begin(), bytes.end()});
+  }
+
+  StateMachine newest_checkpoint(Seat seat) {
+    Files& files = machines(seat).incumbent()->disk().files;
+    const Height height{list_numbered(files, checkpoint_prefix).value().back()};
+    return StateMachine::restore(stage().cluster(),
+                                 CheckpointFile::open(files, height).value().read_pages().value())
+        .value();
+  }
+
+  // The next block, in which money appears that no operator has signed for.
+  std::pair<Block, SharedBatch> minting_block(Height height, Epoch epoch, const std::vector<Tip>& tips) {
+    const SharedBatch batch =
+        make_batch({epoch, 0, tips[0].number + 1}, {OperatorRequest{{1, FundAccount{0, 1'000'000}}}});
+    Block block{.epoch = epoch, .height = height, .tips = tips};
+    block.tips[0] = {batch->number, batch->digest()};
+    return {block, batch};
+  }
+
+  Bytes entries;
+};
+
+class SalvagesAtAnyMoment : public Salvages, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Moments, SalvagesAtAnyMoment, testing::Range(0, 24));
+
+// The handover comes after the drain of 3 s.
+TEST_P(SalvagesAtAnyMoment, AnyTwoSeatsHaveAllThatWasExecutedAnywhere) {
+  begin();
+  rebuild(0);
+  stage().run_for(2900ms);
+  pay_for(GetParam() * 20ms + 40ms);
+  stage().run_for(GetParam() * 170us);
+  cut_all_power();
+  for (Seat one = 0; one < 4; ++one) {
+    for (Seat other = 0; other < one; ++other)
+      EXPECT_TRUE(keeps_everything(salvage_from(disks_of({one, other})))) << one << " and " << other;
+  }
+}
+
+TEST_F(Salvages, ABlockThatTheSurvivorsOnlyLockedIsKept) {
+  begin();
+  pay_for(100ms);
+  stage().run_for(100ms);
+  drop([](Seat, Seat to, const PeerMessage& message) {
+    return to >= 2 && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
+  });
+  const GatewayRequest request = order(1, 7);
+  ASSERT_EQ(settle_at_seat_0(request), Outcome::ok);
+  ASSERT_LT(std::max(report(2).journal_size, report(3).journal_size), last_header().journal_size);
+  cut_all_power();
+  auto salvaged = salvage_from(disks_of({2, 3}));
+  ASSERT_TRUE(keeps_everything(salvaged));
+  EXPECT_LT(salvaged->descent.proved_size, salvaged->descent.journal_size);
+  expect_paid_once(*salvaged, request, 1007);
+}
+
+TEST_F(Salvages, TransfersThatTheOnlySurvivorHeldOutsideAnyBlockAreKept) {
+  begin();
+  drop([](Seat, Seat to, const PeerMessage& message) { return to == 3 && !is<SharedBatch>(message); });
+  std::vector<GatewayRequest> requests;
+  for (TransferId id = 1; id <= 6; ++id)
+    ASSERT_EQ(settle_at_seat_0(requests.emplace_back(order(id, 1))), Outcome::ok);
+  stage().run_for(50ms);
+  cut_all_power();
+  EXPECT_THAT(salvage_from(disks_of({3})).error().message, HasSubstr("--trust-seat"));
+  auto salvaged = salvage_from(disks_of({3}), 3).value();
+  EXPECT_EQ(salvaged.descent.trusted, 3);
+  for (const GatewayRequest& request : requests) expect_paid_once(salvaged, request, 1006);
+}
+
+TEST_F(Salvages, VaultsAloneGiveEverySealedSegment) {
+  begin();
+  ASSERT_EQ(settle_at_seat_0(order(20'000, 5)), Outcome::ok);
+  ASSERT_EQ(settle_at_seat_0(stage().keys.request(OperatorOrder{1, FundAccount{3, 10}}),
+                             TestCluster::operator_key(0)),
+            Outcome::ok);
+  pay_for(100ms);
+  stage().run_for(2s);
+  cut_all_power();
+  const u64 sealed_entries =
+      last_header().journal_size / stage().cluster().segment_entries() * stage().cluster().segment_entries();
+  EXPECT_THAT(salvage_from(disks_of({1}, Role::vault)).error().message, HasSubstr("nothing confirms"));
+  auto salvaged = salvage_from(disks_of({1, 2}, Role::vault)).value();
+  EXPECT_EQ(salvaged.descent.proved_size, sealed_entries);
+  expect_paid_once(salvaged, order(20'000, 5), 1015);
+}
+
+TEST_F(Salvages, VaultsThatAreAheadOfTheOnlyLogCarryItOn) {
+  begin();
+  pay_for(30ms);
+  stage().run_for(100ms);
+  const u64 behind = report(3).journal_size;
+  drop([](Seat, Seat to, const PeerMessage&) { return to == 3; });
+  pay_for(100ms);
+  stage().run_for(2s);
+  cut_all_power();
+  std::vector<SurvivingDisk> disks = disks_of({1, 2}, Role::vault);
+  disks.push_back(disks_of({3}, Role::replica).at(0));
+  EXPECT_GT(salvage_from(disks, 3).value().descent.proved_size, behind + 32);
+}
+
+TEST_F(Salvages, DamagedHistoryComesFromAnotherSeatOrIsMissed) {
+  begin();
+  pay_for(600ms);
+  stage().run_for(2s);
+  cut_all_power();
+  const auto damage = [&](Seat seat) {
+    for (const SeatMachines::Room& room : machines(seat).rooms()) {
+      if (const Bytes* bytes = room.disk().files.peek(segment_name(0)))
+        room.disk().files.put(segment_name(0), Bytes(bytes->size()));
+    }
+  };
+  damage(1);
+  EXPECT_TRUE(keeps_everything(salvage_from(disks_of({1, 2}))));
+  damage(2);
+  EXPECT_THAT(salvage_from(disks_of({1, 2})).error().message,
+              HasSubstr("no survivor has " + segment_name(0)));
+}
+
+TEST_F(Salvages, GatewaysKeepTheKeysThatTheOperatorsGaveThem) {
+  begin();
+  const PublicKey key = test_key("later").public_key();
+  for (const OperatorOrder& given :
+       {OperatorOrder{1, AdmitGateway{2, 1, key}}, OperatorOrder{2, RevokeGateway{1}}}) {
+    ASSERT_EQ(settle_at_seat_0(stage().keys.request(given), TestCluster::operator_key(0)), Outcome::ok);
+  }
+  cut_all_power();
+  const auto salvaged = salvage_from(disks_of({0, 3}));
+  ASSERT_TRUE(keeps_everything(salvaged));
+  EXPECT_EQ(salvaged->ledger.gateway(2).value().key, key);
+  EXPECT_FALSE(salvaged->ledger.gateway(1));
+}
+
+class HostileSalvages : public Salvages {
+ protected:
+  static constexpr Seat liar = 1;
+  static constexpr Seat honest = 2;
+
+  void SetUp() override {
+    begin();
+    pay_for(100ms);
+    stage().run_for(1s);
+    stolen.emplace(replica(liar).identity());
+    cut_all_power();
+  }
+
+  void expect_refused_until_the_operators_choose() {
+    EXPECT_THAT(salvage_from(disks_of({liar, honest})).error().message, HasSubstr("seats {1}"));
+    expect_nothing_minted(salvage_from(disks_of({liar, honest}), honest));
+  }
+
+  void expect_nothing_minted(const Expected<Salvaged>& salvaged) {
+    ASSERT_TRUE(keeps_everything(salvaged));
+    EXPECT_EQ(salvaged->ledger.accounts().money(), 4000);
+  }
+
+  std::optional<Identity> stolen;
+};
+
+TEST_F(HostileSalvages, ALaterCheckpointIsNotFollowedOnOneSeatsWord) {
+  StateMachine state = newest_checkpoint(liar);
+  const auto [minting, batch] = minting_block(state.height() + 1, Epoch{}, state.chain().tips);
+  state.execute(minting, {batch});
+  while (state.height() <= last_header().height || state.chain().last_checkpoint != state.height())
+    state.execute(Block{.height = state.height() + 1}, {});
+  ASSERT_TRUE(
+      CheckpointFile::write(machines(liar).incumbent()->disk().files, state.height(), state.snapshot()));
+  expect_refused_until_the_operators_choose();
+}
+
+TEST_F(HostileSalvages, ABlockThatOnlyOneSeatExecutedIsNotFollowed) {
+  const auto [block, batch] = minting_block(last_header().height + 1, Epoch{}, std::vector<Tip>(4));
+  forge_log(liar, {FetchedBatch{batch}, LoggedBlock{block}});
+  expect_refused_until_the_operators_choose();
+}
+
+TEST_F(HostileSalvages, AForgedLockAndUnsignedRequestsCountForNothing) {
+  auto [block, batch] = minting_block(last_header().height + 1, Epoch{}, {{1'000'000}});
+  const Endorsement vote = stolen->endorse(stage().cluster(), digest_of(ballot_of(View{9}, block)));
+  GatewayRequest unsigned_order = order(1, 999);
+  unsigned_order.signature[0] ^= 1;
+  forge_log(liar, {OrderingRecord{batch}, OrderingRecord{make_batch({Epoch{5}}, {unsigned_order})},
+                   OrderingRecord{Lock{View{9}, block, {vote, vote, vote}}}});
+  const auto salvaged = salvage_from(disks_of({liar, honest}));
+  expect_nothing_minted(salvaged);
+  EXPECT_EQ(salvaged.value().descent.journal_size, last_header().journal_size);
+}
+
+TEST_F(HostileSalvages, ASeatThatHidesItsLogsLosesNothingThatAnotherHolds) {
+  Files& files = machines(liar).incumbent()->disk().files;
+  const std::vector<u64> logs = list_numbered(files, log_prefix).value();
+  for (const u64 number : logs) ASSERT_TRUE(files.remove(numbered_name(log_prefix, number)));
+  expect_nothing_minted(salvage_from(disks_of({liar, honest}), honest));
+}
+
+TEST_F(HostileSalvages, OneSeatsDisksDoNotCountAsTwo) {
+  std::vector<SurvivingDisk> disks = disks_of({liar}, Role::replica);
+  disks.push_back({honest, disks.at(0).files});
+  EXPECT_THAT(salvage_from(disks).error().message, HasSubstr("no 2 seats"));
+}
+
+TEST_F(HostileSalvages, NoBytesOnASurvivorCrashItOrChangeTheResult) {
+  for (int round = 0; round < 40; ++round) {
+    for (const SeatMachines::Room& room : machines(liar).rooms()) {
+      for (const std::string& name : room.disk().files.names()) {
+        Bytes bytes = *room.disk().files.peek(name);
+        if (stage().random().percent(20)) bytes[stage().random().below(bytes.size())] ^= 0x10;
+        room.disk().files.put(name, bytes);
+      }
+    }
+    expect_nothing_minted(salvage_from(disks_of({liar, honest}), honest));
+  }
+}
+
+}  // namespace
+}  // namespace keelhold::sim
