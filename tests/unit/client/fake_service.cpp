@@ -47,6 +47,7 @@ void FakeDoor::on_caller_message(CallerId caller, ToDoor message) {
           [&](const WalkAccount& query) { send(caller, service_.walk(query)); },
           [&](const FindVerdict& query) { send(caller, service_.find(query)); },
           [](const ReadJournal& /*query*/) {},
+          [](const ShowWardens& /*from wardens*/) {},
       },
       message);
 }
