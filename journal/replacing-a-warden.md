@@ -33,4 +33,4 @@ for its hosts to report.
 **Another.** News was to spread by leases alone. But doors prefer the longest lease when they pick endorsements, and that was the old
 warden's last successor. The new warden rightly refused every header, waited for one before starting anything, and so no door ever heard. 11 of
 12 moments in a rebuild hung like that in the simulator, and a thief could have kept it up for ever. A warden now shows the list to any door
-that uses such a lease.
+that uses such a lease, or is linked to its holder, since a thief who keeps the hosts would otherwise go on voting there.

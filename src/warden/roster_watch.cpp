@@ -42,17 +42,19 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
     seats_[from].serving = runtime_.now();
   }
   if (standing.attested) learn_attested(*standing.attested, from);
-  if (standing.attested && rests_on_replaced_warden(*standing.attested))
-    links_.send_to_door(door, ShowWardens{verifier_.wardens()});
+  if (believes_replaced_warden(standing)) links_.send_to_door(door, ShowWardens{verifier_.wardens()});
   if (standing.synced) learn_synced(*standing.synced);
   for (const Lease& lease : standing.replicas) learn_door(lease);
   for (const Equivocation& evidence : standing.evidence) learn_evidence(evidence);
 }
 
-bool RosterWatch::rests_on_replaced_warden(const AttestedHeader& attested) const {
-  return std::ranges::any_of(attested.endorsements, [&](const Endorsement& one) {
-    return one.seat() < cluster_.seats() && verifier_.is_superseded(one.lease);
-  });
+bool RosterWatch::believes_replaced_warden(const DoorStanding& standing) const {
+  const auto is_superseded = [&](const Lease& lease) {
+    return lease.terms.seat < cluster_.seats() && verifier_.is_superseded(lease);
+  };
+  return std::ranges::any_of(standing.replicas, is_superseded) ||
+         (standing.attested &&
+          std::ranges::any_of(standing.attested->endorsements, is_superseded, &Endorsement::lease));
 }
 
 void RosterWatch::learn_attested(const AttestedHeader& attested, Seat from) {

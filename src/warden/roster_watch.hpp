@@ -54,7 +54,7 @@ class RosterWatch {
     Time synced_until;
   };
 
-  bool rests_on_replaced_warden(const AttestedHeader& attested) const;
+  bool believes_replaced_warden(const DoorStanding& standing) const;
   void learn_attested(const AttestedHeader& attested, Seat from);
   void learn_synced(const AttestedHeader& synced);
   void learn_door(const Lease& lease);
