@@ -48,7 +48,8 @@ def test_only_impatient_gateways_resend_to_a_stalled_cluster():
     flags = ["--seconds", 12, "--at", 0, "kill-leader-in-handover", "--at", 7, "stop-quorum"]
     defended, undefended = trial(*flags), trial(*flags, "--before", "without:shedding", "--bench-flag=--impatient")
     assert defended["sends"] < 1.5 * defended["offered"]
-    assert undefended["sends"] > 5 * undefended["offered"]
+    # Each of 100 gateways sends its oldest request to four seats, at least 15 times in the 3 s of the stall.
+    assert undefended["sends"] > undefended["offered"] + 100 * 4 * 15
 
 
 def test_impatient_gateways_are_answered(cluster):
