@@ -19,6 +19,12 @@ whose queue is full is no longer read.
 205 us in another, p99 0.5 and 7.9 ms, with a load average of 50 on 32 cores. That says little more than that the tail is
 the scheduler's.
 
-**Cost of Asio.** It sits behind `EventLoop`, in one file. A hop takes 15 system calls by `strace -c`: one send, one
-receive, four on eventfds, six `epoll_wait` and three `epoll_ctl`. Level-triggered epoll used directly would save the three
-`epoll_ctl` and three of the waits. That has not been tried.
+**Asio, then epoll.** `EventLoop` first sat on Asio, and a hop took 15 system calls, among them an `epoll_ctl` for every read. It now uses
+level-triggered epoll directly, and another thread rings its bell only while it sleeps. In the same commit (7e5b4fa) OpenSSL stopped
+handling records after the handshake: its 15 KB for each connection were never in the cache. `io/tls_records` keeps a key and a count,
+calls OpenSSL's AES-GCM, and is tested against RFC 8448. At peak on a busy machine, one run each, the two together took the doors' threads from 1.47 cores to
+1.08, the gateways' from 3.42 to 2.85, and a replica from about 140 MB to 105.
+
+**No gain.** Huge pages and jemalloc in the load generator (2.68 cores against 2.85, within the noise), and a larger thread cache for glibc's
+allocator. Letting answers cut a door thread's 400 us pause short was landed and removed again: it should save 0.2 ms, but the logic's thread
+paid for the wake-ups.

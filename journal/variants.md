@@ -5,9 +5,9 @@ each must run on a Debian 12 machine that has none of the build's packages.
 
 | Variant | Compiler | Allocator | Its own hardening | Layout | Door threads on 32 cores |
 |---|---|---|---|---|---|
-| `clang-glibc` | clang 19 | glibc | bounds checks in the standard library | lld | 2 |
-| `gcc-jemalloc` | g++ 12 | jemalloc | fortify 3, CET marks | GNU ld, sections sorted by name | 3 |
-| `clang-tcmalloc` | clang 19, ThinLTO | tcmalloc | CFI of virtual calls, SafeStack, zeroed locals, fortify 2 | lld, functions shuffled | 2 |
+| `clang-glibc` | clang 19 | glibc | bounds checks in the standard library | lld | 3 |
+| `gcc-jemalloc` | g++ 12 | jemalloc | fortify 3, CET marks | GNU ld, sections sorted by name | 4 |
+| `clang-tcmalloc` | clang 19, ThinLTO | tcmalloc | CFI of virtual calls, SafeStack, zeroed locals, fortify 2 | lld, functions shuffled | 3 |
 
 All are position-independent, with stack protectors and full RELRO. `cmake/Variants.cmake` has the flags. Their speeds have
 not been compared yet.

@@ -2,39 +2,48 @@
 
 ## The problem
 Gateways send five transfers a second each, so they cannot batch, and every transfer has its own Ed25519 signature. One
-check costs 82 us: 2.5 cores at 30,000 a second, for each replica that does it. All figures below are for that rate, 6,000
-gateways and 2 million accounts, with replicas and load generator on one 32-core machine; three runs of 10 or 11 s each.
+check costs 82 us: 2.5 cores at 30,000 a second, for each replica that does it.
 
 ## Options
-1. **Every replica checks.** 10 cores at 4 replicas and 17 at 7. Not built.
-2. **The door and f others check** (commit 4177454). The rest take the word of those f+1, and check only if it is late.
-3. **The door checks; the rest check a MAC** (commit bdb2653). A gateway adds a 16-byte tag for each replica, under a key that
-   the two derive from their signing keys. Option 2 remains as the fallback for a missing or wrong tag.
+1. **Every replica checks.**
+2. **The door and f others check.** The rest take the word of those f+1, and check only if it is late.
+3. **The door checks; the rest check a tag.** A gateway adds a 16-byte MAC for each replica, under a key that the two derive
+   from their signing keys. Option 2 is the fallback for a missing or wrong tag.
+4. **The door goes by its tag too.** Every request is still signed, and the signature settles any doubt. This is the choice.
 
-| | p50, ms | p99, ms | Leader changes in a run |
-|---|---|---|---|
-| Option 2, 4 replicas | 19.5 to 23.0 | 199 to 270 | 7 to 10 |
-| Option 3, 4 replicas | 14.5 to 15.5 (two runs read) | 38 to 57 | 0 |
-| Option 2, 7 replicas | 112 to 147 | 1,180 to 1,458 | 18 or 19 |
-| Option 3, 7 replicas | 22.5 to 27.6 | 83 to 90 | 0 |
+Commit 0c3e97e has all four, and the next removes the others. Four replicas, 6,000 gateways, 2 million accounts, all on one quiet
+32-core machine; **one run** of 8 s each, so p99 is rough. Checkpoints were not paced yet, and made most of it. The attacker is
+`bad-tags`, from 150 stolen gateways. Cores are the replicas', connecting included.
 
-The second pair of runs also had two other changes, so the gain is not the tags' alone: zeros written ahead of the log (measured
-on their own in [log-writes.md](log-writes.md)), and door and load threads that take messages every 400 us instead of waking
-for each.
+| Option | Peak: p50, p99, ms | Cores | Attacked: p50, p99 | Cores | 120,000 a second: p50, p99 |
+|---|---|---|---|---|---|
+| 1 | 22, 128 | 14.1 | 29, 128 | 14.8 | 336, 1,671 |
+| 2 | 17, 51 | 10.6 | 17, 166 | 12.0 | 242, 950 |
+| 3 | 13, 62 | 8.2 | 14, 58 | 9.5 | 152, 606 |
+| 4 | 10, 32 | 6.1 | 11, 73 | 7.6 | 81, 215 |
 
 ## What went wrong with option 2
-On paper it needed 7.5 cores at 7 replicas, which should have fitted. But the load has bursts at twice the rate, and the
-fallback feeds on itself: when checkers are late, everybody checks, which makes them later. With tags there is nothing
-to be late with, and one hop of summaries is saved as well.
+It was the first design (commit 4177454). On paper it needed 7.5 cores at 7 replicas, which should have fitted; p99 was over a
+second. The load has bursts at twice the rate, and the fallback feeds on itself: when checkers are late, everybody checks, which
+makes them later. With tags there is nothing to be late with, and one hop of summaries is saved as well.
 
 ## Why tags cannot be used to stall a lane
-PBFT's MACs let a client send a request that some replicas accept and others cannot. Here an honest door has checked the
-signature, so the fallback always succeeds. A faulty door can strip tags, which costs what option 2 did, for its lane only.
-A faulty door and gateway together can get a badly signed request ordered, but then the tags prove that the gateway wrote it.
+PBFT's MACs let a client send a request that some replicas accept and others cannot. Under option 3 the fallback always
+succeeded, because an honest door had checked the signature. Under option 4 a gateway can send a good tag for its door, and
+nothing else that is good. So:
+
+- A replica that finds such a forgery names it in its summary. The door checks that one signature, so a false complaint costs one check.
+- If it is false, the door adds an empty batch that **withdraws** all its unexecuted ones, for which a place in its credit is kept.
+  It checks their signatures and packs the good requests again.
+- A replica lists a withdrawn batch as zeros, so no block can end between it and its withdrawal, and execution skips it.
+- From then on that door checks every signature of that institution. An institution can thus hold up each door once in the
+  door's life. With paced checkpoints, an attack that began in mid-run gave a p99 of 24 ms over 8 s (one run).
+
+Rejected on paper: letting summaries vote on each request, which puts the doubt into every block; and a timer at the door instead
+of complaints, which would check everything in an overload, as option 2 did.
+
+A faulty door can strip tags, which costs what option 2 did, for its lane only. A gateway can get a badly signed request of its own
+executed, as it could before with a faulty door, but then the tags prove to honest replicas that it wrote it. The journal never kept signatures.
 
 Replicas' keys change at every rebuild, and deriving a tag key costs about one signature check. A replica derives all of its
 keys in the background when it starts. Doors tell gateways of a new key along with answers, at most 2,000 a second.
-
-## Left open
-The door's own check is now the largest single cost, 3 cores at peak. Its connection already proves the gateway's key, but
-dropping the check needs another answer to a gateway that sends bad tags *and* a bad signature.
