@@ -13,7 +13,7 @@ constexpr std::size_t most_receipt_bytes = 1 * mib;
 struct FetchOptions : GatewayOptions {
   std::optional<TransferId> id;
   std::optional<Position> position;
-  std::vector<std::filesystem::path> operator_keys;
+  std::vector<std::filesystem::path> clerk_keys;
 };
 
 struct VerifyOptions {
@@ -43,7 +43,7 @@ Expected<Receipt> fetch_by_id(const FetchOptions& options) {
 Expected<Receipt> fetch_by_position(const FetchOptions& options) {
   const auto cluster = load_cluster(options.directory / "genesis");
   KEELHOLD_TRY(cluster);
-  const auto key = load_clerk_key(*cluster, ClusterDirectory(options.directory), options.operator_keys);
+  const auto key = load_clerk_key(*cluster, ClusterDirectory(options.directory), options.clerk_keys);
   KEELHOLD_TRY(key);
   return DoorSource(*cluster, *key, {}, options.timeout()).receipt(*options.position);
 }
@@ -160,12 +160,10 @@ Action receipt_command(CLI::App& command) {
       ->transform(whole_number())
       ->needs("--gateway");
   fetching
-      ->add_option("--position", wanted->position,
-                   "Or its place in the journal; this takes an operator's key")
+      ->add_option("--position", wanted->position, "Or its place in the journal; this takes the clerk's key")
       ->transform(whole_number())
       ->excludes("--gateway");
-  fetching
-      ->add_option("--operator-key", wanted->operator_keys, "That key's file, if it is not in the directory")
+  fetching->add_option("--clerk-key", wanted->clerk_keys, "That key's file, if it is not in the directory")
       ->needs("--position");
 
   auto given = std::make_shared<VerifyOptions>();

@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 
-from harness import Shape, keelhold
+from harness import Shape, keelhold, wait_until
+from harness.machines import admin
 from harness.programs import BUILD, ROOT, run
 
 
@@ -30,6 +31,29 @@ def test_typescript_passes_its_own_tests_and_its_example_pays_once(typescript, n
         assert proof.endswith("attest that 2500 moved at position 301.")
         assert balance == f"Account 0 holds {2**59 + 301 - 2500}."
         assert len(statement) == 302 and statement[0].endswith("2500 from 0 to 1  rent")
+
+
+def test_receipts_and_keys_outlast_a_replaced_warden_and_a_recovery(typescript, new_cluster, new_gateway):
+    cluster = new_cluster(shape=Shape(opening_balance=10_000))
+    gateway = new_gateway(cluster)
+
+    def pay():
+        example = [typescript / "dist" / "examples" / "pay.js", gateway.url, cluster.dir / "genesis", "invoice-17"]
+        proof, balance, _ = run("node", example, check=True).stdout.splitlines()
+        assert proof.endswith("attest that 2500 moved at position 0.") and balance == "Account 0 holds 7500."
+        return proof.split(" attest")[0]
+
+    pay()
+    admin("replace-warden", "--dir", cluster.dir, "--seat", 0)
+    wait_until("the new warden's replica votes", lambda: (seat := cluster.seat(0))["voting"] and seat["incarnation"] > 10**9)
+    wait_until("it signs a receipt, which the genesis file alone is enough to verify", lambda: "0" in pay())
+
+    gateway.kill()
+    cluster.down()
+    cluster.run("recover")
+    cluster.up()
+    gateway.start()
+    pay()
 
 
 def test_the_cpp_library_is_installed_found_and_used(cluster):
