@@ -79,12 +79,13 @@ Lines describe(const Descent& descent, std::size_t seats) {
             ? fmt::format("They rest on the word of seat {}, which could have forged them.", *descent.trusted)
             : "They were in flight. Their senders did send them, but may have been told otherwise.");
   }
-  if (descent.survivors.size() > f) {
+  // To trust one seat is to overrule any other that is ahead of it.
+  if (descent.survivors.size() > f && !descent.trusted) {
     add(lines, "  If {} of those logs are honest and were in use to the end, every saved transfer is here.",
         f + 1);
   } else {
     add(lines,
-        "  NOT known: whether later transfers were saved, on the lost disks alone. Have gateways compare "
+        "  NOT known: whether later transfers were saved. Have gateways compare "
         "their records.");
   }
   return lines;
@@ -128,6 +129,7 @@ Lines describe(const Motion& motion) {
   }
   append(lines, std::visit([](const auto& matter) { return describe(matter); }, motion.matter));
   std::vector<u16> signers;
+  signers.reserve(motion.signatures.size());
   for (const OperatorSignature& signature : motion.signatures) signers.push_back(signature.index);
   add(lines, "Signed by operators {}: {}.", signers,
       motion.missing() == 0 ? "that is enough" : fmt::format("{} more must sign", motion.missing()));

@@ -41,7 +41,7 @@ def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request
     old_processes = [Process.of(process["pid"]) for process in [old, *old["shards"]]]
     hand_out(origin, heir)
     admin("replace-warden", "--dir", heir, "--seat", 2, "--propose", motion)
-    assert "is not appointed" in keelhold("warden", "--config", heir / part / "warden.toml", check=False).stderr
+    assert "motion that appoints it" in keelhold("warden", "--config", heir / part / "warden.toml", check=False).stderr
     people.sign(motion)
     admin("submit", motion, "--dir", heir)
     config = heir / part / "warden.toml"

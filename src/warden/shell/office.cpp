@@ -34,8 +34,8 @@ Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& con
     }
     if (!used) {
       return failure(
-          "{} is not appointed as seat {}'s warden: submit that proposal here, or copy `{}` beside {}",
-          (home / unused_key_name).string(), seat, warden_list_name, config.genesis.string());
+          "{} is not the key of seat {}'s warden: correct `seat`, or submit here the motion that appoints it",
+          (home / unused_key_name).string(), seat);
     }
   }
   if (!used || !fs::exists(home / "state")) {
