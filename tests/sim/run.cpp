@@ -67,7 +67,9 @@ void await_answers(World& world) {
 }
 
 void await_rebuilds(World& world, const Roster& before) {
-  expect(world, "a seat is not rebuilt", rebuild_limit, [&] {
+  // On the default schedule a seat's turn may be further off than the usual limit.
+  const Duration limit = world.plan.wardens.period < rebuild_limit ? rebuild_limit : promised_rebuild_gap;
+  expect(world, "a seat is not rebuilt", limit, [&] {
     return std::ranges::all_of(world.seats, [&](const auto& seat) {
       return world.stage.watch.seated(seat->seat()) > before[seat->seat()] && seat->is_voting() &&
              std::ranges::none_of(seat->rooms(), [](const auto& room) { return room.disk().spoiled; });
