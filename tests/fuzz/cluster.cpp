@@ -34,6 +34,7 @@ template <class MessageType>
 struct Foe {
   using Message = MessageType;
   static constexpr bool writes_to_journal = false;
+  static constexpr bool is_more_than_f = false;
 
   Tamperer<Message> tamperer;
 };
@@ -82,11 +83,17 @@ class Peers : public Foe<PeerMessage> {
   Seat seat_;
 };
 
-// Every door at once, against gateways and wardens: without stolen keys, that must cost only time.
+// One door against gateways and wardens, or every door at once: without stolen keys, that must cost only
+// time.
+template <bool all>
 class LyingDoors : public Foe<FromDoor> {
  public:
-  LyingDoors(World& world, Seat /*seat*/) : world_(world) {
+  static constexpr bool is_more_than_f = all;
+
+  LyingDoors(World& world, Seat chosen) {
     for (const auto& seat : world.seats) {
+      if (!all && seat->seat() != chosen) continue;
+      seats_.push_back(seat.get());
       Process* door = seat->incumbent()->process();
       door->hooks.send_to_caller = [this, door](CallerId caller, const FromDoor& honest) {
         callers_.insert(caller);
@@ -97,14 +104,14 @@ class LyingDoors : public Foe<FromDoor> {
   }
 
   void say(const FromDoor& message) {
-    for (const auto& seat : world_.seats) {
+    for (const SeatMachines* seat : seats_) {
       if (!seat->is_voting()) continue;
       for (const CallerId caller : callers_) seat->incumbent()->process()->node().send(caller, message);
     }
   }
 
  private:
-  World& world_;
+  std::vector<SeatMachines*> seats_;
   std::set<CallerId> callers_;
 };
 
@@ -214,11 +221,15 @@ void judge(World& world, Hostile& foe) {
   Stage& stage = world.stage;
   Member& member = *world.members[0];
   stir(world, pay, 0);
-  if (!stage.run_until([&] { return member.is_answered(never); }, answer_limit)) {
-    stage.fail("a request is unanswered{}", world.describe_seats());
-  }
-  // This reader of the journal, unlike a real audit, does not try another door when it is lied to.
+  const auto answers = [&] {
+    return stage.run_until([&] { return member.is_answered(never); }, answer_limit);
+  };
+  bool is_answered = answers();
+  // The reader of the journal below, unlike a real audit, does not try another door when it is lied to.
   foe.tamperer.disarm();
+  // More than f may delay an answer for as long as they lie, and no longer.
+  if (Hostile::is_more_than_f && !is_answered) is_answered = answers();
+  if (!is_answered) stage.fail("a request is unanswered{}", world.describe_seats());
   if (!Hostile::writes_to_journal && !stage.failure()) {
     const auto checked = read_journal(stage, answer_limit).and_then([&](const auto& journal) {
       return check_record(world.plan.shape.opening, world.record, journal);
@@ -254,7 +265,7 @@ std::vector<Bytes> examples() {
   const Move statement{read, 20, {.kind = 30}};
   std::vector<Bytes> all;
   for (const auto& message : specimens<typename Hostile::Message>()) {
-    const auto seat = static_cast<u8>(all.size() / 2 % 2);
+    const auto seat = static_cast<u8>(all.size() / 2 % 4);
     const Move twisting{twist, 0, {Twist::mutate_fields, kind_of(message), 0, all.size()}};
     all.push_back(script(
         seat, {seal, twisting, {pause, 0}, seal, seal, {rebuild, 250, {.kind = 2}}, statement, twisting}));
@@ -269,7 +280,8 @@ std::vector<Bytes> examples() {
 
 std::vector<Target> cluster_targets() {
   return {{"peers", run<Peers>, examples<Peers>},
-          {"doors", run<LyingDoors>, examples<LyingDoors>},
+          {"door", run<LyingDoors<false>>, examples<LyingDoors<false>>},
+          {"doors", run<LyingDoors<true>>, examples<LyingDoors<true>>},
           {"callers", run<Callers>, examples<Callers>},
           {"reports", run<Reports>, examples<Reports>}};
 }
