@@ -71,6 +71,8 @@ void Driver::require(const Expected<>& done) {
 
 Time Driver::poll() {
   const Time own_wake = tally_.is_connected ? send_due() : connect();
+  const bool is_past_the_load = board_.last_due_us > 0 && board_.now_us() > board_.last_due_us;
+  if (is_past_the_load && std::exchange(setting_.is_impatient, false)) fleet_.calm_down();
   const Time fleet_wake = fleet_.poll();
   const auto is_out_of_patience = [&] {
     return board_.now_us() > std::max<u64>(board_.last_due_us, last_sent_us_) + answer_patience_us;

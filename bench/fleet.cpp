@@ -24,6 +24,10 @@ u64 Fleet::operations_resent() const {
   return total;
 }
 
+void Fleet::calm_down() {
+  for (Member& member : members_) member.impatience->calm_down();
+}
+
 Time Fleet::poll() {
   const Time now = loop_.now();
   if (earliest_wake_ <= now) {

@@ -23,6 +23,7 @@ class Fleet {
 
   // By impatient gateways, beyond what their couriers count.
   u64 operations_resent() const;
+  void calm_down();
 
   // Polls the gateways that are due or have had events.
   Time poll();

@@ -17,7 +17,7 @@ void Impatience::send(DoorId shown, const ToDoor& message) {
   if (const auto* probe = std::get_if<Probe>(&message)) return probes_.push_back({shown, probe->query});
   if (const auto* submit = std::get_if<Submit>(&message)) {
     const Digest digest = request_digest(submit->request);
-    const Unanswered unanswered{shown, message, operation_count(submit->request), runtime_.now() + timer};
+    const Unanswered unanswered{shown, message, operation_count(submit->request), runtime_.now()};
     if (!unanswered_.insert_or_assign(digest, unanswered).second) return;
     by_age_.push_back(digest);
   } else {
@@ -35,7 +35,7 @@ Impatience::Line* Impatience::line_of(DoorId door) {
 }
 
 void Impatience::on_door_down(DoorId door) {
-  if (Line* line = line_of(door)) *line = {.dials = line->dials, .dial_at = runtime_.now() + timer};
+  if (Line* line = line_of(door)) *line = {.dials = line->dials, .dial_at = runtime_.now() + short_timer};
 }
 
 void Impatience::on_door_message(DoorId door, FromDoor message) {
@@ -94,13 +94,14 @@ Time Impatience::resend() {
   while (!by_age_.empty() && !unanswered_.contains(by_age_.front())) by_age_.pop_front();
   if (by_age_.empty()) return never;
   Unanswered& oldest = unanswered_.at(by_age_.front());
-  if (runtime_.now() < oldest.resend_at) return oldest.resend_at;
+  if (runtime_.now() < oldest.sent + timer_) return oldest.sent + timer_;
   for (const Line& line : lines_) {
     if (!line.open) continue;
     sockets_.send(*line.door, oldest.submit);
     operations_resent_ += oldest.operations;
   }
-  return oldest.resend_at = runtime_.now() + timer;
+  oldest.sent = runtime_.now();
+  return oldest.sent + timer_;
 }
 
 Time Impatience::poll() {

@@ -18,13 +18,16 @@ namespace keelhold::bench {
 class Impatience final : public DoorLinks, public DoorLogic {
  public:
   // Six times the wait that 99 requests in 100 should stay under.
-  static constexpr Duration timer = 150ms;
+  static constexpr Duration short_timer = 150ms;
+  static constexpr Duration calm_timer = 10s;
 
   Impatience(const Cluster& cluster, Runtime& runtime, DoorLinks& sockets)
       : cluster_(cluster), runtime_(runtime), sockets_(sockets), lines_(cluster.seats()) {}
 
   // Before the first poll.
   void attach(DoorLogic& gateway) { gateway_ = &gateway; }
+  // A storm may never end by itself.
+  void calm_down() { timer_ = calm_timer; }
   u64 operations_resent() const { return operations_resent_; }
 
   DoorId dial(const Address& address) override;
@@ -55,7 +58,7 @@ class Impatience final : public DoorLinks, public DoorLogic {
     DoorId shown = 0;
     ToDoor submit;
     std::size_t operations = 0;
-    Time resend_at;
+    Time sent;
   };
 
   Line* line_of(DoorId door);
@@ -68,6 +71,7 @@ class Impatience final : public DoorLinks, public DoorLogic {
   Runtime& runtime_;
   DoorLinks& sockets_;
   DoorLogic* gateway_ = nullptr;
+  Duration timer_ = short_timer;
   std::vector<Line> lines_;  // by seat
   std::map<DoorId, Shown> shown_;
   DoorId last_shown_ = 0;

@@ -1,8 +1,10 @@
 // A door that is never too busy. What the replica would shed waits in front of it, first come, first served.
+// Its leader has a fixed timeout too: Keelhold replaces a dead one before any client's timer runs out.
 
 #include <deque>
 
 #include "attack/textbook/designs.hpp"
+#include "attack/textbook/fixed_timeout.hpp"
 
 namespace keelhold::attack {
 namespace {
@@ -11,9 +13,9 @@ namespace {
 constexpr std::size_t most_waiting = 1'000'000;
 constexpr Duration retry_period = 1ms;
 
-class EndlessQueue final : public Attack {
+class EndlessQueue final : public FixedTimeout {
  public:
-  using Attack::Attack;
+  using FixedTimeout::FixedTimeout;
 
   void start() override {
     foothold_.every(retry_period, [this] { offer(); });

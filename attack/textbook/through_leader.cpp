@@ -12,7 +12,7 @@ namespace {
 
 // A usual size for BFT-SMaRt's batches. Here it is a sliding window, which wastes less time than one batch
 // after another.
-constexpr std::size_t most_unexecuted_requests = 1024;
+constexpr std::size_t most_unexecuted_operations = 1024;
 
 class ThroughLeader final : public FixedTimeout {
  public:
@@ -72,11 +72,11 @@ class ThroughLeader final : public FixedTimeout {
   }
 
   void pass_on() {
-    std::size_t requests = 0;
-    for (const SharedBatch& batch : under_way_) requests += batch->size();
-    for (; !waiting_.empty() && requests < most_unexecuted_requests; waiting_.pop_front()) {
+    u64 operations = 0;
+    for (const SharedBatch& batch : under_way_) operations += batch->operations();
+    for (; !waiting_.empty() && operations < most_unexecuted_operations; waiting_.pop_front()) {
       const SharedBatch& batch = under_way_.emplace_back(waiting_.front());
-      requests += batch->size();
+      operations += batch->operations();
       foothold_.send(replicas_where([&](Seat seat) { return seat != batch->lane; }), batch);
     }
   }

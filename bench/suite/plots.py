@@ -15,9 +15,9 @@ COLOURS = ["#0072b2", "#d55e00", "#7b3294", "#009e73"]
 LABELS = {
     "keelhold": "Keelhold",
     "history-first": "a successor needs all history before it votes",
-    "fixed-timeout": "lanes, but a fixed timeout",
-    "plain-pbft": "requests through the leader, fixed timeout",
-    "impatient": "gateways resend to all, doors shed nothing",
+    "fixed-timeout": "with a fixed timeout",
+    "plain-pbft": "and requests through the leader",
+    "impatient": "and gateways that resend to all, doors that shed nothing",
     "4": "4 replicas",
     "7": "7 replicas",
 }

@@ -132,7 +132,7 @@ def history_drill(_):
     """A gigabyte at 50 MB/s takes 20 s, and a seat's turn comes every 10."""
     flags = ["--history", "1GB", *each_seat_in(40), "--before", "attack:silent:3", "--check"]
     return [Case("keelhold", flags, seconds=50),
-            Case("history-first", [*flags, *without("early-votes")], seconds=50)]
+            Case("history-first", [*flags, *at(8, "without:early-votes")], seconds=50)]
 
 
 def slow_leader_drill(_):
@@ -143,8 +143,10 @@ def slow_leader_drill(_):
 
 
 def storm_drill(_):
+    """The second case has the third's long stall, but Keelhold's gateways and doors."""
     flags = [*at(2, "kill-leader-in-handover"), "--check"]
     return [Case("keelhold", flags),
+            Case("fixed-timeout", [*flags, *without("leader-watch")]),
             Case("impatient", [*flags, *without("shedding"), "--bench-flag=--impatient"])]
 
 
