@@ -15,7 +15,8 @@ class Announcer {
   }
 
   Time poll(Time now, const Standing& standing) {
-    const Time due = sent_at_ + (sent_ == standing ? longest_gap : shortest_gap);
+    const Duration soon = std::clamp<Duration>(gap_for_each_neighbour * std::ssize(neighbours_.all()), shortest_gap, longest_gap);
+    const Time due = sent_at_ + (sent_ == standing ? longest_gap : soon);
     if (now < due) return due;
     peers_.send(neighbours_.ids(), HistoryMessage{standing});
     sent_ = standing;
@@ -25,6 +26,8 @@ class Announcer {
 
  private:
   static constexpr Duration shortest_gap = 50ms;
+  // A filling shard's standing changes all the time, and a large cluster has over a hundred shards.
+  static constexpr Duration gap_for_each_neighbour = 4ms;
   static constexpr Duration longest_gap = 1s;
 
   PeerLinks& peers_;

@@ -75,7 +75,7 @@ void Vault::on_peer_message(PeerId peer, PeerMessage message) {
 Time Vault::poll() {
   const Time now = runtime_.now();
   roots_.poll(now);
-  store_.set_at_leisure(is_being_replaced() || !can_fill_within_lease(now));
+  store_.set_at_leisure(can_leave_checking_to_successor() || !can_fill_within_lease(now));
   store_.poll(range_.first);
   fetcher_.expire(now);
   fill();
@@ -93,9 +93,10 @@ void Vault::fill() {
   fetcher_.fetch({range_.first, split}, backfill_pace_);
 }
 
-// The new copy checks every byte that it takes from this one.
-bool Vault::is_being_replaced() const {
-  return std::ranges::any_of(neighbours_.all(), [&](const auto& one) {
+// A new copy checks every byte that it takes from this one. But while the range still grows, replicas keep
+// their segments until this one says that it holds them.
+bool Vault::can_leave_checking_to_successor() const {
+  return roots_.known_below() == range_.end && std::ranges::any_of(neighbours_.all(), [&](const auto& one) {
     const Neighbour& other = one.second;
     return other.seat == terms_.seat && other.range == range_ && other.incarnation > terms_.incarnation;
   });

@@ -26,7 +26,7 @@ class Vault final : public PeerLogic {
  private:
   SegmentNumber held_below() const { return store_.held().next_absent(range_.first); }
   void fill();
-  bool is_being_replaced() const;
+  bool can_leave_checking_to_successor() const;
   bool can_fill_within_lease(Time now) const;
 
   Runtime& runtime_;

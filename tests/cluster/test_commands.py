@@ -1,8 +1,11 @@
 """The command line does what it says, and says clearly when it cannot."""
 
 import json
+import shutil
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -141,6 +144,23 @@ def test_a_payroll_file_larger_than_the_id_window(new_cluster):
     assert sum(row.op == "transfer" and row.outcome == "ok" for row in rows) == 15_000
     [statement] = cluster.ask([Row(0, 0, "statement", 0, 1000)])
     assert len(statement.value.split(";")) == 1000
+    cluster.verify()
+
+
+def test_parts_of_one_load_add_up_to_it(cluster):
+    def offer(part):
+        # A directory of its own, as on another machine.
+        directory = cluster.home / f"machine{part}"
+        shutil.copytree(cluster.dir / "keys", directory / "keys")
+        shutil.copy(cluster.dir / "genesis", directory)
+        return keelhold("bench", "--dir", directory, "--json", "--rate", 100, "--seconds", 2, "--start-at", start,
+                        "--parts", 3, "--part", part, "--record", cluster.home / f"part{part}.record")
+
+    start = int(time.time()) + 8
+    with ThreadPoolExecutor(3) as pool:
+        reports = [json.loads(result.stdout) for result in pool.map(offer, range(3))]
+    assert all(report["answered"] > 0 for report in reports)
+    assert sum(report["answered"] for report in reports) == 200
     cluster.verify()
 
 

@@ -9,6 +9,7 @@ constexpr Duration longest_first_timeout = 200ms;
 constexpr Duration longest_timeout = 4s;
 constexpr Duration first_pause = 2ms;
 constexpr Duration longest_pause = 1s;
+constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
 constexpr u32 failures_per_rotation = 8;
 // An honest door always replies, so silence from both says more than "not here" does.
 constexpr u32 silences_per_rotation = 2;
@@ -29,7 +30,9 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   const Query::Finding finding = asking.query.examine(reply);
   if (finding == Query::Finding::answered) {
     if (asking.door) doors_.count_awaited(*asking.door, -1);
+    const bool was_stuck = asking.failures >= failures_per_rotation;
     asking_.erase(found);
+    if (was_stuck) retry_at_once();
     return;
   }
   if (asking.door == door) on_failed(asking);
@@ -45,9 +48,23 @@ void Queries::on_lost(DoorId door) {
 void Queries::on_failed(Asking& asking) {
   last_to_fail_ = std::exchange(asking.door, std::nullopt);
   doors_.count_awaited(*last_to_fail_, -1);
-  asking.next_try = runtime_.now() + jittered(runtime_, doubled(first_pause, asking.failures, longest_pause));
+  const Duration pause = jittered(runtime_, doubled(first_pause, asking.failures, longest_pause));
+  asking.next_try = runtime_.now() + pause;
+  // What so many doors could not answer waits for the vaults. Such queries take turns, or in a long outage
+  // their retries and changes of door would crowd out the transfers.
+  if (asking.failures >= failures_per_rotation) {
+    last_turn_ = std::min(std::max(last_turn_, runtime_.now()) + pause, runtime_.now() + longest_wait_for_turn);
+    asking.next_try = last_turn_;
+  }
   if (++asking.failures % failures_per_rotation != 0) return;
   if (const auto second = doors_.second()) doors_.rotate(*second);
+}
+
+void Queries::retry_at_once() {
+  last_turn_ = {};
+  for (auto& [number, asking] : asking_) {
+    if (!asking.door) asking.next_try = {};
+  }
 }
 
 void Queries::on_silence(Asking& asking) {

@@ -43,6 +43,7 @@ class Queries {
   void send(u64 number, Asking& asking, Duration patience);
   void on_failed(Asking& asking);
   void on_silence(Asking& asking);
+  void retry_at_once();
 
   Runtime& runtime_;
   DoorLinks& links_;
@@ -50,6 +51,7 @@ class Queries {
   u64 last_number_ = 0;
   std::map<u64, Asking> asking_;
   std::optional<DoorId> last_to_fail_;
+  Time last_turn_;
 };
 
 }  // namespace keelhold

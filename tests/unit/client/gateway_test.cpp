@@ -124,6 +124,34 @@ TEST_F(OneGateway, AStatementIsPagedAndLeavesOutFundingAndDeclines) {
   EXPECT_TRUE(newest->has_older());
 }
 
+TEST_F(OneGateway, WhileHistoryIsAwayItsQueriesTakeTurnsAndThenAllAreAnswered) {
+  pay();
+  u64 denials = 0;
+  for (Manners& manners : service.manners) {
+    manners.tamper = [&](FromDoor& message) {
+      if (auto* found = std::get_if<Entries>(&message)) {
+        *found = Entries{found->query};
+        ++denials;
+      }
+      return true;
+    };
+  }
+  std::size_t answered = 0;
+  for (int call = 0; call < 40; ++call) {
+    ASSERT_TRUE(gateway()->statement(0, 5, in(10min), [&](const auto& reply) { answered += reply ? 1 : 0; }));
+  }
+  run_for(20s);
+  const u64 at_first = denials;
+  run_for(60s);
+  EXPECT_GT(denials - at_first, 30U);
+  EXPECT_LE(denials - at_first, 120U);
+  EXPECT_EQ(pay().fate, Fate::decided);
+
+  for (Manners& manners : service.manners) manners.tamper = {};
+  run_for(2s);
+  EXPECT_EQ(answered, 40U);
+}
+
 TEST_F(OneGateway, ARevokedGatewayKeepsItsTransferUntilItIsAdmittedAgain) {
   const auto ignore = [](const Answer& /*answer*/) {};
   service.order(service.keys.request(OperatorOrder{1, RevokeGateway{0}}), ignore);

@@ -266,12 +266,15 @@ TEST_F(KeepingLarge, AHostileSourceIsDroppedEvenInTheShardsOwnSeat) {
   }
 }
 
-TEST_F(KeepingLarge, ARestartedShardLeavesCheckingToTheCopyThatReplacesIt) {
+TEST_F(KeepingLarge, ARestartedShardLeavesCheckingToItsSuccessorUnlessItStillGrows) {
   settle(24);
-  start_vault(0);
-  fakes::MemoryFiles disk;
-  std::optional<VaultProcess> successor(std::in_place, *this, 0, disk, everything, 1);
+  constexpr SegmentRange full{0, 24};
+  vaults[0].reset();
+  vaults[0] = std::make_unique<VaultProcess>(*this, 0, vault_disks[0], full, 0);
   start_vault(1);
+  std::array<fakes::MemoryFiles, 2> disks;
+  std::optional<VaultProcess> successor(std::in_place, *this, 0, disks[0], full, 1);
+  const VaultProcess successor_of_growing(*this, 1, disks[1], everything, 1);
   ASSERT_TRUE(vault_fills(1, 500ms));
   EXPECT_LT(vault(0).held_below, 12U);
   EXPECT_EQ(vault(0).present_below, 24U);
