@@ -44,10 +44,10 @@ void Impatience::on_door_message(DoorId door, FromDoor message) {
   if (const auto* greeting = std::get_if<Greeting>(&message)) return on_greeting(*line, *greeting);
   const auto* answer = std::get_if<Answer>(&message);
   if (answer == nullptr) return gateway_->on_door_message(last_asked_, std::move(message));
-  const auto asked = unanswered_.find(answer->result.request);
+  const auto asked = unanswered_.extract(answer->result.request);
   // If the gateway has closed that door meanwhile, it will send the request through another.
-  if (asked == unanswered_.end() || !shown_.contains(asked->second.shown)) return;
-  gateway_->on_door_message(unanswered_.extract(asked).mapped().shown, std::move(message));
+  if (!asked || !shown_.contains(asked.mapped().shown)) return;
+  gateway_->on_door_message(asked.mapped().shown, std::move(message));
 }
 
 void Impatience::on_greeting(Line& line, const Greeting& greeting) {

@@ -28,7 +28,7 @@ def parse_options():
     parser.add_argument("--runs", type=int, help="of each case (3, or 1 with --quick)")
     parser.add_argument("--quick", action="store_true", help="only the most telling cases")
     parser.add_argument("--list", action="store_true", help="print each case's command instead")
-    parser.add_argument("--rate", type=int, help="instead of each case's own, for a smaller machine")
+    parser.add_argument("--rate", type=int, help="instead of the peak, for a smaller machine")
     parser.add_argument("--highest-rate", type=int, help="for `overload` to double (default: what `rate` found)")
     parser.add_argument("--results", type=Path, default=ROOT / "build" / "measured", metavar="DIR")
     parser.add_argument("--absorb", type=argparse.FileType(), metavar="FILE",
@@ -45,7 +45,10 @@ def parse_options():
 
 def chosen_cases(name, options, results):
     highest_rate = options.highest_rate or results.highest_rate("rate") or HIGHEST_RATE_AIMED_AT
-    return [replace(case, rate=options.rate or case.rate) for case in SECTIONS[name].cases(highest_rate)
+    cases = SECTIONS[name].cases(highest_rate)
+    if options.rate:
+        cases = [replace(case, rate=options.rate) if case.is_at_peak() else case for case in cases]
+    return [case for case in cases
             if (case.is_quick or not options.quick)
             and any(fnmatch(f"{name}/{case.name}", pattern) for pattern in options.patterns)]
 

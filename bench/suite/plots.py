@@ -1,6 +1,7 @@
 """A picture for each section."""
 
 import math
+import statistics
 
 import matplotlib
 from matplotlib.ticker import NullFormatter, StrMethodFormatter
@@ -43,13 +44,19 @@ def _or_nan(value):
     return math.nan if value is None else value
 
 
+def _over_a_second(curve):
+    """Answers come in waves, which would hide their mean."""
+    rates, reach = curve["per_second"], round(0.5 / curve["step_s"] - 0.1)
+    return [statistics.mean(rates[max(0, step - reach):step + reach + 1]) for step in range(len(rates))]
+
+
 def over_time(cases):
     figure, (rates, waits) = pyplot.subplots(2, sharex=True, figsize=(8, 5))
     curves = {case: run["curve"] for case, runs in cases.items() if (run := typical(runs)) and case != "4-for-long"}
     for index, (case, curve) in enumerate(curves.items()):
         times = [(step + 0.5) * curve["step_s"] for step in range(len(curve["per_second"]))]
         style = {"color": COLOURS[index], "linewidth": 1.4, "zorder": 10 - index}
-        rates.plot(times, curve["per_second"], label=LABELS.get(case), **style)
+        rates.plot(times, _over_a_second(curve), label=LABELS.get(case), **style)
         waits.plot(times, list(map(_or_nan, curve["p99_ms"])), marker=".", markersize=3, **style)
     for at_s, what in next(iter(curves.values()), {}).get("events", []):
         if at_s > 0:

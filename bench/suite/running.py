@@ -38,6 +38,7 @@ def _derived(case, said, ticks):
            "replica_cores": said["cores"].get("replicas"),
            "bench_cores": said["cores"].get("bench"),
            "slowest_rebuild_s": said["slowest_rebuild_s"] or None,
+           "worst_gateway_p99_ms": said["worst_gateway_p99_ms"] or None,
            "hostile_acts": said["hostile_acts"] or None}
     if faults := [at for at, what in said["events"] if what == "fault"]:
         run["backlog_s"] = _backlog_s(ticks, case.rate, faults[-1])

@@ -22,6 +22,10 @@ class Case:
     program: str = "trial.py"
     is_quick: bool = True  # is among the few that --quick runs
 
+    def is_at_peak(self):
+        """And not named for its rate."""
+        return self.rate == PEAK and not self.name.endswith(str(PEAK))
+
     def command(self):
         flags = ["--rate", self.rate, "--seconds", self.seconds, *self.flags]
         return [ROOT / "bench" / self.program, *map(str, flags)]

@@ -30,7 +30,7 @@ def _limit(results, what, places, figure, limit):
     middle = median(measured[name], figure)
     is_met = middle <= limit and all(all(runs) for runs in cases.values())
     return Verdict(what, f"<= {limit:,}", middle, max(worst(runs, figure) for runs in measured.values()), is_met,
-                   name if len(cases) > 1 else "")
+                   f"{name}, of {len(cases)}")
 
 
 def _waits(results, what, places, p99_ms):
