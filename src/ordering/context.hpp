@@ -102,13 +102,19 @@ struct Context : Process {
 // stream. Each costs every replica work that grows with the cluster, so larger clusters group more.
 struct Cadence {
   explicit Cadence(const Cluster& cluster)
-      : batches(1ms * cluster.f()),
-        summaries(900us * cluster.f() - 400us),
-        blocks(2ms * cluster.f() - 700us) {}
+      : batches(500us * cluster.f()),
+        batches_in_round(2ms * cluster.f() + 1ms),
+        summaries(250us * cluster.f()),
+        summaries_in_sync(1500us * cluster.f()),
+        blocks(1ms * cluster.f()),
+        incomplete_blocks(1500us * cluster.f() + 1ms) {}
 
   Duration batches;
+  Duration batches_in_round;  // when no block has been proposed since the last
   Duration summaries;
+  Duration summaries_in_sync;  // while more batches are being synced
   Duration blocks;
+  Duration incomplete_blocks;  // that leave out a batch which the leader holds
 };
 
 // How often a replica repeats itself, in case something was lost.

@@ -54,7 +54,15 @@ Time Lanes::next_batch_at() const {
   if (unexecuted + 1 >= limits::lane_batches || own.held_bytes() >= limits::lane_bytes) return never;
   if (!shares_.has_room(context_.seat())) return shares_.next_change();
   // Batches grow as the credit runs out, so that it lasts through a long round trip.
-  return last_batch_at_ + Cadence(context_.cluster).batches * (1 + unexecuted / 8);
+  const Cadence cadence(context_.cluster);
+  return last_batch_at_ + (round_has_batch_ ? cadence.batches_in_round : cadence.batches) * (1 + unexecuted / 8);
+}
+
+bool Lanes::is_all_within(const std::vector<Tip>& tips) const {
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    if (!lanes_[lane].held().empty() && lanes_[lane].end().number > tips[lane].number) return false;
+  }
+  return true;
 }
 
 void Lanes::add_own(const std::vector<Request>& requests) {
@@ -65,6 +73,7 @@ void Lanes::append_own(const std::vector<Request>& requests, u32 withdraws) {
   Lane& own = lanes_[context_.seat()];
   const Tip end = own.end();
   last_batch_at_ = context_.now();
+  round_has_batch_ = true;
   own.restore(make_batch({context_.terms.epoch, context_.seat(), end.number + 1, end.digest, withdraws}, requests),
               last_batch_at_);
   *own.held().at(end.number + 1).trust = Lane::Trust::authentic;
@@ -186,7 +195,7 @@ Time Lanes::vouch() {
           break;
         }
         shares_.charge(*held.batch);
-        held.logged = context_.outlet.persist(held.batch);
+        last_logged_ = held.logged = context_.outlet.persist(held.batch);
       }
       if (held.withdrawn) continue;
       if (*held.trust == Lane::Trust::forged) break;
@@ -285,10 +294,15 @@ Holding Lanes::holding_of(const Lane& lane) const {
   return holding;
 }
 
+bool Lanes::is_syncing() const {
+  return last_logged_ != 0 && !context_.outlet.is_synced(last_logged_);
+}
+
 Time Lanes::summarise() {
   const Time now = context_.now();
-  if (const Time earliest = last_summary_at_ + Cadence(context_.cluster).summaries; now < earliest)
-    return earliest;
+  const Cadence cadence(context_.cluster);
+  const Time earliest = last_summary_at_ + (is_syncing() ? cadence.summaries_in_sync : cadence.summaries);
+  if (now < earliest) return earliest;
   Summary summary{context_.terms.epoch, summary_serial_ + 1, now};
   std::vector<Tip> ends(lanes_.size());
   for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) {

@@ -15,6 +15,12 @@ class Lanes {
   void restore(const SharedBatch& batch);
   void append_records(std::vector<OrderingRecord>& records) const;
 
+  // A block has been proposed. All lanes cut their next batches now, so that those share their syncs and
+  // summaries, and are certified just when the leader may propose again.
+  void begin_round() { round_has_batch_ = false; }
+  // Every batch that is held here lies within `tips`.
+  bool is_all_within(const std::vector<Tip>& tips) const;
+
   // When the own lane takes its next batch: `never` while its credit is used up.
   Time next_batch_at() const;
   // The requests fit in one batch, and each has a good signature, or a good tag for this replica.
@@ -49,6 +55,7 @@ class Lanes {
   bool seat_lists(Seat seat, Seat lane, const Tip& tip) const;
   void check_signatures(Lane::Held& held);
   Holding holding_of(const Lane& lane) const;
+  bool is_syncing() const;
   Time summarise();
   void send_own();
   void resend_own();
@@ -60,6 +67,7 @@ class Lanes {
   LaneShares shares_;
 
   Time last_batch_at_;
+  bool round_has_batch_ = false;
   u64 own_sent_ = 0;
   u64 own_sent_a_beat_ago_ = 0;
   Time resend_at_;
@@ -67,6 +75,7 @@ class Lanes {
   std::vector<Tip> vouched_;  // the ends of the lanes in the last summary
   u64 summary_serial_ = 0;
   Time last_summary_at_;
+  LogMark last_logged_ = 0;
 
   std::vector<u64> forgery_heard_in_;     // by seat: the last own batch that it has complained of
   std::vector<Time> excused_until_;       // by seat: it failed to check a batch in time

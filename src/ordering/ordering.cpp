@@ -35,7 +35,7 @@ Ordering::Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Hei
       lanes_(context_, summaries_, tips),
       agreement_(context_, executed),
       views_(context_, agreement_),
-      proposer_(context_, summaries_, agreement_),
+      proposer_(context_, summaries_, lanes_, agreement_),
       watch_(context_, summaries_, agreement_, views_) {
   agreement_.on_executed(executed, tips);
 }
@@ -82,7 +82,9 @@ void Ordering::on_message(const Lease& from, const OrderingMessage& message) {
 void Ordering::on_proposal(const Lease& from, const Proposal& proposal) {
   if (from.terms.seat != terms().leader_of(proposal.view)) return;
   agreement_.on_prepare(from, {ballot_of(proposal.view, proposal.block), proposal.signature});
-  if (agreement_.awaits(proposal) && proposer_.is_justified(proposal)) agreement_.on_proposal(proposal);
+  if (!agreement_.awaits(proposal) || !proposer_.is_justified(proposal)) return;
+  agreement_.on_proposal(proposal);
+  lanes_.begin_round();
 }
 
 void Ordering::on_executed(Height height, const std::vector<Tip>& tips) {

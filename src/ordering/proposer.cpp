@@ -28,20 +28,29 @@ Time Proposer::poll(View view) {
   raise_tips(proposed_, agreement_.decided_tips());
   if (!draft_) {
     if (context_.now() < drafted_at_ + gap) return drafted_at_ + gap;
+    const Time impatient_at = drafted_at_ + Cadence(context_.cluster).incomplete_blocks;
+    const bool is_patient = context_.now() < impatient_at;
     // In turns, so that neither a stream of reminders nor the lack of them can hold a lane back.
     reminder_first_ = !reminder_first_;
-    const bool drafted = reminder_first_ ? draft_from_reminder() || draft_from_table()
-                                         : draft_from_table() || draft_from_reminder();
-    if (!drafted) return never;
+    const bool drafted = reminder_first_ ? draft_from_reminder() || draft_from_table(is_patient)
+                                         : draft_from_table(is_patient) || draft_from_reminder();
+    if (!drafted) return is_patient ? impatient_at : never;
     drafted_at_ = context_.now();
   }
   if (!draft_->precheck.is_done()) return never;
   propose(*height, summaries_.presentable(std::exchange(draft_, std::nullopt)->summaries));
-  return drafted_at_ + gap;
+  lanes_.begin_round();
+  return context_.now();
 }
 
-bool Proposer::draft_from_table() {
+bool Proposer::draft_from_table(bool must_be_complete) {
   if (table_version_seen_ == summaries_.version()) return false;
+  if (must_be_complete) {
+    if (std::exchange(incomplete_version_, summaries_.version()) == summaries_.version()) return false;
+    std::vector<Tip> tips = certified_tips(context_.cluster, summaries_.all());
+    raise_tips(tips, proposed_);
+    if (!lanes_.is_all_within(tips)) return false;
+  }
   table_version_seen_ = summaries_.version();
   return draft(summaries_.all());
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ordering/agreement.hpp"
-#include "ordering/summary_table.hpp"
+#include "ordering/lanes.hpp"
 
 namespace keelhold {
 
@@ -9,9 +9,10 @@ namespace keelhold {
 // reads a batch, so its work does not grow with the load.
 class Proposer {
  public:
-  Proposer(const Context& context, SummaryTable& summaries, Agreement& agreement)
+  Proposer(const Context& context, SummaryTable& summaries, Lanes& lanes, Agreement& agreement)
       : context_(context),
         summaries_(summaries),
+        lanes_(lanes),
         agreement_(agreement),
         reminders_(context.cluster.seats()) {}
 
@@ -30,7 +31,7 @@ class Proposer {
     Precheck precheck;
   };
 
-  bool draft_from_table();
+  bool draft_from_table(bool must_be_complete);
   bool draft_from_reminder();
   bool draft(Summaries summaries);
   void propose(Height height, Summaries certificate);
@@ -38,6 +39,7 @@ class Proposer {
 
   const Context& context_;
   SummaryTable& summaries_;
+  Lanes& lanes_;
   Agreement& agreement_;
   std::vector<Summaries> reminders_;
   Seat last_reminder_ = 0;
@@ -46,6 +48,7 @@ class Proposer {
   u64 table_version_seen_ = 0;
   std::optional<Draft> draft_;
   Time drafted_at_;
+  u64 incomplete_version_ = 0;
   bool reminder_first_ = false;
 };
 

@@ -8,7 +8,8 @@ namespace {
 
 constexpr std::size_t congested_bytes = 32 * mib;
 constexpr Duration lazy_sync_after = 10ms;
-// A sync that need not grow the file skips the file system's own bookkeeping.
+// A sync that need not grow the file skips the file system's own bookkeeping. That is not worth
+// writing everything twice when frames are large, as they are in a replica that is catching up.
 constexpr std::size_t zeros_ahead = 256 * kib;
 
 // Far more than every lane's credit.
@@ -26,7 +27,7 @@ Extent batch_in(Extent record, u32 variants) {
 Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
   if (handle.file) {
     KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
-    if (const u64 end = frame.offset() + frame.size(); end > handle.written_to) {
+    if (const u64 end = frame.offset() + frame.size(); end > handle.written_to && frame.size() < zeros_ahead / 2) {
       KEELHOLD_TRY(handle.file->write(end, Bytes(zeros_ahead)));
       handle.written_to = end + zeros_ahead;
     }
