@@ -14,4 +14,10 @@ T nth_highest(std::vector<T> values, std::size_t rank) {
   return *nth;
 }
 
+// So no key comes twice. It is how a list shows that each of its signatures is another signer's.
+template <class Range, class Key>
+bool is_increasing(const Range& range, Key key) {
+  return std::ranges::adjacent_find(range, std::greater_equal{}, key) == std::ranges::end(range);
+}
+
 }  // namespace keelhold

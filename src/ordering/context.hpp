@@ -119,5 +119,7 @@ struct Cadence {
 
 // How often a replica repeats itself, in case something was lost.
 inline constexpr Duration beat = 50ms;
+// A peer that has sent nothing for this long is taken to be away.
+inline constexpr Duration silence = 4 * beat;
 
 }  // namespace keelhold

@@ -246,7 +246,7 @@ std::vector<Seat> Lanes::checkers_of(Seat lane) const {
   std::vector<Seat> checkers;
   for (std::size_t step = 1; step < lanes_.size() && checkers.size() < context_.cluster.f(); ++step) {
     const auto seat = static_cast<Seat>((lane + step) % lanes_.size());
-    const bool dependable = excused_until_[seat] <= now && now < summaries_.heard_at(seat) + 4 * beat;
+    const bool dependable = excused_until_[seat] <= now && now < summaries_.heard_at(seat) + silence;
     if (seat == context_.seat() || dependable) checkers.push_back(seat);
   }
   return checkers;
@@ -339,7 +339,7 @@ void Lanes::resend_own() {
   const auto& held = lanes_[own].held();
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
     const Summary* summary = summaries_.newest(seat);
-    if (seat == own || summary == nullptr || summaries_.heard_at(seat) + 4 * beat < now) continue;
+    if (seat == own || summary == nullptr || summaries_.heard_at(seat) + silence < now) continue;
     const u64 lacks = summary->lanes[own].first + summary->lanes[own].digests.size();
     for (auto next = held.lower_bound(lacks); next != held.end() && next->first <= own_sent_a_beat_ago_;
          ++next) {

@@ -1,5 +1,7 @@
 #include "ordering/summary_table.hpp"
 
+#include "base/rank.hpp"
+
 namespace keelhold {
 
 void SummaryTable::on_summary(const Lease& from, SharedSummary summary) {
@@ -42,11 +44,10 @@ Summaries SummaryTable::presentable(Summaries summaries) {
 
 bool SummaryTable::is_certificate(const Summaries& summaries) const {
   if (summaries.size() < context_.cluster.quorum()) return false;
-  std::size_t lowest_unused = 0;
+  if (!is_increasing(summaries, [](const auto& summary) { return summary->endorsement.seat(); })) return false;
   for (const SharedSummary& summary : summaries) {
     const Endorsement& endorsement = summary->endorsement;
-    if (!context_.terms.has_member(endorsement.lease) || endorsement.seat() < lowest_unused) return false;
-    lowest_unused = endorsement.seat() + 1U;
+    if (!context_.terms.has_member(endorsement.lease)) return false;
     if (summary->summary.epoch != context_.terms.epoch) return false;
     if (!is_well_formed(context_.cluster, summary->summary)) return false;
     const Digest digest = digest_of(summary->summary);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/rank.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -9,13 +10,10 @@ namespace keelhold {
 bool is_valid(Verifier& verifier, const EpochTerms& terms, const Lock& lock) {
   if (lock.block.epoch != terms.epoch || lock.prepares.size() != verifier.cluster().quorum()) return false;
   const Digest subject = digest_of(ballot_of(lock.view, lock.block));
-  std::size_t lowest_unused = 0;
-  for (const Endorsement& prepare : lock.prepares) {
-    if (!terms.has_member(prepare.lease) || prepare.seat() < lowest_unused) return false;
-    if (!verifier.is_genuine(prepare, subject)) return false;
-    lowest_unused = prepare.seat() + 1U;
-  }
-  return true;
+  return is_increasing(lock.prepares, &Endorsement::seat) &&
+         std::ranges::all_of(lock.prepares, [&](const Endorsement& prepare) {
+           return terms.has_member(prepare.lease) && verifier.is_genuine(prepare, subject);
+         });
 }
 
 Ballot ballot_of(View view, const Block& block) {
@@ -33,14 +31,11 @@ bool is_valid(const Context& context, const SignedViewChange& signed_change) {
 }
 
 bool is_valid(const Context& context, const NewView& new_view) {
-  if (new_view.changes.size() != context.cluster.quorum()) return false;
-  std::size_t lowest_unused = 0;
-  for (const SignedViewChange& change : new_view.changes) {
-    if (change.change.view != new_view.view || change.endorsement.seat() < lowest_unused) return false;
-    if (!is_valid(context, change)) return false;
-    lowest_unused = change.endorsement.seat() + 1U;
-  }
-  return true;
+  return new_view.changes.size() == context.cluster.quorum() &&
+         is_increasing(new_view.changes, [](const auto& change) { return change.endorsement.seat(); }) &&
+         std::ranges::all_of(new_view.changes, [&](const SignedViewChange& change) {
+           return change.change.view == new_view.view && is_valid(context, change);
+         });
 }
 
 std::vector<Block> carried_over(const NewView& new_view, Height epoch_start) {

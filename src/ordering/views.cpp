@@ -18,9 +18,9 @@ void Views::restore(View view) {
 }
 
 bool Views::is_leader_absent() const {
-  const Duration silence = 4 * beat + 2 * context_.gauge.delay();
+  const Duration patience = silence + 2 * context_.gauge.delay();
   return leader() != context_.seat() &&
-         std::max(members_[leader()].heard_at, began_) + silence < context_.now();
+         std::max(members_[leader()].heard_at, began_) + patience < context_.now();
 }
 
 void Views::complain() {
@@ -149,7 +149,7 @@ void Views::resend() {
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
     Member& member = members_[seat];
     const Progress& progress = member.progress;
-    if (member.heard_at + 4 * beat < now) continue;
+    if (member.heard_at + silence < now) continue;
     if (progress.decided == member.decided_a_beat_ago) {
       stuck_at = std::min(stuck_at.value_or(progress.decided), progress.decided);
     }

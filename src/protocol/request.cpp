@@ -1,5 +1,6 @@
 #include "protocol/request.hpp"
 
+#include "base/rank.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -27,14 +28,11 @@ bool is_signed(const Cluster& cluster, const HandoverRequest& request) {
 bool is_signed_by_operators(const Cluster& cluster, const Digest& subject,
                             const std::vector<OperatorSignature>& signatures) {
   const Genesis& genesis = cluster.genesis();
-  if (signatures.size() < genesis.operator_threshold) return false;
-  std::size_t lowest_unused = 0;
-  for (const auto& [index, signature] : signatures) {
-    if (index < lowest_unused || index >= genesis.operators.size()) return false;
-    if (!cluster.verify(genesis.operators[index], subject, signature)) return false;
-    lowest_unused = index + 1U;
-  }
-  return true;
+  return signatures.size() >= genesis.operator_threshold && is_increasing(signatures, &OperatorSignature::index) &&
+         std::ranges::all_of(signatures, [&](const OperatorSignature& one) {
+           return one.index < genesis.operators.size() &&
+                  cluster.verify(genesis.operators[one.index], subject, one.signature);
+         });
 }
 
 bool is_within_limits(const Cluster& cluster, const GatewayRequest& request) {

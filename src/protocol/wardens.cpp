@@ -1,5 +1,6 @@
 #include "protocol/wardens.hpp"
 
+#include "base/rank.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/request.hpp"
 
@@ -29,13 +30,9 @@ Appointment warden_of(const Cluster& cluster, const WardenList& list, Seat seat)
 bool is_authentic(const Cluster& cluster, const SignedWardenList& wardens) {
   if (wardens.list.appointments.empty()) return wardens.signatures.empty();
   if (encoded_size(wardens) > limits::warden_list_bytes) return false;
-  std::size_t lowest_unused = 0;
-  for (const Appointment& appointment : wardens.list.appointments) {
-    if (appointment.seat < lowest_unused || appointment.seat >= cluster.seats() || appointment.term == 0)
-      return false;
-    lowest_unused = appointment.seat + 1U;
-  }
-  return is_signed_by_operators(cluster, digest_of(wardens.list), wardens.signatures);
+  const auto is_sound = [&](const Appointment& one) { return one.seat < cluster.seats() && one.term != 0; };
+  return is_increasing(wardens.list.appointments, &Appointment::seat) &&
+         std::ranges::all_of(wardens.list.appointments, is_sound) && is_signed_by_operators(cluster, digest_of(wardens.list), wardens.signatures);
 }
 
 }  // namespace keelhold

@@ -12,7 +12,6 @@ constexpr std::size_t times_dearer_again = 10;
 constexpr Duration cost_of_any_reply = 200us;
 // Encoding a reply takes the time of the thread that votes. No customer gets more than a fifth of that.
 constexpr int rest_for_work = 5;
-constexpr Duration burst = 100ms;
 constexpr Duration kept_after_use = 10s;
 constexpr std::size_t contents_reply_bytes = 2 * mib;
 constexpr std::size_t contents_message_bytes = 512 * kib;
@@ -56,13 +55,11 @@ void Supplier::on_fetch(PeerId from, const Lease& lease, const Fetch& fetch) {
 }
 
 bool Supplier::may_serve(const Customer& customer) const {
-  return customer.paid_until <= process_.now() + burst;
+  return customer.allowance.allows(process_.now());
 }
 
 void Supplier::charge(Customer& customer, std::size_t bytes) const {
-  Time& paid_until = customer.paid_until;
-  paid_until =
-      std::max(paid_until, process_.now()) + cost_of_any_reply + Duration(bytes / bytes_per_microsecond);
+  customer.allowance.spend(process_.now(), cost_of_any_reply + Duration(bytes / bytes_per_microsecond));
 }
 
 void Supplier::note_use(Customer& customer, Height height) {
@@ -84,13 +81,13 @@ Time Supplier::poll() {
   std::erase_if(customers_, [&](const auto& entry) {
     const Customer& customer = entry.second;
     return customer.waiting.empty() && customer.reading == 0 &&
-           customer.paid_until + kept_after_use < process_.now();
+           customer.allowance.free_at() + kept_after_use < process_.now();
   });
   for (auto& entry : customers_) {
     Customer& customer = entry.second;
     while (!customer.waiting.empty() && customer.reading < most_reading) {
       if (!may_serve(customer)) {
-        wake = std::min(wake, customer.paid_until - burst);
+        wake = std::min(wake, customer.allowance.free_at());
         break;
       }
       const auto next = std::move(customer.waiting.front());
@@ -163,7 +160,7 @@ void Supplier::read_and_send(PeerId peer, Customer& customer,
                          const Time started = process_.now();
                          for (const PeerMessage& message : reply) peers_.send(peer, message);
                          reply.clear();
-                         customer.paid_until += (process_.now() - started) * rest_for_work;
+                         customer.allowance.spend(started, (process_.now() - started) * rest_for_work);
                        });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/allowance.hpp"
 #include "recovery/checkpoints.hpp"
 #include "recovery/log.hpp"
 #include "recovery/replica_peers.hpp"
@@ -34,7 +35,7 @@ class Supplier {
   struct Customer {
     std::deque<std::pair<PeerId, Fetch>> waiting;
     std::size_t reading = 0;
-    Time paid_until;  // each byte served moves this on; it may run a burst ahead of now
+    Allowance allowance{100ms};
     Height works_from;
     Time worked_at;
     Height has_contents_through;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/allowance.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold {
@@ -11,19 +12,18 @@ class CheckBudget {
   // What a seat passes on may be another's forgery, and must not cost that seat its own voice.
   enum class Account : u8 { none, own_word, hearsay };
 
-  explicit CheckBudget(const Cluster& cluster) : paid_until_(cluster.seats()) {}
+  explicit CheckBudget(const Cluster& cluster) : allowances_(cluster.seats(), {Allowance(burst), Allowance(burst)}) {}
 
   // The leader's proposals are free: one that wastes time with them is replaced for being slow.
   static Account account_for(const PeerMessage& message, bool from_leader);
 
   bool allows(Seat seat, Account account, Time now) const {
-    return account == Account::none || paid_until_[seat][account == Account::hearsay] <= now + burst;
+    return account == Account::none || allowances_[seat][account == Account::hearsay].allows(now);
   }
 
   void charge(Seat seat, Account account, u64 checks, Time now) {
     if (account == Account::none || checks == 0) return;
-    Time& paid_until = paid_until_[seat][account == Account::hearsay];
-    paid_until = std::max(paid_until, now) + static_cast<Duration::rep>(checks) * cost_of_a_check;
+    allowances_[seat][account == Account::hearsay].spend(now, static_cast<Duration::rep>(checks) * cost_of_a_check);
   }
 
  private:
@@ -31,7 +31,7 @@ class CheckBudget {
   // Enough for the view changes of several failed views in a row.
   static constexpr Duration burst = 1s;
 
-  std::vector<std::array<Time, 2>> paid_until_;  // by seat
+  std::vector<std::array<Allowance, 2>> allowances_;  // by seat
 };
 
 }  // namespace keelhold
