@@ -107,7 +107,7 @@ struct Cadence {
         summaries(250us * cluster.f()),
         summaries_in_sync(1500us * cluster.f()),
         blocks(1ms * cluster.f()),
-        incomplete_blocks(1500us * cluster.f() + 1ms) {}
+        incomplete_blocks(2ms * cluster.f() + 500us) {}
 
   Duration batches;
   Duration batches_in_round;  // when no block has been proposed since the last
