@@ -19,3 +19,15 @@ aligned buffers, and a checkpoint is soon read again by a successor.
 **Two traps.** Waiting in `sync_file_range` consumes the kernel's one report of a failed write, so the file remembers it and
 fails every later sync. And a removed file may still be open elsewhere, so it is shrunk only if the kernel grants a write
 lease, which shows that it is not.
+
+## Later: all replicas at once
+That was one writer. All replicas checkpoint at the same block, and on one machine they share a disk: each checkpoint took p99 to 60 ms
+or more, and every handover was a checkpoint too. Three changes were made together, so their shares are not known:
+
+- A checkpoint is written a piece at a time, over a third of the time since the last, and 3 s at most.
+- A handover is no longer a checkpoint. Nothing needed that: a successor follows the blocks across epochs like any laggard. The price is that
+  it may have 12 s of blocks to replay instead of 5, and votes after about 3 s instead of 2.4.
+- The log names an executed block's batches by their place in the file, instead of holding them a second time.
+
+Along with [votes that wait for no sync](votes-without-syncs.md), p99 at peak and 4 replicas went from 59 ms to 24, and through rebuilds
+every 20 s from about 120 to 31.

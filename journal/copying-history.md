@@ -30,3 +30,9 @@ everything again, while already serving (readers check for themselves) and fetch
 **A successor must not believe that nothing is safe.** It learns afresh what vaults hold, so with two of four vaults down all
 180 GB look unsafe, and fetching them would fill its disk. It goes back only as far as its predecessor or f+1 other seats'
 replicas still keep, or 16 segments. Meanwhile it does not report that it holds the rest, so no disk is wiped on its word.
+
+## An order to stop is not a stop
+An old copy is stopped, and wiped once the new one has all that the old one last claimed. The claim was noted when the order was *given*. The
+simulator then cut a warden off from that host: the old copy went on filling, said so to the replicas, and was wiped the moment that the order
+arrived, with two segments that the new copy lacked. The agent now passes on a shard's last report, and the wait for a fresh attested journal
+runs from when the stop is seen.

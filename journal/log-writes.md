@@ -1,7 +1,8 @@
 # One log, and what a sync costs
 
 ## The problem
-A transfer waits for five syncs in a row: its batch at the door and at the others, the leader's vote, a prepare vote, a lock.
+A transfer waited for five syncs in a row: its batch at the door and at the others, the leader's vote, a prepare vote, a lock.
+([Two have gone since.](votes-without-syncs.md))
 
 ## Telling a torn write from damage
 A torn tail can be dropped, because nobody was told of it. Damage cannot: it may hide a vote. Checksums alone do not tell them

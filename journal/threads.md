@@ -28,3 +28,15 @@ calls OpenSSL's AES-GCM, and is tested against RFC 8448. At peak on a busy machi
 **No gain.** Huge pages and jemalloc in the load generator (2.68 cores against 2.85, within the noise), and a larger thread cache for glibc's
 allocator. Letting answers cut a door thread's 400 us pause short was landed and removed again: it should save 0.2 ms, but the logic's thread
 paid for the wake-ups.
+
+## What was taken off the thread that votes
+A profile at peak showed it 70% busy: a quarter Ed25519, a fifth `malloc` and `free`, and only an eighth execution. A burst filled it.
+
+- **A batch stays encoded** (`protocol/batch`). It is hashed by the thread that decodes it, and it is two allocations instead of two for each
+  request, which one thread had made and another freed.
+- **Votes' signatures are checked beside it** (`ordering/precheck`), two to a job. The checks that decide are still made in the same
+  places, and find the results remembered. At 7 replicas the leader's thread fell from 57% busy to 39%. The median did not gain, since two
+  wake-ups cost what the parallel checks save. In three pairs of single runs p99 went from 31 to 28 ms, from 67 to 36, and at 4 replicas from
+  25 to 19.
+- **Not checking prepare votes at all** was rejected on paper. Of 2f+1 that came over authenticated links f+1 are well signed, which would do for
+  the view change of PBFT's journal version. But such a lock proves less about what has been executed, and our short view change rests on that.

@@ -34,3 +34,12 @@ everything and never been deposed. Thousands of simulated runs had not found it.
 `top -H` showed every replica's main thread at 99%, and we spaced out blocks and summaries in larger clusters to relieve it.
 The median at 7 replicas moved from about 27 ms to 25, in one run. The 99% was `top` charging a whole process to its first
 thread; `/proc` said about 65%.
+
+## A tighter bound
+Once votes no longer waited for syncs, an honest leader needed about 3 ms from certificate to decision at 4 replicas and 5 at 7. The floor of
+15 ms was then mostly a gift to a slow one. With a floor of 5 ms, and a reminder after 3 instead of 5, `slow-leader` at 7 replicas and peak
+cost a p50 of 24 ms and a p99 of 51, against 41 and 68 (one run each). Honest leaders were not deposed in the runs beside those. Three more changes:
+
+- A reminder makes both sides check signatures, just when they are behind. None is sent now for what has already been proposed.
+- The grace was fresh in each epoch, which at a period of 20 s gave a slow leader 80 ms in every 5 s. It now carries over.
+- A leader whose link closes is given up at once.
