@@ -47,6 +47,27 @@ TEST_F(OneGateway, BatchesThatWaitedAreStillExecutedWholeAndInOrder) {
   EXPECT_TRUE(service.scheduler.run_until([&] { return told == 60; }, 10s));
 }
 
+TEST_F(OneGateway, CallsShareASignatureInABacklogAndOnlyThen) {
+  pay();
+  constexpr u64 calls = 30;
+  const auto requests_made = [&](bool is_stalled) {
+    const CourierCounts before = gateway()->courier().counts();
+    u64 told = 0;
+    service.is_stalled = is_stalled;
+    for (u64 call = 0; call < calls; ++call) {
+      EXPECT_TRUE(
+          gateway()->transfer(std::array{Payment{0, 1, 1}}, never, [&](auto /*replies*/) { ++told; }));
+      run_for(10ms);
+    }
+    service.is_stalled = false;
+    EXPECT_TRUE(service.scheduler.run_until([&] { return told == calls; }, 10s));
+    const CourierCounts& after = gateway()->courier().counts();
+    return after.requests - before.requests - (after.samples - before.samples);
+  };
+  EXPECT_EQ(requests_made(false), calls);
+  EXPECT_LT(requests_made(true), calls / 2);
+}
+
 TEST_F(OneGateway, AskingAgainGivesTheFirstVerdictOrAConflict) {
   const TransferReply declined = pay({0, 1, opening_balance + 1});
   pay({2, 0, 10});
