@@ -5,7 +5,7 @@ message that decodes, at the right moment, or leave a disk whose checksums are r
 
 **Fuzzing past the decoder.** A made-up message is nearly always of the wrong epoch, height or query, and is dropped at once. So an
 input is a script that twists the honest messages of the moment, in the simulator's whole cluster, and signs them again. That costs
-speed: about 10 inputs a second, against 10,000 for the codec, on a busy machine. Replaying recorded traffic to a lone replica was
+speed: 2 to 10 inputs a second, against 10,000 for the codec, on a busy machine. Replaying recorded traffic to a lone replica was
 rejected on paper, since its own changed votes would make the recording wrong. So was one cluster for many inputs, whose failures would not replay.
 
 | Found | In | Fix |
@@ -14,11 +14,12 @@ rejected on paper, since its own changed votes would make the recording wrong. S
 | `seat = é` reaches `__builtin_unreachable` there | the first 5 minutes | The file is first parsed with a stand-in for such letters |
 | An empty receipt hands libsodium a null pointer | the first 10 s | Checked before the call |
 
-The sanitizers found nothing in the unit tests, the scenarios, the seeds or a real cluster.
+That is little fuzzing so far: one to twelve minutes for each parser, and a few thousand scripts for each kind of link. The sanitizers found
+nothing in the unit tests, the scenarios, the seeds or a real cluster. A race that was planted in the job queue failed the cluster's test.
 
 **One build for fuzzers and sanitizers.** It takes about 25 minutes of one core, so a second was too dear. The price is that the
 tests carry the fuzzer's instrumentation, and a seed takes over ten times as long. The thread sanitizer builds only the image and
-the tests of `src/io`, in about 7. It runs inside the real sandbox.
+the tests of `src/io`, in about 7 minutes. It runs inside the real sandbox.
 
 **The model.** The first let each replica change view by itself. That had 355,748 states for one height and two views, and three views, or
 two heights, did not finish in 40 s. With one view at a time, and every new view that a Byzantine leader could assemble merged into one set

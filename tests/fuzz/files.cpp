@@ -1,9 +1,10 @@
-// What is read from a disk. Whoever has owned a disk can compute its checksums too, so `state` and `disk`
+// What is read from a disk. Whoever has owned a disk can compute its checksums too, so some targets
 // take the contents as input, and get them past the checksums.
 
 #include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
 #include "recovery/numbered_files.hpp"
+#include "salvage/salvage.hpp"
 #include "sim/world.hpp"
 #include "vault/segment_file.hpp"
 #include "warden/state.hpp"
@@ -15,11 +16,13 @@ using namespace sim;
 using sim::Process;
 
 // Its segments have a tier above the entries.
-constexpr ClusterShape shape{.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
-                             .segment_bits = 6};
+Plan plan() {
+  return calm_plan(
+      {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}, .segment_bits = 6});
+}
 
 const TestCluster& keys() {
-  static const TestCluster made(shape);
+  static const TestCluster made(plan().shape);
   return made;
 }
 
@@ -59,7 +62,7 @@ struct DiskContents {
 
 // The files of seat 1 after a few blocks, a sealed segment and a change of view.
 struct HonestSeat {
-  HonestSeat() : world(1, calm_plan(shape), Verbosity::quiet) {
+  HonestSeat() : world(1, plan(), Verbosity::quiet) {
     world.stage.run_for(200ms);
     for (const std::size_t payments : {1, 66}) {
       world.members[0]->pay(std::vector(payments, Payment{.debit = 0, .credit = 1, .amount = 1}));
@@ -149,7 +152,7 @@ void run_state(ByteView input) {
 }
 
 std::vector<Bytes> state_examples() {
-  TestCluster signer(shape);
+  TestCluster signer(plan().shape);
   auto state = StateMachine::restore(cluster(), HonestSeat().contents().pages);
   std::vector<Request> requests{signer.request(0, {Transfer{5, 0, 1, 7}, ReadAccount{0}, ReadNextId{}}, 3)};
   for (const OperatorAction& action : specimens<OperatorAction>()) {
@@ -161,15 +164,18 @@ std::vector<Bytes> state_examples() {
   return {first, encode(StateAndBlock{state->snapshot(), requests})};
 }
 
+bool write_disk(ByteView input, MemoryFiles& files) {
+  const auto contents = decode<DiskContents>(input);
+  if (!contents || !CheckpointFile::write(files, Height{}, contents->pages)) return false;
+  files.put(numbered_name(log_prefix, 1), file_of(contents->log));
+  return true;
+}
+
 // A real replica starts on it, alone.
 void run_disk(ByteView input) {
-  const auto contents = decode<DiskContents>(input);
-  if (!contents) return;
   MemoryFiles files;
-  if (!CheckpointFile::write(files, Height{}, contents->pages)) return;
-  files.put(numbered_name(log_prefix, 1), file_of(contents->log));
-
-  Stage stage(1, shape, Verbosity::quiet);
+  if (!write_disk(input, files)) return;
+  Stage stage(1, plan().shape, Verbosity::quiet);
   const Identity identity = keys().identity(1);
   Process replica(stage, identity.key, Grant{identity.lease}, files, {});
   // It votes only once 2f peers have said that they recall no vote of its own.
@@ -181,8 +187,34 @@ void run_disk(ByteView input) {
   stage.scheduler.run_for(150ms);
 }
 
+// The operators recover the ledger from it and two honest seats' disks.
+bool salvages(ByteView input) {
+  static const HonestSeat honest;
+  MemoryFiles files;
+  if (!write_disk(input, files)) return false;
+  SalvageOrders orders{{{1, &files}}, keys().gateway_keys(), {}, honest.world.stage.now()};
+  for (const Seat seat : {Seat{2}, Seat{3}}) {
+    for (const auto& room : honest.world.seats[seat]->rooms())
+      orders.disks.push_back({seat, &room.disk().files});
+  }
+  const auto salvaged = salvage(cluster(), orders, [](const auto& /*segment*/) { return Expected<>(); });
+  if (salvaged)
+    KEELHOLD_ASSERT(salvaged->ledger.journal().size() >= honest.world.stage.watch.newest()->journal_size);
+  return salvaged.has_value();
+}
+
+void run_salvage(ByteView input) {
+  static_cast<void>(salvages(input));
+}
+
 std::vector<Bytes> disk_examples() {
   return {encode(HonestSeat().contents())};
+}
+
+std::vector<Bytes> salvage_examples() {
+  std::vector<Bytes> disks = disk_examples();
+  KEELHOLD_ASSERT(salvages(disks.front()));
+  return disks;
 }
 
 void run_segment(ByteView input) {
@@ -231,6 +263,7 @@ std::vector<Target> file_targets() {
           {"checkpoint", run_checkpoint, checkpoint_examples},
           {"state", run_state, state_examples},
           {"disk", run_disk, disk_examples},
+          {"salvage", run_salvage, salvage_examples},
           {"segment", run_segment, segment_examples},
           {"warden-state", run_warden_state, warden_state_examples}};
 }

@@ -8,8 +8,10 @@
 #include "api/requests.hpp"
 #include "bench/trace.hpp"
 #include "client/core/receipt.hpp"
+#include "cluster/plain_words.hpp"
 #include "cluster/plan.hpp"
 #include "fakes/test_cluster.hpp"
+#include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
 #include "host/config.hpp"
 #include "io/cluster_files.hpp"
@@ -101,6 +103,26 @@ std::vector<Bytes> receipt_examples() {
           with_prefix(0, bytes_of("keelhold-receipt-1:"))};
 }
 
+// An operator reads these lines before signing, so nothing in the file may steer the terminal or begin a
+// line.
+void run_motion(ByteView input) {
+  const FileInMemory file(bytes_of("keelhold-motion-1:" + to_hex(input)));
+  const auto motion = load_motion(file.path());
+  if (!motion) return;
+  for (const std::string& line : describe(*motion)) {
+    KEELHOLD_ASSERT(std::ranges::none_of(line, [](u8 byte) { return std::iscntrl(byte) != 0; }));
+  }
+}
+
+std::vector<Bytes> motion_examples() {
+  std::vector<Matter> matters{ImageList{1, {{"alder"}}}, specimens<WardenList>().front()};
+  for (const OperatorAction& action : specimens<OperatorAction>())
+    matters.emplace_back(OperatorOrder{1, action});
+  std::vector<Bytes> all;
+  for (const Matter& matter : matters) all.push_back(encode(Motion{keys().cluster().genesis(), matter}));
+  return all;
+}
+
 // The first line is the query, the second the idempotency key, and the rest the body.
 void run_http_api(ByteView input) {
   std::istringstream text(std::string(input.begin(), input.end()));
@@ -127,6 +149,7 @@ std::vector<Target> text_targets() {
   return {{"trace", run_trace, trace_examples},
           {"configuration", run_configuration, configuration_examples},
           {"receipt", run_receipt, receipt_examples},
+          {"motion", run_motion, motion_examples},
           {"http-api", run_http_api, http_api_examples}};
 }
 
