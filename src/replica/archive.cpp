@@ -97,10 +97,7 @@ void Archive::on_message(PeerId peer, const HistoryMessage& message) {
 // What an honest replica has found safe need not be verified again for this one to know it. It is enough that
 // the vaults are still there.
 void Archive::count_holders() {
-  const SegmentNumber vouched =
-      neighbours_
-          .reached_by(cluster_.weak_quorum(), [](const Neighbour& neighbour) { return neighbour.safe_below; })
-          .value_or(0);
+  const SegmentNumber vouched = neighbours_.vouched_safe_below();
   const auto reach = [&](const Neighbour& neighbour) -> std::optional<u64> {
     const bool offers = neighbour.role == Role::vault && neighbour.offered.contains(safe_below_);
     const SegmentNumber end = std::max(neighbour.held.contains(safe_below_) ? neighbour.held.end : 0,

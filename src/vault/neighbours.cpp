@@ -30,6 +30,11 @@ std::vector<PeerId> Neighbours::ids() const {
   return peers;
 }
 
+SegmentNumber Neighbours::vouched_safe_below() const {
+  return reached_by(weak_quorum_, [](const Neighbour& neighbour) { return neighbour.safe_below; })
+      .value_or(0);
+}
+
 Reputations::Reputations(const Cluster& cluster, Seat own_seat, Duration untried)
     : own_seat_(own_seat), untried_(untried), records_(2U * cluster.seats()) {}
 

@@ -12,17 +12,20 @@ struct Neighbour {
   Role role = Role::replica;
   Incarnation incarnation;
   SegmentRange offered;
-  SegmentRange range;  // a vault's
+  SegmentRange range;                   // a vault's
   SegmentRange held;                    // a vault's
   std::optional<SegmentNumber> sealed;  // a replica's, once it has live state
-  SegmentNumber safe_below = 0;  // a replica's
+  SegmentNumber safe_below = 0;         // a replica's
 };
 
 class Neighbours {
  public:
-  explicit Neighbours(const Cluster& cluster) : seats_(cluster.seats()) {}
+  explicit Neighbours(const Cluster& cluster)
+      : seats_(cluster.seats()), weak_quorum_(cluster.weak_quorum()) {}
 
-  void on_up(PeerId peer, const Lease& lease) { all_[peer] = {lease.terms.seat, lease.terms.role, lease.terms.incarnation}; }
+  void on_up(PeerId peer, const Lease& lease) {
+    all_[peer] = {lease.terms.seat, lease.terms.role, lease.terms.incarnation};
+  }
   void on_down(PeerId peer) { all_.erase(peer); }
   void on_standing(PeerId peer, const VaultStanding& standing);
   void on_standing(PeerId peer, const ArchiveStanding& standing);
@@ -31,6 +34,9 @@ class Neighbours {
   // Null once the link is down.
   const Neighbour* find(PeerId peer) const;
   std::vector<PeerId> ids() const;
+
+  // At least one honest replica has found every segment below this safe.
+  SegmentNumber vouched_safe_below() const;
 
   // The highest value that `count` different seats reach. `claim` gives a neighbour's value, if it has one.
   template <class Claim>
@@ -45,6 +51,7 @@ class Neighbours {
 
  private:
   Seat seats_;
+  std::size_t weak_quorum_;
   std::map<PeerId, Neighbour> all_;
 };
 

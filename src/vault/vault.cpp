@@ -93,13 +93,15 @@ void Vault::fill() {
   fetcher_.fetch({range_.first, split}, backfill_pace_);
 }
 
-// A new copy checks every byte that it takes from this one. But while the range still grows, replicas keep
-// their segments until this one says that it holds them.
+// A new copy checks every byte that it takes from this one. But until replicas have found the whole range
+// safe, they keep segments and old disks while they wait for this one's word.
 bool Vault::can_leave_checking_to_successor() const {
-  return roots_.known_below() == range_.end && std::ranges::any_of(neighbours_.all(), [&](const auto& one) {
+  const auto is_successor = [&](const auto& one) {
     const Neighbour& other = one.second;
     return other.seat == terms_.seat && other.range == range_ && other.incarnation > terms_.incarnation;
-  });
+  };
+  return std::ranges::any_of(neighbours_.all(), is_successor) &&
+         neighbours_.vouched_safe_below() >= range_.end;
 }
 
 // If it cannot, the next process on this disk has to check everything again before the copy counts.

@@ -266,7 +266,7 @@ TEST_F(KeepingLarge, AHostileSourceIsDroppedEvenInTheShardsOwnSeat) {
   }
 }
 
-TEST_F(KeepingLarge, ARestartedShardLeavesCheckingToItsSuccessorUnlessItStillGrows) {
+TEST_F(KeepingLarge, ARestartedShardLeavesCheckingToItsSuccessorOnceItsWholeRangeIsSafe) {
   settle(24);
   constexpr SegmentRange full{0, 24};
   vaults[0].reset();
