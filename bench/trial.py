@@ -108,6 +108,10 @@ def main():
                 figures = {name: figures[name] for name in options.only.split(",")}
             print(json.dumps(figures), flush=True)
             if options.check:
+                if any(action.startswith("without:") for action in actions):
+                    # Fresh processes have their defences again. The audit would crawl without.
+                    cluster.down()
+                    cluster.up()
                 check(cluster, record)
         finally:
             cluster.destroy()
