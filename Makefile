@@ -4,7 +4,7 @@
 # make soak    runs the long tests: real processes, planted bugs, a larger model, a simulated day, many more seeds
 # make fuzz    runs each fuzz target for FUZZ_SECONDS
 # make drills  plays three failures at peak, with and without their defence, and plots them
-# make bench   measures every target, beside PostgreSQL and etcd; BENCH=--quick takes a quarter of an hour
+# make bench   measures every target, beside PostgreSQL and etcd; BENCH=--quick runs only the most telling cases
 # make package builds the Debian package, in build/
 # make lint    checks formatting and runs clang-tidy
 # make format  formats the sources

@@ -17,7 +17,7 @@ Single runs, 4 replicas, 6,000 gateways, on 20 cores of a machine that was busy 
 |---|---|---|---|
 | Lanes, and the leader watch | 39 | 114 | 20 s |
 | Lanes, and a fixed timeout of 500 ms | 467 | 950 | 21 s |
-| Through the leader, and that timeout | 8,913 | 30,933 | 2,269 were still unanswered after 50 s |
+| Through the leader, and that timeout | 8,900 and 11,000 | 30,900 and 33,600 | 2,269 and 13,300 were unanswered after 50 s, in two runs |
 
 **What it shows.** With an honest leader the medians are alike. The tail is longer through the leader, but the comparison is not quite
 fair to PBFT: our copy of it keeps the round of summaries, and has a hop from door to leader that PBFT's clients save. Real PBFT should be
