@@ -28,6 +28,18 @@ class LogTest : public testing::Test {
 
   Expected<Log::Votes> read_again() { return Log(runtime, files).read(); }
   Bytes newest_file() const { return *files.peek(files.names().back()); }
+  // The file goes on with zeros.
+  std::size_t end_of_frames() const {
+    const Bytes file = newest_file();
+    std::size_t end = 0;
+    while (end + FrameHeader::encoded_bytes <= file.size()) {
+      const auto header =
+          decode<FrameHeader>(ByteView(file).subspan(end, FrameHeader::encoded_bytes)).value();
+      if (header.salt == 0) break;
+      end += FrameHeader::encoded_bytes + header.length;
+    }
+    return end;
+  }
   void replace_newest_file(Bytes bytes) { files.put(files.names().back(), std::move(bytes)); }
 
   fakes::Scheduler scheduler;
@@ -45,21 +57,29 @@ TEST_F(LogTest, WhatIsSyncedSurvivesAPowerCut) {
 
 TEST_F(LogTest, ATornLastWriteIsDroppedWhereverItTore) {
   vote_and_sync(1);
-  const std::size_t before = newest_file().size();
+  const std::size_t before = end_of_frames();
   vote_and_sync(2);
+  const std::size_t after = end_of_frames();
+  ASSERT_LT(before, after);
   const Bytes whole = newest_file();
-  for (std::size_t size = before; size < whole.size(); ++size) {
-    replace_newest_file({whole.begin(), whole.begin() + static_cast<std::ptrdiff_t>(size)});
-    const auto votes = read_again();
-    ASSERT_TRUE(votes) << size;
-    EXPECT_EQ(votes->records.size(), 1U);
+  for (std::size_t size = before; size < after; ++size) {
+    // The write may have been growing the file, or going over zeros.
+    for (const std::size_t file_size : {size, whole.size()}) {
+      Bytes torn(whole.begin(), whole.begin() + static_cast<std::ptrdiff_t>(size));
+      torn.resize(file_size);
+      replace_newest_file(torn);
+      const auto votes = read_again();
+      ASSERT_TRUE(votes) << size;
+      EXPECT_EQ(votes->records.size(), torn == whole ? 2U : 1U);
+    }
   }
 }
 
 TEST_F(LogTest, DamageToAnySyncedVoteIsNotTakenForATornWrite) {
   vote_and_sync(1);
   vote_and_sync(2);
-  const std::size_t votes_end = newest_file().size();
+  const std::size_t votes_end = end_of_frames();
+  ASSERT_GT(votes_end, 0U);
   scheduler.run_for(100ms);
   const Bytes whole = newest_file();
   for (std::size_t index = 0; index < votes_end; ++index) {
