@@ -11,6 +11,7 @@ namespace keelhold {
 
 enum class Queue : u8 {
   compute,     // in parallel; the caller is waiting, as for signatures
+  votes,       // like compute, for the few signatures that every block waits for: never behind a flood
   log,         // one job at a time, in order; the caller is waiting, as for the vote log
   bulk_write,  // one job at a time, in order; in the background
   bulk_read,   // in parallel; in the background

@@ -5,7 +5,9 @@
 namespace keelhold {
 
 LogicLoop::LogicLoop(LogSource source, std::size_t compute_threads)
-    : logger_(std::move(source)), compute_("compute", Priority::normal, compute_threads) {}
+    : logger_(std::move(source)),
+      compute_("compute", Priority::normal, compute_threads),
+      vote_checkers_("votes", Priority::normal, compute_threads) {}
 
 u64 LogicLoop::random() {
   if (random_words_left_ == 0) {
@@ -29,6 +31,7 @@ void LogicLoop::halt(const Error& reason) {
 
 WorkerPool& LogicLoop::pool_of(Queue queue) {
   if (queue == Queue::compute) return compute_;
+  if (queue == Queue::votes) return vote_checkers_;
   if (queue == Queue::log) return log_writer_;
   return queue == Queue::bulk_write ? bulk_writer_ : bulk_readers_;
 }

@@ -38,6 +38,7 @@ class LogicLoop final : public EventLoop, public Runtime {
   std::array<u64, 32> random_words_{};
   std::size_t random_words_left_ = 0;
   WorkerPool compute_;
+  WorkerPool vote_checkers_;
   WorkerPool log_writer_{"log", Priority::normal, 1};
   WorkerPool bulk_writer_{"bulk-write", Priority::background, 1};
   WorkerPool bulk_readers_{"bulk-read", Priority::background, bulk_read_threads};

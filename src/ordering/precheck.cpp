@@ -18,13 +18,14 @@ std::vector<Precheck::Claim> well_signed(const Cluster& cluster, std::vector<Pre
 
 Precheck::Precheck(const Process& process, std::vector<Claim> claims) {
   Verifier& verifier = process.verifier;
-  std::erase_if(claims, [&](const Claim& claim) { return verifier.remembers(claim.endorsement, claim.subject); });
+  std::erase_if(claims,
+                [&](const Claim& claim) { return verifier.remembers(claim.endorsement, claim.subject); });
   if (claims.size() < least_claims) return;
   for (std::span rest(claims); !rest.empty(); ++*jobs_left_) {
     const auto share = rest.first(std::min(claims_per_job, rest.size()));
     rest = rest.subspan(share.size());
     process.runtime.run(
-        Queue::compute,
+        Queue::votes,
         [&cluster = process.cluster, mine = std::vector(share.begin(), share.end())]() mutable {
           return well_signed(cluster, std::move(mine));
         },

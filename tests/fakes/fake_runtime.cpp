@@ -12,7 +12,8 @@ void FakeRuntime::submit(Queue queue, std::function<void()> work, std::function<
                      : queue == Queue::bulk_write ? &bulk_write_busy_until_
                                                   : nullptr;
   // The work and its report are separate moments, so that a crash can fall between them.
-  const Time begin = busy_until != nullptr ? std::max(*busy_until, scheduler_.now()) : scheduler_.now();
+  Time begin = busy_until != nullptr ? std::max(*busy_until, scheduler_.now()) : scheduler_.now();
+  if (queue == Queue::compute) begin = std::max(begin, compute_stalled_until_);
   const Time worked = begin + job_time();
   const Time reported = worked + scheduler_.random().between(1us, options_.shortest_job + 1us);
   if (busy_until != nullptr) *busy_until = reported;

@@ -52,6 +52,8 @@ class FakeRuntime final : public Runtime {
   void stall_log(Duration duration) {
     log_busy_until_ = std::max(log_busy_until_, scheduler_.now() + duration);
   }
+  // The same for Queue::compute.
+  void stall_compute(Duration duration) { compute_stalled_until_ = scheduler_.now() + duration; }
   // May be called from inside a job or an event.
   void stop() { *running_ = false; }
 
@@ -79,6 +81,7 @@ class FakeRuntime final : public Runtime {
   std::vector<Time> alarms_;  // when the scheduler will look at next_poll_, latest first
   Time log_busy_until_;
   Time bulk_write_busy_until_;
+  Time compute_stalled_until_;
   std::optional<Error> halted_;
 };
 

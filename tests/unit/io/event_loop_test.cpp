@@ -113,6 +113,16 @@ TEST(LogicLoops, AStuckJobHoldsUpNeitherTheLogNorOtherComputing) {
   release.set_value();
 }
 
+TEST(LogicLoops, VotesAreCheckedWhileEveryThreadForComputingIsBusy) {
+  std::promise<void> release;
+  LogicLoop loop("test", 1);
+  loop.submit(Queue::compute, [released = release.get_future().share()] { released.wait(); }, [] {});
+  bool finished = false;
+  loop.submit(Queue::votes, [] {}, [&] { finished = true; });
+  EXPECT_TRUE(run_until(loop, [&] { return finished; }));
+  release.set_value();
+}
+
 TEST(LogicLoops, HaltSaysWhyAndExits) {
   EXPECT_EXIT(LogicLoop("test").halt({"the disk is full"}), testing::ExitedWithCode(1), "the disk is full");
 }
