@@ -12,6 +12,8 @@ constexpr u64 request_allowance = 1000;
 constexpr u64 least_operation_allowance = 10'000;
 constexpr u64 most_operation_allowance = 40'000;
 constexpr u64 operations_yielded_per_request = 60;
+// More than a real request takes besides its operations. One that is withdrawn may be padded at will.
+constexpr u64 bytes_per_request = 1 * kib;
 // Work is counted in these parts, so that rounding loses little as it fades.
 constexpr u64 parts = 64;
 
@@ -28,7 +30,9 @@ void LaneShares::advance_to(Time now) {
 
 void LaneShares::charge(const Batch& batch) {
   recent_requests_[batch.lane] += parts * batch.size();
-  recent_operations_[batch.lane] += parts * batch.operations();
+  const u64 further_bytes = batch.bytes() - std::min<u64>(batch.bytes(), bytes_per_request * batch.size());
+  recent_operations_[batch.lane] +=
+      parts * std::max<u64>(batch.operations(), further_bytes / sizeof(Transfer));
 }
 
 bool LaneShares::has_room(Seat lane) const {

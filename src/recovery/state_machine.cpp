@@ -14,6 +14,8 @@ namespace {
 // One that changes nothing counts for less still, or a faulty lane could order checkpoints for free.
 constexpr u64 entries_per_count = 6;
 constexpr u64 idle_operations_per_count = 12;
+// A withdrawn batch is no work, but fills the log like any other.
+constexpr u64 withdrawn_bytes_per_count = 512;
 // Far beyond any real count or date, and far enough from the end of the range that nothing overflows.
 constexpr u64 largest_count = u64{1} << 62;
 
@@ -112,10 +114,18 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
 
   Execution execution;
   std::size_t requests = 0;
-  for (const SharedBatch& batch : batches) requests += batch->size();
+  std::size_t withdrawn_bytes = 0;
+  for (const SharedBatch& batch : batches) {
+    requests += batch->size();
+    withdrawn_bytes += batch->bytes();
+  }
   execution.results.reserve(requests);
   execution.tree.reserve(requests);
-  for (const Batch* batch : without_withdrawn(batches)) execute(*batch, execution);
+  for (const Batch* batch : without_withdrawn(batches)) {
+    execute(*batch, execution);
+    withdrawn_bytes -= batch->bytes();
+  }
+  execution.operations += withdrawn_bytes / withdrawn_bytes_per_count;
   header.result_count = static_cast<u32>(execution.results.size());
   header.results_root = execution.tree.root();
   header.journal_size = ledger_.journal().size();
@@ -146,7 +156,8 @@ void StateMachine::execute(const Batch& batch, Execution& execution) {
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const Request request = std::exchange(next, fetch(index + 1));
     const u64 entries_before = ledger_.journal().size();
-    const Result& result = execution.results.emplace_back(Result{batch.request_digest(index), execute(request)});
+    const Result& result =
+        execution.results.emplace_back(Result{batch.request_digest(index), execute(request)});
     execution.tree.append(digest_of(result));
     execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
                                          result.operations.size() / idle_operations_per_count);

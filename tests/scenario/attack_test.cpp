@@ -147,6 +147,41 @@ TEST_F(HalfForgedRequests, ThatAllButOneSeatTakeDoNotStallTheLaneWhileAnotherIsS
   EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
 }
 
+// Nobody authenticates a batch that is withdrawn, so one request may be padded to fill it.
+TEST_F(Attacks, ALaneThatWithdrawsPaddedBatchesGetsNoMoreOfTheLogThanAnyOther) {
+  begin();
+  Process& owner = take_over(3);
+  owner.hooks.from_caller = [](const ToDoor& /*message*/) { return false; };
+  GatewayRequest padded = stage().keys.request(other_gateway, {ReadNextId{}});
+  padded.tags.resize((limits::batch_bytes - kib) / sizeof(Tag));
+  Tip end;
+  std::size_t bytes = 0;
+  const auto send = [&](const std::vector<Request>& requests, u32 withdraws) {
+    const SharedBatch batch = make_batch({Epoch{}, 3, end.number + 1, end.digest, withdraws}, requests);
+    owner.node().send(owner.node().peers(), OrderingMessage(batch));
+    end = {batch->number, batch->digest()};
+    bytes += batch->bytes();
+  };
+  for (const Time deadline = stage().now() + 500ms; stage().now() < deadline;) {
+    const Height before = report(1).executed;
+    for (int count = 0; count < 4; ++count) send({padded}, 0);
+    send({}, 4);
+    ASSERT_TRUE(eventually([&] { return report(1).executed > before; }, 1s));
+  }
+  EXPECT_LT(bytes, 16 * mib);
+  EXPECT_TRUE(settles());
+}
+
+// A faulty lane can keep those threads busy at will, with real requests that it has stripped of their tags.
+TEST_F(Attacks, NoVoteWaitsBehindTheSignaturesOfRequests) {
+  begin(7);
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 7; ++seat) replica(seat).runtime().stall_compute(10s);
+  pay();
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 1s));
+  EXPECT_EQ(report(1).view, View{});
+}
+
 TEST_F(Attacks, AFalseComplaintOfAForgeryWithdrawsNothing) {
   begin();
   Process& liar = take_over(3);

@@ -64,6 +64,16 @@ TEST_F(StateMachineTest, TimeNeverGoesBack) {
   EXPECT_EQ(state.chain().header.time, fakes::start_of_time + 5s);
 }
 
+// Only a checkpoint frees the log of them.
+TEST_F(StateMachineTest, WithdrawnBatchesBringACheckpointNearer) {
+  const SharedBatch padded = make_batch({.number = 1}, {GatewayRequest{.tags = std::vector<Tag>(8000)}});
+  const SharedBatch withdrawal = make_batch({.number = 2, .withdraws = 1}, {});
+  Execution execution;
+  while (!execution.is_checkpoint) execution = state.execute({{}, state.height() + 1}, {padded, withdrawal});
+  EXPECT_TRUE(execution.results.empty());
+  EXPECT_LT(state.height().value, keys.cluster().genesis().checkpoint_blocks);
+}
+
 TEST_F(StateMachineTest, ACheckpointComesBackWholeOrNotAtAll) {
   hand_over(0, 1, 2, 0s);
   fakes::MemoryFiles files;
