@@ -27,7 +27,8 @@ Extent batch_in(Extent record, u32 variants) {
 Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
   if (handle.file) {
     KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
-    if (const u64 end = frame.offset() + frame.size(); end > handle.written_to && frame.size() < zeros_ahead / 2) {
+    if (const u64 end = frame.offset() + frame.size();
+        end > handle.written_to && frame.size() < zeros_ahead / 2) {
       KEELHOLD_TRY(handle.file->write(end, Bytes(zeros_ahead)));
       handle.written_to = end + zeros_ahead;
     }
@@ -100,7 +101,7 @@ LogEnd Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
 }
 
 void Log::remember(StoredBlock stored) {
-  if (!blocks_.empty() && stored.block.height != blocks_.back().block.height + 1) blocks_.clear();
+  while (!blocks_.empty() && blocks_.back().block.height >= stored.block.height) blocks_.pop_back();
   blocks_.push_back(std::move(stored));
 }
 
@@ -177,13 +178,13 @@ void Log::write_next() {
 }
 
 const Log::StoredBlock* Log::find(Height height) const {
-  if (blocks_.empty() || height < blocks_.front().block.height) return nullptr;
-  const u64 index = height.value - blocks_.front().block.height.value;
-  return index < blocks_.size() ? &blocks_[index] : nullptr;
+  const auto found =
+      std::ranges::lower_bound(blocks_, height, {}, [](const StoredBlock& one) { return one.block.height; });
+  return found != blocks_.end() && found->block.height == height ? &*found : nullptr;
 }
 
-void Log::forget_blocks_unless_they_reach(Height executed) {
-  if (!blocks_.empty() && blocks_.back().block.height != executed) blocks_.clear();
+void Log::forget_blocks_above(Height executed) {
+  while (!blocks_.empty() && blocks_.back().block.height > executed) blocks_.pop_back();
 }
 
 void Log::drop_through(Height height) {

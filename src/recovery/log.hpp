@@ -58,8 +58,8 @@ class Log {
   // Nothing if the block is not held.
   const StoredBlock* find(Height height) const;
   bool is_readable(const StoredBlock& stored) const { return stored.mark <= synced_; }
-  // Forgets blocks that the state in use did not come from.
-  void forget_blocks_unless_they_reach(Height executed);
+  // Those below an installed checkpoint stay: this replica's votes have promised that it can serve them.
+  void forget_blocks_above(Height executed);
   // Removes the files that hold nothing above `height`.
   void drop_through(Height height);
 
@@ -82,7 +82,7 @@ class Log {
   Runtime& runtime_;
   Files& files_;
   std::deque<std::shared_ptr<Handle>> handles_;
-  std::deque<StoredBlock> blocks_;  // consecutive heights
+  std::deque<StoredBlock> blocks_;  // by increasing height, with a gap wherever a checkpoint was installed
   // Those in the newest file that have not been executed.
   std::map<std::weak_ptr<const Batch>, Extent, std::owner_less<>> batches_;
 

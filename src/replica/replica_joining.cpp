@@ -14,6 +14,12 @@ constexpr Duration least_wait_before_transfer = 300ms;
 // If the blocks that peers claim cannot be had, one of those peers lies, and this replica's vote is needed.
 constexpr Duration longest_wait_to_catch_up = 2s;
 
+// A file may hold several epochs, and a vote can be restored only in its own.
+bool reaches(const Chain& chain, const Log::Votes& votes) {
+  const auto is_reached = [&](const OrderingRecord& record) { return epoch_of(record) <= chain.terms.epoch; };
+  return chain.header.height >= votes.start.executed && std::ranges::all_of(votes.records, is_reached);
+}
+
 }  // namespace
 
 void Replica::read_disk(bool first_start) {
@@ -34,7 +40,7 @@ void Replica::read_disk(bool first_start) {
       return "the log is another replica's";
     }
     if (start.unfit) return "it was found so before";
-    if (!state_ || state_->height() < start.executed) return "the state that its votes refer to is gone";
+    if (!state_ || !reaches(state_->chain(), *votes)) return "the state that its votes refer to is gone";
     return std::nullopt;
   }();
   if (first_start) {
@@ -68,7 +74,7 @@ void Replica::replay_log() {
 
 void Replica::take_up_state() {
   const Chain& chain = state_->chain();
-  log_.forget_blocks_unless_they_reach(state_->height());
+  log_.forget_blocks_above(state_->height());
   epochs_.follow(chain, chain.tips);
   catch_up_.on_executed(state_->height(), chain.terms.epoch);
 }
@@ -108,7 +114,8 @@ void Replica::consider_voting() {
   }
   Ordering& ordering = epochs_.current();
   const Seat leader = ordering.views().leader();
-  if (evidence_.accuses(leader, ordering.terms().roster[leader]) || has_lost_leader(ordering)) ordering.complain();
+  if (evidence_.accuses(leader, ordering.terms().roster[leader]) || has_lost_leader(ordering))
+    ordering.complain();
 }
 
 // The kernel closes a dead process's links, which is quicker than any timeout.

@@ -77,6 +77,7 @@ struct MemoryFiles::Fuse {
 
   std::optional<u64> changes_left;
   std::function<void()> on_failure;
+  std::function<bool(ByteView)> read_fails;
 };
 
 class MemoryFiles::OpenFile final : public File {
@@ -90,6 +91,7 @@ class MemoryFiles::OpenFile final : public File {
     const ByteView all = inode_->current;
     if (offset > all.size() || size > all.size() - offset) return failure("read beyond the end of a file");
     const ByteView wanted = all.subspan(offset, size);
+    if (fuse_->read_fails && fuse_->read_fails(wanted)) return failure("input/output error");
     return Bytes(wanted.begin(), wanted.end());
   }
 
@@ -177,6 +179,10 @@ void MemoryFiles::cut_power(Random& random) {
 
 void MemoryFiles::fail_after(u64 changes, std::function<void()> on_failure) {
   *fuse_ = {changes, std::move(on_failure)};
+}
+
+void MemoryFiles::fail_reads(std::function<bool(ByteView)> is_unlucky) {
+  fuse_->read_fails = std::move(is_unlucky);
 }
 
 void MemoryFiles::repair() {

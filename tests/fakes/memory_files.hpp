@@ -30,6 +30,8 @@ class MemoryFiles final : public Files {
   // After `changes` more writes, syncs or changes of names, every one fails until repair(). `on_failure`
   // runs inside the first that does.
   void fail_after(u64 changes, std::function<void()> on_failure = {});
+  // Until repair(), a read fails if `is_unlucky` says so of the bytes that it would return.
+  void fail_reads(std::function<bool(ByteView)> is_unlucky);
   void repair();
 
   // The rest act from outside, and what they do is durable at once.

@@ -13,16 +13,9 @@ using Restarts = Scenario;
 // blocks.
 TEST_F(Restarts, ACheckpointThatOvertakesTheLogCostsALaggardNoBlocks) {
   begin();
-  constexpr GatewayId gateway = 1;
-  const auto order_a_block = [&] {
-    const Height before = report(1).executed;
-    submit(1, TestCluster::gateway_key(gateway), stage().keys.request(gateway, {ReadAccount{1}}));
-    EXPECT_TRUE(eventually([&] { return report(1).executed > before; }));
-    stage().run_for(30ms);
-  };
   const Height checkpoint{stage().cluster().genesis().checkpoint_blocks};
   drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
-  while (report(1).executed + 1 < checkpoint && !HasFailure()) order_a_block();
+  order_blocks_through(checkpoint - 1);
 
   drop([](Seat, Seat to, const PeerMessage& message) {
     return to == 3 && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
@@ -31,7 +24,7 @@ TEST_F(Restarts, ACheckpointThatOvertakesTheLogCostsALaggardNoBlocks) {
   stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
     if (from.lease().terms.seat == 1 && is<Commit>(message)) replica(1).runtime().stall_log(1s);
   };
-  order_a_block();
+  order_blocks_through(checkpoint);
   stage().on_send = nullptr;
   ASSERT_EQ(report(1).executed, checkpoint);
   ASSERT_EQ(report(3).executed + 1, checkpoint);
@@ -41,6 +34,39 @@ TEST_F(Restarts, ACheckpointThatOvertakesTheLogCostsALaggardNoBlocks) {
   heal();
   EXPECT_TRUE(settles());
   EXPECT_GT(report(2).executed, checkpoint);
+}
+
+// Seat 2 lags, and the leader is faulty. Seat 3 fetches a checkpoint on the word of the leader and of a
+// successor, which is then given up. Seat 1 loses that checkpoint's block, so seat 2 needs seat 3's earlier
+// blocks.
+TEST_F(Restarts, AReplicaThatInstallsACheckpointStillServesItsEarlierBlocks) {
+  begin();
+  for (Seat seat = 0; seat < 4; ++seat) {
+    replica(seat).hooks.from_caller = [](const ToDoor& message) {
+      const auto* submit = std::get_if<Submit>(&message);
+      return submit == nullptr || !std::holds_alternative<HandoverRequest>(submit->request);
+    };
+  }
+  replica(2).hooks.from_peer = [](PeerId, PeerMessage&) { return false; };
+  rebuild(2);
+  stage().run_for(1s);
+  const Height checkpoint{stage().cluster().genesis().checkpoint_blocks};
+  order_blocks_through(checkpoint - 1);
+
+  replica(3).hooks.from_peer = [](PeerId, PeerMessage& message) {
+    return !is<Commit>(message) && !is<Attestation>(message) && !is<Blocks>(message);
+  };
+  stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
+    if (from.lease().terms.seat == 1 && is<Commit>(message)) replica(1).runtime().stall_log(10s);
+  };
+  order_blocks_through(checkpoint);
+  stage().on_send = nullptr;
+  ASSERT_TRUE(eventually([&] { return report(3).executed == checkpoint; }, 2s));
+  stage().run_for(50ms);
+
+  silence(0);
+  restart({1, 2, 3});
+  EXPECT_TRUE(settles());
 }
 
 // The statements are in sealed segments, so each is several round trips from the door to a vault.

@@ -55,6 +55,16 @@ void Scenario::pay() {
   member().pay(std::array{Payment{.debit = 0, .credit = 1, .amount = 1}});
 }
 
+void Scenario::order_blocks_through(Height height) {
+  constexpr GatewayId gateway = 1;
+  while (report(1).executed < height) {
+    const Height before = report(1).executed;
+    submit(1, TestCluster::gateway_key(gateway), stage().keys.request(gateway, {ReadAccount{1}}));
+    ASSERT_TRUE(eventually([&] { return report(1).executed > before; }));
+    stage().run_for(30ms);
+  }
+}
+
 void Scenario::submit(Seat door, const SigningKey& key, const Request& request) {
   auto& caller = callers_[key.public_key()];
   const auto on_message = [this](const Address& /*door*/, const FromDoor& message) {

@@ -38,6 +38,8 @@ class Scenario : public testing::Test {
 
   // Through the real gateway, which picks its own door.
   void pay();
+  // Has seat 1 order reads, one for each block, until it has executed `height`.
+  void order_blocks_through(Height height);
   // Straight to one door, over a connection that proves `key`.
   void submit(Seat door, const SigningKey& key, const Request& request);
   // What a door has said to submit(), unverified.

@@ -233,5 +233,36 @@ TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   EXPECT_TRUE(settles());
 }
 
+// One log file holds the votes of several epochs. Those of an epoch that the replay does not reach are lost.
+TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
+  begin();
+  rebuild(3);
+  ASSERT_TRUE(eventually([&] { return seated(3) == Incarnation{2} && machines(3).is_voting(); }));
+  stage().run_for(100ms);
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    return from == 0 ? to != 1 && is<Proposal>(message) : is<Prepare>(message);
+  });
+  pay();
+  const Proposal first = next_from<Proposal>(0).value();
+  ASSERT_TRUE(next_from<Prepare>(1));
+  Process& leader = take_over(0);
+  leader.hooks.send_to_peer = [&](PeerId peer, const PeerMessage& message) {
+    if (is<RecalledVote>(message)) leader.node().send_to(peer, RecoveryMessage(RecalledVote{}));
+  };
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
+  MemoryFiles& disk = replica(1).disk();
+  machines(1).cut_power();
+  disk.fail_reads([](ByteView bytes) { return decode<SharedBatch>(bytes).has_value(); });
+  machines(1).boot();
+  ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
+  disk.repair();
+  ASSERT_TRUE(eventually([&] { return report(1).epoch == first.block.epoch; }));
+  stage().run_for(200ms);
+
+  leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
+  stage().run_for(100ms);
+  EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
+}
+
 }  // namespace
 }  // namespace keelhold::sim
