@@ -87,7 +87,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
 
   Expected<> write() {
     Bytes& output = session.tls->output();
-    if (written == 0 && !queued.empty()) session.tls->encrypt(std::exchange(queued, {}));
+    if (written == 0 && !queued.empty()) KEELHOLD_TRY(session.tls->encrypt(std::exchange(queued, {})));
     if (output.empty()) return {};
     const auto sent = send_some(session.socket, ByteView(output).subspan(written));
     KEELHOLD_TRY(sent);

@@ -35,7 +35,7 @@ void Handshake::send_proof() {
   Bytes frame;
   append_frame(frame, encode(KeyProof{key.public_key(), key.sign(proof_subject(side_, *binding_)),
                                       credentials_->hello}));
-  session_.tls->encrypt(frame);
+  KEELHOLD_ASSERT(session_.tls->encrypt(frame));
 }
 
 Expected<bool> Handshake::receive_proof() {

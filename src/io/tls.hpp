@@ -46,7 +46,7 @@ class Tls {
   const Digest& binding() const { return binding_; }
   // The next record's contents, which lie in `scratch`. Empty if it needs more input.
   Expected<ByteView> decrypt(Bytes& scratch);
-  void encrypt(ByteView plaintext) { sending_->seal(plaintext, output_); }
+  Expected<> encrypt(ByteView plaintext) { return sending_->seal(plaintext, output_); }
 
   // Ciphertext for the other end, which the caller takes from here.
   Bytes& output() { return output_; }

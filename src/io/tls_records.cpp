@@ -1,6 +1,7 @@
 #include "io/tls_records.hpp"
 
 #include <openssl/core_names.h>
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/kdf.h>
 
@@ -79,9 +80,13 @@ class Cipher {
 
 }  // namespace
 
-TlsRecords::TlsRecords(const Digest& traffic_secret) {
+TlsRecords::TlsRecords(const Digest& traffic_secret, u64 most_bytes) : bytes_left_(most_bytes) {
   expand_label(traffic_secret, "key", key_);
   expand_label(traffic_secret, "iv", first_nonce_);
+}
+
+TlsRecords::~TlsRecords() {
+  OPENSSL_cleanse(key_.data(), key_.size());
 }
 
 Expected<std::size_t> TlsRecords::size_of(ByteView header) {
@@ -93,14 +98,18 @@ Expected<std::size_t> TlsRecords::size_of(ByteView header) {
   return header_bytes + body;
 }
 
-void TlsRecords::seal(ByteView plaintext, Bytes& out) {
+Expected<> TlsRecords::seal(ByteView plaintext, Bytes& out) {
   const std::size_t records = plaintext.size() / plaintext_bytes + 1;
-  out.reserve(out.size() + plaintext.size() + records * (header_bytes + trailer_bytes));
+  const std::size_t sealed_bytes = plaintext.size() + records * (header_bytes + trailer_bytes);
+  if (sealed_bytes > bytes_left_) return failure("the connection has carried all that its key may");
+  bytes_left_ -= sealed_bytes;
+  out.reserve(out.size() + sealed_bytes);
   while (!plaintext.empty()) {
     const std::size_t size = std::min(plaintext.size(), plaintext_bytes);
     seal_one(plaintext.first(size), out);
     plaintext = plaintext.subspan(size);
   }
+  return {};
 }
 
 void TlsRecords::seal_one(ByteView plaintext, Bytes& out) {

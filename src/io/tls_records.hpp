@@ -14,13 +14,18 @@ class TlsRecords {
   static constexpr std::size_t header_bytes = 5;
   static constexpr std::size_t plaintext_bytes = 16 * kib;
 
-  explicit TlsRecords(const Digest& traffic_secret);
+  // RFC 8446, 5.5, allows one key 2^24.5 full records. Keys are never updated: the connection ends instead.
+  static constexpr u64 bytes_per_key = (u64{1} << 24) * plaintext_bytes;
+
+  explicit TlsRecords(const Digest& traffic_secret, u64 most_bytes = bytes_per_key);
+  TlsRecords(const TlsRecords&) = delete;  // a copy would use the same nonces
+  ~TlsRecords();
 
   // The size of the whole record that begins with this header.
   static Expected<std::size_t> size_of(ByteView header);
 
-  // Appends as many records as it takes.
-  void seal(ByteView plaintext, Bytes& out);
+  // Appends as many records as it takes, or none if that would be too much for one key.
+  Expected<> seal(ByteView plaintext, Bytes& out);
   // Takes the next record, whole. What it returns lies in `scratch`.
   Expected<ByteView> open(ByteView record, Bytes& scratch);
 
@@ -33,6 +38,7 @@ class TlsRecords {
   std::array<u8, 16> key_{};
   Nonce first_nonce_{};
   u64 records_ = 0;
+  u64 bytes_left_;
 };
 
 }  // namespace keelhold

@@ -55,6 +55,15 @@ TEST_F(PublishedRecord, CannotBeReplayedAndNoNonceIsUsedTwice) {
   }
 }
 
+TEST_F(PublishedRecord, IsNotSealedBeyondWhatOneKeyMayCarry) {
+  TlsRecords sender(secret, 3 * record.size() - 1);
+  Bytes sealed;
+  EXPECT_TRUE(sender.seal(plaintext, sealed));
+  EXPECT_TRUE(sender.seal(plaintext, sealed));
+  EXPECT_FALSE(sender.seal(plaintext, sealed));
+  EXPECT_EQ(sealed.size(), 2 * record.size());
+}
+
 TEST(TlsHeaders, OfAnotherTypeOrAnImpossibleSizeAreRefused) {
   for (const Bytes& header : {Bytes{21, 3, 3, 0, 19}, Bytes{23, 3, 3, 0, 16}, Bytes{23, 3, 3, 0x40, 18}}) {
     EXPECT_FALSE(TlsRecords::size_of(header));
