@@ -8,6 +8,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
+#include <set>
 
 #include "http/problem.hpp"
 #include "io/sockets.hpp"
@@ -117,38 +118,53 @@ Expected<asio::ssl::context> load_tls(const HttpsFiles& files) {
 struct HttpServer::State : std::enable_shared_from_this<State> {
   State(EventLoop& answering, Handler handle) : loop(answering), handler(std::move(handle)) {}
 
+  using Instant = std::chrono::steady_clock::time_point;
+
+  struct Visit {
+    explicit Visit(Socket socket) : plain(std::move(socket)) {}
+
+    beast::tcp_stream plain;
+    Instant idle_since = std::chrono::steady_clock::now();  // the end of time while the loop has its request
+  };
+
   awaitable<void> accept_for_ever() {
-    asio::steady_timer pause(context);
     while (true) {
-      if (connections < most_connections) {
-        auto accepted = co_await acceptor.async_accept(without_throwing);
-        if (!std::get<0>(accepted)) {
-          ++connections;
-          co_spawn(context, serve(std::move(std::get<1>(accepted))),
-                   [this](const std::exception_ptr& /*failure*/) { --connections; });
-          continue;
-        }
+      auto accepted = co_await acceptor.async_accept(without_throwing);
+      if (std::get<0>(accepted)) {
+        co_await make_room();  // most likely out of descriptors
+        continue;
       }
-      pause.expires_after(accept_pause);
-      co_await pause.async_wait(use_awaitable);
+      while (visits.size() >= most_connections) co_await make_room();
+      const auto visit = std::make_shared<Visit>(std::move(std::get<1>(accepted)));
+      visits.insert(visit.get());
+      co_spawn(context, serve(*visit),
+               [this, visit](const std::exception_ptr& /*failure*/) { visits.erase(visit.get()); });
     }
   }
 
-  awaitable<void> serve(Socket socket) {
-    beast::tcp_stream plain(std::move(socket));
-    if (tls) {
-      beast::ssl_stream<beast::tcp_stream&> secure(plain, *tls);
-      plain.expires_after(patience);
-      co_await secure.async_handshake(asio::ssl::stream_base::server, use_awaitable);
-      co_await converse(secure);
-    } else {
-      co_await converse(plain);
+  awaitable<void> make_room() {
+    const Instant long_ago = std::chrono::steady_clock::now() - patience_when_full;
+    for (Visit* visit : visits) {
+      if (visit->idle_since < long_ago) visit->plain.close();
     }
-    co_await linger(plain);
+    asio::steady_timer pause(context, accept_pause);
+    co_await pause.async_wait(use_awaitable);
+  }
+
+  awaitable<void> serve(Visit& visit) {
+    if (tls) {
+      beast::ssl_stream<beast::tcp_stream&> secure(visit.plain, *tls);
+      visit.plain.expires_after(patience);
+      co_await secure.async_handshake(asio::ssl::stream_base::server, use_awaitable);
+      co_await converse(secure, visit);
+    } else {
+      co_await converse(visit.plain, visit);
+    }
+    co_await linger(visit.plain);
   }
 
   template <class Stream>
-  awaitable<void> converse(Stream& stream) {
+  awaitable<void> converse(Stream& stream, Visit& visit) {
     beast::flat_buffer buffer(most_header_bytes + most_body_bytes);
     for (bool keep_alive = true; keep_alive;) {
       Parser parser;
@@ -162,7 +178,11 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       keep_alive = parser.get().keep_alive() && parser.get().version() >= 11;
       const bool has_body = parser.get().method() != http::verb::head;
       HttpRequest request = convert(parser.release());
+      visit.idle_since = Instant::max();
       HttpResponse response = co_await ask_loop(std::move(request));
+      visit.idle_since = std::chrono::steady_clock::now();
+      // Or a stranger could keep its place by asking.
+      if (response.status == static_cast<unsigned>(http::status::unauthorized)) keep_alive = false;
       co_await send(stream, std::move(response), keep_alive, has_body);
     }
   }
@@ -186,7 +206,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   Handler handler;
   std::optional<asio::ssl::context> tls;
-  std::size_t connections = 0;
+  std::set<Visit*> visits;
   asio::io_context context{1};
   asio::ip::tcp::acceptor acceptor{context};
 };

@@ -18,6 +18,8 @@ struct HttpsFiles {
 class HttpServer {
  public:
   static constexpr std::size_t most_connections = 512;  // further ones wait in the kernel's queue
+  // While one waits there, connections that have gone this long without a whole request are closed.
+  static constexpr Duration patience_when_full = 1s;
   static constexpr std::size_t most_header_bytes = 8 * kib;
   static constexpr std::size_t most_body_bytes = 512 * kib;
   // For a handshake, for the whole of the next request, and for the client to take a response.

@@ -1,16 +1,19 @@
 """`keelhold gateway`, as a member's developer meets it. The harness checks each exchange against the OpenAPI file."""
 
+import contextlib
 import re
 import secrets
 import shutil
 import socket
 import ssl
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import jsonschema
 import pytest
 
-from harness import Shape, keelhold, wait_until
+from harness import PATIENCE_S, Shape, keelhold, wait_until
 from harness.gateway import OPENAPI, payment, validate
 
 
@@ -174,3 +177,20 @@ def test_on_its_own_machine_with_tls_and_a_token(cluster, new_gateway):
     assert gateway.balance(1) == 995
     gateway.process.terminate()
     assert gateway.process.wait() == 0
+
+
+def test_strangers_who_hold_every_connection_keep_nobody_out(cluster, new_gateway):
+    (cluster.home / "token").write_text(secrets.token_hex(32))
+    gateway = new_gateway(cluster, "--token-file", cluster.home / "token")
+    gateway.token = (cluster.home / "token").read_text()
+    with contextlib.ExitStack() as held:
+        strangers = [held.enter_context(socket.create_connection(("127.0.0.1", gateway.port))) for _ in range(520)]
+        with ThreadPoolExecutor(1) as pool:
+            paying = pool.submit(gateway.pay, "k", 0, 1, 5)
+            deadline = time.monotonic() + PATIENCE_S
+            while not paying.done() and time.monotonic() < deadline:
+                for stranger in strangers[:512]:
+                    with contextlib.suppress(ConnectionError):
+                        stranger.sendall(b"GET /v1/health HTTP/1.1\r\nHost: x\r\n\r\n")
+                time.sleep(0.2)
+            assert paying.result().code in (200, 202)
