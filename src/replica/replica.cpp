@@ -52,7 +52,8 @@ Time Replica::poll() {
   just_lost_.clear();
   if (beat_at_ <= process_.now()) on_beat();
   door_.set_state(door_state());
-  return std::min({wake, beat_at_, transfer_state(), door_.poll(), supplier_.poll(), archive_.poll()});
+  return std::min({wake, beat_at_, transfer_state(), door_.poll(), supplier_.poll(), archive_.poll(),
+                   warden_news_.poll(process_.now())});
 }
 
 Time Replica::order_and_execute() {

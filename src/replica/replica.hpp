@@ -9,6 +9,7 @@
 #include "replica/check_budget.hpp"
 #include "replica/door.hpp"
 #include "replica/epochs.hpp"
+#include "replica/warden_news.hpp"
 
 namespace keelhold {
 
@@ -30,7 +31,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_peer_message(PeerId peer, PeerMessage message) override;
 
   void on_caller_up(CallerId caller, const PublicKey& key) override { door_.on_caller_up(caller, key); }
-  void on_caller_down(CallerId caller) override { door_.on_caller_down(caller); }
+  void on_caller_down(CallerId caller) override;
   void on_caller_message(CallerId caller, ToDoor message) override;
 
   bool is_gateway(const PublicKey& key) const { return tag_keys_.knows(key); }
@@ -84,7 +85,6 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch);
   void on_fetch_attestations(PeerId from, const Peer& peer, const FetchAttestations& fetch);
   void on_recalled_vote(const Peer& peer, const RecalledVote& recalled);
-  void on_wardens_shown(CallerId caller, const SignedWardenList& wardens);
   void on_probe(CallerId caller, const Probe& probe);
 
   Identity identity_;
@@ -107,6 +107,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   Supplier supplier_;
   Evidence evidence_;
   CheckBudget check_budget_{process_.cluster};
+  WardenNews warden_news_{verifier_, callers_};
 
   std::optional<StateTransfer> transfer_;
   bool installing_ = false;
@@ -119,7 +120,6 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
 
   Time beat_at_;
   Time executed_at_;
-  Time check_wardens_at_;
   std::optional<std::pair<Time, DoorStanding>> door_standing_;  // shared by probes that come together
 };
 

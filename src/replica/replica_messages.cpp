@@ -10,7 +10,6 @@ constexpr std::size_t checkpoints_per_standing = 8;
 constexpr u64 attestations_per_reply = 32;
 constexpr Duration longest_echo = 10s;
 constexpr Duration door_standing_lasts = 2ms;
-constexpr Duration rest_after_forged_wardens = 5ms;
 
 const NewView* new_view_in(const PeerMessage& message) {
   return std::get_if<NewView>(std::get_if<OrderingMessage>(&message));
@@ -142,7 +141,7 @@ void Replica::on_caller_message(CallerId caller, ToDoor message) {
   std::visit(Overloaded{
                  [&](Submit& submit) { door_.on_submit(caller, std::move(submit.request), ledger); },
                  [&](Probe& probe) { on_probe(caller, probe); },
-                 [&](ShowWardens& shown) { on_wardens_shown(caller, shown.wardens); },
+                 [&](ShowWardens& shown) { warden_news_.on_shown(caller, std::move(shown.wardens)); },
                  [&](WalkAccount& query) {
                    const auto institution = institution_of(query.gateway);
                    if (institution && institution == ledger->owner(query.account)) {
@@ -162,13 +161,9 @@ void Replica::on_caller_message(CallerId caller, ToDoor message) {
              message);
 }
 
-// Anybody may show one, and it is checked on the thread that votes. So a forger gets one try for each
-// connection, and all forgers together little time.
-void Replica::on_wardens_shown(CallerId caller, const SignedWardenList& wardens) {
-  if (process_.now() < check_wardens_at_) return callers_.close(caller);
-  if (verifier_.learn(wardens)) return;
-  check_wardens_at_ = process_.now() + rest_after_forged_wardens;
-  callers_.close(caller);
+void Replica::on_caller_down(CallerId caller) {
+  door_.on_caller_down(caller);
+  warden_news_.on_caller_down(caller);
 }
 
 void Replica::on_probe(CallerId caller, const Probe& probe) {

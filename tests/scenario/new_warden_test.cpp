@@ -93,6 +93,62 @@ TEST_F(NewWardens, AThiefWhoKeepsTheHostsAndHasTheLongestLeaseNeitherAttestsNorV
   EXPECT_EQ(report(0).executed, before);
 }
 
+class ForgedWardenLists : public NewWardens {
+ protected:
+  // Each from a stranger who has just called. In turn: the true signatures of another list, one operator too
+  // few, one operator twice, and none at all.
+  void show_forgeries_for(Duration span, Seat ousted) {
+    const SignedWardenList signed_for_another = stage().keys.replace_warden(3, {});
+    std::vector forgeries(4, stage().keys.replace_warden(ousted, {}));
+    forgeries[0].signatures = signed_for_another.signatures;
+    forgeries[1].signatures.pop_back();
+    forgeries[2].signatures.back() = forgeries[2].signatures.front();
+    forgeries[3].signatures.clear();
+    for (const Time end = stage().now() + span; stage().now() < end; stage().run_for(1ms)) {
+      ++stranger_;
+      for (const Seat seat : {0, 2, 3}) {
+        replica(seat).replica()->on_caller_up(stranger_, {});
+        replica(seat).replica()->on_caller_message(stranger_,
+                                                   ShowWardens{forgeries[stranger_ % forgeries.size()]});
+        replica(seat).runtime().wake();
+      }
+    }
+  }
+
+  // Whether seat 1's replica helps to make a quorum.
+  bool goes_on_without_seat_3() {
+    const Height before = report(0).executed;
+    const u64 cut =
+        stage().add_cut([](Site from, Site to) { return seat_of(from) == 3 || seat_of(to) == 3; });
+    pay();
+    stage().run_for(5s);
+    stage().remove_cut(cut);
+    return report(0).executed > before;
+  }
+
+ private:
+  CallerId stranger_ = CallerId{1} << 56;
+};
+
+TEST_F(ForgedWardenLists, OustNobody) {
+  begin();
+  show_forgeries_for(200ms, 1);
+  EXPECT_TRUE(settles());
+  stage().run_for(1s);
+  EXPECT_TRUE(goes_on_without_seat_3());
+}
+
+TEST_F(ForgedWardenLists, CannotKeepTheTrueOneFromTheDoors) {
+  begin();
+  // The thief keeps the hosts, so no lease will ever bring the news.
+  stage().add_cut([](Site from, Site to) { return seat_of(from) == 1 && seat_of(to) == 1; });
+  show_forgeries_for(20ms, 2);
+  replace(1);
+  show_forgeries_for(3s, 2);
+  machines(1).stop_warden();
+  EXPECT_FALSE(goes_on_without_seat_3());
+}
+
 TEST_F(NewWardens, KeepEveryDiskUntilTheirOwnReplicaIsSeated) {
   begin();
   seal_segments();
