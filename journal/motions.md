@@ -13,3 +13,8 @@ Three things kept the keys together, and were found by following one order from 
 Threshold signatures would hide who signed and need rounds between the signers. A list of plain signatures needs neither, nor any new
 primitive. Orders, images, wardens, a founding and a recovery are all one kind of file, and the one-step commands make that file too, so there
 is one path to test.
+
+**Two holes that a review found.** Both let whoever writes a motion get more than the operators had read. `show --dir` took any motion whose
+genesis file claimed to recover the ledger, though only a founding motion displays that file: an everyday order could have been signed, and then
+shown to gateways as the operators' word for a stranger's cluster. And a recovery's motion showed the journal's root but not the digest of
+the balances and keys that the new cluster starts from, which `--examine` did not work out either.

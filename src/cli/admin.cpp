@@ -30,8 +30,9 @@ Expected<> compare(const Motion& motion, const fs::path& directory, Output& outp
     output.say("It is for the cluster in {}.", directory.string());
     return {};
   }
-  if (!moved.descent || moved.descent->parent != known->id() || moved.descent->origin != known->ledger_id() ||
-      moved.operators != known->genesis().operators ||
+  // Only a founding motion shows its genesis file to those who sign it.
+  if (!motion.is_founding() || !moved.descent || moved.descent->parent != known->id() ||
+      moved.descent->origin != known->ledger_id() || moved.operators != known->genesis().operators ||
       moved.operator_threshold != known->genesis().operator_threshold) {
     return failure("this motion is neither for the cluster in {} nor its recovery: do not act on it",
                    directory.string());

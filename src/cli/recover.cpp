@@ -47,6 +47,7 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
 void report(const Descent& descent, std::size_t seats, Output& output) {
   output.json = {{"entries", descent.journal_size},
                  {"journal_root", to_hex(descent.journal_root)},
+                 {"ledger", to_hex(descent.ledger)},
                  {"proved_entries", descent.proved_size},
                  {"surviving_logs", descent.survivors},
                  {"trusted_seat", descent.trusted ? nlohmann::ordered_json(*descent.trusted) : nullptr},

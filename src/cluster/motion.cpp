@@ -37,6 +37,11 @@ void Motion::sign(const OperatorKeys& keys) {
   }
 }
 
+bool Motion::is_founding() const {
+  const auto* images = std::get_if<ImageList>(&matter);
+  return images != nullptr && images->version == 1;
+}
+
 bool looks_like_motion(const fs::path& file) {
   const auto bytes = load_file(file, max_motion_bytes);
   return bytes && text_of(*bytes).starts_with(prefix);
@@ -73,7 +78,7 @@ Expected<> approve_alone(Motion motion, const ClusterDirectory& directory) {
   KEELHOLD_TRY(keys);
   motion.sign(*keys);
   const auto& list = std::get<ImageList>(motion.matter);
-  if (list.version == 1) KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));
+  if (motion.is_founding()) KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));
   return install_approval(cluster, {list, motion.signatures}, directory.images());
 }
 

@@ -22,6 +22,8 @@ struct Motion {
     return genesis.operator_threshold - std::min<std::size_t>(signatures.size(), genesis.operator_threshold);
   }
 
+  // It approves a cluster's first images, and so its genesis file.
+  bool is_founding() const;
   void sign(const OperatorKeys& keys);
 };
 

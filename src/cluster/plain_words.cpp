@@ -70,6 +70,8 @@ Lines describe(const Descent& descent, std::size_t seats) {
   Lines lines;
   add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(descent.parent),
       descent.journal_size, to_hex(descent.journal_root));
+  add(lines, "  Its balances, keys and ids have digest {}: compare that with your own `recover --examine`.",
+      to_hex(descent.ledger));
   add(lines, "  Replicas' logs of {} of {} seats survived: {}.", descent.survivors.size(), seats,
       descent.survivors);
   add(lines, "  Proved: the first {} entries, on which {} seats agree.", descent.proved_size, f + 1);
@@ -86,7 +88,7 @@ Lines describe(const Descent& descent, std::size_t seats) {
   } else {
     add(lines,
         "  NOT known: whether later transfers were saved. Have gateways compare "
-        "their records.");
+        "their records, and repeat the last revocations.");
   }
   return lines;
 }
@@ -119,9 +121,8 @@ Lines describe(const Cluster& cluster) {
 
 Lines describe(const Motion& motion) {
   const Cluster cluster = motion.cluster();
-  const auto* images = std::get_if<ImageList>(&motion.matter);
   Lines lines;
-  if (images != nullptr && images->version == 1) {
+  if (motion.is_founding()) {
     add(lines, "This motion FOUNDS a cluster.");
     append(lines, describe(cluster));
   } else {

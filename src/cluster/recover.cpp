@@ -161,7 +161,8 @@ Expected<Descent> examine(const ClusterDirectory& lost, const Survivors& survivo
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
   const auto discard = [](const SealedSegment& /*segment*/) { return Expected<>{}; };
-  return salvage(*cluster, lost, survivors, discard).map([](const Salvaged& salvaged) {
+  return salvage(*cluster, lost, survivors, discard).map([](Salvaged salvaged) {
+    salvaged.descent.ledger = digest_of(manifest_of(Height{}, salvaged.ledger.snapshot()));
     return salvaged.descent;
   });
 }

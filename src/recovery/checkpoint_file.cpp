@@ -9,7 +9,27 @@ namespace {
 constexpr std::size_t largest_index_bytes = most_pieces * 64;
 constexpr std::size_t largest_piece_bytes = piece_bytes + 2 * limits::page_bytes;
 
+// Encodes the piece that starts at page `next`, lets go of its pages, and moves `next` past them.
+void encode_piece(Snapshot& pages, std::size_t& next, Bytes& piece) {
+  Snapshot run;
+  for (std::size_t size = 0; next < pages.size() && size < piece_bytes; ++next) {
+    size += encoded_size(run.emplace_back(std::move(pages[next])));
+  }
+  piece.resize(encoded_size(run));
+  encode_at(piece.data(), run);
+}
+
 }  // namespace
+
+Manifest manifest_of(Height height, Snapshot pages) {
+  Manifest manifest{height};
+  Bytes piece;
+  for (std::size_t next = 0; next < pages.size();) {
+    encode_piece(pages, next, piece);
+    manifest.pieces.push_back(sha256({piece}));
+  }
+  return manifest;
+}
 
 std::string CheckpointFile::Writer::name() const {
   return numbered_name(checkpoint_prefix, index_.manifest.height.value);
@@ -21,12 +41,7 @@ Expected<std::optional<CheckpointFile>> CheckpointFile::Writer::write_piece() {
     KEELHOLD_TRY(created);
     file_ = std::move(*created);
   }
-  Snapshot run;
-  for (std::size_t size = 0; pages_written_ < pages_.size() && size < piece_bytes; ++pages_written_) {
-    size += encoded_size(run.emplace_back(std::move(pages_[pages_written_])));
-  }
-  buffer_.resize(encoded_size(run));
-  encode_at(buffer_.data(), run);
+  encode_piece(pages_, pages_written_, buffer_);
   KEELHOLD_TRY(file_->write(size_, buffer_));
   size_ += buffer_.size();
   index_.manifest.pieces.push_back(sha256({buffer_}));

@@ -65,6 +65,9 @@ class CheckpointFile::Writer {
   Bytes buffer_;
 };
 
+// What a checkpoint of these pages would have, without writing one.
+Manifest manifest_of(Height height, Snapshot pages);
+
 // The pages of a piece, if it has this digest.
 Expected<Snapshot> open_piece(ByteView piece, const Digest& digest);
 

@@ -62,7 +62,11 @@ def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
     recovered = cluster.json("recover")
     assert recovered["journal_root"] == found["journal_root"]
     assert (recovered["surviving_logs"], recovered["trusted_seat"]) == ([2, 3], None)
-    assert admin("show", cluster.dir / "founding.motion", "--dir", old)["signatures_missing"] == 0
+    founding = admin("show", cluster.dir / "founding.motion", "--dir", old)
+    assert founding["signatures_missing"] == 0
+    # Whoever ran it could have put any balances and keys beside the true journal.
+    assert found["ledger"] == recovered["ledger"] and found["ledger"] in "".join(founding["text"])
+    assert bytes.fromhex(found["ledger"]) in (cluster.dir / "genesis").read_bytes()
     cluster.up()
     # The same addresses, but nothing that is signed for the one cluster means anything to the other.
     assert keelhold("balance", "--dir", old, 0, "--timeout", 1, check=False).returncode != 0
@@ -116,3 +120,12 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
     found(scratch / "second", fresh)
     check_retries(cluster, sent)
     cluster.verify()
+
+
+def test_an_everyday_motion_cannot_smuggle_a_new_genesis_file_past_the_operators(cluster, scratch):
+    cluster.down()
+    forged = Path(shutil.copytree(cluster.dir, scratch / "forged", symlinks=True))
+    keelhold("recover", "--dir", forged)
+    motion = scratch / "everyday.motion"
+    admin("revoke-gateway", "--dir", forged, "--gateway", 1, "--serial", 1, "--propose", motion)
+    assert "do not act on it" in admin("show", motion, "--dir", cluster.dir, check=False).get("error", "")
