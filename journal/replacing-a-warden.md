@@ -34,3 +34,8 @@ for its hosts to report.
 warden's last successor. The new warden rightly refused every header, waited for one before starting anything, and so no door ever heard. 11 of
 12 moments in a rebuild hung like that in the simulator, and a thief could have kept it up for ever. A warden now shows the list to any door
 that uses such a lease, or is linked to its holder, since a thief who keeps the hosts would otherwise go on voting there.
+
+**Two holes that a review found.** After a forged list, a door hung up on everybody who showed one for 5 ms. A forgery each millisecond
+therefore kept the true list out for good, and a thief who held the hosts kept its vote. Lists now wait their turn, the oldest connection first.
+And two motions that were proposed at once gave two lists of which neither had both replacements, so no later motion could be drafted. Drafts now join
+all lists, `submit` asks the cluster, and wardens raise an alarm.

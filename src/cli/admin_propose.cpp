@@ -139,12 +139,13 @@ Expected<WardenList> present_wardens(const Cluster& cluster, const Options& opti
         "--help`",
         roster.error().message);
   }
+  WardenList known = desk.wardens();
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    if (term_of(roster->at(seat)) <= warden_of(cluster, desk.wardens(), seat).term) continue;
+    if (term_of(roster->at(seat)) <= warden_of(cluster, known, seat).term) continue;
     return failure("seat {}'s warden has been replaced before: copy `{}` from its machine into {}", seat,
                    warden_list_name, options.directory.string());
   }
-  return desk.wardens();
+  return known;
 }
 
 Expected<PublicKey> unused_key_here(const ClusterDirectory& directory, Seat seat) {

@@ -3,10 +3,13 @@
 #include "base/overloaded.hpp"
 #include "cli/operator_desk.hpp"
 #include "io/cluster_files.hpp"
+#include "io/random.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold::cli {
 namespace {
+
+constexpr Duration longest_wait_for_roster = 5s;
 
 std::string describe_done(const OpenAccounts& open, AccountId first) {
   return fmt::format("Opened accounts {} to {} for institution {}", first, first + open.count - 1,
@@ -92,18 +95,28 @@ Expected<> submit_images(const Cluster& cluster, const Approval& approval, const
   return {};
 }
 
+// A lease carries one list, so a list that forgot a replacement would let that seat's old key count again.
+// A silent cluster must not keep a thief in office, so then the directory's own list decides.
+Expected<> check_forgets_nothing(const Cluster& cluster, const WardenList& list) {
+  OperatorDesk desk(cluster, fresh_key(), longest_wait_for_roster);
+  const Roster roster = desk.roster().value_or(Roster(cluster.seats()));
+  const WardenList heard = desk.wardens();
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    const Appointment known = warden_of(cluster, heard, seat);
+    const Appointment moved = warden_of(cluster, list, seat);
+    if ((moved != known && moved.term <= known.term) || moved.term < term_of(roster.at(seat)))
+      return failure("seat {}'s warden was replaced after this was proposed: propose it again", seat);
+  }
+  return {};
+}
+
 Expected<> submit_wardens(const Cluster& cluster, SignedWardenList wardens, const ClusterDirectory& directory,
                           Output& output) {
   // Every lease will carry these.
   wardens.signatures.resize(cluster.genesis().operator_threshold);
   if (!is_authentic(cluster, wardens))
     return failure("this list of wardens is malformed: propose the replacement again");
-  for (const Appointment& known : cluster.wardens().list.appointments) {
-    const Appointment moved = warden_of(cluster, wardens.list, known.seat);
-    if (moved != known && moved.term <= known.term) {
-      return failure("seat {}'s warden was replaced after this was proposed: propose it again", known.seat);
-    }
-  }
+  KEELHOLD_TRY(check_forgets_nothing(cluster, wardens.list));
   KEELHOLD_TRY(store_file(directory.warden_list(), encode(wardens), Readers::everyone));
   for (const Appointment& one : wardens.list.appointments) {
     output.json["wardens"].push_back({{"seat", one.seat}, {"term", one.term}, {"key", to_hex(one.key)}});

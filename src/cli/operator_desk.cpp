@@ -52,6 +52,15 @@ Expected<Roster> OperatorDesk::roster() {
   return *roster;
 }
 
+WardenList OperatorDesk::wardens() {
+  WardenList list;
+  for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+    if (const Appointment& latest = client_.trust().warden(seat); latest.term > 0)
+      list.appointments.push_back(latest);
+  }
+  return list;
+}
+
 Expected<OperationResult> OperatorDesk::execute(const OperatorRequest& request) {
   const OperatorOrder& order = request.order;
   const auto answer = submit(request);

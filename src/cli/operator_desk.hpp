@@ -14,8 +14,8 @@ class OperatorDesk {
   Expected<u64> next_serial();
   // As attested. Anybody may ask.
   Expected<Roster> roster();
-  // The newest that any lease has shown.
-  const WardenList& wardens() { return client_.trust().wardens().list; }
+  // Every replacement that a lease has shown, even if no one list has them all.
+  WardenList wardens();
 
   // The serial must be due or spent. Gives the order's verdict, even if an earlier copy got it, or
   // decided_earlier if the serial went to another order. A failure means that the outcome is unknown.

@@ -34,6 +34,7 @@ class RosterWatch {
 
   // What leases have shown of the wardens.
   Verifier& verifier() { return verifier_; }
+  const Verifier& verifier() const { return verifier_; }
 
   bool has_evidence_against(Incarnation incarnation) const;
   std::vector<Equivocation> evidence() const;

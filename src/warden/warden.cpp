@@ -88,6 +88,15 @@ struct Warden::Parts {
     if (warden_of(cluster, newest.list, settings.seat).key == key.public_key()) state.wardens = newest;
   }
 
+  void add_alarms_about_wardens(std::vector<Alarm>& alarms) const {
+    for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+      if (watch.verifier().warden(seat).term <= warden_of(cluster, state.wardens.list, seat).term) continue;
+      alarms.push_back(
+          {"warden_lists_differ",
+           fmt::format("this seat's leases cannot say that seat {}'s warden is replaced", seat)});
+    }
+  }
+
   void save(Bytes encoded) {
     saving = true;
     runtime.run(
@@ -242,6 +251,7 @@ WardenStatus Warden::status() const {
   parts.vault.describe(status);
   parts.inheritance.describe(status);
   parts.pool.add_alarms(status.alarms);
+  parts.add_alarms_about_wardens(status.alarms);
   status.window_of_vulnerability = parts.window_of_vulnerability();
   status.evidence = parts.watch.evidence();
   return status;

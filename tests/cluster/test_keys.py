@@ -87,6 +87,36 @@ def test_a_warden_that_lost_its_state_signs_nothing_until_it_is_replaced(new_clu
     cluster.verify()
 
 
+def test_two_replacements_that_are_proposed_at_once_cannot_leave_an_old_key_counting(new_cluster, scratch):
+    cluster = new_cluster()
+    motions, elsewhere = {seat: scratch / f"seat{seat}.motion" for seat in (1, 2)}, scratch / "elsewhere"
+    for seat, motion in motions.items():
+        admin("replace-warden", "--dir", cluster.dir, "--seat", seat, "--propose", motion)
+        for operator in (0, 1):
+            admin("sign", motion, "--key", cluster.dir / "keys" / f"operator-{operator}")
+    elsewhere.mkdir()
+    shutil.copy(cluster.dir / "genesis", elsewhere)
+
+    def takes_over(seat):
+        wait_until("its replica votes", lambda: (now := cluster.seat(seat))["voting"] and now["incarnation"] >= FIRST_OF_TERM_1)
+
+    def lists_differ():
+        return "warden_lists_differ" in str(cluster.seat(0)["alarms"])
+
+    admin("submit", motions[2], "--dir", elsewhere)
+    in_the_same_moment = (elsewhere / "warden-list").rename(scratch / "warden-list")
+    admin("submit", motions[1], "--dir", cluster.dir)
+    takes_over(1)
+    assert "propose it again" in admin("submit", motions[2], "--dir", elsewhere, check=False).get("error", "")
+    assert not lists_differ()
+
+    in_the_same_moment.rename(cluster.dir / "warden-list")
+    takes_over(2)
+    wait_until("the alarm is raised", lists_differ)
+    assert [one["seat"] for one in admin("replace-warden", "--dir", cluster.dir, "--seat", 3)["wardens"]] == [1, 2, 3]
+    wait_until("the alarm ends", lambda: not lists_differ())
+
+
 def test_bad_motions_and_keys_say_what_to_change(new_cluster, scratch):
     cluster = new_cluster()
     motion, operator = scratch / "fund.motion", cluster.dir / "keys" / "operator-0"

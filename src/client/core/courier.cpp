@@ -41,6 +41,11 @@ void Courier::fetch_header(std::function<void(const AttestedHeader&)> done) {
     if (standing == nullptr) return Query::Finding::lie;
     const auto verified = standing->attested ? trust_.verify(*standing->attested, runtime_.now()) : nullptr;
     if (!verified) return Query::Finding::not_here;
+    // A replaced warden's heir is named by its own leases, and perhaps by none of the endorsers'.
+    const std::size_t leases = std::min<std::size_t>(standing->replicas.size(), 2 * trust_.cluster().seats());
+    for (const Lease& lease : std::span(standing->replicas).first(leases)) {
+      if (term_of(lease.terms.incarnation) > 0) trust_.believes(lease, runtime_.now());
+    }
     done(*verified);
     return Query::Finding::answered;
   };

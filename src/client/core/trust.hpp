@@ -36,8 +36,8 @@ class Trust {
 
   const Cluster& cluster() const { return verifier_.cluster(); }
 
-  // The newest list that any lease has shown.
-  const SignedWardenList& wardens() const { return verifier_.wardens(); }
+  // The seat's latest in any list that a lease has shown.
+  const Appointment& warden(Seat seat) const { return verifier_.warden(seat); }
 
   // A replica's lease, genuine and live.
   bool believes(const Lease& lease, Time now);
