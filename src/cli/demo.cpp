@@ -44,7 +44,7 @@ class Narrator {
     leader_ = survey.leader();
     if (clock_.now() < next_tally_) return;
     next_tally_ += tally_beat;
-    tell(fmt::format("{} transfers settled, {} of {} replicas voting", survey.journal_size(), survey.voting(),
+    tell(fmt::format("{} transfers decided, {} of {} replicas voting", survey.journal_size(), survey.voting(),
                      survey.seats.size()));
   }
 

@@ -92,5 +92,15 @@ def test_a_cluster_runs_under_the_hardened_units(machine):
     machine.run("systemctl kill --signal=KILL 'keelhold-*'")
     assert json.loads(machine.run(f"keelhold balance {DIR} 1 --timeout {PATIENCE_S} --json"))["balance"] == 1_000_005
 
+    machine.run("keelhold admin make-key /var/lib/keelhold-gateway/40/key > /public-key")
+    machine.run(f"""keelhold admin admit-gateway {DIR} --gateway 40 --institution 0 --public-key $(cat /public-key)
+        cp /var/lib/keelhold/genesis /var/lib/keelhold-gateway/40
+        systemctl enable --now keelhold-gateway@40""")
+    pay = """curl -sSf --retry 9 --retry-all-errors 127.0.0.1:8470/v1/transfers -H 'Idempotency-Key: k' \
+        --json '{"debit": "0", "credit": "2", "amount": "7"}'"""
+    paid = machine.run(pay)
+    machine.run("systemctl kill --signal=KILL keelhold-gateway@40")
+    assert json.loads(paid)["status"] == "settled" and machine.run(pay) == paid
+
     machine.run("dpkg --purge keelhold; test -f /var/lib/keelhold/wardens/seat0/state")
     assert not machine.run("systemctl list-units --state=running --no-legend 'keelhold-*'")
