@@ -147,7 +147,9 @@ TEST_F(Handovers, EverySeatIsReplacedBeforeASealedSegmentIsCopied) {
   drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
   member().pay(std::vector(20, Payment{.debit = 0, .credit = 1, .amount = 1}));
   ASSERT_TRUE(eventually([&] { return report(0).archive.sealed == 1; }));
-  // A handover is a checkpoint, so later successors start beyond the segment. Seat 0 goes twice for that.
+  // So the successors start beyond the segment, and cannot seal it for themselves.
+  order_blocks_through(Height{stage().cluster().genesis().checkpoint_blocks});
+  stage().run_for(500ms);
   for (const Seat seat : {0, 1, 2, 3, 0}) {
     const Incarnation before = seated(seat);
     rebuild(seat);

@@ -233,6 +233,41 @@ TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   EXPECT_TRUE(settles());
 }
 
+// A proposal at the end of the pipeline renews the reservation, and the new one spans heights of the old.
+TEST_F(ViewChanges, NorDoesOneThatHasCaughtUpSince) {
+  begin();
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
+  drop([](Seat, Seat to, const PeerMessage& message) {
+    return to == 1 && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
+  });
+  pay();
+  const Height missed = next_from<Proposal>(0).value().block.height;
+  ASSERT_TRUE(eventually([&] { return report(2).executed == missed && report(3).executed == missed; }));
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    return from == 0 ? to != 1 && is<Proposal>(message) : is<Prepare>(message);
+  });
+  submit(2, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{1}}));
+  const Proposal first = next_from<Proposal>(0).value();
+  ASSERT_EQ(next_from<Prepare>(1).value().ballot.height, missed + 1);
+  ASSERT_LT(report(1).executed, missed);
+  Process& leader = take_over(0);
+  leader.hooks.send_to_peer = [](PeerId, const PeerMessage&) {};
+  restart({1, 3});
+  heal();
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
+  ASSERT_TRUE(eventually([&] { return machines(1).is_voting() && report(1).executed == missed; }));
+
+  leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
+  EXPECT_EQ(next_from<Prepare>(2).value().ballot.height, first.block.height);
+  Proposal far = first;
+  far.block.height = missed + limits::pipeline_depth;
+  leader.node().send(leader.node().peers(), rival_of(far, stage().cluster(), leader.identity()));
+  EXPECT_EQ(next_from<Prepare>(1).value().ballot.height, far.block.height);
+  stage().run_for(100ms);
+  heal();
+  EXPECT_TRUE(settles());
+}
+
 // One log file holds the votes of several epochs. Those of an epoch that the replay does not reach are lost.
 TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   begin();
