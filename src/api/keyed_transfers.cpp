@@ -35,7 +35,7 @@ void KeyedTransfers::end_turn(const std::string& key) {
 }
 
 void KeyedTransfers::pay(const std::string& key, const Call& call) {
-  const auto taken = outbox_.save_under(key, [&]() -> Expected<> {
+  const auto taken = outbox_.save_under(key, gateway_.ledger_time(), [&]() -> Expected<> {
     if (gateway_.unsettled() >= most_unsettled)
       return failure("{} transfers are waiting", gateway_.unsettled());
     return gateway_.transfer(

@@ -97,7 +97,7 @@ class SqliteOutbox::Database {
     if (!insert || !expire) return last_error();
     sqlite3_bind_blob64(insert.get(), 3, keyed.key.data(), keyed.key.size(), SQLITE_STATIC);
     KEELHOLD_TRY(run(insert, keyed.saved.time_since_epoch().count(), encode(keyed.transfers)));
-    return run(expire, (keyed.saved - key_lifetime).time_since_epoch().count());
+    return run(expire, keyed.oldest_kept.time_since_epoch().count());
   }
 
   tl::unexpected<Error> last_error() const {
@@ -168,8 +168,10 @@ SqliteOutbox::~SqliteOutbox() {
 
 void SqliteOutbox::save(std::span<const Transfer> transfers, std::function<void()> saved) {
   changes_.to_save.insert(changes_.to_save.end(), transfers.begin(), transfers.end());
-  if (key_)
-    changes_.keys.push_back({*std::exchange(key_, {}), runtime_.now(), {transfers.begin(), transfers.end()}});
+  if (keyed_) {
+    keyed_->transfers.assign(transfers.begin(), transfers.end());
+    changes_.keys.push_back(*std::exchange(keyed_, {}));
+  }
   on_saved_.push_back(std::move(saved));
   commit_if_due();
 }
@@ -179,17 +181,20 @@ void SqliteOutbox::forget(TransferId id) {
   commit_if_due();
 }
 
-Expected<> SqliteOutbox::save_under(std::string key, const std::function<Expected<>()>& call) {
-  key_ = std::move(key);
+Expected<> SqliteOutbox::save_under(std::string key, Time ledger_time,
+                                    const std::function<Expected<>()>& call) {
+  const Time now = runtime_.now();
+  keyed_ = Keyed{std::move(key), std::max(now, ledger_time), std::min(now, ledger_time) - key_lifetime};
   auto called = call();
-  key_.reset();
+  keyed_.reset();
   return called;
 }
 
 void SqliteOutbox::find(std::string key, std::function<void(std::vector<Transfer>)> found) {
   const auto transfers = std::make_shared<std::vector<Transfer>>();
   runtime_.run(
-      Queue::log, [database = database_, key = std::move(key), transfers] { return database->find(key, *transfers); },
+      Queue::log,
+      [database = database_, key = std::move(key), transfers] { return database->find(key, *transfers); },
       [this, is_alive = is_alive_, found = std::move(found), transfers](const Expected<>& read) {
         if (!*is_alive) return;
         if (!read) return runtime_.halt(read.error());

@@ -26,8 +26,9 @@ class SqliteOutbox final : public Outbox {
   void forget(TransferId id) override;
 
   // What `call` saves is also kept under a new idempotency key, by the same commit: after a crash there are
-  // both the key and its ids, or neither.
-  Expected<> save_under(std::string key, const std::function<Expected<>()>& call);
+  // both the key and its ids, or neither. `ledger_time` is the latest that was attested: a clock that leaps
+  // ahead must not make a retry pay again, so old keys go only when that agrees.
+  Expected<> save_under(std::string key, Time ledger_time, const std::function<Expected<>()>& call);
   // The transfers of a save under `key` that has finished, forgotten or not. None if there was no such save.
   void find(std::string key, std::function<void(std::vector<Transfer>)> found);
 
@@ -37,6 +38,7 @@ class SqliteOutbox final : public Outbox {
   struct Keyed {
     std::string key;
     Time saved;
+    Time oldest_kept;
     std::vector<Transfer> transfers;
   };
 
@@ -55,7 +57,7 @@ class SqliteOutbox final : public Outbox {
   std::shared_ptr<Database> database_;
   OutboxContents recovered_;
   Changes changes_;
-  std::optional<std::string> key_;  // during save_under()
+  std::optional<Keyed> keyed_;  // during save_under()
   std::vector<std::function<void()>> on_saved_;
   bool is_committing_ = false;
   std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);

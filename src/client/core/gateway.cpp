@@ -296,6 +296,7 @@ bool Gateway::send_order() {
   if (operations.empty()) return false;
 
   auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids)](const Answer& answer) {
+    ledger_time_ = std::max(ledger_time_, answer.attested->header.time);
     auto result = answer.result.operations.begin();
     for (const OnResult& handler : handlers) handler(*result++, answer.attested);
     for (const TransferId id : ids) on_transfer_result(id, *result++, answer.attested);

@@ -63,6 +63,8 @@ class Gateway final : public DoorLogic {
   std::size_t unsettled() const { return unsettled_.size(); }
   // Once started.
   TransferId next_id() const { return *next_id_; }
+  // Of the newest block that has answered it.
+  Time ledger_time() const { return ledger_time_; }
   const Courier& courier() const { return courier_; }
 
   void on_door_up(DoorId door, const PublicKey& key) override { courier_.on_door_up(door, key); }
@@ -140,6 +142,7 @@ class Gateway final : public DoorLogic {
   std::deque<TransferId> unsent_;  // saved, by increasing id
   std::deque<Ask> asks_;
   Time held_until_;
+  Time ledger_time_;
 };
 
 }  // namespace keelhold

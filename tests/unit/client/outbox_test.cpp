@@ -86,8 +86,9 @@ TEST_F(WithDirectory, AKeyOutlivesItsTransfersAndARestartButNotItsLifetime) {
     outbox.reset();
     outbox = std::move(open(next).value());
   };
+  Time ledger_time = runtime.now();
   const auto save = [&](const std::string& key, const std::vector<Transfer>& transfers) {
-    EXPECT_TRUE(outbox->save_under(key, [&] {
+    EXPECT_TRUE(outbox->save_under(key, ledger_time, [&] {
       outbox->save(transfers, [] {});
       return Expected<>();
     }));
@@ -101,16 +102,22 @@ TEST_F(WithDirectory, AKeyOutlivesItsTransfersAndARestartButNotItsLifetime) {
   const std::vector<Transfer> rent{{1, 0, 1, 5}, {2, 2, 3, 6}};
   save("rent", rent);
   outbox->forget(1);
-  EXPECT_FALSE(outbox->save_under("refused", [] { return failure("too many"); }));
+  EXPECT_FALSE(outbox->save_under("refused", ledger_time, [] { return failure("too many"); }));
   outbox->save(std::vector<Transfer>{{3, 0, 1, 7}}, [] {});
   run_for(1s);
   reopen(runtime);
   EXPECT_EQ(find("rent"), rent);
   EXPECT_TRUE(find("refused").empty());
 
+  reopen(later);
+  save("only this machine's clock has leapt", {{14, 0, 1, 8}});
+  EXPECT_EQ(find("rent"), rent);
+
+  ledger_time = nearly.now();
   reopen(nearly);
   save("water", {{4, 0, 1, 8}});
   EXPECT_EQ(find("rent"), rent);
+  ledger_time = later.now();
   reopen(later);
   save("power", {{5, 0, 1, 9}});
   EXPECT_TRUE(find("rent").empty());
@@ -121,7 +128,7 @@ TEST_F(WithDirectory, WhereverAPowerCutEndsTheLogAKeyAndItsIdsAreBothThereOrNeit
   namespace fs = std::filesystem;
   FakeRuntime runtime(service.scheduler);
   const auto outbox = std::move(open(runtime).value());
-  EXPECT_TRUE(outbox->save_under("rent", [&] {
+  EXPECT_TRUE(outbox->save_under("rent", runtime.now(), [&] {
     outbox->save(std::vector<Transfer>{{1, 0, 1, 5}, {2, 2, 3, 6}}, [] {});
     return Expected<>();
   }));
