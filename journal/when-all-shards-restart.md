@@ -35,3 +35,33 @@ Before, transfers waited as well, and `bench` itself fell 13 s behind. Verdicts 
 
 **The default copy rate** was whatever the period needed: 266 MB/s for each of twelve shards, which took transfers on one machine
 to a p50 of 2 s. There it is now 300 MB/s for all the shards that `up` makes, from 5 to 50 MB/s each. `deploy` keeps the formula.
+
+
+## The work itself was the next problem
+With verdicts found, 5 GB at a period of 20 s still took one machine down to a p50 of seconds. Threads that hash used 7 cores:
+each of 24 processes hashed its whole disk every 35 s, and scrubbed at 16 MiB/s in between. Most of that could never count. An old
+copy's bytes are checked by the new copy anyway, and a new copy that cannot fill within its lease must start its check again.
+Such shards now check at the scrubbing rate, which went down to 4 MiB/s. For that a successor replica must know what is safe
+without hearing it verified again, so it takes f+1 replicas' word, as long as 2f+1 seats' vaults still offer the segments.
+
+Rejected on paper: a mark on disk that says "verified", which the last process may have forged, and several SHA-256 streams at
+once, which OpenSSL does not offer and we will not write.
+
+One run each of 50 or 60 s at peak, on 20 cores of a machine whose load average from other work was 40 to 100. Unrelated speed work landed between them.
+
+| | Answers a second | p50 | p99 | Slowest first vote |
+|---|---|---|---|---|
+| Before | 18,636, and 9,120 unanswered | 5.4 s | 44 s | 4.2 s |
+| At leisure whenever a newer copy runs, unless the shard still grows | 21,538 | 219 ms | 29 s | 8.7 s |
+| Only once the range is known to be safe | 29,788 | 67 ms | 2.0 s | 11.4 s |
+| Skimming paced too, and copies at 200 MB/s in all as in the two above | 29,954 | 33 ms | 0.9 s | 5.7 s |
+
+**Wrong guess.** The second row let shards rest before any replica had ever heard them claim their segments. Nothing became safe,
+so no old replica disk was wiped, and each kept disk ran a process that followed the blocks. The moment at which all leases end
+together still shows in p99.
+
+## While the vaults are away
+With every vault stopped for 80 s under 4,000 requests a second, transfers went on, but their p99 grew from 26 to 300 ms. By the
+code, each gateway retried up to 16 queries a second and changed doors at every eighth failure of each. Queries that have failed
+eight times now take turns, about one a second, and the first answer frees them all. A unit test counts the retries. The run was
+repeated, but the machine was too busy for its waits to show a difference.

@@ -157,8 +157,10 @@ void SegmentStore::read_slice(SegmentNumber number, u32 index, std::function<voi
 }
 
 // Newest first, since most resends are recent.
-void SegmentStore::skim() {
+void SegmentStore::skim(Time now) {
   for (; skims_ < settings_.hashing_jobs && !unskimmed_.empty(); unskimmed_.pop_back()) {
+    if (at_leisure_ && !check_pace_.allows(now)) return;
+    if (at_leisure_) check_pace_.spend(now, layout().file_bytes);
     ++skims_;
     has_skimmed_ = true;
     runtime_.submit(
@@ -168,9 +170,9 @@ void SegmentStore::skim() {
 }
 
 void SegmentStore::poll(SegmentNumber scrub_from) {
-  skim();
-  if (skims_ > 0) return;
   const Time now = runtime_.now();
+  skim(now);
+  if (skims_ > 0 || !unskimmed_.empty()) return;
   Pace& pace = at_leisure_ ? scrub_pace_ : check_pace_;
   while (file_checks_ < settings_.hashing_jobs && pace.allows(now)) {
     const auto number = unchecked_.next_present(0);

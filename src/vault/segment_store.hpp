@@ -50,7 +50,8 @@ class SegmentStore {
   // Unchecked. Its entries are empty if they cannot be read.
   void read_slice(SegmentNumber number, u32 index, std::function<void(Slice)> done);
 
-  // While nothing would come of finishing, the files found at the start are checked only at the scrubbing rate.
+  // While nothing would come of finishing, the files found at the start are skimmed only as fast as they
+  // would be checked, and checked only at the scrubbing rate.
   void set_at_leisure(bool at_leisure) { at_leisure_ = at_leisure; }
   // Skims what the start found, then checks what awaits a check, and otherwise scrubs the held segments from
   // `scrub_from` on. To be called at least every 100 ms.
@@ -63,7 +64,7 @@ class SegmentStore {
   using Check = std::function<Shelf::Checked()>;
 
   Expected<> read_directory(Files& files);
-  void skim();
+  void skim(Time now);
   void check_file(SegmentNumber number, const Digest& root);
   void check_then_write(SegmentNumber number, Check check, std::function<void(bool good)> done);
   void start_hashing();
