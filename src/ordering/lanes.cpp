@@ -55,7 +55,8 @@ Time Lanes::next_batch_at() const {
   if (!shares_.has_room(context_.seat())) return shares_.next_change();
   // Batches grow as the credit runs out, so that it lasts through a long round trip.
   const Cadence cadence(context_.cluster);
-  return last_batch_at_ + (round_has_batch_ ? cadence.batches_in_round : cadence.batches) * (1 + unexecuted / 8);
+  return last_batch_at_ +
+         (round_has_batch_ ? cadence.batches_in_round : cadence.batches) * (1 + unexecuted / 8);
 }
 
 bool Lanes::is_all_within(const std::vector<Tip>& tips) const {
@@ -74,8 +75,9 @@ void Lanes::append_own(const std::vector<Request>& requests, u32 withdraws) {
   const Tip end = own.end();
   last_batch_at_ = context_.now();
   round_has_batch_ = true;
-  own.restore(make_batch({context_.terms.epoch, context_.seat(), end.number + 1, end.digest, withdraws}, requests),
-              last_batch_at_);
+  own.restore(
+      make_batch({context_.terms.epoch, context_.seat(), end.number + 1, end.digest, withdraws}, requests),
+      last_batch_at_);
   *own.held().at(end.number + 1).trust = Lane::Trust::authentic;
 }
 
@@ -252,26 +254,32 @@ std::vector<Seat> Lanes::checkers_of(Seat lane) const {
   return checkers;
 }
 
+// A job does nothing once its batch is gone or settled otherwise, so the lane's credit bounds the backlog.
 void Lanes::check_signatures(Lane::Held& held) {
   *held.trust = Lane::Trust::checking;
+  const std::weak_ptr<Lane::Trust> awaited = held.trust;
   const std::size_t count = held.untagged->size();
   auto jobs_left = std::make_shared<std::size_t>((count + requests_per_job - 1) / requests_per_job);
   for (std::size_t first = 0; first < count; first += requests_per_job) {
     const auto share = std::span(*held.untagged).subspan(first, std::min(requests_per_job, count - first));
     context_.runtime.run(
         Queue::compute,
-        [&cluster = context_.cluster, batch = held.batch, indexes = std::vector(share.begin(), share.end())] {
+        [&cluster = context_.cluster, awaited, batch = held.batch,
+         indexes = std::vector(share.begin(), share.end())] {
+          if (awaited.expired()) return std::optional<u32>();
           const auto forged = std::ranges::find_if_not(
               indexes, [&](u32 index) { return is_authentic(cluster, batch->request(index)); });
           return forged != indexes.end() ? std::optional(*forged) : std::nullopt;
         },
-        [&runtime = context_.runtime, trust = held.trust, forged_index = held.forged_index, jobs_left,
+        [&runtime = context_.runtime, awaited, forged_index = held.forged_index, jobs_left,
          check_time = check_time_, started = context_.now()](std::optional<u32> forged) {
+          const bool is_last = --*jobs_left == 0;
+          if (is_last) *check_time += (runtime.now() - started - *check_time) / 8;
+          const auto trust = awaited.lock();
+          if (!trust) return;
           if (forged) *trust = Lane::Trust::forged;
           if (forged) *forged_index = *forged;
-          if (--*jobs_left > 0) return;
-          if (*trust == Lane::Trust::checking) *trust = Lane::Trust::authentic;
-          *check_time += (runtime.now() - started - *check_time) / 8;
+          if (is_last && *trust == Lane::Trust::checking) *trust = Lane::Trust::authentic;
         });
   }
 }

@@ -4,6 +4,7 @@
 #include "protocol/tags.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/audit.hpp"
+#include "sim/cheap_signature.hpp"
 #include "sim/mutation.hpp"
 
 namespace keelhold::sim {
@@ -147,28 +148,58 @@ TEST_F(HalfForgedRequests, ThatAllButOneSeatTakeDoNotStallTheLaneWhileAnotherIsS
   EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
 }
 
-// Nobody authenticates a batch that is withdrawn, so one request may be padded to fill it.
-TEST_F(Attacks, ALaneThatWithdrawsPaddedBatchesGetsNoMoreOfTheLogThanAnyOther) {
-  begin();
-  Process& owner = take_over(3);
-  owner.hooks.from_caller = [](const ToDoor& /*message*/) { return false; };
-  GatewayRequest padded = stage().keys.request(other_gateway, {ReadNextId{}});
-  padded.tags.resize((limits::batch_bytes - kib) / sizeof(Tag));
-  Tip end;
-  std::size_t bytes = 0;
-  const auto send = [&](const std::vector<Request>& requests, u32 withdraws) {
-    const SharedBatch batch = make_batch({Epoch{}, 3, end.number + 1, end.digest, withdraws}, requests);
-    owner.node().send(owner.node().peers(), OrderingMessage(batch));
+// Seat 3 fills its lane with batches, and withdraws them to get its credit back.
+class WithdrawnBatches : public Attacks {
+ protected:
+  void SetUp() override {
+    begin();
+    take_over(owner).hooks.from_caller = [](const ToDoor& /*message*/) { return false; };
+  }
+
+  void send(const std::vector<Request>& requests, u32 withdraws = 0) {
+    const SharedBatch batch = make_batch({Epoch{}, owner, end.number + 1, end.digest, withdraws}, requests);
+    replica(owner).node().send(replica(owner).node().peers(), OrderingMessage(batch));
     end = {batch->number, batch->digest()};
     bytes += batch->bytes();
-  };
-  for (const Time deadline = stage().now() + 500ms; stage().now() < deadline;) {
+  }
+
+  bool withdraw(u32 batches) {
     const Height before = report(1).executed;
-    for (int count = 0; count < 4; ++count) send({padded}, 0);
-    send({}, 4);
-    ASSERT_TRUE(eventually([&] { return report(1).executed > before; }, 1s));
+    send({}, batches);
+    return eventually([&] { return report(1).executed > before; }, 1s);
+  }
+
+  static constexpr Seat owner = 3;
+  Tip end;
+  std::size_t bytes = 0;
+};
+
+// Nobody authenticates them, so one request may be padded to fill a batch.
+TEST_F(WithdrawnBatches, GetNoMoreOfTheLogThanAnyOthers) {
+  GatewayRequest padded = stage().keys.request(other_gateway, {ReadNextId{}});
+  padded.tags.resize((limits::batch_bytes - kib) / sizeof(Tag));
+  for (const Time deadline = stage().now() + 500ms; stage().now() < deadline;) {
+    for (int count = 0; count < 4; ++count) send({padded});
+    ASSERT_TRUE(withdraw(4));
   }
   EXPECT_LT(bytes, 16 * mib);
+  EXPECT_TRUE(settles());
+}
+
+// Otherwise the lane's credit would not bound the backlog, and handovers wait in the same queue.
+TEST_F(WithdrawnBatches, LeaveNoBacklogOfSignaturesToCheck) {
+  const std::vector<Request> untagged(200, stage().keys.request(other_gateway, {ReadNextId{}}));
+  const Time idle_at = stage().now() + 2s;
+  for (Seat seat = 0; seat < owner; ++seat) replica(seat).runtime().stall_compute(2s);
+  for (int round = 0; round < 20; ++round) {
+    send(untagged);
+    stage().run_for(30ms);
+    ASSERT_TRUE(withdraw(1));
+  }
+  stage().run_for(idle_at - stage().now());
+  const u64 before = signatures_checked();
+  stage().run_for(10ms);
+  EXPECT_LT(signatures_checked() - before, untagged.size());
   EXPECT_TRUE(settles());
 }
 

@@ -1,6 +1,8 @@
 // Stands in for base/signature.cpp, in the simulator and the scenario tests alone. Anyone could forge these
 // signatures. They do tell a changed message or another key, which is all that a simulated attacker tests.
 
+#include "sim/cheap_signature.hpp"
+
 #include <functional>
 #include <numeric>
 
@@ -9,6 +11,8 @@
 
 namespace keelhold {
 namespace {
+
+thread_local u64 checks = 0;
 
 Signature mark(const PublicKey& key, ByteView message) {
   constexpr u64 odd = 0x9e3779b97f4a7c15;
@@ -39,8 +43,13 @@ std::optional<SharedSecret> SigningKey::agree(const PublicKey& other) const {
   return sha256({lower, higher});
 }
 
+u64 sim::signatures_checked() {
+  return checks;
+}
+
 // libFuzzer learns what a comparison expects, and would soon forge any signature that it saw compared.
 bool verify_signature(const PublicKey& key, ByteView message, const Signature& signature) {
+  ++checks;
   const Signature expected = mark(key, message);
   return std::inner_product(expected.begin(), expected.end(), signature.begin(), u8{0}, std::bit_or<u8>(),
                             std::bit_xor<u8>()) == 0;
