@@ -40,6 +40,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## Processes
 - [Which thread does what](threads.md)
+- [Executing on a thread of its own](executing-beside-the-votes.md)
 - [Handshakes without certificates](handshakes.md)
 - [Checkpoints must not stall the vote log](background-writes.md)
 - [Watching processes that may lie](monitoring.md)

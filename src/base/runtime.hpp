@@ -13,6 +13,7 @@ enum class Queue : u8 {
   compute,     // in parallel; the caller is waiting, as for signatures
   votes,       // like compute, for the few signatures that every block waits for: never behind a flood
   log,         // one job at a time, in order; the caller is waiting, as for the vote log
+  execute,     // one job at a time; the caller is waiting, as for a block
   bulk_write,  // one job at a time, in order; in the background
   bulk_read,   // in parallel; in the background
 };

@@ -32,6 +32,7 @@ void LogicLoop::halt(const Error& reason) {
 WorkerPool& LogicLoop::pool_of(Queue queue) {
   if (queue == Queue::compute) return compute_;
   if (queue == Queue::votes) return vote_checkers_;
+  if (queue == Queue::execute) return executor_;
   if (queue == Queue::log) return log_writer_;
   return queue == Queue::bulk_write ? bulk_writer_ : bulk_readers_;
 }

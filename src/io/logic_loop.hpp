@@ -40,6 +40,7 @@ class LogicLoop final : public EventLoop, public Runtime {
   WorkerPool compute_;
   WorkerPool vote_checkers_;
   WorkerPool log_writer_{"log", Priority::normal, 1};
+  WorkerPool executor_{"execute", Priority::normal, 1};
   WorkerPool bulk_writer_{"bulk-write", Priority::background, 1};
   WorkerPool bulk_readers_{"bulk-read", Priority::background, bulk_read_threads};
 };

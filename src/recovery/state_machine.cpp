@@ -48,6 +48,15 @@ std::vector<const Batch*> without_withdrawn(const std::vector<SharedBatch>& batc
   return standing;
 }
 
+std::optional<GatewayId> gateway_named_by(const Request& request) {
+  const auto* signed_order = std::get_if<OperatorRequest>(&request);
+  if (signed_order == nullptr) return std::nullopt;
+  const OperatorAction& action = signed_order->order.action;
+  if (const auto* admission = std::get_if<AdmitGateway>(&action)) return admission->gateway;
+  if (const auto* revocation = std::get_if<RevokeGateway>(&action)) return revocation->gateway;
+  return std::nullopt;
+}
+
 Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
   Snapshot pages = ledger.snapshot();
   pages.insert(pages.begin(), std::make_shared<const Bytes>(encode(chain)));
@@ -159,6 +168,7 @@ void StateMachine::execute(const Batch& batch, Execution& execution) {
     const Result& result =
         execution.results.emplace_back(Result{batch.request_digest(index), execute(request)});
     execution.tree.append(digest_of(result));
+    if (const auto gateway = gateway_named_by(request)) execution.gateways_named.push_back(*gateway);
     execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
                                          result.operations.size() / idle_operations_per_count);
   }

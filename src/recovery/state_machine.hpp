@@ -18,8 +18,9 @@ struct Chain {
 
 struct Execution {
   std::vector<Result> results;
-  MerkleTree tree;        // over the results
-  std::vector<Tip> tips;  // reached in the block's own epoch
+  MerkleTree tree;                        // over the results
+  std::vector<Tip> tips;                  // reached in the block's own epoch
+  std::vector<GatewayId> gateways_named;  // by operators' orders
   u64 operations = 0;
   bool ends_epoch = false;
   bool is_checkpoint = false;

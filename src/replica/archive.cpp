@@ -47,18 +47,22 @@ Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runt
       root_paces_(cluster.seats(), Pace(roots_per_second)) {}
 
 void Archive::on_state(const Ledger& ledger) {
-  journal_ = &ledger.journal();
-  queries_.on_state(*journal_);
+  has_state_ = true;
+  const MerkleTree& roots = ledger.journal().segment_roots();
+  roots_.clear();
+  for (SegmentNumber number = 0; number < roots.size(); ++number) roots_.push_back(roots.leaf(number));
+  queries_.on_state(ledger.journal());
   fetch_from_ = std::min(fetch_from_, runtime_.now() + hearing_time);
 }
 
 void Archive::on_sealed(SealedSegment segment) {
+  if (segment.number == sealed()) roots_.push_back(segment.root);
   store_.keep(std::move(segment));
 }
 
 std::optional<Digest> Archive::root_of(SegmentNumber number) const {
   if (number >= sealed()) return std::nullopt;
-  return journal_->segment_roots().leaf(number);
+  return roots_[number];
 }
 
 void Archive::on_peer_up(PeerId peer, const Lease& lease) {
@@ -115,7 +119,7 @@ void Archive::send_roots(PeerId peer, const FetchRoots& request) {
   const SegmentNumber end = std::min(request.range.end, sealed());
   for (SegmentNumber next = reply.first; next < end && reply.roots.size() < limits::roots_per_message;
        ++next) {
-    reply.roots.push_back(journal_->segment_roots().leaf(next));
+    reply.roots.push_back(roots_[next]);
   }
   root_paces_[asker->seat].spend(now, roots_charged_per_message + reply.roots.size());
   peers_.send_to(peer, HistoryMessage{std::move(reply)});
@@ -141,23 +145,27 @@ void Archive::fetch_unsafe() {
 Time Archive::poll() {
   const Time now = runtime_.now();
   Time wake = now + tick;
-  if (journal_) {
+  if (has_state_) {
     store_.drop_below(std::min(safe_below_, back_from(sealed(), kept_at_hand)));
     store_.poll(safe_below_);
     fetcher_.expire(now);
     fetch_unsafe();
     wake = std::min(wake, announcer_.poll(now, {sealed(), store_.stored().bounds(), safe_below_}));
   }
+  return std::min(wake, server_.poll());
+}
+
+Time Archive::answer_queries() {
   // Queries start searches, and a search that ends lets a query go on.
   queries_.work();
-  wake = std::min({wake, server_.poll(), searches_.poll()});
+  const Time wake = searches_.poll();
   return std::min(wake, queries_.next_wake());
 }
 
 ArchiveReport Archive::report() const {
   return {.sealed = sealed(),
           .safe_below = std::min(safe_below_, sealed()),
-          .holds_the_rest = journal_ != nullptr && store_.held().next_absent(safe_below_) >= sealed()};
+          .holds_the_rest = has_state_ && store_.held().next_absent(safe_below_) >= sealed()};
 }
 
 }  // namespace keelhold

@@ -42,11 +42,13 @@ class Archive {
 
   // Cheap when there is nothing to do. Returns when it next wants to be called.
   Time poll();
+  // The same, for all that reads the ledger. So not while a block is being executed.
+  Time answer_queries();
 
   ArchiveReport report() const;
 
  private:
-  SegmentNumber sealed() const { return journal_ ? journal_->segment_roots().size() : 0; }
+  SegmentNumber sealed() const { return roots_.size(); }
   std::optional<Digest> root_of(SegmentNumber number) const;
   void count_holders();
   void send_roots(PeerId peer, const FetchRoots& request);
@@ -56,7 +58,8 @@ class Archive {
   Seat seat_;
   Runtime& runtime_;
   PeerLinks& peers_;
-  const Journal* journal_ = nullptr;
+  bool has_state_ = false;
+  std::vector<Digest> roots_;     // of the sealed segments
   SegmentNumber safe_below_ = 0;  // may be ahead of this replica
   Time fetch_from_ = never;
 

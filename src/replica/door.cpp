@@ -58,8 +58,8 @@ bool Door::has_key(CallerId caller, const PublicKey& key) const {
 }
 
 std::optional<InstitutionId> Door::institution_of(CallerId caller, GatewayId gateway,
-                                                  const Ledger& ledger) const {
-  const auto admitted = ledger.gateway(gateway);
+                                                  const Executor& state) const {
+  const auto admitted = state.gateway(gateway);
   if (!admitted || !has_key(caller, admitted->key)) return std::nullopt;
   return admitted->institution;
 }
@@ -71,11 +71,11 @@ bool Door::is_operator(CallerId caller) const {
 }
 
 std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& request,
-                                              const Ledger& ledger) const {
+                                              const Executor& state) const {
   using Sender = std::optional<Intake::Sender>;
   return std::visit(Overloaded{
                         [&](const GatewayRequest& kind) {
-                          const auto institution = institution_of(caller, kind.order.gateway, ledger);
+                          const auto institution = institution_of(caller, kind.order.gateway, state);
                           if (!institution || !has_key(caller, kind.order.key)) return Sender();
                           return Sender({*institution, kind.order.gateway});
                         },
@@ -92,11 +92,11 @@ std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& re
                     request);
 }
 
-void Door::on_submit(CallerId caller, Request request, const Ledger* ledger) {
+void Door::on_submit(CallerId caller, Request request, const Executor* state) {
   const Digest digest = request_digest(request);
   const auto refuse = [&](RefusalReason reason) { links_.send(caller, Refusal{digest, reason}); };
-  if (state_ != DoorState::open || ledger == nullptr) return refuse(RefusalReason::not_open);
-  const auto sender = sender_of(caller, request, *ledger);
+  if (state_ != DoorState::open || state == nullptr) return refuse(RefusalReason::not_open);
+  const auto sender = sender_of(caller, request, *state);
   if (!sender) return refuse(RefusalReason::not_admitted);
   // A copy of one that is under way costs nothing more.
   if (!pending_.contains(digest) && !intake_.admit(*sender, std::move(request), digest)) {

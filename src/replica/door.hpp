@@ -4,7 +4,7 @@
 
 #include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
-#include "recovery/state_machine.hpp"
+#include "recovery/executor.hpp"
 #include "replica/attestations.hpp"
 #include "replica/intake.hpp"
 
@@ -21,11 +21,12 @@ class Door {
   std::size_t caller_count() const { return callers_.size(); }
 
   // The institution of `gateway`, if the caller has proved that gateway's key.
-  std::optional<InstitutionId> institution_of(CallerId caller, GatewayId gateway, const Ledger& ledger) const;
+  std::optional<InstitutionId> institution_of(CallerId caller, GatewayId gateway,
+                                              const Executor& state) const;
   bool is_operator(CallerId caller) const;
 
-  // `ledger` is null while the replica has no state.
-  void on_submit(CallerId caller, Request request, const Ledger* ledger);
+  // `state` is null while the replica has no state.
+  void on_submit(CallerId caller, Request request, const Executor* state);
 
   // Open, joining or closed. Leaving comes from drain().
   void set_state(DoorState state);
@@ -63,7 +64,7 @@ class Door {
 
   bool try_answer(Height height, Answers& answers, Attestations& attestations);
   std::optional<Intake::Sender> sender_of(CallerId caller, const Request& request,
-                                          const Ledger& ledger) const;
+                                          const Executor& state) const;
   bool has_key(CallerId caller, const PublicKey& key) const;
   void on_forged(const Digest& request);
   void greet(CallerId caller);

@@ -5,7 +5,6 @@ namespace {
 
 // A replica that is catching up takes a breath this often, to hear its peers and answer them.
 constexpr u64 blocks_per_poll = 16;
-constexpr u64 operations_per_poll = 4096;
 // Further behind than this, a replica's attestations are of no use to anybody, nor is its door.
 constexpr u64 attests_within_blocks = 32;
 constexpr u64 serves_within_blocks = 256;
@@ -52,34 +51,43 @@ Time Replica::poll() {
   just_lost_.clear();
   if (beat_at_ <= process_.now()) on_beat();
   door_.set_state(door_state());
-  return std::min({wake, beat_at_, transfer_state(), door_.poll(), supplier_.poll(), archive_.poll(),
-                   warden_news_.poll(process_.now())});
+  return std::min({wake, beat_at_, transfer_state(), door_.poll(), supplier_.poll(), answer_queries(),
+                   archive_.poll(), warden_news_.poll(process_.now())});
 }
 
 Time Replica::order_and_execute() {
   const Height first = state_->height();
-  const Position first_entry = state_->chain().header.journal_size;
+  if (finish_block()) answer_queries();  // between two blocks, however busy the executor is
   while (true) {
     Time wake = epochs_.is_voting() ? door_.take_requests(epochs_.current().lanes()) : never;
     wake = std::min(wake, epochs_.poll());
-    // Executing a block may allow another vote, or another batch.
-    if (!execute_next()) return wake;
-    if (state_->height() >= first + blocks_per_poll ||
-        state_->chain().header.journal_size >= first_entry + operations_per_poll) {
-      epochs_.poll();
-      return process_.now();
-    }
+    if (state_->height() >= first + blocks_per_poll) return process_.now();
+    // A small block is finished at once. That may allow another vote, or another batch.
+    if (!start_next_block() || !finish_block()) return wake;
   }
 }
 
-bool Replica::execute_next() {
-  const Block* decided = catch_up_.decided(state_->height() + 1);
-  if (decided == nullptr || log_.is_congested() || checkpoints_.is_congested()) return false;
-  auto batches = gather(*decided);
-  if (!batches) return false;
+Time Replica::answer_queries() {
+  if (state_ && state_->is_busy()) return never;
+  for (const auto& [caller, query] : std::exchange(walks_, {})) on_walk(caller, query);
+  return archive_.answer_queries();
+}
 
-  const Block block = *decided;
-  Execution execution = apply(block, *batches, log_.append(ExecutedBlock{block, *batches}));
+bool Replica::start_next_block() {
+  const Block* decided = catch_up_.decided(state_->height() + 1);
+  if (decided == nullptr || state_->is_busy() || log_.is_congested() || checkpoints_.is_congested())
+    return false;
+  auto batches = gather(*decided);
+  if (batches) state_->start(*decided, std::move(*batches));
+  return batches.has_value();
+}
+
+bool Replica::finish_block() {
+  auto finished = state_->take_finished();
+  if (!finished) return false;
+  const Block& block = finished->block;
+  Execution& execution = finished->execution;
+  apply(*finished, log_.append(ExecutedBlock{block, finished->batches}));
   const Chain& chain = state_->chain();
   if (execution.ends_epoch || peers_.executed() <= block.height + attests_within_blocks) {
     peers_.send_to_all(attestations_.attestation(block.height));
@@ -100,7 +108,7 @@ bool Replica::execute_next() {
 
 std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
   Lanes& lanes = epochs_.current().lanes();
-  auto batches = state_->gather(block, [&](Seat lane, const Tip& tip) {
+  auto batches = state_->machine().gather(block, [&](Seat lane, const Tip& tip) {
     const SharedBatch found = lanes.find(lane, tip);
     return found != nullptr ? found : catch_up_.find(tip);
   });
@@ -120,13 +128,10 @@ std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
 }
 
 // What happens to a block alike when it is new and when it is replayed from the log, with a mark of 0.
-Execution Replica::apply(const Block& block, const std::vector<SharedBatch>& batches, LogMark logged) {
-  Execution execution = state_->execute(block, batches);
-  for (SealedSegment& segment : state_->ledger().journal().take_sealed())
-    archive_.on_sealed(std::move(segment));
-  if (execution.is_checkpoint) checkpoints_.save(block.height, state_->snapshot(), logged);
-  attestations_.on_executed(state_->chain().header, block, logged);
-  return execution;
+void Replica::apply(Executor::Finished& finished, LogMark logged) {
+  for (SealedSegment& segment : finished.sealed) archive_.on_sealed(std::move(segment));
+  if (finished.checkpoint) checkpoints_.save(finished.block.height, std::move(*finished.checkpoint), logged);
+  attestations_.on_executed(state_->chain().header, finished.block, logged);
 }
 
 void Replica::start_log_file() {
@@ -152,9 +157,8 @@ void Replica::on_beat() {
 }
 
 void Replica::sweep_tag_keys() {
-  const Ledger& ledger = state_->ledger();
-  tag_keys_.sweep(ledger.gateway_count(), [&](GatewayId gateway) {
-    const auto admitted = ledger.gateway(gateway);
+  tag_keys_.sweep(state_->gateway_count(), [&](GatewayId gateway) {
+    const auto admitted = state_->gateway(gateway);
     return admitted ? std::optional(admitted->key) : std::nullopt;
   });
 }

@@ -58,9 +58,11 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_equivocation(const Equivocation& proof) override;
 
   Time order_and_execute();
-  bool execute_next();
+  bool start_next_block();
+  bool finish_block();
+  Time answer_queries();
   std::optional<std::vector<SharedBatch>> gather(const Block& block);
-  Execution apply(const Block& block, const std::vector<SharedBatch>& batches, LogMark logged);
+  void apply(Executor::Finished& finished, LogMark logged);
   void start_log_file();
   void on_beat();
   void sweep_tag_keys();
@@ -85,6 +87,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch);
   void on_fetch_attestations(PeerId from, const Peer& peer, const FetchAttestations& fetch);
   void on_recalled_vote(const Peer& peer, const RecalledVote& recalled);
+  void on_walk(CallerId caller, const WalkAccount& query);
   void on_probe(CallerId caller, const Probe& probe);
 
   Identity identity_;
@@ -97,7 +100,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
 
   Log log_;
   Checkpoints checkpoints_;
-  std::optional<StateMachine> state_;
+  std::optional<Executor> state_;
   Archive archive_;
 
   Epochs epochs_;
@@ -117,6 +120,9 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   std::vector<Lease> just_lost_;  // peers whose links have gone since the last poll
   bool caught_up_ = false;
   std::optional<Time> first_vote_;
+
+  // Who owns an account cannot be looked up while a block is being executed.
+  std::vector<std::pair<CallerId, WalkAccount>> walks_;
 
   Time beat_at_;
   Time executed_at_;

@@ -23,10 +23,10 @@ bool reaches(const Chain& chain, const Log::Votes& votes) {
 }  // namespace
 
 void Replica::read_disk(bool first_start) {
-  state_ = checkpoints_.read();
+  if (auto newest = checkpoints_.read()) state_.emplace(process_.runtime, std::move(*newest));
   const auto votes = log_.read();
   if (state_) {
-    archive_.on_state(state_->ledger());
+    archive_.on_state(state_->machine().ledger());
     attestations_.restart_at(state_->chain().header);
     replay_log();
     take_up_state();
@@ -63,12 +63,13 @@ void Replica::replay_log() {
     if (!executed) return;
     std::map<Digest, SharedBatch> logged;
     for (const SharedBatch& batch : executed->batches) logged.try_emplace(batch->digest(), batch);
-    const auto batches = state_->gather(executed->block, [&](Seat /*lane*/, const Tip& tip) {
+    const auto batches = state_->machine().gather(executed->block, [&](Seat /*lane*/, const Tip& tip) {
       const auto found = logged.find(tip.digest);
       return found != logged.end() ? found->second : nullptr;
     });
     if (!batches) return;
-    apply(executed->block, *batches, 0);
+    Executor::Finished finished = state_->execute_here(executed->block, *batches);
+    apply(finished, 0);
   }
 }
 
@@ -157,9 +158,9 @@ void Replica::on_installed(StateMachine state) {
   installing_ = false;
   transfer_.reset();
   if (state_ && state.height() <= state_->height()) return;
-  state_ = std::move(state);
+  state_.emplace(process_.runtime, std::move(state));
   process_.runtime.info("installed checkpoint {}", state_->height());
-  archive_.on_state(state_->ledger());
+  archive_.on_state(state_->machine().ledger());
   attestations_.restart_at(state_->chain().header);
   door_.refuse_pending();
   take_up_state();

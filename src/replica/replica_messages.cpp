@@ -7,6 +7,7 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t checkpoints_per_standing = 8;
+constexpr std::size_t most_waiting_walks = 1024;
 constexpr u64 attestations_per_reply = 32;
 constexpr Duration longest_echo = 10s;
 constexpr Duration door_standing_lasts = 2ms;
@@ -134,23 +135,15 @@ void Replica::on_fetch_attestations(PeerId from, const Peer& peer, const FetchAt
 }
 
 void Replica::on_caller_message(CallerId caller, ToDoor message) {
-  const Ledger* ledger = state_ ? &state_->ledger() : nullptr;
-  const auto institution_of = [&](GatewayId gateway) {
-    return ledger != nullptr ? door_.institution_of(caller, gateway, *ledger) : std::nullopt;
-  };
+  const Executor* state = state_ ? &*state_ : nullptr;
   std::visit(Overloaded{
-                 [&](Submit& submit) { door_.on_submit(caller, std::move(submit.request), ledger); },
+                 [&](Submit& submit) { door_.on_submit(caller, std::move(submit.request), state); },
                  [&](Probe& probe) { on_probe(caller, probe); },
                  [&](ShowWardens& shown) { warden_news_.on_shown(caller, std::move(shown.wardens)); },
-                 [&](WalkAccount& query) {
-                   const auto institution = institution_of(query.gateway);
-                   if (institution && institution == ledger->owner(query.account)) {
-                     return archive_.on_query(caller, query);
-                   }
-                   callers_.send(caller, Entries{query.query});
-                 },
+                 [&](WalkAccount& query) { on_walk(caller, query); },
                  [&](FindVerdict& query) {
-                   if (institution_of(query.gateway)) return archive_.on_query(caller, query);
+                   if (state && door_.institution_of(caller, query.gateway, *state))
+                     return archive_.on_query(caller, query);
                    callers_.send(caller, Entries{query.query});
                  },
                  [&](ReadJournal& query) {
@@ -164,6 +157,16 @@ void Replica::on_caller_message(CallerId caller, ToDoor message) {
 void Replica::on_caller_down(CallerId caller) {
   door_.on_caller_down(caller);
   warden_news_.on_caller_down(caller);
+}
+
+void Replica::on_walk(CallerId caller, const WalkAccount& query) {
+  const auto institution = state_ ? door_.institution_of(caller, query.gateway, *state_) : std::nullopt;
+  if (institution && state_->is_busy()) {
+    if (walks_.size() < most_waiting_walks) return void(walks_.emplace_back(caller, query));
+  } else if (institution && institution == state_->machine().ledger().owner(query.account)) {
+    return archive_.on_query(caller, query);
+  }
+  callers_.send(caller, Entries{query.query});
 }
 
 void Replica::on_probe(CallerId caller, const Probe& probe) {

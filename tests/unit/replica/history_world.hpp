@@ -39,7 +39,7 @@ class ReplicaProcess final : public Process, public PeerLogic, public CallerLink
   void on_peer_up(PeerId peer, const Lease& lease) override { archive.on_peer_up(peer, lease); }
   void on_peer_down(PeerId peer) override { archive.on_peer_down(peer); }
   void on_peer_message(PeerId peer, PeerMessage message) override;
-  Time poll() override { return archive.poll(); }
+  Time poll() override { return std::min(archive.poll(), archive.answer_queries()); }
 
   using Process::send;
   void send(CallerId /*caller*/, FromDoor message) override { replies.push_back(std::move(message)); }
