@@ -80,7 +80,7 @@ def failover(_):
 
 def single_transfers(_):
     return [Case(str(rate), seconds=8, rate=rate)
-            for rate in (30_000, 60_000, 90_000, 120_000, 150_000, 200_000, 250_000, 300_000)]
+            for rate in (30_000, 45_000, 60_000, 75_000, 90_000, 120_000, 150_000, 200_000, 250_000, 300_000)]
 
 
 def files(_):
