@@ -122,7 +122,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   std::optional<Time> first_vote_;
 
   // Who owns an account cannot be looked up while a block is being executed.
-  std::vector<std::pair<CallerId, WalkAccount>> walks_;
+  std::multimap<CallerId, WalkAccount> walks_;
 
   Time beat_at_;
   Time executed_at_;

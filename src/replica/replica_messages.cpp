@@ -7,7 +7,8 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t checkpoints_per_standing = 8;
-constexpr std::size_t most_waiting_walks = 1024;
+constexpr std::size_t most_waiting_walks = 4096;
+constexpr std::size_t waiting_walks_per_caller = 16;
 constexpr u64 attestations_per_reply = 32;
 constexpr Duration longest_echo = 10s;
 constexpr Duration door_standing_lasts = 2ms;
@@ -162,7 +163,9 @@ void Replica::on_caller_down(CallerId caller) {
 void Replica::on_walk(CallerId caller, const WalkAccount& query) {
   const auto institution = state_ ? door_.institution_of(caller, query.gateway, *state_) : std::nullopt;
   if (institution && state_->is_busy()) {
-    if (walks_.size() < most_waiting_walks) return void(walks_.emplace_back(caller, query));
+    if (walks_.size() < most_waiting_walks && walks_.count(caller) < waiting_walks_per_caller) {
+      return void(walks_.emplace(caller, query));
+    }
   } else if (institution && institution == state_->machine().ledger().owner(query.account)) {
     return archive_.on_query(caller, query);
   }
