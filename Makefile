@@ -57,8 +57,9 @@ test: all test-programs test-tools $(SANITIZERS)
 	@scripts/run-tests $(CORES) $(CLUSTERS)
 
 soak: all test-programs test-tools
-	@scripts/install-packages debootstrap systemd-container
-	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS)
+	@scripts/install-packages debootstrap iproute2 nftables systemd-container
+	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS) -k "not peak"
+	/usr/bin/python3 -m pytest tests/cluster -m soak -k peak
 	tests/planted/run $(JOBS)
 	spec/check --deep
 	build/bin/keelhold-sim --day 1

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import pytest
 
 from harness import Shape, check_records, keelhold, wait_until
-from harness.attacker import Attacker
+from harness.attacker import Attacker, record_thefts
 from harness.cluster import LIGHT_RATE
 from harness.programs import BUILD
 from harness.rebuilds import SHORT_PERIOD
@@ -140,22 +140,10 @@ def test_honest_gateways_do_not_pay_for_a_stolen_institution(new_cluster, kind):
     assert not crashes(cluster, range(4))
     journal = cluster.home / "journal"
     cluster.run("audit", "--export", journal)
-    thefts = record_thefts(cluster, journal, stolen)
+    thefts = record_thefts(cluster, journal, range(stolen, cluster.shape.gateways, shape.institutions))
     if kind in ("bad-signatures", "bad-tags"):
         assert not thefts.read_text().splitlines()[1:]
     check_records(journal, [load.record, thefts], "--whole-journal")
-
-
-def record_thefts(cluster, journal, institution):
-    """The thief keeps no record. This one owns up to its entries, so that the checker judges their verdicts."""
-    record = cluster.home / "thefts"
-    with record.open("w") as out:
-        print(cluster.shape.header(), "first_position=0", file=out)
-        for line in journal.read_text().splitlines():
-            _, gateway, *transfer, _ = line.split(",")
-            if int(gateway) % cluster.shape.institutions == institution:
-                print(0, 0, "", gateway, "transfer", *transfer, "unknown", "", "", sep=",", file=out)
-    return record
 
 
 def test_a_takeover_ends_with_its_replica(new_cluster):

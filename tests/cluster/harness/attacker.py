@@ -35,3 +35,15 @@ class Attacker:
 
     def seat(self):
         return int(self.wait_for(r"Seat (\d+) is taken over")[1])
+
+
+def record_thefts(cluster, journal, stolen_gateways):
+    """The thief keeps no record. This one owns up to its entries, so that the checker judges their verdicts."""
+    record = cluster.home / "thefts"
+    with record.open("w") as out, journal.open() as entries:
+        print(cluster.shape.header(), "first_position=0", file=out)
+        for line in entries:
+            _, gateway, *transfer, _ = line.split(",")
+            if int(gateway) in stolen_gateways:
+                print(0, 0, "", gateway, "transfer", *transfer, "unknown", "", "", sep=",", file=out)
+    return record

@@ -23,6 +23,12 @@ def _stat(pid):
     return [] if fields[:1] in (["Z"], ["X"]) else fields
 
 
+def _tasks(pid):
+    with suppress(OSError):
+        return os.listdir(f"/proc/{pid}/task")
+    return []
+
+
 _PARENT, _START_TICKS = 1, 19
 _LISTENING = "0A"
 
@@ -43,8 +49,19 @@ class Process:
     def alive(self):
         return Process.of(self.pid) == self
 
+    def command(self):
+        return _read(self.pid, "cmdline")
+
     def program(self):
-        return Path(_read(self.pid, "cmdline").partition("\0")[0]).name
+        return Path(self.command().partition("\0")[0]).name
+
+    def children(self):
+        """Much quicker than families(), which looks at every process of the machine."""
+        pids = [pid for task in _tasks(self.pid) for pid in _read(self.pid, f"task/{task}/children").split()]
+        return [child for pid in pids if (child := Process.of(int(pid)))]
+
+    def descendants(self):
+        return [process for child in self.children() for process in (child, *child.descendants())]
 
     def age_s(self):
         return time.clock_gettime(time.CLOCK_BOOTTIME) - self.start_ticks / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,81 @@
+"""A loopback network of the test's own, on which packets can be dropped without harm to anyone else."""
+
+import ctypes
+import os
+import socket
+import subprocess
+import threading
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+CLONE_NEWNET = 0x40000000
+REDIAL_WATCH_S = 0.05
+
+
+@contextmanager
+def own_network():
+    """Moves this thread, and all that it starts. Raises PermissionError without the right to."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open("/proc/thread-self/ns/net") as usual:
+        if libc.unshare(CLONE_NEWNET) != 0:
+            raise OSError(ctypes.get_errno(), "cannot make a network namespace")
+        try:
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            yield
+        finally:
+            assert libc.setns(usual.fileno(), CLONE_NEWNET) == 0
+
+
+def _nft(script):
+    subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+@contextmanager
+def _table(rules):
+    name = f"storm{os.urandom(4).hex()}"
+    _nft(f"table ip {name} {{ set dialed {{ type inet_service . ipv4_addr . inet_service; }}\n"
+         f"chain arriving {{ type filter hook input priority 0; {rules} }}\n}}")
+    try:
+        yield name
+    finally:
+        _nft(f"delete table ip {name}")
+
+
+def lossy(percent):
+    return _table(f"ip daddr != 127.0.0.1 numgen random mod 100 < {percent} drop;")
+
+
+@contextmanager
+def cut_off(addresses, find_processes):
+    """Nothing reaches these addresses. What the processes dial comes from 127.0.0.1, so that is cut as it appears."""
+    listed, healed = ", ".join(addresses), threading.Event()
+    with _table(f"ip daddr {{ {listed} }} drop; ip saddr {{ {listed} }} drop; "
+                "tcp sport . ip daddr . tcp dport @dialed drop; tcp dport . ip saddr . tcp sport @dialed drop;") as table:
+
+        def watch():
+            while not healed.is_set():
+                if dialed := ", ".join(_dialed_by(find_processes())):
+                    _nft(f"add element ip {table} dialed {{ {dialed} }}")
+                healed.wait(REDIAL_WATCH_S)
+
+        watcher = threading.Thread(target=watch)
+        watcher.start()
+        try:
+            yield
+        finally:
+            healed.set()
+            watcher.join()
+
+
+def _dialed_by(processes):
+    opened = set()
+    for process in processes:
+        with suppress(OSError):
+            for descriptor in list(os.scandir(f"/proc/{process.pid}/fd")):
+                with suppress(OSError):
+                    opened.add(os.readlink(descriptor))
+    for line in Path("/proc/thread-self/net/tcp").read_text().splitlines()[1:]:
+        _, local, remote, *_, inode = line.split()[:10]
+        if local.startswith("0100007F") and f"socket:[{inode}]" in opened:
+            host = socket.inet_ntoa(bytes.fromhex(remote[:8])[::-1])
+            yield f"{int(local[9:], 16)} . {host} . {int(remote[9:], 16)}"
