@@ -18,10 +18,16 @@ with two exporters, so he can pass on neither proof; `tests/unit/io/connection_t
 parsed, and libsodium alone judges signatures. The price: the dialler waits one more round trip, and shows its public key
 to whoever answers.
 
-**A wave.** Handshakes run on threads of their own, at most 64 at once towards one address. A listener keeps 512 unproved
+**A wave.** Handshakes run on threads of their own, at most 16 at once towards one address, the newest first. A listener keeps 512 unproved
 connections and drops the oldest.
 
 **Wrong guess.** At first those threads had niceness 10, like copying history, and a dial's five seconds included its
 wait for a turn. With a load average of 50 on 32 cores, 2,445 of 6,000 simultaneous dials timed out. With niceness 5, and
 waiting dials kept for as long as earlier ones get through, all 6,000 were up in 2.4 s (load average 70; one run each, so
 the two changes were not told apart). An idle connection then held 15 KB of heap at each end.
+
+**A collapse.** It was 64 at once, the oldest first, until the [storm](../docs/auditor/promises.md) left 1.6 million requests
+unanswered beside a healthy cluster of seven. The 6,000 gateways of `bench` share four handshake threads. After every replica was killed,
+1,800 handshakes took turns on a busy machine, nearly all were given up on after 2 to 8 s, and each was replaced by another. Eight seconds
+after such a kill, the doors had 350 callers; with 8 at once and the newest first, 3,800 (one run each, side by side). The newest first
+alone did not help. 16 was chosen for distant doors, where each handshake holds its place for several round trips.

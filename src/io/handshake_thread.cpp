@@ -43,7 +43,7 @@ class HandshakeThread::Attempt {
 
   void on_deadline() {
     if (cannot_connect_) return finish(tl::unexpected(*cannot_connect_));
-    // A dial that awaits its turn goes on waiting for as long as those before it get through.
+    // A dial that awaits its turn goes on waiting for as long as others get through.
     const Time patience_ends =
         socket_ ? Time{} : owner_.destinations_.at(peer_).last_success + Handshaker::deadline;
     if (loop().now() < patience_ends) return deadline_.set(patience_ends);
@@ -186,7 +186,8 @@ void HandshakeThread::start_waiting_dials(Address address) {
   Destination& destination = destinations_[address];
   while (destination.active < dials_per_address && !destination.waiting.empty()) {
     ++destination.active;
-    destination.waiting.extract(destination.waiting.begin()).mapped()->connect();
+    // The newest, since in a long line the oldest is about to be given up on.
+    destination.waiting.extract(std::prev(destination.waiting.end())).mapped()->connect();
   }
   if (destination.active == 0) destinations_.erase(address);
 }

@@ -26,8 +26,9 @@ class HandshakeThread {
   class Attempt;
   class Acceptor;
 
-  // More at once would finish no sooner, and would push each other out at the listener.
-  static constexpr std::size_t dials_per_address = 64;
+  // Those under way share one thread. With many more, a busy machine finishes none before its caller gives
+  // up.
+  static constexpr std::size_t dials_per_address = 16;
 
   struct Destination {
     std::size_t active = 0;

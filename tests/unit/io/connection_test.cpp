@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include <deque>
+
 #include "io/handshake.hpp"
 #include "io/handshaker.hpp"
 #include "io/sockets.hpp"
@@ -145,6 +147,27 @@ TEST_F(Connections, BothEndsGiveUpOnSilence) {
   const Descriptor silent_listener = listen_on(any_loopback_port).value();
   dial(local_address(silent_listener));
   EXPECT_TRUE(run_until(loop, [&] { return client.closed && was_hung_up_on(silent_dialler); }));
+}
+
+TEST_F(Connections, InAWaveOfDialsFewRunAtOnceAndTheNewestGoNext) {
+  const Descriptor host = listen_on(any_loopback_port).value();
+  std::deque<Dial> wave;
+  std::vector<int> ended;
+  for (int number = 0; number < 200; ++number) {
+    wave.emplace_back(loop, handshaker, local_address(host), client.credentials,
+                      [&ended, number](const Expected<Session>&) { ended.push_back(number); });
+  }
+  // Once a later dial has been refused, the whole wave is in line.
+  const Address empty = local_address(listen_on(any_loopback_port).value());
+  dial(empty);
+  ASSERT_TRUE(run_until(loop, [&] { return client.closed.has_value(); }));
+  ASSERT_TRUE(run_until(loop, [&] {
+    Address peer;
+    std::ignore = accept_from(host, peer);
+    return ended.size() == wave.size();
+  }));
+  EXPECT_LT(std::ranges::find(ended, 199), std::ranges::find(ended, 100));
+  EXPECT_LT(std::ranges::find(ended, 100), std::ranges::find(ended, 32));
 }
 
 TEST_F(Connections, SilentAndBabblingStrangersKeepNobodyOut) {
