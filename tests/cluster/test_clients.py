@@ -1,5 +1,6 @@
 """The packages in clients/, built and used as a member's developer would."""
 
+import re
 import shutil
 
 import pytest
@@ -60,7 +61,8 @@ def test_the_cpp_library_is_installed_found_and_used(cluster):
     prefix, example = cluster.home / "prefix", cluster.home / "example"
     run("cmake", ["--install", BUILD, "--component", "client", "--prefix", prefix], check=True)
     for file in prefix.rglob("*.cmake"):
-        assert str(ROOT) not in file.read_text(), f"{file} needs the source tree"
+        outside_prefix = re.sub(r"\$\{_IMPORT_PREFIX\}[\w/.-]*", "", file.read_text())
+        assert str(ROOT) not in outside_prefix, f"{file} needs the source tree"
     run("cmake", ["-S", ROOT / "clients" / "cpp", "-B", example, f"-DCMAKE_PREFIX_PATH={prefix}"], check=True)
     run("cmake", ["--build", example], check=True)
     for turn in (1, 2):

@@ -149,7 +149,7 @@ def test_an_unknown_outcome_can_be_asked_about_later(new_cluster, replicas, with
     assert any((row.gateway, row.id) in verdicts for row in same), "some were in a lane when the cluster stopped"
     for row, said in (same | other).items():
         assert "position" in said
-        if said["outcome"] == "void_id":
+        if said["outcome"] == "void":
             assert (row.gateway, row.id) not in verdicts
         else:
             position, outcome = verdicts[row.gateway, row.id]
