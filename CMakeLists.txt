@@ -13,11 +13,16 @@ include(cmake/Dependencies.cmake)
 include(cmake/Layer.cmake)
 
 # In order of dependence: a folder uses only those before it.
-foreach(folder
+set(folders
     src/base src/protocol src/ledger src/ordering src/recovery src/io src/client src/http src/api
     src/audit src/vault src/salvage src/replica src/replica/shell src/warden src/host src/cluster src/console
     attack bench src/cli deploy tests)
+foreach(folder IN LISTS folders)
   add_subdirectory(${folder})
 endforeach()
+
+add_custom_target(layers COMMAND ${CMAKE_COMMAND} "-DFOLDERS=${folders}" -P cmake/CheckLayers.cmake
+                  WORKING_DIRECTORY ${CMAKE_SOURCE_DIR} VERBATIM)
+add_dependencies(image layers)
 
 include(cmake/ClientPackage.cmake)

@@ -1,0 +1,21 @@
+# cmake -DFOLDERS=a;b;... -P CheckLayers.cmake, from the top of the tree: fails if a file includes a header from
+# a later folder, or if pure logic includes I/O.
+cmake_minimum_required(VERSION 3.25)
+
+set(pure "^src/(base|protocol|ledger|ordering|recovery|client/core|replica|warden)/[^/]*$")
+list(TRANSFORM FOLDERS REPLACE "^src/" "" OUTPUT_VARIABLE later)
+foreach(folder IN LISTS FOLDERS)
+  list(POP_FRONT later)
+  file(GLOB_RECURSE files RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} ${folder}/*.[ch]pp)
+  foreach(file IN LISTS files)
+    file(STRINGS ${file} includes REGEX "^#include \"")
+    list(TRANSFORM includes REPLACE "^#include \"([^/]*)/.*" "\\1")
+    foreach(used IN LISTS includes)
+      if(used IN_LIST later)
+        message(SEND_ERROR "${file} includes from ${used}/, which comes after ${folder} in CMakeLists.txt")
+      elseif(used STREQUAL "io" AND file MATCHES "${pure}")
+        message(SEND_ERROR "${file} is pure logic, and includes from io/")
+      endif()
+    endforeach()
+  endforeach()
+endforeach()
