@@ -7,6 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import matplotlib
+from matplotlib.ticker import LogLocator
 
 matplotlib.use("Agg")
 from matplotlib import pyplot  # noqa: E402
@@ -36,12 +37,13 @@ def draw_attacks(axes, attacks):
 def draw_waits(rate_axes, wait_axes, seconds):
     times = [minutes(second["second"]) for second in seconds]
     rate_axes.plot(times, [int(second["answers"]) / 1000 for second in seconds], color=BLUE, linewidth=0.6)
-    rate_axes.set(ylabel="Answers a second,\nthousands", ylim=(0, None), xlim=(0, times[-1]))
+    rate_axes.set(ylabel="Thousand answers\na second", ylim=(0, None), xlim=(0, times[-1]))
     for name, colour in (("p99", BLUE), ("p50", GREY)):
         wait_axes.plot(times, [float(second[f"{name}_ms"]) for second in seconds], color=colour, linewidth=0.5,
                        label=f"{name} of each second")
     wait_axes.axhline(P99_TARGET_MS, color=RED, linewidth=0.8, linestyle="--", label="target for the whole run's p99")
     wait_axes.set(ylabel="Wait, ms", yscale="log")
+    wait_axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
     wait_axes.yaxis.set_major_formatter("{x:g}")
     wait_axes.legend(loc="lower right", bbox_to_anchor=(1, 0.97), ncols=3, fontsize=8, frameon=False)
 
@@ -72,7 +74,7 @@ def main():
     seconds = read_table(folder / "waits.csv")
     pyplot.rcParams.update({"font.size": 9, "axes.spines.top": False, "axes.spines.right": False})
     figure, (attacks, rate, waits, rebuilds) = pyplot.subplots(
-        4, sharex=True, figsize=(11, 7.5), height_ratios=(1, 1.2, 2.2, 3), layout="constrained")
+        4, sharex=True, figsize=(11, 7.5), height_ratios=(1, 1.4, 2.2, 3), layout="constrained")
     draw_attacks(attacks, read_table(folder / "attacks.csv"))
     draw_waits(rate, waits, seconds)
     draw_rebuilds(rebuilds, read_table(folder / "disks.csv"), minutes(seconds[-1]["second"]))

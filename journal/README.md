@@ -37,6 +37,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Finding an id among 35,000 segments](finding-old-verdicts.md)
 - [How a vault shard fills itself](copying-history.md)
 - [When all shards restart at once](when-all-shards-restart.md)
+- [An hour at full size](full-size.md)
 
 ## Processes
 - [Which thread does what](threads.md)

@@ -52,11 +52,12 @@ One run each of 50 or 60 s at peak, on 20 cores of a machine whose load average 
 | | Answers a second | p50 | p99 | Slowest first vote |
 |---|---|---|---|---|
 | Before | 18,636, and 9,120 unanswered | 5.4 s | 44 s | 4.2 s |
-| At leisure whenever a newer copy runs, unless the shard still grows | 21,538 | 219 ms | 29 s | 8.7 s |
+| At leisure whenever a newer copy runs; copies at 200 MB/s in all, from here on | 24,970 | 451 ms | 18 s | 6.0 s |
+| The same, unless the shard still grows | 21,538 | 219 ms | 29 s | 8.7 s |
 | Only once the range is known to be safe | 29,788 | 67 ms | 2.0 s | 11.4 s |
-| Skimming paced too, and copies at 200 MB/s in all as in the two above | 29,954 | 33 ms | 0.9 s | 5.7 s |
+| Skimming paced too | 29,954 | 33 ms | 0.9 s | 5.7 s |
 
-**Wrong guess.** The second row let shards rest before any replica had ever heard them claim their segments. Nothing became safe,
+**Wrong guess.** The second and third rows let shards rest before any replica had ever heard them claim their segments. Nothing became safe,
 so no old replica disk was wiped, and each kept disk ran a process that followed the blocks. The moment at which all leases end
 together still shows in p99.
 
