@@ -71,7 +71,8 @@ class Equivocate final : public Attack {
     std::ranges::reverse(requests);
     requests.push_back(requests.front());
     BatchHeader header = *real;
-    if (const auto parent = twins_.find(header.parent); parent != twins_.end()) header.parent = parent->second;
+    if (const auto parent = twins_.find(header.parent); parent != twins_.end())
+      header.parent = parent->second;
     const SharedBatch batch = make_batch(header, requests);
     if (twins_.size() >= most_twins) twins_.clear();
     twins_[real->digest()] = batch->digest();

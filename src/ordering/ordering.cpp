@@ -42,7 +42,9 @@ Ordering::Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Hei
 
 void Ordering::restore(const OrderingRecord& record) {
   std::visit(Overloaded{
-                 [&](const SharedBatch& batch) { if (!closed_) lanes_.restore(batch); },
+                 [&](const SharedBatch& batch) {
+                   if (!closed_) lanes_.restore(batch);
+                 },
                  [&](const EnteredView& entered) { views_.restore(entered.view); },
                  [&](const auto& other) { agreement_.restore(other); },
              },

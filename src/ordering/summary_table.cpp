@@ -44,7 +44,8 @@ Summaries SummaryTable::presentable(Summaries summaries) {
 
 bool SummaryTable::is_certificate(const Summaries& summaries) const {
   if (summaries.size() < context_.cluster.quorum()) return false;
-  if (!is_increasing(summaries, [](const auto& summary) { return summary->endorsement.seat(); })) return false;
+  if (!is_increasing(summaries, [](const auto& summary) { return summary->endorsement.seat(); }))
+    return false;
   for (const SharedSummary& summary : summaries) {
     const Endorsement& endorsement = summary->endorsement;
     if (!context_.terms.has_member(endorsement.lease)) return false;

@@ -72,7 +72,7 @@ struct BayReport {
   // is.
   std::optional<SegmentNumber> segment;
   std::optional<ProcessReport> process;
-  std::string trouble;  // why the last process ended, or the last order failed
+  std::string trouble;                    // why the last process ended, or the last order failed
   std::optional<VaultReport> last_words;  // of a shard that has ended, until the bay is used again
 };
 

@@ -28,7 +28,8 @@ bool is_signed(const Cluster& cluster, const HandoverRequest& request) {
 bool is_signed_by_operators(const Cluster& cluster, const Digest& subject,
                             const std::vector<OperatorSignature>& signatures) {
   const Genesis& genesis = cluster.genesis();
-  return signatures.size() >= genesis.operator_threshold && is_increasing(signatures, &OperatorSignature::index) &&
+  return signatures.size() >= genesis.operator_threshold &&
+         is_increasing(signatures, &OperatorSignature::index) &&
          std::ranges::all_of(signatures, [&](const OperatorSignature& one) {
            return one.index < genesis.operators.size() &&
                   cluster.verify(genesis.operators[one.index], subject, one.signature);

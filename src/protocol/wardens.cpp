@@ -32,7 +32,8 @@ bool is_authentic(const Cluster& cluster, const SignedWardenList& wardens) {
   if (encoded_size(wardens) > limits::warden_list_bytes) return false;
   const auto is_sound = [&](const Appointment& one) { return one.seat < cluster.seats() && one.term != 0; };
   return is_increasing(wardens.list.appointments, &Appointment::seat) &&
-         std::ranges::all_of(wardens.list.appointments, is_sound) && is_signed_by_operators(cluster, digest_of(wardens.list), wardens.signatures);
+         std::ranges::all_of(wardens.list.appointments, is_sound) &&
+         is_signed_by_operators(cluster, digest_of(wardens.list), wardens.signatures);
 }
 
 }  // namespace keelhold

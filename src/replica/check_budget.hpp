@@ -12,7 +12,8 @@ class CheckBudget {
   // What a seat passes on may be another's forgery, and must not cost that seat its own voice.
   enum class Account : u8 { none, own_word, hearsay };
 
-  explicit CheckBudget(const Cluster& cluster) : allowances_(cluster.seats(), {Allowance(burst), Allowance(burst)}) {}
+  explicit CheckBudget(const Cluster& cluster)
+      : allowances_(cluster.seats(), {Allowance(burst), Allowance(burst)}) {}
 
   // The leader's proposals are free: one that wastes time with them is replaced for being slow.
   static Account account_for(const PeerMessage& message, bool from_leader);
@@ -23,7 +24,8 @@ class CheckBudget {
 
   void charge(Seat seat, Account account, u64 checks, Time now) {
     if (account == Account::none || checks == 0) return;
-    allowances_[seat][account == Account::hearsay].spend(now, static_cast<Duration::rep>(checks) * cost_of_a_check);
+    allowances_[seat][account == Account::hearsay].spend(
+        now, static_cast<Duration::rep>(checks) * cost_of_a_check);
   }
 
  private:

@@ -15,7 +15,8 @@ class Announcer {
   }
 
   Time poll(Time now, const Standing& standing) {
-    const Duration soon = std::clamp<Duration>(gap_for_each_neighbour * std::ssize(neighbours_.all()), shortest_gap, longest_gap);
+    const Duration soon = std::clamp<Duration>(gap_for_each_neighbour * std::ssize(neighbours_.all()),
+                                               shortest_gap, longest_gap);
     const Time due = sent_at_ + (sent_ == standing ? longest_gap : soon);
     if (now < due) return due;
     peers_.send(neighbours_.ids(), HistoryMessage{standing});

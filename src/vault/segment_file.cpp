@@ -103,7 +103,8 @@ Row row_at(ByteView entries, u32 offset) {
 std::vector<Row> sorted_rows(ByteView entries) {
   std::vector<Row> rows;
   rows.reserve(entries.size() / entry_size);
-  for (u32 offset = 0; offset < entries.size() / entry_size; ++offset) rows.push_back(row_at(entries, offset));
+  for (u32 offset = 0; offset < entries.size() / entry_size; ++offset)
+    rows.push_back(row_at(entries, offset));
   sort_rows(rows);
   return rows;
 }

@@ -53,7 +53,8 @@ void Queries::on_failed(Asking& asking) {
   // What so many doors could not answer waits for the vaults. Such queries take turns, or in a long outage
   // their retries and changes of door would crowd out the transfers.
   if (asking.failures >= failures_per_rotation) {
-    last_turn_ = std::min(std::max(last_turn_, runtime_.now()) + pause, runtime_.now() + longest_wait_for_turn);
+    last_turn_ =
+        std::min(std::max(last_turn_, runtime_.now()) + pause, runtime_.now() + longest_wait_for_turn);
     asking.next_try = last_turn_;
   }
   if (++asking.failures % failures_per_rotation != 0) return;

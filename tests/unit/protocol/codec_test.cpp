@@ -21,8 +21,7 @@ TEST(Codec, EveryFamilyOfMessagesRoundTrips) {
   const GatewayRequest request{{.gateway = 3, .operations = {Transfer{.id = 1}, ReadNextId{}}}};
   expect_only_the_exact_encoding_decodes<ToDoor>(Submit{request});
   expect_only_the_exact_encoding_decodes<FromDoor>(DoorStanding{.attested = AttestedHeader{}});
-  expect_only_the_exact_encoding_decodes<PeerMessage>(
-      make_batch({}, {request}));
+  expect_only_the_exact_encoding_decodes<PeerMessage>(make_batch({}, {request}));
   expect_only_the_exact_encoding_decodes<FromProcess>(ReplicaReport{.first_vote = Time{5s}});
   expect_only_the_exact_encoding_decodes<ToProcess>(Grant{});
 }
