@@ -1,6 +1,8 @@
 // Power cuts at the worst moment. Those between a vote and its sending are in view_change_test.cpp.
 
 #include "protocol/limits.hpp"
+#include "recovery/checkpoint_file.hpp"
+#include "recovery/numbered_files.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -28,6 +30,8 @@ TEST_F(Restarts, ACheckpointThatOvertakesTheLogCostsALaggardNoBlocks) {
   stage().on_send = nullptr;
   ASSERT_EQ(report(1).executed, checkpoint);
   ASSERT_EQ(report(3).executed + 1, checkpoint);
+  // Restarted from that file, seat 1 would be past a block that it cannot serve.
+  EXPECT_FALSE(replica(1).disk().open(numbered_name(checkpoint_prefix, checkpoint.value)));
 
   silence(0);
   restart({1});

@@ -15,6 +15,14 @@ bool carries_handover(const PeerMessage& message) {
          });
 }
 
+// A log is mostly the zeros after its frames, where damage does little. In other files, headers come first.
+std::size_t place_to_damage(ByteView bytes, Random& random) {
+  std::size_t used = bytes.size();
+  while (used > 1 && bytes[used - 1] == 0) --used;
+  if (used < bytes.size() / 2 && random.percent(90)) return random.below(used);
+  return random.below(random.between(1, bytes.size()));
+}
+
 }  // namespace
 
 Nemesis::Nemesis(World& world)
@@ -265,8 +273,7 @@ void Nemesis::damage(MemoryFiles& files) {
   const std::string& name = random_.pick(names);
   Bytes bytes = *files.peek(name);
   if (bytes.empty() || random_.percent(15)) return static_cast<void>(files.remove(name));
-  // Files may end in unused space, so the earlier bytes are hit more often.
-  const std::size_t at = random_.below(random_.between(1, bytes.size()));
+  const std::size_t at = place_to_damage(bytes, random_);
   if (random_.percent(25)) {
     bytes.resize(at);
   } else {

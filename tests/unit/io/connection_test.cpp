@@ -207,7 +207,7 @@ class Impostor {
   bool is_believed(const KeyProof& proof) {
     Bytes frame;
     append_frame(frame, encode(proof));
-    tls_.encrypt(frame);
+    EXPECT_TRUE(tls_.encrypt(frame));
     return honest_.advance(tls_.output()).value_or(false);
   }
 

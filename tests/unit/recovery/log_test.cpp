@@ -91,6 +91,24 @@ TEST_F(LogTest, DamageToAnySyncedVoteIsNotTakenForATornWrite) {
   }
 }
 
+TEST_F(LogTest, DamageAfterTheLastVoteCostsNoVote) {
+  vote_and_sync(1);
+  vote_and_sync(2);
+  const std::size_t votes_end = end_of_frames();
+  scheduler.run_for(100ms);
+  const Bytes whole = newest_file();
+  // The empty frame, and the zeros where the next header would be.
+  const std::size_t end = end_of_frames() + FrameHeader::encoded_bytes;
+  for (std::size_t index = votes_end; index < end; ++index) {
+    Bytes damaged = whole;
+    damaged.at(index) ^= 0x10;
+    replace_newest_file(damaged);
+    const auto votes = read_again();
+    ASSERT_TRUE(votes) << index;
+    EXPECT_EQ(votes->records.size(), 2U) << index;
+  }
+}
+
 TEST_F(LogTest, ASyncThatFailsAtTheStartHaltsBeforeTheVotesAreGivenUp) {
   vote_and_sync(1);
   files.fail_after(0, [] {});
