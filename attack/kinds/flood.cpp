@@ -93,7 +93,7 @@ class Flood final : public Attack {
       operations += operation_count(requests.back());
     }
     requests.pop_back();
-    lane_.append(lane_.next(std::move(requests)));
+    lane_.append(lane_.next(requests));
     foothold_.count(act);
   }
 
