@@ -29,12 +29,11 @@ def empty(directory):
 
 def damage(directory, pattern):
     """Flips a bit a third of the way into what each matching file holds, leaving aside unused space."""
-    files = [file for file in Path(directory).glob(pattern) if file.read_bytes().strip(b"\0")]
+    files = {file: contents for file in Path(directory).glob(pattern) if (contents := file.read_bytes()).strip(b"\0")}
     assert files, f"nothing like {pattern} in {directory}"
-    for file in files:
-        contents = file.read_bytes()
+    for file, contents in files.items():
         offset = len(contents.rstrip(b"\0")) // 3
         with file.open("r+b") as opened:
             opened.seek(offset)
             opened.write(bytes([contents[offset] ^ 0x10]))
-    return files
+    return list(files)
