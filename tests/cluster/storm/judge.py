@@ -27,7 +27,7 @@ class Journal:
             *numbers, outcome = line.rstrip().split(",")
             position, gateway, id, debit, credit, amount = map(int, numbers)
             require(position >= self.end, "one order", line)
-            require(self.line_of.setdefault(gateway << 64 | id, line) is line, "no duplicate", line)
+            require(self.line_of.setdefault(f"{gateway},{id}", line) is line, "no duplicate", line)
             require(outcome == self._verdict(gateway, debit, credit, amount), "right verdict", line)
             self.end = position + 1
             if outcome == "ok":
@@ -90,7 +90,7 @@ def judge(shape, journal_lines, records, stolen):
                 counts[_judge_row(line, journal, timeline, senders)] += 1
         timeline.check()
     for key in journal.line_of.keys() - senders:
-        require(key >> 64 in stolen, "no invented transfer", journal.line_of[key])
+        require(int(key.split(",")[0]) in stolen, "no invented transfer", journal.line_of[key])
         counts["stolen"] += 1
     return counts
 
@@ -99,7 +99,7 @@ def _judge_row(line, journal, timeline, senders):
     _, sent_us, done_us, gateway, op, id, a, b, amount, outcome, position, value = line.rstrip().split(",")
     is_write = op in ("transfer", "resend")
     if is_write:
-        key = int(gateway) << 64 | int(id)
+        key = f"{gateway},{id}"
         entry = journal.line_of.get(key, "").rstrip().split(",")
         if outcome != "unknown":
             require(entry == [position, gateway, id, a, b, amount, outcome], "saved as told", (line, entry))
