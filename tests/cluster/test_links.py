@@ -1,5 +1,6 @@
 """No page, and no comment, points at a file or a heading that is not there."""
 
+import fnmatch
 import os
 import re
 from pathlib import Path
@@ -48,3 +49,14 @@ def test_the_pages_that_code_and_messages_name_exist():
 def test_every_page_is_in_its_index():
     for index in (ROOT / "docs" / "README.md", ROOT / "journal" / "README.md"):
         assert set(index.parent.rglob("*.md")) - {index} - {target for target, _ in links(index)} == set()
+
+
+def test_every_test_that_holds_a_promise_exists():
+    tests = set()
+    for file in (file for file in source_files() if ROOT / "tests" in file.parents):
+        text = file.read_text(errors="replace")
+        tests |= {file.name, *re.findall(r"def (test_\w+)", text)}
+        tests |= set(map(".".join, re.findall(r"(?:TEST|RC_GTEST)\w*\(\s*(\w+),\s*(\w+)", text)))
+    named = re.findall(r"`(test_[\w.]+|[A-Z]\w+\.[\w*]+)`", prose(ROOT / "docs" / "auditor" / "promises.md"))
+    assert named
+    assert [name for name in named if not fnmatch.filter(tests, name)] == []
