@@ -58,7 +58,7 @@ def machine(scratch, request):
     return booted
 
 
-def test_a_cluster_runs_under_the_hardened_units(machine):
+def test_the_hardened_units_carry_a_cluster(machine):
     machine.run("dpkg --install /keelhold.deb")
     machine.run(r"sed 's/10\.0\./127.1./g; s/2_000_000/1000/; s/6_000/40/' /usr/share/keelhold/cluster.toml > /plan.toml")
     machine.run(f"""keelhold deploy --plan /plan.toml {DIR}
