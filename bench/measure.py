@@ -10,12 +10,15 @@ import re
 import sys
 from dataclasses import replace
 from fnmatch import fnmatch
+from importlib.util import find_spec
 from pathlib import Path
 
-from suite import ROOT, lines, plots, tables
+from suite import ROOT, lines, tables
 from suite.results import Results
 from suite.running import run_case
 from suite.sections import DRILLS, SECTIONS
+
+from harness import KEELHOLD
 
 HIGHEST_RATE_AIMED_AT = 120_000
 OVERLOADED_MS = 1000
@@ -40,6 +43,10 @@ def parse_options():
     for pattern in options.patterns:
         if not any(fnmatch(section, pattern.partition("/")[0]) for section in SECTIONS):
             parser.error(f"there is no section {pattern.partition('/')[0]}")
+    if not options.list and not find_spec("matplotlib"):
+        parser.error("the plots need python3-matplotlib, which `make bench` installs")
+    if not options.absorb and not KEELHOLD.exists():
+        parser.error(f"there is no {KEELHOLD}: run `make` first")
     return options
 
 
@@ -76,26 +83,37 @@ def describe_machine():
             "the load generator included.\n")
 
 
+def list_cases(options, results):
+    for name in SECTIONS:
+        for case in chosen_cases(name, options, results):
+            program, *flags = case.command()
+            print(f"{name}/{case.name}:", program.relative_to(ROOT), *flags)
+
+
+def write_page(directory, results):
+    from suite import plots  # only here, since --list needs no matplotlib
+
+    plots.draw_all(results)
+    (directory / "README.md").write_text(tables.page(results))
+
+
 def main():
     options = parse_options()
     results = Results(options.results)
+    if options.list:
+        list_cases(options, results)
+        return 0
     made = []
     if options.absorb:
         for run in list(lines.from_text(options.absorb.read())):
             results.add(*run)
     else:
         for name in SECTIONS:
-            cases = chosen_cases(name, options, results)
-            for case in cases if options.list else ():
-                print(f"{name}/{case.name}:", case.command()[0].relative_to(ROOT), *case.command()[1:])
-            made += [] if options.list else measure(name, cases, options.runs, results)
-    if options.list:
-        return 0
+            made += measure(name, chosen_cases(name, options, results), options.runs, results)
     options.results.mkdir(parents=True, exist_ok=True)
     if made:
         (options.results / "machine.txt").write_text(describe_machine())
-    plots.draw_all(results)
-    (options.results / "README.md").write_text(tables.page(results))
+    write_page(options.results, results)
     print(f"Tables and plots: {options.results / 'README.md'}", *(line for line, _ in made), sep="\n")
     return 0 if all(is_good for _, is_good in made) else 1
 

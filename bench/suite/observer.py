@@ -39,6 +39,9 @@ class Observer(threading.Thread):
             fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
         except OSError:
             return
+        # A process that is ending has no arguments any more, and so would be taken for one of the others.
+        if not command:
+            return
         kind = "replicas" if "replic" in name else "bench" if "\0bench\0" in command else "others"
         if any(f"/seat{seat}-" in command for seat in self.script.hostile_seats):
             kind = "hostile"
