@@ -39,9 +39,9 @@ bool Inheritance::survey(HostId host) {
 // As for any predecessor: 2f + 1 seats have the handover on disk, and so has the heir its state and segments.
 bool Inheritance::is_whole_without_them() const {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
-  const ProcessReport* process = incumbent != nullptr ? pool_.process(incumbent->disk) : nullptr;
-  return process != nullptr && process->replica && process->replica->phase == ReplicaPhase::voting &&
-         process->replica->archive.holds_the_rest && watch_.is_outlived(start_of_term(state_.term));
+  const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
+  return report != nullptr && report->phase == ReplicaPhase::voting && report->archive.holds_the_rest &&
+         watch_.is_outlived(start_of_term(state_.term));
 }
 
 void Inheritance::describe(WardenStatus& status) const {

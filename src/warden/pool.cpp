@@ -83,6 +83,16 @@ const ProcessReport* Pool::process(const Disk& disk) const {
   return disk.grant && condition(disk) == Condition::running ? &*bay(disk.place)->process : nullptr;
 }
 
+const ReplicaReport* Pool::replica_report(const Disk& disk) const {
+  const ProcessReport* running = process(disk);
+  return running != nullptr && running->replica ? &*running->replica : nullptr;
+}
+
+const VaultReport* Pool::vault_report(const Disk& disk) const {
+  const ProcessReport* running = process(disk);
+  return running != nullptr && running->vault ? &*running->vault : nullptr;
+}
+
 std::string Pool::trouble(const Disk& disk) const {
   switch (condition(disk)) {
     case Condition::unreachable:

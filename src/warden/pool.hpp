@@ -21,6 +21,11 @@ enum class Condition : u8 {
   unreachable,  // the host's agent is silent
 };
 
+// Its host answers, and nothing of use runs on it.
+inline bool is_lost(Condition condition) {
+  return condition == Condition::dead || condition == Condition::hung || condition == Condition::stopped;
+}
+
 // A seat's hosts: what their agents say, and the orders and leases that go to them. The same for replicas
 // and vault shards.
 class Pool {
@@ -35,8 +40,9 @@ class Pool {
   // Null unless the host answers.
   const AgentReport* report(HostId host) const;
   Condition condition(const Disk& disk) const;
-  // Null unless a process runs on the disk under its lease.
-  const ProcessReport* process(const Disk& disk) const;
+  // Null unless such a process runs on the disk under its lease.
+  const ReplicaReport* replica_report(const Disk& disk) const;
+  const VaultReport* vault_report(const Disk& disk) const;
   std::string trouble(const Disk& disk) const;
   // What a shard that has ended reported last.
   const VaultReport* last_words(const Disk& disk) const;
@@ -82,6 +88,7 @@ class Pool {
   bool is_silent(HostId host) const;
   bool is_used(Place place) const;
   const BayReport* bay(Place place) const;
+  const ProcessReport* process(const Disk& disk) const;
   Condition condition_after_start(const Disk& disk, const BayReport& bay) const;
   void order(Disk& disk, decltype(BayOrder::action) action);
   void send(const Disk& disk, const ToAgent& message, WardenLinks& links);

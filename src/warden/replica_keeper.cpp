@@ -11,21 +11,7 @@ constexpr Duration least_ready_limit = 15s;
 // For a successor to find its predecessor's segments elsewhere.
 constexpr Duration segments_patience = 5s;
 
-bool is_lost(Condition condition) {
-  return condition == Condition::dead || condition == Condition::hung || condition == Condition::stopped;
-}
-
 }  // namespace
-
-ReplicaKeeper::ReplicaKeeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime,
-                             WardenState& state, Pool& pool, const RosterWatch& watch)
-    : settings_(settings),
-      runtime_(runtime),
-      state_(state),
-      pool_(pool),
-      watch_(watch),
-      schedule_(settings, cluster.seats()),
-      opened_(runtime.now()) {}
 
 void ReplicaKeeper::decide() {
   std::erase_if(state_.replicas,
@@ -81,7 +67,7 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   if (auto fault = fault_of(incumbent)) begin_rebuild(std::move(*fault));
   if (incumbent.order.serial != 0 && now >= next_turn(incumbent)) begin_rebuild("its turn has come");
 
-  const ReplicaReport* report = report_of(incumbent);
+  const ReplicaReport* report = pool_.replica_report(incumbent);
   if (state_.awaits_first_vote && report != nullptr && report->phase == ReplicaPhase::voting) {
     state_.awaits_first_vote = false;
     const Time voted = std::min(report->first_vote.value_or(now), now);
@@ -98,7 +84,7 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
 std::optional<std::string> ReplicaKeeper::fault_of(const Disk& incumbent) const {
   const Condition condition = pool_.condition(incumbent);
   if (is_lost(condition) || condition == Condition::unreachable) return pool_.trouble(incumbent);
-  const ReplicaReport* report = report_of(incumbent);
+  const ReplicaReport* report = pool_.replica_report(incumbent);
   if (report != nullptr && report->phase == ReplicaPhase::unfit) return "it is unfit to vote";
   if (watch_.has_evidence_against(incumbent.incarnation)) return "it is proved to have voted twice";
   return {};
@@ -171,7 +157,7 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
   if (is_lost(condition) || condition == Condition::unreachable) {
     return abandon(rebuild, successor, pool_.trouble(successor.disk));
   }
-  const ReplicaReport* report = report_of(successor.disk);
+  const ReplicaReport* report = pool_.replica_report(successor.disk);
   // With no host to spare, even an unfit successor is seated, because only that frees the others.
   if (report != nullptr && report->phase == ReplicaPhase::unfit && (!successor.offered || fresh_place())) {
     return abandon(rebuild, successor, "it is unfit to vote");
@@ -202,7 +188,8 @@ void ReplicaKeeper::abandon(Rebuild& rebuild, ReplicaDisk& successor, std::strin
 // The predecessor is given time, and is never asked whether that was enough.
 bool ReplicaKeeper::has_drained(Rebuild& rebuild) {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
-  if (incumbent == nullptr || fault_of(incumbent->disk) || report_of(incumbent->disk) == nullptr) return true;
+  if (incumbent == nullptr || fault_of(incumbent->disk) || pool_.replica_report(incumbent->disk) == nullptr)
+    return true;
   if (!rebuild.drain_ends) rebuild.drain_ends = runtime_.now() + schedule_.drain();
   return runtime_.now() >= *rebuild.drain_ends;
 }
@@ -241,7 +228,7 @@ void ReplicaKeeper::offer_segments(ReplicaDisk& passed) {
 // holding the rest, and fill the pool.
 ReplicaDisk* ReplicaKeeper::heir_of(const ReplicaDisk& passed) {
   for (ReplicaDisk& later : state_.replicas) {
-    const ReplicaReport* report = report_of(later.disk);
+    const ReplicaReport* report = pool_.replica_report(later.disk);
     if (later.passed_by || !later.offered || report == nullptr) continue;
     // An unfit replica has lost votes, but fetches state and segments like any other.
     const bool has_state = report->phase == ReplicaPhase::ready || report->phase == ReplicaPhase::voting ||
@@ -262,11 +249,6 @@ bool ReplicaKeeper::awaits_roster() const {
   return handover() || std::ranges::any_of(state_.replicas, [](const ReplicaDisk& replica) {
            return replica.seated && replica.passed_by && !replica.outlived;
          });
-}
-
-const ReplicaReport* ReplicaKeeper::report_of(const Disk& disk) const {
-  const ProcessReport* process = pool_.process(disk);
-  return process != nullptr && process->replica ? &*process->replica : nullptr;
 }
 
 // Round the pool in turn, so that a host rests as long as it can.
@@ -296,7 +278,7 @@ std::string ReplicaKeeper::rebuild_step(const Rebuild& rebuild) const {
   if (handover()) return "handing over";
   if (rebuild.drain_ends && !rebuild.killed_first_at) return "draining";
   if (!rebuild.successor) return "waiting";
-  const ReplicaReport* report = report_of(state_.replica(*rebuild.successor)->disk);
+  const ReplicaReport* report = pool_.replica_report(state_.replica(*rebuild.successor)->disk);
   if (report == nullptr) return "starting";
   return report->phase == ReplicaPhase::fetching ? "fetching" : "catching up";
 }

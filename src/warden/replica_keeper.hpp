@@ -1,18 +1,16 @@
 #pragma once
 
-#include "warden/pool.hpp"
-#include "warden/roster_watch.hpp"
+#include "warden/keeper.hpp"
 
 namespace keelhold {
 
-// Keeps the seat filled, and replaces what fills it. It changes the state and sends nothing.
+// Keeps the seat filled, and replaces what fills it.
 //
 // A replica's disk is one of: the incumbent, which the roster names and which is always kept alive; the
 // successor; an abandoned successor, which a signed handover may still seat; or passed by the roster.
-class ReplicaKeeper {
+class ReplicaKeeper : Keeper {
  public:
-  ReplicaKeeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime, WardenState& state,
-                Pool& pool, const RosterWatch& watch);
+  using Keeper::Keeper;
 
   void decide();
   void begin_rebuild(std::string reason);
@@ -42,19 +40,12 @@ class ReplicaKeeper {
   void offer_segments(ReplicaDisk& passed);
   ReplicaDisk* heir_of(const ReplicaDisk& passed);
 
-  const ReplicaReport* report_of(const Disk& disk) const;
   std::optional<Place> fresh_place() const;
   Duration ready_limit(const Rebuild& rebuild) const;
   Time next_turn(const Disk& incumbent) const;
   std::string rebuild_step(const Rebuild& rebuild) const;
 
-  const WardenSettings& settings_;
-  Runtime& runtime_;
-  WardenState& state_;
-  Pool& pool_;
-  const RosterWatch& watch_;
-  Schedule schedule_;
-  Time opened_;
+  Time opened_ = runtime_.now();
   std::optional<Time> incumbent_lost_;
 };
 

@@ -18,16 +18,6 @@ SegmentNumber claim_in(const VaultReport& report) {
 
 }  // namespace
 
-VaultKeeper::VaultKeeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime,
-                         WardenState& state, Pool& pool, const RosterWatch& watch)
-    : settings_(settings),
-      runtime_(runtime),
-      state_(state),
-      pool_(pool),
-      watch_(watch),
-      schedule_(settings, cluster.seats()),
-      has_vault_hosts_(std::ranges::count(settings.hosts, Role::vault, &PoolHost::role) > 0) {}
-
 void VaultKeeper::decide() {
   std::erase_if(state_.shards,
                 [&](const ShardDisk& one) { return pool_.condition(one.disk) == Condition::wiped; });
@@ -69,7 +59,8 @@ bool VaultKeeper::wants_new_copy(const Copies& copies) const {
   const ShardDisk& newest = *copies.back();
   const Disk& disk = newest.disk;
   if (pool_.condition(disk) == Condition::unreachable) return true;
-  if (disk.quick_restarts >= restarts_before_moving && report_of(newest) == nullptr) return true;
+  if (disk.quick_restarts >= restarts_before_moving && pool_.vault_report(newest.disk) == nullptr)
+    return true;
   // A copy that takes longer than a period is finished, not begun again.
   return copies.size() == 1 && disk.order.serial != 0 &&
          runtime_.now() >= schedule_.shard_turn_after(newest.shard, disk.created);
@@ -104,8 +95,7 @@ std::optional<Place> VaultKeeper::fresh_place(u32 shard) const {
 }
 
 void VaultKeeper::keep_alive(ShardDisk& copy) {
-  const Condition condition = pool_.condition(copy.disk);
-  if (condition != Condition::dead && condition != Condition::hung && condition != Condition::stopped) return;
+  if (!is_lost(pool_.condition(copy.disk))) return;
   const std::string why = pool_.trouble(copy.disk);
   const bool ran_before = copy.disk.order.serial != 0;
   if (pool_.restart(copy.disk) && ran_before) {
@@ -121,7 +111,7 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   if (!disk.is_ordered_to<Kill>()) {
     stopped_at_.erase(disk.incarnation);
     // An attested header may be an old one, so the copy itself is asked what it has, if it can run at all.
-    const VaultReport* report = report_of(old);
+    const VaultReport* report = pool_.vault_report(old.disk);
     const bool may_yet_report = report == nullptr && disk.quick_restarts < restarts_before_moving;
     if (!caught_up || may_yet_report) return keep_alive(old);
     old.claimed = report != nullptr ? claim_in(*report) : settings_.range_of(old.shard).end;
@@ -152,20 +142,15 @@ std::optional<Time> VaultKeeper::stopped_since(const Disk& disk) {
   return stopped_at_.try_emplace(disk.incarnation, now).first->second;
 }
 
-const VaultReport* VaultKeeper::report_of(const ShardDisk& copy) const {
-  const ProcessReport* process = pool_.process(copy.disk);
-  return process != nullptr && process->vault ? &*process->vault : nullptr;
-}
-
 bool VaultKeeper::holds(const ShardDisk& copy, SegmentNumber sealed) const {
-  const VaultReport* report = report_of(copy);
+  const VaultReport* report = pool_.vault_report(copy.disk);
   const SegmentRange range = settings_.range_of(copy.shard);
   return report != nullptr && report->sealed &&
          std::max(report->held_below, range.first) >= std::min(sealed, range.end);
 }
 
 bool VaultKeeper::has_files(const ShardDisk& copy, SegmentNumber sealed) const {
-  const VaultReport* report = report_of(copy);
+  const VaultReport* report = pool_.vault_report(copy.disk);
   return report != nullptr && report->present_below >= std::min(sealed, settings_.range_of(copy.shard).end);
 }
 
@@ -186,9 +171,10 @@ void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
   bool complete = false;
   bool runs = false;
   for (const ShardDisk* copy : copies) {
-    if (const VaultReport* report = report_of(*copy)) bytes = std::max(bytes, report->bytes);
+    if (const VaultReport* report = pool_.vault_report(copy->disk)) bytes = std::max(bytes, report->bytes);
     complete = complete || holds(*copy, expected) || (copy != copies.back() && has_files(*copy, expected));
-    runs = runs || report_of(*copy) != nullptr || pool_.condition(copy->disk) == Condition::changing;
+    runs = runs || pool_.vault_report(copy->disk) != nullptr ||
+           pool_.condition(copy->disk) == Condition::changing;
   }
   status.history_bytes += bytes;
   status.history_complete = status.history_complete && complete;

@@ -1,16 +1,13 @@
 #pragma once
 
-#include "warden/pool.hpp"
-#include "warden/roster_watch.hpp"
+#include "warden/keeper.hpp"
 
 namespace keelhold {
 
-// Keeps the seat's vault: adds shards ahead of the journal, and rebuilds each, new beside old. It changes
-// the state and sends nothing.
-class VaultKeeper {
+// Keeps the seat's vault: adds shards ahead of the journal, and rebuilds each, new beside old.
+class VaultKeeper : Keeper {
  public:
-  VaultKeeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime, WardenState& state,
-              Pool& pool, const RosterWatch& watch);
+  using Keeper::Keeper;
 
   void decide();
   void describe(WardenStatus& status) const;
@@ -29,20 +26,13 @@ class VaultKeeper {
   void retire(ShardDisk& old, const ShardDisk& newest);
   std::optional<Time> stopped_since(const Disk& disk);
 
-  const VaultReport* report_of(const ShardDisk& copy) const;
   // It has verified and synced its share of the first `sealed` segments.
   bool holds(const ShardDisk& copy, SegmentNumber sealed) const;
   // Checked or not. An old copy leaves checking to the new one, so this is all that it can show.
   bool has_files(const ShardDisk& copy, SegmentNumber sealed) const;
   void describe_shard(u32 shard, WardenStatus& status) const;
 
-  const WardenSettings& settings_;
-  Runtime& runtime_;
-  WardenState& state_;
-  Pool& pool_;
-  const RosterWatch& watch_;
-  Schedule schedule_;
-  bool has_vault_hosts_;
+  bool has_vault_hosts_ = std::ranges::count(settings_.hosts, Role::vault, &PoolHost::role) > 0;
   // When an old copy was first known to gain no more. A restart of the warden only makes that later.
   std::map<Incarnation, Time> stopped_at_;
 };

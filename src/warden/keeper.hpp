@@ -1,0 +1,30 @@
+#pragma once
+
+#include "warden/pool.hpp"
+#include "warden/roster_watch.hpp"
+
+namespace keelhold {
+
+// What the parts of a warden that decide have in common. Each looks after one kind of disk: it changes the
+// state, from what the pool and the watch know, and sends nothing.
+class Keeper {
+ public:
+  Keeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime, WardenState& state,
+         Pool& pool, const RosterWatch& watch)
+      : settings_(settings),
+        runtime_(runtime),
+        state_(state),
+        pool_(pool),
+        watch_(watch),
+        schedule_(settings, cluster.seats()) {}
+
+ protected:
+  const WardenSettings& settings_;
+  Runtime& runtime_;
+  WardenState& state_;
+  Pool& pool_;
+  const RosterWatch& watch_;
+  const Schedule schedule_;
+};
+
+}  // namespace keelhold
