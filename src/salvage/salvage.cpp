@@ -33,7 +33,7 @@ bool pays(const GatewayOrder& order) {
 class Salvager {
  public:
   Salvager(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink,
-           const Remains& remains, const Trail& trail, JournalMark proved)
+           const Remains& remains, const Trail& trail, JournalPrefix proved)
       : cluster_(cluster),
         orders_(orders),
         sink_(sink),
@@ -195,7 +195,7 @@ class Salvager {
   const SegmentSink& sink_;
   const Remains& remains_;
   const Trail& trail_;
-  const JournalMark proved_;
+  const JournalPrefix proved_;
   u64 proved_size_;  // that, and the segments after it that f + 1 seats hold
   bool used_trust_ = false;
   Reenactment reenactment_;

@@ -12,7 +12,7 @@
 namespace keelhold {
 
 // Names the first `size` entries of a journal.
-struct JournalMark {
+struct JournalPrefix {
   u64 size = 0;
   Digest root{};
 };
@@ -20,7 +20,7 @@ struct JournalMark {
 struct Trail {
   std::optional<StateMachine> state;            // nothing if no checkpoint is to be believed
   std::map<SegmentNumber, SharedBytes> sealed;  // on the way
-  JournalMark proved;                           // f + 1 seats agree on all that leads here
+  JournalPrefix proved;                         // f + 1 seats agree on all that leads here
   std::optional<Chain> certain;                 // up to here, on their word or the trusted seat's
   // Some seat says more, or otherwise, and only the operators can say whether it lies.
   std::optional<std::string> dispute;

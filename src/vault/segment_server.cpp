@@ -23,10 +23,10 @@ void SegmentServer::on_request(PeerId peer, const LookUp& request) {
   if (!enqueue(looking_up_, {peer, request})) peers_.send_to(peer, HistoryMessage{LookedUp{request.query}});
 }
 
-bool SegmentServer::enqueue(std::vector<Allowance>& allowances, const Waiting& waiting) {
+bool SegmentServer::enqueue(std::vector<Share>& shares, const Waiting& waiting) {
   const Neighbour* asker = neighbours_.find(waiting.peer);
-  if (!asker || allowances[asker->seat].waiting.size() >= waiting_per_allowance) return false;
-  allowances[asker->seat].waiting.push_back(waiting);
+  if (!asker || shares[asker->seat].waiting.size() >= waiting_per_share) return false;
+  shares[asker->seat].waiting.push_back(waiting);
   ++waiting_;
   return true;
 }
@@ -37,38 +37,38 @@ Time SegmentServer::poll() {
   return std::min(wake, serve_all(copying_));
 }
 
-Time SegmentServer::serve_all(std::vector<Allowance>& allowances) {
+Time SegmentServer::serve_all(std::vector<Share>& shares) {
   Time wake = never;
-  for (Allowance& allowance : allowances) {
-    while (!allowance.waiting.empty() && allowance.jobs < jobs_per_allowance) {
-      if (!allowance.pace.allows(runtime_.now())) {
-        wake = std::min(wake, allowance.pace.free_at());
+  for (Share& share : shares) {
+    while (!share.waiting.empty() && share.jobs < jobs_per_share) {
+      if (!share.pace.allows(runtime_.now())) {
+        wake = std::min(wake, share.pace.free_at());
         break;
       }
-      const Waiting next = allowance.waiting.front();
-      allowance.waiting.pop_front();
+      const Waiting next = share.waiting.front();
+      share.waiting.pop_front();
       --waiting_;
       if (!neighbours_.find(next.peer)) continue;
-      ++allowance.jobs;
-      std::visit([&](const auto& request) { serve(allowance, next.peer, request); }, next.request);
+      ++share.jobs;
+      std::visit([&](const auto& request) { serve(share, next.peer, request); }, next.request);
     }
   }
   return wake;
 }
 
-void SegmentServer::serve(Allowance& allowance, PeerId peer, const FetchSlice& request) {
-  allowance.pace.spend(runtime_.now(), store_.layout().slice_bytes());
-  store_.read_slice(request.segment, request.index, [this, &allowance, peer, request](Slice slice) {
-    --allowance.jobs;
+void SegmentServer::serve(Share& share, PeerId peer, const FetchSlice& request) {
+  share.pace.spend(runtime_.now(), store_.layout().slice_bytes());
+  store_.read_slice(request.segment, request.index, [this, &share, peer, request](Slice slice) {
+    --share.jobs;
     slice.query = request.query;
     peers_.send_to(peer, HistoryMessage{std::move(slice)});
   });
 }
 
-void SegmentServer::serve(Allowance& allowance, PeerId peer, const LookUp& request) {
-  store_.look_up(request.sought, [this, &allowance, peer, query = request.query](Shelf::Findings findings) {
-    --allowance.jobs;
-    allowance.pace.spend(runtime_.now(), 1 + findings.effort);
+void SegmentServer::serve(Share& share, PeerId peer, const LookUp& request) {
+  store_.look_up(request.sought, [this, &share, peer, query = request.query](Shelf::Findings findings) {
+    --share.jobs;
+    share.pace.spend(runtime_.now(), 1 + findings.effort);
     LookedUp reply{query};
     for (Finding& finding : findings.found) reply.entries.push_back(std::move(finding.proven));
     peers_.send_to(peer, HistoryMessage{std::move(reply)});

@@ -5,7 +5,7 @@
 
 namespace keelhold {
 
-// Serves a store to peers. Each seat has its own allowance, so a greedy one delays only itself, and has one
+// Serves a store to peers. Each seat has its own share, so a greedy one delays only itself, and has one
 // for copying and one for look-ups, so a statement never waits behind a rebuild.
 class SegmentServer {
  public:
@@ -23,31 +23,31 @@ class SegmentServer {
   Time poll();
 
  private:
-  static constexpr std::size_t waiting_per_allowance = 512;
-  static constexpr std::size_t jobs_per_allowance = 3;
+  static constexpr std::size_t waiting_per_share = 512;
+  static constexpr std::size_t jobs_per_share = 3;
 
   struct Waiting {
     PeerId peer = 0;
     std::variant<FetchSlice, LookUp> request;
   };
 
-  struct Allowance {
+  struct Share {
     Pace pace;
     std::deque<Waiting> waiting;
     std::size_t jobs = 0;
   };
 
-  bool enqueue(std::vector<Allowance>& allowances, const Waiting& waiting);
-  Time serve_all(std::vector<Allowance>& allowances);
-  void serve(Allowance& allowance, PeerId peer, const FetchSlice& request);
-  void serve(Allowance& allowance, PeerId peer, const LookUp& request);
+  bool enqueue(std::vector<Share>& shares, const Waiting& waiting);
+  Time serve_all(std::vector<Share>& shares);
+  void serve(Share& share, PeerId peer, const FetchSlice& request);
+  void serve(Share& share, PeerId peer, const LookUp& request);
 
   Runtime& runtime_;
   PeerLinks& peers_;
   const Neighbours& neighbours_;
   SegmentStore& store_;
-  std::vector<Allowance> copying_;  // by seat
-  std::vector<Allowance> looking_up_;
+  std::vector<Share> copying_;  // by seat
+  std::vector<Share> looking_up_;
   std::size_t waiting_ = 0;
 };
 
