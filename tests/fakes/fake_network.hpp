@@ -107,7 +107,6 @@ class FakeNode final : public PeerLinks, public CallerLinks {
   u32 site() const { return site_; }
   // Only for a member of the mesh, or a door.
   const Lease& lease() const { return *lease_; }
-  bool has_lease() const { return lease_.has_value(); }
   // Null once the link is down.
   const FakeNode* peer(PeerId peer) const;
   std::vector<PeerId> peers() const;

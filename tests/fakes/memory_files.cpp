@@ -223,12 +223,6 @@ std::vector<std::string> MemoryFiles::names() const {
   return all;
 }
 
-u64 MemoryFiles::bytes_used() const {
-  u64 total = 0;
-  for (const auto& [name, inode] : names_) total += inode->current.size();
-  return total;
-}
-
 void MemoryFiles::apply(const NameChange& change, Names& names) {
   names.erase(change.removed);
   if (change.inode) names[change.added] = change.inode;

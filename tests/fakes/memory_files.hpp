@@ -45,7 +45,6 @@ class MemoryFiles final : public Files {
   const Bytes* peek_synced(const std::string& name) const;
 
   std::vector<std::string> names() const;
-  u64 bytes_used() const;
 
  private:
   struct Inode;

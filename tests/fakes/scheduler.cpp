@@ -40,7 +40,6 @@ bool Scheduler::run_next(Time deadline) {
   const auto event = std::exchange(slots_[entry.slot], nullptr);
   free_slots_.push_back(entry.slot);
   now_ = entry.when;
-  ++events_run_;
   event();
   return true;
 }

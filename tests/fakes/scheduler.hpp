@@ -16,7 +16,6 @@ class Scheduler {
   Time now() const { return now_; }
   Duration elapsed() const { return now_ - start_of_time; }
   Random& random() { return random_; }
-  u64 events_run() const { return events_run_; }
 
   void at(Time when, std::function<void()> event);
   void after(Duration delay, std::function<void()> event) { at(now_ + delay, std::move(event)); }
@@ -39,7 +38,6 @@ class Scheduler {
   Random random_;
   Time now_ = start_of_time;
   u64 events_added_ = 0;
-  u64 events_run_ = 0;
   std::vector<Entry> heap_;
   std::vector<std::function<void()>> slots_;
   std::vector<std::size_t> free_slots_;

@@ -14,6 +14,11 @@ bool is_of_view_zero(const PeerMessage& message) {
   return vote != nullptr && vote->ballot.view == View{};
 }
 
+// For drop(): only seat 1 hears what seat 0 proposes, and nobody hears that it has prepared.
+bool keeps_the_proposal_to_seat_one(Seat from, Seat to, const PeerMessage& message) {
+  return from == 0 ? to != 1 && is<Proposal>(message) : is<Prepare>(message);
+}
+
 // Another block for the same place, and just as valid.
 PeerMessage rival_of(Proposal proposal, const Cluster& cluster, const Identity& leader) {
   ++proposal.block.deputy;
@@ -213,9 +218,7 @@ TEST_F(ViewChanges, ALeaderThatCrashesBetweenVoteAndSendProposesNoRival) {
 
 TEST_F(ViewChanges, AReplicaThatCrashesBetweenVoteAndSendPreparesNoRival) {
   begin();
-  drop([](Seat from, Seat to, const PeerMessage& message) {
-    return from == 0 ? to != 1 && is<Proposal>(message) : is<Prepare>(message);
-  });
+  drop(keeps_the_proposal_to_seat_one);
   pay();
   const Proposal first = next_from<Proposal>(0).value();
   ASSERT_TRUE(next_from<Prepare>(1));
@@ -243,9 +246,7 @@ TEST_F(ViewChanges, NorDoesOneThatHasCaughtUpSince) {
   pay();
   const Height missed = next_from<Proposal>(0).value().block.height;
   ASSERT_TRUE(eventually([&] { return report(2).executed == missed && report(3).executed == missed; }));
-  drop([](Seat from, Seat to, const PeerMessage& message) {
-    return from == 0 ? to != 1 && is<Proposal>(message) : is<Prepare>(message);
-  });
+  drop(keeps_the_proposal_to_seat_one);
   submit(2, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{1}}));
   const Proposal first = next_from<Proposal>(0).value();
   ASSERT_EQ(next_from<Prepare>(1).value().ballot.height, missed + 1);
@@ -274,9 +275,7 @@ TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   rebuild(3);
   ASSERT_TRUE(eventually([&] { return seated(3) == Incarnation{2} && machines(3).is_voting(); }));
   stage().run_for(100ms);
-  drop([](Seat from, Seat to, const PeerMessage& message) {
-    return from == 0 ? to != 1 && is<Proposal>(message) : is<Prepare>(message);
-  });
+  drop(keeps_the_proposal_to_seat_one);
   pay();
   const Proposal first = next_from<Proposal>(0).value();
   ASSERT_TRUE(next_from<Prepare>(1));

@@ -23,9 +23,6 @@ constexpr Site site_of(Seat seat, u32 host) {
 constexpr Site warden_site(Seat seat) {
   return site_of(seat, sites_per_seat - 1);
 }
-constexpr bool is_outside(Site site) {
-  return site >= first_outside_site;
-}
 constexpr Seat seat_of(Site site) {
   return static_cast<Seat>(site / sites_per_seat);
 }
