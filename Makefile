@@ -19,7 +19,7 @@ FUZZ_SECONDS ?= 600
 
 VARIANTS := gcc-jemalloc clang-tcmalloc
 SANITIZERS := address thread
-SOURCES = $(shell find $(wildcard src tests bench attack clients cmake) -name '*.[ch]pp')
+SOURCES = $(shell find src tests bench attack clients cmake -name '*.[ch]pp')
 
 .PHONY: all demo test soak fuzz drills bench package lint format packages configure programs test-programs test-tools \
   $(VARIANTS) $(SANITIZERS)

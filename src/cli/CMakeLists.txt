@@ -1,11 +1,8 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(keelhold ${sources})
-foreach(layer io ledger ordering recovery client api audit vault replica warden host cluster console attack_command bench)
-  if(TARGET keelhold_${layer})
-    target_link_libraries(keelhold PRIVATE keelhold_${layer})
-  endif()
-endforeach()
-target_link_libraries(keelhold PRIVATE nlohmann_json::nlohmann_json)
+target_link_libraries(keelhold PRIVATE
+  keelhold_api keelhold_audit keelhold_cluster keelhold_console keelhold_attack_command keelhold_bench
+  nlohmann_json::nlohmann_json)
 target_include_directories(keelhold PRIVATE ${CMAKE_SOURCE_DIR})
 target_compile_definitions(keelhold PRIVATE KEELHOLD_VERSION="${PROJECT_VERSION}")
 # These two take longer to parse than any command does to compile.

@@ -1,5 +1,6 @@
 #include "cli/admin_propose.hpp"
 #include "cli/admin_submit.hpp"
+#include "cli/options.hpp"
 #include "cluster/plain_words.hpp"
 
 namespace keelhold::cli {
@@ -89,7 +90,7 @@ Action submit_command(CLI::App& command) {
   auto file = std::make_shared<fs::path>();
   command.add_option("file", *file, "A motion that enough operators have signed")->required();
   auto options = std::make_shared<AdminOptions>();
-  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  add_directory(command, options->directory);
   command.add_option("--key", options->key_files, "The clerk's key file, instead of the directory's")
       ->allow_extra_args(false);
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();

@@ -1,8 +1,8 @@
 #include "cli/admin_propose.hpp"
 
 #include "cli/admin_submit.hpp"
-#include "cli/gateway_options.hpp"
 #include "cli/operator_desk.hpp"
+#include "cli/options.hpp"
 #include "cluster/plain_words.hpp"
 #include "io/cluster_files.hpp"
 #include "io/random.hpp"
@@ -56,7 +56,7 @@ Expected<> run(const Draft& draft, const Options& options, Output& output) {
 
 Action motion_action(CLI::App& command, Draft draft) {
   auto options = std::make_shared<Options>();
-  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  add_directory(command, options->directory);
   command.add_option("--propose", options->motion_file,
                      "Only write the motion to this file, for the operators to sign");
   command.add_option("--key", options->key_files,
@@ -64,11 +64,6 @@ Action motion_action(CLI::App& command, Draft draft) {
                      "--propose, the clerk's");
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();
   return [options, draft = std::move(draft)](Output& output) { return run(draft, *options, output); };
-}
-
-template <class Number>
-CLI::Option* add_number(CLI::App& command, const char* name, Number& number, const char* description) {
-  return command.add_option(name, number, description)->transform(whole_number());
 }
 
 template <std::size_t size>

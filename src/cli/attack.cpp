@@ -1,9 +1,8 @@
-#include <charconv>
-
 #include "attack/command/mob.hpp"
 #include "attack/command/raider.hpp"
 #include "attack/textbook/designs.hpp"
 #include "cli/command.hpp"
+#include "client/text_forms.hpp"
 #include "cluster/directory.hpp"
 #include "cluster/plan.hpp"
 #include "cluster/signals.hpp"
@@ -16,6 +15,7 @@ using attack::Raider;
 
 // A paused replica takes connections and never answers.
 constexpr Duration longest_look = 1s;
+constexpr Duration longest_search = 5s;
 constexpr Duration longest_takeover = 60s;
 
 struct Options {
@@ -55,16 +55,45 @@ class Vigil {
   Watch watch_{loop_, signals_.descriptor(), [this] { interrupted_ = signals_.take() || interrupted_; }};
 };
 
-Expected<Seat> choose_seat(const std::string& text, const Cluster& cluster, const Raider& raider) {
-  if (raider.voting_seats() == 0) {
-    return failure("no replica can be taken over: is the cluster running, and was it made with --drill?");
+// A raider, and the loop that it runs on.
+class Raid {
+ public:
+  static Expected<std::unique_ptr<Raid>> open(const ClusterDirectory& directory) {
+    const auto cluster = load_cluster(directory.genesis());
+    KEELHOLD_TRY(cluster);
+    const auto key = load_key(directory.operator_key(0));
+    KEELHOLD_TRY(key);
+    return std::make_unique<Raid>(*cluster, *key, directory.root() / "stolen-keys");
   }
-  if (text == "leader") return *raider.leader();
-  Seat seat = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seat);
-  if (error == std::errc() && end == text.data() + text.size() && seat < cluster.seats()) return seat;
-  return failure("--seat takes 0 to {} or `leader`, not `{}`", cluster.seats() - 1, text);
-}
+
+  Raid(const Cluster& cluster, const SigningKey& key, const std::filesystem::path& loot)
+      : seats_(cluster.seats()), raider_(vigil_.loop(), cluster, key, loot) {}
+
+  Raider& raider() { return raider_; }
+
+  bool run_until(const std::function<bool()>& is_done, std::optional<Duration> limit = {}) {
+    return vigil_.run([&] { return raider_.poll(); }, is_done, limit ? vigil_.loop().now() + *limit : never);
+  }
+
+  void look() {
+    run_until([&] { return raider_.has_looked(); }, longest_look);
+  }
+
+  Expected<Seat> choose_seat(const std::string& text) {
+    look();
+    if (!run_until([&] { return raider_.voting_seats() > 0; }, longest_search)) {
+      return failure("no replica can be taken over: is the cluster running, and was it made with --drill?");
+    }
+    if (text == "leader") return *raider_.leader();
+    if (const auto seat = parse_whole_number(text); seat && *seat < seats_) return static_cast<Seat>(*seat);
+    return failure("--seat takes 0 to {} or `leader`, not `{}`", seats_ - 1, text);
+  }
+
+ private:
+  Seat seats_;
+  Vigil vigil_;
+  Raider raider_;
+};
 
 void print_acts(const std::map<std::string, u64>& acts, Output& output) {
   u64 total = 0;
@@ -94,73 +123,54 @@ class Commentary {
   std::set<std::string> told_;
 };
 
-Expected<> attack_seat(const Options& options, Output& output) {
+Expected<> take_over(Raid& raid, Seat seat, const attack::Kind& kind, bool persist, Output& output) {
+  Raider& raider = raid.raider();
+  raider.take(kind, persist);
+  if (!raid.run_until([&] { return raider.holds_seat(); }, longest_takeover)) {
+    return failure("seat {} has no voting replica to take over", seat);
+  }
+  output.json["kind"] = kind.name;
+  output.say("Seat {} is taken over: {}, until {}.", seat, kind.name,
+             persist ? "the first rebuild after this command is ended" : "it is rebuilt");
+  if (!persist) return {};
+  Commentary commentary(output);
+  raid.run_until([&] {
+    const Raider::Haul haul = raider.haul();
+    for (const Incarnation held : haul.replicas)
+      commentary.note(fmt::format("It holds incarnation {}.", held));
+    commentary.note_acts(haul.acts);
+    return false;
+  });
+  return {};
+}
+
+Expected<> attack_seat(Raid& raid, const Options& options, Output& output) {
   const attack::Kind* kind = attack::find_kind(options.kind);
   if (kind == nullptr && !options.acts) return failure("name a kind of attack: --list shows them");
-  const ClusterDirectory directory(options.directory);
-  const auto cluster = load_cluster(directory.genesis());
-  KEELHOLD_TRY(cluster);
-  const auto key = load_key(directory.operator_key(0));
-  KEELHOLD_TRY(key);
-
-  Vigil vigil;
-  Raider raider(vigil.loop(), *cluster, *key, directory.root() / "stolen-keys");
-  const auto run_until = [&](const std::function<bool()>& is_done, std::optional<Duration> limit) {
-    return vigil.run([&] { return raider.poll(); }, is_done, limit ? vigil.loop().now() + *limit : never);
-  };
-  const auto look = [&] { run_until([&] { return raider.has_looked(); }, longest_look); };
-  look();
-  if (raider.voting_seats() == 0) run_until([&] { return raider.voting_seats() > 0; }, 5 * longest_look);
-  const auto seat = choose_seat(options.seat, *cluster, raider);
+  const auto seat = raid.choose_seat(options.seat);
   KEELHOLD_TRY(seat);
-  raider.watch(*seat);
+  raid.raider().watch(*seat);
   output.json["seat"] = *seat;
-
   if (options.acts) {
-    look();
+    raid.look();
   } else {
-    raider.take(*kind, options.persist);
-    if (!run_until([&] { return raider.holds_seat(); }, longest_takeover)) {
-      return failure("seat {} has no voting replica to take over", *seat);
-    }
-    output.json["kind"] = kind->name;
-    output.say("Seat {} is taken over: {}, until {}.", *seat, kind->name,
-               options.persist ? "the first rebuild after this command is ended" : "it is rebuilt");
-    Commentary commentary(output);
-    const auto comment = [&] {
-      const Raider::Haul haul = raider.haul();
-      for (const Incarnation held : haul.replicas)
-        commentary.note(fmt::format("It holds incarnation {}.", held));
-      commentary.note_acts(haul.acts);
-      return false;
-    };
-    if (options.persist) run_until(comment, std::nullopt);
+    KEELHOLD_TRY(take_over(raid, *seat, *kind, options.persist, output));
   }
-  const Raider::Haul haul = raider.haul();
+  const Raider::Haul haul = raid.raider().haul();
   output.json["replicas"] = haul.replicas.size();
   output.json["vaults"] = haul.vaults;
   print_acts(haul.acts, output);
   return {};
 }
 
-Expected<> take_away_defence(const Options& options, Output& output) {
-  const ClusterDirectory directory(options.directory);
-  const auto cluster = load_cluster(directory.genesis());
-  KEELHOLD_TRY(cluster);
-  const auto key = load_key(directory.operator_key(0));
-  KEELHOLD_TRY(key);
-
-  Vigil vigil;
-  Raider raider(vigil.loop(), *cluster, *key, directory.root() / "stolen-keys");
-  raider.take_away(options.without);
-  const auto poll = [&] { return raider.poll(); };
-  if (!vigil.run(poll, [&] { return raider.has_taken_away(); }, vigil.loop().now() + 5 * longest_look)) {
+Expected<> take_away_defence(Raid& raid, const std::string& defence, Output& output) {
+  raid.raider().take_away(defence);
+  if (!raid.run_until([&] { return raid.raider().has_taken_away(); }, longest_search)) {
     return failure("the replicas do not obey: is the cluster running, and was it made with --drill?");
   }
-  output.json["without"] = options.without;
-  output.say("Every replica goes without {}, until its first rebuild after this command is ended.",
-             options.without);
-  vigil.run(poll, [] { return false; }, never);
+  output.json["without"] = defence;
+  output.say("Every replica goes without {}, until its first rebuild after this command is ended.", defence);
+  raid.run_until([] { return false; });
   return {};
 }
 
@@ -216,6 +226,20 @@ Expected<> list(const auto& kinds, Output& output) {
   return {};
 }
 
+Expected<> run(const Options& options, Output& output) {
+  if (options.list) return list(attack::all_kinds(), output);
+  if (options.list_gateways) return list(attack::all_mischief(), output);
+  if (options.directory.empty()) return failure("--dir is required");
+  if (options.without.empty()) {
+    if (options.institution || options.from_gateway) return attack_as_gateways(options, output);
+    if (options.seat.empty()) return failure("name a --seat, or gateways with --institution");
+  }
+  const auto raid = Raid::open(ClusterDirectory(options.directory));
+  KEELHOLD_TRY(raid);
+  if (options.without.empty()) return attack_seat(**raid, options, output);
+  return take_away_defence(**raid, options.without, output);
+}
+
 }  // namespace
 
 Action attack_command(CLI::App& command) {
@@ -243,15 +267,7 @@ Action attack_command(CLI::App& command) {
       ->check(CLI::IsMember(defences))
       ->excludes("--seat");
   command.add_option("kind", options->kind, "What the attacker does");
-  return [options](Output& output) -> Expected<> {
-    if (options->list) return list(attack::all_kinds(), output);
-    if (options->list_gateways) return list(attack::all_mischief(), output);
-    if (options->directory.empty()) return failure("--dir is required");
-    if (!options->without.empty()) return take_away_defence(*options, output);
-    if (options->institution || options->from_gateway) return attack_as_gateways(*options, output);
-    if (options->seat.empty()) return failure("name a --seat, or gateways with --institution");
-    return attack_seat(*options, output);
-  };
+  return [options](Output& output) { return run(*options, output); };
 }
 
 }  // namespace keelhold::cli

@@ -4,7 +4,7 @@
 
 #include "audit/door_source.hpp"
 #include "audit/net_positions.hpp"
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
 #include "io/cluster_files.hpp"
@@ -47,7 +47,7 @@ class Export {
 };
 
 Expected<std::vector<KeySeed>> load_gateway_seeds(const std::filesystem::path& directory) {
-  const std::filesystem::path file = directory / "keys" / "gateways";
+  const std::filesystem::path file = ClusterDirectory(directory).gateway_keys();
   if (!std::filesystem::exists(file)) return {};
   return load_key_seeds(file);
 }
@@ -156,7 +156,7 @@ Expected<> run_audit(const Options& options, Output& output) {
 
 Action audit_command(CLI::App& command) {
   auto options = std::make_shared<Options>();
-  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  add_directory(command, options->directory);
   command.add_option("--export", options->export_file,
                      "Write every verdict here, as position,gateway,id,debit,credit,amount,outcome");
   command.add_option("--from", options->from, "Net positions start at this journal position, or time in UTC");

@@ -5,9 +5,7 @@ namespace keelhold::cli {
 Action balance_command(CLI::App& command) {
   auto options = std::make_shared<GatewayOptions>();
   auto account = std::make_shared<AccountId>();
-  command.add_option("account,--account", *account, "The account to read")
-      ->required()
-      ->transform(whole_number());
+  add_number(command, "account,--account", *account, "The account to read")->required();
   options->add_to(command);
   return [options, account](Output& output) -> Expected<> {
     KEELHOLD_TRY(read_account(*options, *account, 0, output));

@@ -1,7 +1,8 @@
 #include "bench/run.hpp"
 #include "bench/trace.hpp"
 #include "bench/workload.hpp"
-#include "cli/gateway_options.hpp"
+#include "cli/options.hpp"
+#include "client/local_gateways.hpp"
 #include "io/random.hpp"
 
 namespace keelhold::cli {
@@ -79,7 +80,7 @@ Expected<> run(const BenchOptions& options, Output& output) {
 
 Action bench_command(CLI::App& command) {
   auto options = std::make_shared<BenchOptions>();
-  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  add_directory(command, options->directory);
   auto* trace = command.add_option("--trace", options->trace, "A trace to replay, or - for standard input");
   const auto add_load = [&](const char* name, auto& value, const char* help, auto least, auto most) {
     return command.add_option(name, value, help)->check(CLI::Range(least, most))->excludes(trace);

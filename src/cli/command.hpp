@@ -4,7 +4,7 @@
 //
 //   Action status_command(CLI::App& command) {
 //     auto directory = std::make_shared<std::filesystem::path>();
-//     command.add_option("--dir", *directory, "The cluster's directory")->required();
+//     add_directory(command, *directory);
 //     return [directory](Output& output) -> Expected<> { ... };
 //   }
 //

@@ -1,4 +1,4 @@
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 #include "cluster/signals.hpp"
 #include "console/web_console.hpp"
 #include "io/cluster_files.hpp"
@@ -16,9 +16,9 @@ Expected<> serve(const ConsoleOptions& options, Output& output) {
   const auto address = parse_address(options.listen);
   if (!address) return failure("--listen: {}", address.error().message);
   HeldSignals interruptions{SIGINT, SIGTERM};
-  const auto wardens = Console::open(ClusterDirectory(options.directory), options.key_file);
-  KEELHOLD_TRY(wardens);
-  const auto console = WebConsole::open(*wardens, *address);
+  const auto surveyor = Surveyor::open(ClusterDirectory(options.directory), options.key_file);
+  KEELHOLD_TRY(surveyor);
+  const auto console = WebConsole::open(*surveyor, *address);
   KEELHOLD_TRY(console);
   output.json["url"] = (*console)->url();
   output.say("The console is at {0} and Prometheus's metrics at {0}metrics", (*console)->url());
@@ -31,7 +31,7 @@ Expected<> serve(const ConsoleOptions& options, Output& output) {
 
 Action console_command(CLI::App& command) {
   auto options = std::make_shared<ConsoleOptions>();
-  command.add_option("--dir", options->directory, "The cluster's directory")->required();
+  add_directory(command, options->directory);
   command.add_option("--key", options->key_file, "The key that the wardens answer (keys/console in there)");
   command.add_option("--listen", options->listen, "Whoever can reach this address can read the page")
       ->capture_default_str();

@@ -33,10 +33,10 @@ struct Victim {
 // Tells what has changed since it last looked.
 class Narrator {
  public:
-  Narrator(Console console, const Output& output) : console_(std::move(console)), output_(output) {}
+  Narrator(Surveyor surveyor, const Output& output) : surveyor_(std::move(surveyor)), output_(output) {}
 
   void look() {
-    const Survey survey = console_.survey(1s);
+    const Survey survey = surveyor_.survey(1s);
     seen_.resize(survey.seats.size());
     for (const SeatSurvey& seat : survey.seats) {
       if (seat.answered) tell_of(seat, seen_[seat.status.seat]);
@@ -112,7 +112,7 @@ class Narrator {
     output_.say("{:5.1f} s  {}", in_seconds(clock_.now() - start_), line);
   }
 
-  Console console_;
+  Surveyor surveyor_;
   const Output& output_;
   Clock clock_;
   Time start_ = clock_.now();
@@ -191,15 +191,15 @@ Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, H
   KEELHOLD_TRY(load_plan(directory.plan()).and_then([&](const ClusterPlan& made) {
     return start_local(made, directory, {}, interruptions);
   }));
-  const auto console = Console::open(directory);
-  KEELHOLD_TRY(console);
-  const auto page = WebConsole::open(*console, any_loopback_port);
+  const auto surveyor = Surveyor::open(directory);
+  KEELHOLD_TRY(surveyor);
+  const auto page = WebConsole::open(*surveyor, any_loopback_port);
   KEELHOLD_TRY(page);
   output.say("\n    Watch it live at {}\n", (*page)->url());
 
   output.say("{} gateways send {} requests a second. Each replica is wiped and rebuilt every {}.\n",
              plan.opening.gateways, options.rate, format_duration(period));
-  Narrator narrator(*console, output);
+  Narrator narrator(*surveyor, output);
   const auto bench = load_and_attack(options, plan.drill, directory, interruptions, narrator);
   KEELHOLD_TRY(bench);
   output.json = {

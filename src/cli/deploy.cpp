@@ -1,11 +1,11 @@
 #include "cluster/deploy.hpp"
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 
 namespace keelhold::cli {
 
 Action deploy_command(CLI::App& command) {
   auto directory = std::make_shared<std::filesystem::path>();
-  command.add_option("--dir", *directory, "The cluster's directory")->required();
+  add_directory(command, *directory);
   auto plan_file = std::make_shared<std::filesystem::path>();
   auto images = std::make_shared<std::optional<std::filesystem::path>>();
   command.add_option("--plan", *plan_file, "A TOML file that names the machines: see deploy/cluster.toml")

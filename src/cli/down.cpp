@@ -1,11 +1,11 @@
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 #include "cluster/local.hpp"
 
 namespace keelhold::cli {
 
 Action down_command(CLI::App& command) {
   auto directory = std::make_shared<std::filesystem::path>();
-  command.add_option("--dir", *directory, "The cluster's directory")->required();
+  add_directory(command, *directory);
   return [directory](Output& output) -> Expected<> {
     const auto ran = stop_local(ClusterDirectory(*directory));
     KEELHOLD_TRY(ran);

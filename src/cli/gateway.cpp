@@ -71,20 +71,13 @@ Expected<> serve(const ServeOptions& options, Output& output) {
   KEELHOLD_TRY(local);
   const Cluster& cluster = local->cluster();
   const GatewayId id = options.gateway.value_or(0);
-  const auto key = local->key(id);
-  KEELHOLD_TRY(key);
-  const auto claim = local->claim(id, 1, claim_patience);
-  KEELHOLD_TRY(claim);
-  const auto least_id = local->lowest_free_id();
-  KEELHOLD_TRY(least_id);
-
-  ClientLoop client(cluster, *key);
-  const auto outbox = SqliteOutbox::open(client.loop(), local->outbox_file(id), cluster, id, *least_id);
-  KEELHOLD_TRY(outbox);
-  Gateway gateway(id, *key, client.trust(), client.loop(), client.links(), **outbox);
-  const Digest cursor_secret = sha256({bytes_of("keelhold/cursor"), cluster.id(), key->seed()});
+  const auto paying = PayingGateway::open(*local, id, claim_patience);
+  KEELHOLD_TRY(paying);
+  ClientLoop& client = (*paying)->client;
+  Gateway& gateway = *(*paying)->gateway;
+  const Digest cursor_secret = sha256({bytes_of("keelhold/cursor"), cluster.id(), (*paying)->key.seed()});
   Service service({cluster.id(), id, cursor_secret, options.timeout(), *access}, client.loop(), gateway,
-                  **outbox);
+                  *(*paying)->outbox);
   start(client, gateway, options.timeout());
 
   const auto server = HttpServer::open(

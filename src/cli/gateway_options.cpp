@@ -1,25 +1,13 @@
 #include "cli/gateway_options.hpp"
 
-#include "client/text_forms.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold::cli {
 
-CLI::Validator whole_number() {
-  const auto check = [](std::string& text) -> std::string {
-    const auto value = parse_whole_number(text);
-    if (!value) return text + " is not a whole number of 64 bits";
-    text = std::to_string(*value);
-    return {};
-  };
-  return {check, ""};
-}
-
 void GatewayOptions::add_to(CLI::App& command) {
-  command.add_option("--dir", directory, "The cluster's directory")->required();
-  command
-      .add_option("--gateway", gateway, "The gateway to act as (default: one of the account's institution)")
-      ->transform(whole_number());
+  add_directory(command, directory);
+  add_number(command, "--gateway", gateway,
+             "The gateway to act as (default: one of the account's institution)");
   command.add_option("--key", key_file, "That gateway's key file; --dir then needs only the genesis file")
       ->needs("--gateway");
   command.add_option("--timeout", timeout_s, "Seconds to wait for the answer")
@@ -51,9 +39,9 @@ Expected<AccountReply> read_account(const GatewayOptions& options, AccountId acc
   const auto key = local->key(*id);
   KEELHOLD_TRY(key);
 
-  ClientLoop client(local->cluster(), *key);
-  ForgetfulOutbox outbox;
-  Gateway gateway(*id, *key, client.trust(), client.loop(), client.links(), outbox);
+  ReadingGateway reading(local->cluster(), *id, *key);
+  Gateway& gateway = reading.gateway;
+  ClientLoop& client = reading.client;
   std::optional<AccountReply> reply;
   KEELHOLD_TRY(gateway.statement(account, lines, never, [&](auto answered) { reply = std::move(answered); }));
   client.run_until(gateway, [&] { return reply.has_value(); }, client.now() + options.timeout());

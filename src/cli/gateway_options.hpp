@@ -1,9 +1,7 @@
 #pragma once
 
-#include "cli/command.hpp"
-#include "client/client_loop.hpp"
-#include "client/core/gateway.hpp"
-#include "client/local_gateways.hpp"
+#include "cli/acting_gateway.hpp"
+#include "cli/options.hpp"
 
 namespace keelhold::cli {
 
@@ -19,9 +17,6 @@ struct GatewayOptions {
   Expected<LocalGateways> open() const;
   Expected<GatewayId> gateway_for(const LocalGateways& local, AccountId account) const;
 };
-
-// CLI11 would read "-1" as the largest number, and "010" as eight.
-CLI::Validator whole_number();
 
 // Fails unless the account could be read.
 Expected<AccountReply> read_account(const GatewayOptions& options, AccountId account, std::size_t lines,

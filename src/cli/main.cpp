@@ -29,8 +29,7 @@ void add_json_flag(CLI::App& command) {
 
 std::vector<Command> add_commands(CLI::App& app) {
   std::vector<Command> commands;
-  [[maybe_unused]] const auto add = [&](const char* name, const char* summary,
-                                        Action (*describe)(CLI::App&)) {
+  const auto add = [&](const char* name, const char* summary, Action (*describe)(CLI::App&)) {
     CLI::App* options = app.add_subcommand(name, summary);
     commands.push_back({options, describe(*options)});
     add_json_flag(*options);

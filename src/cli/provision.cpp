@@ -1,11 +1,11 @@
 #include "cluster/provision.hpp"
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 
 namespace keelhold::cli {
 
 Action provision_command(CLI::App& command) {
   auto directory = std::make_shared<std::filesystem::path>();
-  command.add_option("--dir", *directory, "The cluster's directory")->required();
+  add_directory(command, *directory);
   auto hosts = std::make_shared<std::vector<std::string>>();
   command.add_option("--host", *hosts, "A host on this machine, such as seat0-vault1; repeat it");
   auto history = std::make_shared<std::filesystem::path>();

@@ -1,17 +1,17 @@
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 #include "cluster/survey.hpp"
 
 namespace keelhold::cli {
 
 Action rebuild_command(CLI::App& command) {
   auto directory = std::make_shared<std::filesystem::path>();
-  command.add_option("--dir", *directory, "The cluster's directory")->required();
+  add_directory(command, *directory);
   auto seat = std::make_shared<Seat>();
-  command.add_option("--seat", *seat, "The seat to rebuild now")->required();
+  add_number(command, "--seat", *seat, "The seat to rebuild now")->required();
   return [directory, seat](Output& output) -> Expected<> {
-    const auto console = Console::open(ClusterDirectory(*directory));
-    KEELHOLD_TRY(console);
-    const auto status = console->ask_rebuild(*seat, 5s);
+    const auto surveyor = Surveyor::open(ClusterDirectory(*directory));
+    KEELHOLD_TRY(surveyor);
+    const auto status = surveyor->ask_rebuild(*seat, 5s);
     KEELHOLD_TRY(status);
     output.json = {{"seat", *seat}, {"replaces", status->incumbent.incarnation.value}};
     output.say("Incarnation {} of seat {} is being replaced. `keelhold status` shows how far that is.",

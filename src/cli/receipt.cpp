@@ -27,9 +27,9 @@ Expected<Receipt> fetch_by_id(const FetchOptions& options) {
   KEELHOLD_TRY(local);
   const auto key = local->key(*options.gateway);
   KEELHOLD_TRY(key);
-  ClientLoop client(local->cluster(), *key);
-  ForgetfulOutbox outbox;
-  Gateway gateway(*options.gateway, *key, client.trust(), client.loop(), client.links(), outbox);
+  ReadingGateway reading(local->cluster(), *options.gateway, *key);
+  Gateway& gateway = reading.gateway;
+  ClientLoop& client = reading.client;
   std::optional<Expected<std::optional<Receipt>>> told;
   KEELHOLD_TRY(gateway.receipt(*options.id, client.now() + options.timeout(),
                                [&](auto receipt) { told = std::move(receipt); }));
@@ -156,9 +156,7 @@ Action receipt_command(CLI::App& command) {
   CLI::App* fetching = command.add_subcommand("fetch", "Print a fresh proof of a transfer of any age");
   wanted->add_to(*fetching);
   fetching->get_option("--gateway")->description("The gateway that sent the transfer");
-  fetching->add_option("--id", wanted->id, "The id that the gateway gave it")
-      ->transform(whole_number())
-      ->needs("--gateway");
+  add_number(*fetching, "--id", wanted->id, "The id that the gateway gave it")->needs("--gateway");
   fetching
       ->add_option("--position", wanted->position, "Or its place in the journal; this takes the clerk's key")
       ->transform(whole_number())

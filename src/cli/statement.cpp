@@ -40,11 +40,8 @@ Expected<> run(const StatementOptions& options, Output& output) {
 
 Action statement_command(CLI::App& command) {
   auto options = std::make_shared<StatementOptions>();
-  command.add_option("account,--account", options->account, "The account to read")
-      ->required()
-      ->transform(whole_number());
-  command.add_option("--count", options->count, "How many of its newest transfers to list")
-      ->transform(whole_number())
+  add_number(command, "account,--account", options->account, "The account to read")->required();
+  add_number(command, "--count", options->count, "How many of its newest transfers to list")
       ->capture_default_str();
   options->add_to(command);
   return [options](Output& output) { return run(*options, output); };

@@ -1,6 +1,6 @@
 #include <csignal>
 
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 #include "cluster/plan.hpp"
 #include "cluster/survey.hpp"
 #include "host/disks.hpp"
@@ -195,12 +195,12 @@ void print_table(const Json& cluster, const Output& output) {
 }
 
 Expected<> status(const ClusterDirectory& directory, Output& output) {
-  const auto console = Console::open(directory);
-  KEELHOLD_TRY(console);
+  const auto surveyor = Surveyor::open(directory);
+  KEELHOLD_TRY(surveyor);
   const auto plan = load_plan(directory.plan());
   KEELHOLD_TRY(plan);
   const bool is_down = Describer(directory, plan->one_machine).is_down();
-  const Survey survey = console->survey(is_down ? 0s : answer_limit);
+  const Survey survey = surveyor->survey(is_down ? 0s : answer_limit);
   output.json = Describer(directory, plan->one_machine).cluster(survey);
   if (is_down)
     return failure("the cluster in {} is not running: `keelhold up` starts it", directory.root().string());
@@ -212,7 +212,7 @@ Expected<> status(const ClusterDirectory& directory, Output& output) {
 
 Action status_command(CLI::App& command) {
   auto directory = std::make_shared<std::filesystem::path>();
-  command.add_option("--dir", *directory, "The cluster's directory")->required();
+  add_directory(command, *directory);
   return [directory](Output& output) { return status(ClusterDirectory(*directory), output); };
 }
 

@@ -1,5 +1,4 @@
 #include "cli/gateway_options.hpp"
-#include "client/sqlite_outbox.hpp"
 #include "client/text_forms.hpp"
 
 namespace keelhold::cli {
@@ -74,19 +73,10 @@ Expected<> run(const TransferOptions& options, Output& output) {
   KEELHOLD_TRY(local);
   const auto id = options.gateway_for(*local, payment.debit);
   KEELHOLD_TRY(id);
-  const auto key = local->key(*id);
-  KEELHOLD_TRY(key);
-  const auto claim = local->claim(*id, 1, options.timeout());
-  KEELHOLD_TRY(claim);
-  const auto least_id = local->lowest_free_id();
-  KEELHOLD_TRY(least_id);
-
-  ClientLoop client(local->cluster(), *key);
-  const auto outbox =
-      SqliteOutbox::open(client.loop(), local->outbox_file(*id), local->cluster(), *id, *least_id);
-  KEELHOLD_TRY(outbox);
-  Gateway gateway(*id, *key, client.trust(), client.loop(), client.links(), **outbox);
-  const auto reply = send(options, payment, client, gateway);
+  const auto paying = PayingGateway::open(*local, *id, options.timeout());
+  KEELHOLD_TRY(paying);
+  Gateway& gateway = *(*paying)->gateway;
+  const auto reply = send(options, payment, (*paying)->client, gateway);
   KEELHOLD_TRY(reply);
   return report(*reply, *id, gateway.courier().trouble(), output);
 }
@@ -95,15 +85,12 @@ Expected<> run(const TransferOptions& options, Output& output) {
 
 Action transfer_command(CLI::App& command) {
   auto options = std::make_shared<TransferOptions>();
-  const auto add_number = [&](const char* name, auto& value, const char* help) {
-    return command.add_option(name, value, help)->transform(whole_number());
-  };
-  add_number("from,--from,--debit", options->payment.debit, "The account to debit")->required();
-  add_number("to,--to,--credit", options->payment.credit, "The account to credit")->required();
-  add_number("amount,--amount", options->payment.amount, "In minor units")->required();
+  add_number(command, "from,--from,--debit", options->payment.debit, "The account to debit")->required();
+  add_number(command, "to,--to,--credit", options->payment.credit, "The account to credit")->required();
+  add_number(command, "amount,--amount", options->payment.amount, "In minor units")->required();
   command.add_option("--reference", options->reference,
                      "Up to 16 ASCII characters, or 32 hexadecimal digits");
-  add_number("--id", options->id,
+  add_number(command, "--id", options->id,
              "Ask again about an earlier transfer, with the same contents; never pays twice");
   options->add_to(command);
   return [options](Output& output) { return run(*options, output); };

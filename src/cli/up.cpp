@@ -1,4 +1,4 @@
-#include "cli/command.hpp"
+#include "cli/options.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
 #include "io/units.hpp"
@@ -108,9 +108,9 @@ Expected<ClusterPlan> create(const UpOptions& options, const ClusterDirectory& d
 }
 
 Expected<> warn_of_missing_sandbox(const ClusterDirectory& directory) {
-  const auto console = Console::open(directory);
-  KEELHOLD_TRY(console);
-  for (const SeatSurvey& seat : console->survey(1s).seats) {
+  const auto surveyor = Surveyor::open(directory);
+  KEELHOLD_TRY(surveyor);
+  for (const SeatSurvey& seat : surveyor->survey(1s).seats) {
     if (std::ranges::count(seat.status.alarms, "no_sandbox", &Alarm::name) == 0) continue;
     std::fputs(
         "WARNING: NO SANDBOX. A replica that is broken into can read every key of this cluster. The logs say "
@@ -155,22 +155,13 @@ Expected<> up(const UpOptions& options, Output& output) {
 
 Action up_command(CLI::App& command) {
   auto options = std::make_shared<UpOptions>();
-  const CLI::Validator whole(
-      [](const std::string& text) {
-        return text.find_first_not_of("0123456789") == std::string::npos && text.size() < 20
-                   ? ""
-                   : "must be a whole number";
-      },
-      "");
-  command.add_option("--dir", options->directory, "The cluster's directory")->required();
-  command.add_option("--replicas", options->replicas, "3f+1: 4 (the default), 7, 10, ...")->check(whole);
-  command.add_option("--accounts", options->accounts, "Accounts to open (10000)")->check(whole);
-  command.add_option("--gateways", options->gateways, "Gateways to admit (100)")->check(whole);
-  command.add_option("--institutions", options->institutions, "Institutions that share them (4)")
-      ->check(whole);
-  command
-      .add_option("--opening-balance", options->opening_balance, "Of each account, in minor units (1000000)")
-      ->check(whole);
+  add_directory(command, options->directory);
+  add_number(command, "--replicas", options->replicas, "3f+1: 4 (the default), 7, 10, ...");
+  add_number(command, "--accounts", options->accounts, "Accounts to open (10000)");
+  add_number(command, "--gateways", options->gateways, "Gateways to admit (100)");
+  add_number(command, "--institutions", options->institutions, "Institutions that share them (4)");
+  add_number(command, "--opening-balance", options->opening_balance,
+             "Of each account, in minor units (1000000)");
   command.add_option("--rebuild-period", options->rebuild_period, "How often each seat is rebuilt (16m)");
   command.add_option("--history", options->history, "Real journal to preload, such as 2GB");
   command.add_option("--shard-size", options->shard_size, "Journal that one vault shard keeps (2GB)");

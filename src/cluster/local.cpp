@@ -41,15 +41,15 @@ std::string first_trouble(const Survey& survey) {
 
 Expected<> await_service(const ClusterDirectory& directory, const ProcessHandle& supervisor,
                          bool await_history, HeldSignals& interruptions) {
-  const auto console = Console::open(directory);
-  KEELHOLD_TRY(console);
+  const auto surveyor = Surveyor::open(directory);
+  KEELHOLD_TRY(surveyor);
   const std::string logs = directory.logs();
   Clock clock;
   const Time deadline = clock.now() + start_limit;
   Time enough = never;
   while (!interruptions.take(survey_beat)) {
     if (supervisor.wait(0s)) return failure("the supervisor ended at once: see {}", logs);
-    const Survey survey = console->survey(survey_limit);
+    const Survey survey = surveyor->survey(survey_limit);
     const std::size_t seats = survey.seats.size();
     const bool serves = survey.voting() > 2 * seats / 3;
     if (serves) enough = std::min(enough, clock.now() + (await_history ? history_limit : straggler_limit));

@@ -37,8 +37,8 @@ std::optional<Seat> Survey::leader() const {
   return std::get<Seat>(claims[std::min((seats.size() - 1) / 3, claims.size() - 1)]);
 }
 
-Expected<Console> Console::open(const ClusterDirectory& directory,
-                                const std::optional<std::filesystem::path>& key_file) {
+Expected<Surveyor> Surveyor::open(const ClusterDirectory& directory,
+                                  const std::optional<std::filesystem::path>& key_file) {
   auto configs = directory.load_warden_configs();
   KEELHOLD_TRY(configs);
   const auto cluster = load_cluster(directory.genesis());
@@ -50,10 +50,10 @@ Expected<Console> Console::open(const ClusterDirectory& directory,
   for (Seat seat = 0; seat < cluster->seats(); ++seat) {
     wardens.push_back({(*configs)[seat].listen, warden_of(*cluster, cluster->wardens().list, seat).key});
   }
-  return Console(directory, std::move(*configs), std::move(wardens), *key);
+  return Surveyor(directory, std::move(*configs), std::move(wardens), *key);
 }
 
-Survey Console::survey(Duration limit) const {
+Survey Surveyor::survey(Duration limit) const {
   auto answers = ask_wardens(wardens_, key_, AskStatus{}, limit);
   Survey survey;
   for (Seat seat = 0; seat < static_cast<Seat>(configs_.size()); ++seat) {
@@ -64,7 +64,7 @@ Survey Console::survey(Duration limit) const {
   return survey;
 }
 
-WardenStatus Console::last_saved(Seat seat) const {
+WardenStatus Surveyor::last_saved(Seat seat) const {
   WardenStatus status =
       open_disk_files(directory_.warden_home(seat))
           .and_then([&](const auto& files) { return saved_status(configs_[seat].settings, *files); })
@@ -74,7 +74,7 @@ WardenStatus Console::last_saved(Seat seat) const {
   return status;
 }
 
-Expected<WardenStatus> Console::ask_rebuild(Seat seat, Duration limit) const {
+Expected<WardenStatus> Surveyor::ask_rebuild(Seat seat, Duration limit) const {
   if (seat >= wardens_.size())
     return failure("there is no seat {}: they are 0 to {}", seat, wardens_.size() - 1);
   auto answers = ask_wardens({wardens_[seat]}, key_, AskRebuild{}, limit);

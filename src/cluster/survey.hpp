@@ -24,10 +24,11 @@ struct Survey {
   std::optional<Seat> leader() const;
 };
 
-class Console {
+// Asks a cluster's wardens, with the console's key.
+class Surveyor {
  public:
-  static Expected<Console> open(const ClusterDirectory& directory,
-                                const std::optional<std::filesystem::path>& key_file = {});
+  static Expected<Surveyor> open(const ClusterDirectory& directory,
+                                 const std::optional<std::filesystem::path>& key_file = {});
 
   const ClusterDirectory& directory() const { return directory_; }
   Survey survey(Duration limit) const;
@@ -35,8 +36,8 @@ class Console {
   Expected<WardenStatus> ask_rebuild(Seat seat, Duration limit) const;
 
  private:
-  Console(ClusterDirectory directory, std::vector<WardenConfig> configs, std::vector<WardenContact> wardens,
-          SigningKey key)
+  Surveyor(ClusterDirectory directory, std::vector<WardenConfig> configs, std::vector<WardenContact> wardens,
+           SigningKey key)
       : directory_(std::move(directory)),
         configs_(std::move(configs)),
         wardens_(std::move(wardens)),

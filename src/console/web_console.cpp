@@ -15,10 +15,10 @@ constexpr const char* content_policy =
 
 }  // namespace
 
-Expected<std::unique_ptr<WebConsole>> WebConsole::open(const Console& wardens, const Address& listen) {
-  auto cluster = load_cluster(wardens.directory().genesis());
+Expected<std::unique_ptr<WebConsole>> WebConsole::open(const Surveyor& surveyor, const Address& listen) {
+  auto cluster = load_cluster(surveyor.directory().genesis());
   KEELHOLD_TRY(cluster);
-  std::unique_ptr<WebConsole> console(new WebConsole(std::move(*cluster), wardens));
+  std::unique_ptr<WebConsole> console(new WebConsole(std::move(*cluster), surveyor));
   WebConsole& self = *console;
   auto server = HttpServer::open(self.serving_.loop(), listen, {},
                                  [&self, listen](const HttpRequest& request, const Respond& respond) {
@@ -26,19 +26,19 @@ Expected<std::unique_ptr<WebConsole>> WebConsole::open(const Console& wardens, c
                                  });
   if (!server) return failure("{}: name another address with --listen", server.error().message);
   self.server_ = std::move(*server);
-  self.surveyor_ = start_thread("survey", Priority::normal, [&self] { self.keep_surveying(); });
+  self.surveying_ = start_thread("survey", Priority::normal, [&self] { self.keep_surveying(); });
   return console;
 }
 
 WebConsole::~WebConsole() {
   ending_.set_value();
-  if (surveyor_.joinable()) surveyor_.join();
+  if (surveying_.joinable()) surveying_.join();
   serving_.join();
 }
 
 Pages WebConsole::survey() {
   const Time asked = clock_.now();
-  overview_.add(wardens_.survey(answer_limit), asked);
+  overview_.add(surveyor_.survey(answer_limit), asked);
   Pages pages = page_files();
   pages["/state.json"] = state_page(overview_);
   pages["/metrics"] = metrics_page(overview_);
