@@ -71,9 +71,7 @@ void Overview::add(Survey survey, Time asked) {
   follow_leader();
 
   while (points_.front().time < asked - memory) points_.pop_front();
-  while (!events_.empty() && (events_.size() > most_events || events_.front().time < asked - memory)) {
-    events_.pop_front();
-  }
+  while (!events_.empty() && events_.front().time < asked - memory) events_.pop_front();
 }
 
 // Returns the rate since the last survey.
@@ -181,6 +179,10 @@ void Overview::follow_seat(const SeatSurvey& seat) {
 }
 
 void Overview::note(std::string_view kind, Seat seat, std::string text) {
+  const auto is_alike = [&](const Event& event) { return event.kind == kind && event.seat == seat; };
+  if (std::ranges::count_if(events_, is_alike) >= most_events_alike) {
+    events_.erase(std::ranges::find_if(events_, is_alike));
+  }
   events_.push_back({time_, kind, seat, std::move(text)});
 }
 

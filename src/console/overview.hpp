@@ -12,7 +12,8 @@ namespace keelhold {
 class Overview {
  public:
   static constexpr Duration memory = 20min;  // every seat's rebuild shows at least once
-  static constexpr std::size_t most_events = 1000;
+  // Of one kind about one seat, so that a faulty warden pushes out only its own.
+  static constexpr std::ptrdiff_t most_events_alike = 8;
 
   // As f + 1 wardens have seen it attested.
   struct Progress {

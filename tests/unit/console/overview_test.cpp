@@ -142,6 +142,20 @@ TEST_F(Overviews, AWardenCanNeitherSpeakForAnotherSeatNorSwellThePages) {
   EXPECT_EQ(nlohmann::json::parse(state.body)["seats"][liar]["host"], "unknown");
 }
 
+TEST_F(Overviews, AWardenCannotCrowdOutTheEventsOfOtherSeats) {
+  pass_a_second([](Survey& survey) { survey.seats[0].status.alarms = {{"shard_down", "disk full"}}; });
+  for (u64 second = 0; second < 100; ++second) {
+    pass_a_second([&](Survey& survey) {
+      WardenStatus& status = survey.seats[liar].status;
+      status.incumbent.incarnation = {second + 2};
+      for (int count = 0; count < 50; ++count) status.alarms.push_back({fmt::format("{}-{}", second, count)});
+    });
+  }
+  EXPECT_EQ(overview.events().front().text, "raises shard_down: disk full");
+  EXPECT_LT(overview.events().size(), 50U);  // the rows that the page shows
+  EXPECT_THAT(overview.events().back().text, testing::HasSubstr("incarnation 101"));
+}
+
 TEST_F(Overviews, ForgetWhatIsOld) {
   for (int second = 0; second < 2 * Overview::memory / 1s; ++second) pass_a_second();
   EXPECT_EQ(overview.points().front().time, now - Overview::memory);
