@@ -11,6 +11,7 @@ constexpr Duration first_pause = 2ms;
 constexpr Duration longest_pause = 1s;
 constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
 constexpr u32 failures_per_rotation = 8;
+constexpr u32 tries_out_of_turn = 4;
 // An honest door always replies, so silence from both says more than "not here" does.
 constexpr u32 silences_per_rotation = 2;
 
@@ -88,19 +89,40 @@ void Queries::send(u64 number, Asking& asking, Duration patience) {
   std::visit([&](const auto& question) { links_.send(*asking.door, question); }, asking.query.question);
 }
 
+bool Queries::tend(u64 number, Asking& asking, Duration patience) {
+  if (asking.door && runtime_.now() >= asking.next_try) on_silence(asking);
+  if (!asking.door && !asking.query.is_wanted()) return false;
+  if (!asking.door && runtime_.now() >= asking.next_try) send(number, asking, patience);
+  return true;
+}
+
 void Queries::poll(Duration patience, WakeTime& wake) {
-  std::size_t active = 0;
-  for (auto next = asking_.begin(); next != asking_.end() && active < most_in_flight;) {
-    auto& [number, asking] = *next;
-    if (asking.door && runtime_.now() >= asking.next_try) on_silence(asking);
-    if (!asking.door && !asking.query.is_wanted()) {
+  auto next = asking_.begin();
+  for (std::size_t active = 0; next != asking_.end() && active < most_in_flight;) {
+    if (!tend(next->first, next->second, patience)) {
       next = asking_.erase(next);
       continue;
     }
-    if (!asking.door && runtime_.now() >= asking.next_try) send(number, asking, patience);
-    wake.offer(asking.next_try);
+    wake.offer(next->second.next_try);
     ++active;
     ++next;
+  }
+  if (next != asking_.end()) overtake(next->first, patience, wake);
+}
+
+// The oldest may all be waiting for one lost segment. So each of the rest gets a few tries, one at a time.
+void Queries::overtake(u64 first_in_line, Duration patience, WakeTime& wake) {
+  for (auto next = asking_.lower_bound(std::max(first_in_line, overtaker_)); next != asking_.end();) {
+    Asking& asking = next->second;
+    overtaker_ = next->first;
+    if (asking.door && runtime_.now() >= asking.next_try) on_silence(asking);
+    if (asking.failures >= tries_out_of_turn) {
+      ++next;
+    } else if (tend(overtaker_, asking, patience)) {
+      return wake.offer(asking.next_try);
+    } else {
+      next = asking_.erase(next);
+    }
   }
 }
 

@@ -40,6 +40,9 @@ class Queries {
     u32 silences = 0;  // among those
   };
 
+  // Sends it if it is due. False if nobody wants it any more.
+  bool tend(u64 number, Asking& asking, Duration patience);
+  void overtake(u64 first_in_line, Duration patience, WakeTime& wake);
   void send(u64 number, Asking& asking, Duration patience);
   void on_failed(Asking& asking);
   void on_silence(Asking& asking);
@@ -52,6 +55,7 @@ class Queries {
   std::map<u64, Asking> asking_;
   std::optional<DoorId> last_to_fail_;
   Time last_turn_;
+  u64 overtaker_ = 0;  // the number of the last query that was tried out of turn
 };
 
 }  // namespace keelhold

@@ -173,6 +173,25 @@ TEST_F(OneGateway, WhileHistoryIsAwayItsQueriesTakeTurnsAndThenAllAreAnswered) {
   EXPECT_EQ(answered, 40U);
 }
 
+TEST_F(OneGateway, QueriesOfHistoryThatIsAwayHoldUpNoNewerOne) {
+  pay({0, 1, 5});
+  pay({2, 3, 5});
+  for (Manners& manners : service.manners) {
+    manners.tamper = [](FromDoor& message) {
+      auto* found = std::get_if<Entries>(&message);
+      if (found != nullptr && found->entries.front().position == 0) found->entries.clear();
+      return true;
+    };
+  }
+  for (int call = 0; call < 100; ++call) {
+    ASSERT_TRUE(gateway()->statement(0, 5, in(10min), [](const auto& /*reply*/) {}));
+  }
+  run_for(20s);
+  const auto reply = read(2, 5, 1s);
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->lines.size(), 1U);
+}
+
 TEST_F(OneGateway, ARevokedGatewayKeepsItsTransferUntilItIsAdmittedAgain) {
   const auto ignore = [](const Answer& /*answer*/) {};
   service.order(service.keys.request(OperatorOrder{1, RevokeGateway{0}}), ignore);
