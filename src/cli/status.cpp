@@ -7,6 +7,7 @@
 #include "io/clock.hpp"
 #include "io/process_lock.hpp"
 #include "io/units.hpp"
+#include "protocol/evidence.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -43,19 +44,7 @@ class Describer {
              {"journal_size", survey.journal_size()},
              {"rebuild_period_s", in_seconds(survey.seats[0].config.settings.period)},
              {"supervisor_pid", or_null(supervisor_)}};
-    std::map<Seat, Json> evidence;
-    for (const SeatSurvey& one : survey.seats) {
-      all["seats"].push_back(seat(one));
-      for (const Equivocation& proof : one.status.evidence) {
-        const LeaseTerms& accused = proof.first.endorsement.lease.terms;
-        evidence[accused.seat] = {{"seat", accused.seat},
-                                  {"incarnation", accused.incarnation.value},
-                                  {"height", proof.first.ballot.height.value},
-                                  {"proof", to_hex(encode(proof))}};
-      }
-    }
-    all["evidence"] = Json::array();
-    for (const auto& [accused, proof] : evidence) all["evidence"].push_back(proof);
+    for (const SeatSurvey& one : survey.seats) all["seats"].push_back(seat(one));
     return all;
   }
 
@@ -148,6 +137,24 @@ class Describer {
   Time now_ = Clock().now();
 };
 
+// Checked here, or a faulty warden could accuse another seat, and hide the proof against its own.
+Json evidence_in(const Survey& survey, const Cluster& cluster) {
+  Verifier verifier(cluster);
+  Evidence evidence;
+  for (const SeatSurvey& seat : survey.seats) {
+    for (const Equivocation& proof : seat.status.evidence) evidence.add(verifier, proof);
+  }
+  Json all = Json::array();
+  for (const Equivocation& proof : evidence.all()) {
+    const LeaseTerms& accused = proof.first.endorsement.lease.terms;
+    all.push_back({{"seat", accused.seat},
+                   {"incarnation", accused.incarnation.value},
+                   {"height", proof.first.ballot.height.value},
+                   {"proof", to_hex(encode(proof))}});
+  }
+  return all;
+}
+
 std::string text_of(const Json& value) {
   if (value.is_number_float()) return fmt::format("{:.0f}s", value.get<double>());
   return value.is_null() ? "-" : value.is_string() ? value.get<std::string>() : value.dump();
@@ -199,9 +206,12 @@ Expected<> status(const ClusterDirectory& directory, Output& output) {
   KEELHOLD_TRY(surveyor);
   const auto plan = load_plan(directory.plan());
   KEELHOLD_TRY(plan);
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
   const bool is_down = Describer(directory, plan->one_machine).is_down();
   const Survey survey = surveyor->survey(is_down ? 0s : answer_limit);
   output.json = Describer(directory, plan->one_machine).cluster(survey);
+  output.json["evidence"] = evidence_in(survey, *cluster);
   if (is_down)
     return failure("the cluster in {} is not running: `keelhold up` starts it", directory.root().string());
   print_table(output.json, output);
