@@ -99,7 +99,7 @@ def _judge_row(line, journal, timeline, senders):
     _, sent_us, done_us, gateway, op, id, a, b, amount, outcome, position, value = line.rstrip().split(",")
     is_write = op in ("transfer", "resend")
     if is_write:
-        key = f"{gateway},{id}"
+        key = f"{int(gateway)},{int(id)}"
         entry = journal.line_of.get(key, "").rstrip().split(",")
         if outcome != "unknown":
             require(entry == [position, gateway, id, a, b, amount, outcome], "saved as told", (line, entry))
