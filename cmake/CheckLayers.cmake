@@ -2,7 +2,7 @@
 # a later folder, or if pure logic includes I/O.
 cmake_minimum_required(VERSION 3.25)
 
-set(pure "^src/(base|protocol|ledger|ordering|recovery|client/core|replica|warden)/[^/]*$")
+set(pure "^src/(base|protocol|ledger|ordering|recovery|client/core|vault|salvage|replica|warden)/[^/]*$")
 list(TRANSFORM FOLDERS REPLACE "^src/" "" OUTPUT_VARIABLE later)
 foreach(folder IN LISTS FOLDERS)
   list(POP_FRONT later)
@@ -13,7 +13,7 @@ foreach(folder IN LISTS FOLDERS)
     foreach(used IN LISTS includes)
       if(used IN_LIST later)
         message(SEND_ERROR "${file} includes from ${used}/, which comes after ${folder} in CMakeLists.txt")
-      elseif(used STREQUAL "io" AND file MATCHES "${pure}")
+      elseif(used STREQUAL "io" AND file MATCHES "${pure}" AND NOT file MATCHES "/main\\.cpp$")
         message(SEND_ERROR "${file} is pure logic, and includes from io/")
       endif()
     endforeach()

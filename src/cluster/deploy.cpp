@@ -7,6 +7,7 @@
 #include "io/random.hpp"
 #include "io/spawn.hpp"
 #include "ledger/preload.hpp"
+#include "protocol/limits.hpp"
 #include "warden/schedule.hpp"
 #include "warden/shell/office.hpp"
 
@@ -22,8 +23,6 @@ constexpr u64 least_default_copy_rate = 50'000'000;
 // On one machine, all seats' copies share their cores and their disk with the replicas.
 constexpr u64 one_machine_copy_rate = 200'000'000;
 constexpr u64 least_one_machine_shard_rate = 5'000'000;
-constexpr u64 most_accounts = 1'000'000'000;
-constexpr u32 most_gateways = 1'000'000;
 constexpr u16 most_operators = 64;
 
 // The seeds of keys that are made here, by the file that will hold them.
@@ -188,10 +187,10 @@ Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
 
 Expected<> check_plan(const ClusterPlan& plan) {
   const Opening& opening = plan.opening;
-  if (opening.accounts > most_accounts)
-    return failure("a cluster opens with at most {} accounts", most_accounts);
-  if (opening.gateways > most_gateways)
-    return failure("a cluster opens with at most {} gateways", most_gateways);
+  if (opening.accounts > limits::accounts)
+    return failure("a cluster opens with at most {} accounts", limits::accounts);
+  if (opening.gateways > limits::gateways)
+    return failure("a cluster opens with at most {} gateways", limits::gateways);
   if (plan.operators > most_operators) return failure("a cluster has at most {} operators", most_operators);
   const auto lacks_vault = [](const SeatPlan& seat) { return seat.vault_hosts.empty(); };
   if (std::ranges::any_of(plan.seats, lacks_vault)) return failure("every seat needs vault hosts");
