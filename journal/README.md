@@ -52,4 +52,5 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Fuzzers, sanitizers and a model that fit in every test run](deeper-checks.md)
 - [Checking records from outside](checking-records.md)
 - [What the changes for speed silently took away](what-speed-took-away.md)
+- [What a stolen warden adds, and other late finds](a-stolen-warden.md)
 - [The attacks that won](attacks-that-won.md)

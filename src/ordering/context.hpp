@@ -3,6 +3,7 @@
 #include "base/runtime.hpp"
 #include "ordering/delay_gauge.hpp"
 #include "ordering/tag_keys.hpp"
+#include "protocol/limits.hpp"
 #include "protocol/ordering_messages.hpp"
 #include "protocol/result.hpp"
 #include "protocol/verifier.hpp"
@@ -121,5 +122,8 @@ struct Cadence {
 inline constexpr Duration beat = 50ms;
 // A peer that has sent nothing for this long is taken to be away.
 inline constexpr Duration silence = 4 * beat;
+// A lease with this long to run is still live when it has been passed on, whatever the receiver's clock. A
+// faulty warden can sign any number that are not, to get whoever passes one on blamed.
+inline constexpr Duration lease_margin = 2 * limits::clock_skew + 1s;
 
 }  // namespace keelhold

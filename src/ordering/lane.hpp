@@ -46,6 +46,7 @@ class Lane {
   struct Gap {
     Digest digest{};
     Time ask_at;
+    std::size_t times_asked = 0;
   };
 
   explicit Lane(const Tip& executed) : executed_(executed) {}

@@ -158,7 +158,7 @@ Time Lanes::fill_gaps() {
     for (auto& [number, gap] : lane.gaps()) {
       if (gap.ask_at <= now) {
         gap.ask_at = now + least_fetch_retry + 2 * context_.gauge.delay();
-        if (const auto source = next_source(index, number)) {
+        if (const auto source = next_source(index, number, gap.times_asked++)) {
           context_.send(*source, FetchBatches{context_.terms.epoch, index, after, {number, gap.digest}});
         }
       }
@@ -170,8 +170,12 @@ Time Lanes::fill_gaps() {
 }
 
 // The next seat in turn that is known to have come as far as `number`; failing that, just the next seat. The
-// owner has had its chance.
-std::optional<Seat> Lanes::next_source(Seat lane, u64 number) {
+// owner has had its chance. In the end every seat is asked: an owner can stop those who hold a batch from
+// listing it, by withdrawing it too late.
+std::optional<Seat> Lanes::next_source(Seat lane, u64 number, std::size_t times_asked) {
+  if (times_asked > context_.cluster.f()) {
+    return static_cast<Seat>((context_.seat() + 1 + times_asked % (lanes_.size() - 1)) % lanes_.size());
+  }
   std::optional<Seat> choice;
   for (std::size_t step = 1; step <= lanes_.size(); ++step) {
     const auto seat = static_cast<Seat>((last_source_ + step) % lanes_.size());
@@ -218,7 +222,8 @@ Time Lanes::authenticate(Seat lane, u64 number, Lane::Held& held) {
   const Tip tip{number, held.batch->digest()};
   std::size_t have_it = 0;
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) have_it += seat_lists(seat, lane, tip) ? 1 : 0;
-  if (held.untagged->empty() || have_it >= context_.cluster.weak_quorum()) {
+  // An owner that has restarted takes nobody's word: only it can withdraw a forgery that holds up the rest.
+  if (held.untagged->empty() || (lane != context_.seat() && have_it >= context_.cluster.weak_quorum())) {
     held.trust = std::make_shared<Lane::Trust>(Lane::Trust::authentic);
     return never;
   }

@@ -59,7 +59,7 @@ class Lanes {
   Time summarise();
   void send_own();
   void resend_own();
-  std::optional<Seat> next_source(Seat lane, u64 number);
+  std::optional<Seat> next_source(Seat lane, u64 number, std::size_t times_asked);
 
   const Context& context_;
   SummaryTable& summaries_;

@@ -124,7 +124,8 @@ void LeaderWatch::notice_certificates() {
   if (certified_.size() >= certificates_timed) return;
   table_version_seen_ = summaries_.version();
   table_seen_at_ = now;
-  Summaries all = summaries_.all();
+  // The leader must be able to pass them on in its turn.
+  Summaries all = summaries_.lasting(summaries_.all(), 2 * lease_margin);
   std::vector<Tip> tips = certified_tips(context_.cluster, all);
   const bool is_new = certified_.empty() || advances(tips, certified_.back().tips);
   if (is_new && advances(tips, agreement_.decided_tips())) {

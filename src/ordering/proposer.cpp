@@ -66,6 +66,7 @@ bool Proposer::draft_from_reminder() {
 }
 
 bool Proposer::draft(Summaries summaries) {
+  summaries = summaries_.lasting(std::move(summaries), lease_margin);
   if (!advances(certified_tips(context_.cluster, summaries), proposed_)) return false;
   std::vector<Precheck::Claim> claims;
   for (const SharedSummary& one : summaries) claims.push_back({one->endorsement, digest_of(one->summary)});

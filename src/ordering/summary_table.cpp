@@ -30,6 +30,16 @@ Summaries SummaryTable::all() const {
   return summaries;
 }
 
+Summaries SummaryTable::lasting(Summaries summaries, Duration margin) const {
+  const auto is_ending = [until = context_.now() + margin](const SharedSummary& summary) {
+    return summary->endorsement.lease.terms.expires < until;
+  };
+  if (std::ranges::none_of(summaries, is_ending)) return summaries;
+  if (std::cmp_less_equal(std::ranges::count_if(all(), is_ending), context_.cluster.f()))
+    std::erase_if(summaries, is_ending);
+  return summaries;
+}
+
 Summaries SummaryTable::presentable(Summaries summaries) {
   std::erase_if(summaries, [&](const SharedSummary& summary) {
     const Endorsement& endorsement = summary->endorsement;
@@ -65,8 +75,12 @@ bool SummaryTable::is_presentable_certificate(const Summaries& summaries) const 
          std::ranges::all_of(summaries, [&](const SharedSummary& summary) { return is_signed(*summary); });
 }
 
+// Whether a lease is too long is for its holder's links to judge: two honest clocks may differ on that.
 bool SummaryTable::is_signed(const SignedSummary& summary) const {
-  return context_.verifier.is_live(summary.endorsement, digest_of(summary.summary), context_.now());
+  const Lease& lease = summary.endorsement.lease;
+  return context_.now() < lease.terms.expires &&
+         context_.verifier.is_genuine(summary.endorsement, digest_of(summary.summary)) &&
+         !context_.verifier.is_superseded(lease);
 }
 
 }  // namespace keelhold

@@ -22,6 +22,8 @@ class SummaryTable {
   const Summary* newest(Seat seat) const;
   Time heard_at(Seat seat) const { return seats_[seat].heard_at; }
   Summaries all() const;
+  // Those whose leases have `margin` left. But all, while more than f seats have less, so honest ones too.
+  Summaries lasting(Summaries summaries, Duration margin) const;
 
   // Those of `summaries` that any replica would accept. A seat that signed badly is not listened to again.
   Summaries presentable(Summaries summaries);

@@ -1,6 +1,7 @@
 #include "recovery/log.hpp"
 
 #include "base/overloaded.hpp"
+#include "ordering/ordering.hpp"
 #include "recovery/numbered_files.hpp"
 
 namespace keelhold {
@@ -22,6 +23,14 @@ static_assert(std::is_same_v<std::variant_alternative_t<logged_block_tag, LogRec
 // A batch follows the indexes of the variants that hold it.
 Extent batch_in(Extent record, u32 variants) {
   return {record.offset + variants, record.size - variants};
+}
+
+// Only the last two epochs can be restored. A faulty warden can fill a file with many more.
+void keep(std::vector<OrderingRecord>& records, OrderingRecord record) {
+  const Epoch epoch = epoch_of(record);
+  if (!records.empty() && epoch > epoch_of(records.back()))
+    std::erase_if(records, [&](const OrderingRecord& old) { return epoch_of(old) + 1 < epoch; });
+  records.push_back(std::move(record));
 }
 
 Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
@@ -91,7 +100,7 @@ LogEnd Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
     if (!record) return false;
     std::visit(Overloaded{
                    [&](LogStart& start) { votes->start = start; },
-                   [&](OrderingRecord& vote) { votes->records.push_back(std::move(vote)); },
+                   [&](OrderingRecord& vote) { keep(votes->records, std::move(vote)); },
                    [&](LoggedBlock& block) { remember({std::move(block), handle}); },
                    [](FetchedBatch& /*found through its block*/) {},
                },

@@ -53,8 +53,9 @@ Attestation Attestations::attestation(Height height) {
   return {own->header, own->block, endorsement_of(*own).signature};
 }
 
-// Empty unless there are f. Those that are checked come first, and then the longest leases, for the sake of a
-// gateway whose clock runs ahead.
+// Empty unless there are f. A gateway leaves a door that shows a lease which is not live by its own clock, so
+// such a lease is a last resort, for when f honest seats have agreed too. Then those that are checked go
+// first.
 std::vector<std::optional<Attestations::Seen>*> Attestations::agreeing_with(const Own& own) {
   const auto by_seat = seen_.find(own.header.height);
   if (by_seat == seen_.end()) return {};
@@ -62,10 +63,16 @@ std::vector<std::optional<Attestations::Seen>*> Attestations::agreeing_with(cons
   for (auto& seen : by_seat->second) {
     if (seen && seen->digest == own.digest) agreeing.push_back(&seen);
   }
+  const auto is_doubtful = [&cluster = process_.cluster, now = process_.now()](const auto* seen) {
+    const Lease& lease = (*seen)->endorsement.lease;
+    return !is_live(cluster, lease, now - 2 * limits::clock_skew) || lease.terms.expires < now + lease_margin;
+  };
+  if (agreeing.size() < 2 * process_.cluster.f()) std::erase_if(agreeing, is_doubtful);
   if (agreeing.size() < process_.cluster.f()) return {};
   std::ranges::sort(agreeing, std::greater{}, [&](const auto* seen) {
     const Endorsement& endorsement = (*seen)->endorsement;
-    return std::pair(process_.verifier.remembers(endorsement, own.digest), endorsement.lease.terms.expires);
+    return std::tuple(!is_doubtful(seen), process_.verifier.remembers(endorsement, own.digest),
+                      endorsement.lease.terms.expires);
   });
   return agreeing;
 }

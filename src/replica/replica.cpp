@@ -39,10 +39,13 @@ Time Replica::poll() {
   }
   Time wake = never;
   if (state_) {
-    if (!tag_keys_.is_warm()) sweep_tag_keys();
-    consider_voting();
-    wake = order_and_execute();
-    wake = std::min(wake, catch_up_.poll());
+    if (follows_blocks_) {
+      if (!tag_keys_.is_warm()) sweep_tag_keys();
+      consider_voting();
+      wake = order_and_execute();
+      wake = std::min(wake, catch_up_.poll());
+      consider_stopping();
+    }
     if (const auto overdue = door_.send_answers(attestations_))
       peers_.send_to_all(FetchAttestations{*overdue});
     wake = std::min(wake, log_.poll());
@@ -174,7 +177,9 @@ std::vector<PublicKey> Replica::member_keys() const {
 }
 
 Standing Replica::standing() const {
-  return {process_.now(), state_ ? std::optional(state_->height()) : std::nullopt, checkpoints_.names()};
+  // A successor would waste its time on checkpoints that are ever older.
+  return {process_.now(), state_ ? std::optional(state_->height()) : std::nullopt,
+          follows_blocks_ ? checkpoints_.names() : std::vector<CheckpointName>()};
 }
 
 void Replica::send(const EpochTerms& terms, Seat member, OrderingMessage message) {
@@ -184,6 +189,12 @@ void Replica::send(const EpochTerms& terms, Seat member, OrderingMessage message
 
 void Replica::send_to_members(const EpochTerms& terms, OrderingMessage message) {
   peers_.send_where([&](const Lease& lease) { return terms.has_member(lease); }, std::move(message));
+}
+
+void Replica::send_to_all(OrderingMessage message) {
+  const Roster& roster = state_->chain().terms.roster;
+  peers_.send_where([&](const Lease& lease) { return lease.terms.incarnation >= roster[lease.terms.seat]; },
+                    std::move(message));
 }
 
 void Replica::on_equivocation(const Equivocation& proof) {

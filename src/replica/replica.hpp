@@ -51,7 +51,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
 
   void send(const EpochTerms& terms, Seat member, OrderingMessage message) override;
   void send_to_members(const EpochTerms& terms, OrderingMessage message) override;
-  void send_to_all(OrderingMessage message) override { peers_.send_to_all(std::move(message)); }
+  void send_to_all(OrderingMessage message) override;
   LogMark persist(OrderingRecord record) override { return log_.append(record); }
   bool is_synced(LogMark mark) const override { return log_.is_synced(mark); }
   void on_decided(const Block& block) override { catch_up_.on_decided(block); }
@@ -77,6 +77,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   Time transfer_state();
   void on_installed(StateMachine state);
   void consider_voting();
+  void consider_stopping();
   bool has_lost_leader(const Ordering& ordering) const;
 
   void on_message(PeerId from, Peer& peer, const OrderingMessage& message);
@@ -119,6 +120,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   std::set<Seat> recalled_by_;
   std::vector<Lease> just_lost_;  // peers whose links have gone since the last poll
   bool caught_up_ = false;
+  bool follows_blocks_ = true;
   std::optional<Time> first_vote_;
 
   // Who owns an account cannot be looked up while a block is being executed.

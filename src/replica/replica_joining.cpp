@@ -119,6 +119,15 @@ void Replica::consider_voting() {
     ordering.complain();
 }
 
+// Once the epoch after its handover has decided a block, f + 1 honest replicas have that handover on disk,
+// and nobody needs a retired replica's votes. Its disk may be kept for long, and it serves what that holds.
+void Replica::consider_stopping() {
+  if (phase() != ReplicaPhase::retired || state_->is_busy()) return;
+  if (peers_.executed() <= state_->chain().terms.start) return;
+  follows_blocks_ = false;
+  process_.runtime.info("is retired, and follows no block after {}", state_->height());
+}
+
 // The kernel closes a dead process's links, which is quicker than any timeout.
 bool Replica::has_lost_leader(const Ordering& ordering) const {
   const auto leads = [&](const Lease& lease) {
@@ -130,7 +139,7 @@ bool Replica::has_lost_leader(const Ordering& ordering) const {
 
 // Blocks are cheaper than a checkpoint, so a replica that has state turns to this only when they do not come.
 Time Replica::transfer_state() {
-  if (installing_) return never;
+  if (installing_ || !follows_blocks_) return never;
   const bool needs_state =
       !state_ || catch_up_.stuck_for() > least_wait_before_transfer + 10 * gauge_.delay();
   if (transfer_ && state_ && (!needs_state || transfer_->target().height <= state_->height()))

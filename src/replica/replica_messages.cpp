@@ -177,7 +177,7 @@ void Replica::on_probe(CallerId caller, const Probe& probe) {
   if (!door_standing_ || door_standing_->first + door_standing_lasts <= now) {
     DoorStanding standing{
         .leader = state_ ? epochs_.current().views().leader() : Seat{0},
-        .attested = attestations_.newest_attested(),
+        .attested = follows_blocks_ ? attestations_.newest_attested() : std::nullopt,
         .synced = attestations_.newest_synced([this](LogMark mark) { return log_.is_synced(mark); }),
         .evidence = evidence_.all(),
     };

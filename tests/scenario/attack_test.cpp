@@ -148,6 +148,79 @@ TEST_F(HalfForgedRequests, ThatAllButOneSeatTakeDoNotStallTheLaneWhileAnotherIsS
   EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
 }
 
+// The door has a new key, so it checks its own batch again. Meanwhile it hears the complaint, and then that
+// two seats have the batch. One of those is faulty, and its summary is of no use to the leader.
+TEST_F(HalfForgedRequests, DoNotStallTheLaneOfADoorThatRestarts) {
+  begin();
+  stage().run_for(200ms);
+  Process& liar = take_over(3);
+  liar.hooks.send_to_peer = [&](PeerId peer, PeerMessage message) {
+    if (const auto* honest = as<SharedSummary>(message)) {
+      message = OrderingMessage(
+          std::make_shared<const SignedSummary>((*honest)->summary, Endorsement{liar.lease(), {}}));
+    }
+    if (!is<Reminder>(message)) liar.node().send_to(peer, message);
+  };
+  const auto takes_no_handover = [](const ToDoor& message) {
+    const auto* submit = std::get_if<Submit>(&message);
+    return submit == nullptr || !std::holds_alternative<HandoverRequest>(submit->request);
+  };
+  for (const Seat seat : {0, 2, 3}) replica(seat).hooks.from_caller = takes_no_handover;
+  std::set<Seat> heard_by_door;
+  drop([&](Seat from, Seat to, const PeerMessage& message) {
+    return to == 1 && is<SharedSummary>(message) && !heard_by_door.contains(from);
+  });
+  submit(1, TestCluster::gateway_key(other_gateway), half_forged({0, 1, 3}));
+  stage().run_for(100ms);
+
+  restart({1});
+  ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
+  replica(1).hooks.from_caller = takes_no_handover;
+  replica(1).runtime().stall_compute(1s);
+  ASSERT_TRUE(eventually([&] { return machines(1).is_voting(); }));
+  heard_by_door = {2};
+  stage().run_for(200ms);
+  heal();
+  stage().run_for(1s);
+  const Request honest = stage().keys.request(honest_gateway, {ReadNextId{}});
+  submit(1, TestCluster::gateway_key(honest_gateway), honest);
+  EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 1s));
+}
+
+// Three faulty lanes go into one block, and each honest seat lacks one of them. Each owner then sends a
+// withdrawal that fits no chain, after which only faulty seats list its batch.
+TEST_F(Attacks, ADecidedBatchIsFetchedFromSeatsThatNoLongerListIt) {
+  begin(10);
+  const std::map<Seat, std::set<Seat>> left_out{{7, {0, 1, 2}}, {8, {3, 4, 5}}, {9, {6, 0, 1}}};
+  bool holds_summaries = true;
+  bool holds_commits = true;
+  drop([&](Seat from, Seat to, const PeerMessage& message) {
+    if (is<SharedSummary>(message)) return holds_summaries;
+    if (!left_out.contains(from)) return holds_commits && is<Commit>(message);
+    const auto* batch = as<SharedBatch>(message);
+    return is<Contents>(message) || (batch != nullptr && left_out.contains((*batch)->lane) &&
+                                     left_out.at((*batch)->lane).contains(to));
+  });
+  const Height before = report(0).executed;
+  for (const auto& [owner, seats] : left_out) {
+    inject(take_over(owner), TestCluster::gateway_key(other_gateway).public_key(),
+           stage().keys.request(other_gateway, {ReadNextId{}}));
+  }
+  stage().run_for(100ms);
+  holds_summaries = false;
+  ASSERT_TRUE(next_from<Commit>(0));
+  for (const auto& [owner, seats] : left_out) {
+    FakeNode& node = replica(owner).node();
+    for (const PeerId peer : node.peers()) {
+      if (left_out.contains(node.peer(peer)->lease().terms.seat)) continue;
+      node.send_to(peer, OrderingMessage(make_batch({Epoch{}, owner, 40, Digest{}, 39}, {})));
+    }
+  }
+  stage().run_for(100ms);
+  holds_commits = false;
+  EXPECT_TRUE(eventually([&] { return report(0).executed > before; }, 5s));
+}
+
 // Seat 3 fills its lane with batches, and withdraws them to get its credit back.
 class WithdrawnBatches : public Attacks {
  protected:

@@ -160,6 +160,36 @@ TEST_F(Handovers, EverySeatIsReplacedBeforeASealedSegmentIsCopied) {
   EXPECT_TRUE(settles());
 }
 
+// In a long outage of the vaults every kept disk runs such a replica, and each would execute every block.
+TEST_F(Handovers, APredecessorThatIsKeptForItsSegmentsFollowsNoBlocks) {
+  begin();
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
+  member().pay(std::vector(20, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  ASSERT_TRUE(eventually([&] { return report(0).archive.sealed == 1; }));
+  order_blocks_through(Height{stage().cluster().genesis().checkpoint_blocks});
+  stage().run_for(500ms);
+  const SeatMachines::Room kept = machines(2).incumbent().value();
+  const Lease first_lease = kept.process()->lease();
+  rebuild(2);
+  ASSERT_TRUE(
+      eventually([&] { return kept.process() != nullptr && kept.process()->lease() != first_lease; }));
+  order_blocks_through(report(1).executed + 5);
+
+  const Height stopped_at = kept.process()->replica()->report().executed;
+  int blocks_and_batches = 0;
+  kept.process()->hooks.from_peer = [&](PeerId, PeerMessage& message) {
+    blocks_and_batches += is<SharedBatch>(message) || is<Contents>(message) || is<Piece>(message) ? 1 : 0;
+    return true;
+  };
+  order_blocks_through(report(1).executed + 60);
+  EXPECT_EQ(kept.process()->replica()->report().executed, stopped_at);
+  EXPECT_EQ(blocks_and_batches, 0);
+  kept.process()->hooks = {};
+  heal();
+  EXPECT_TRUE(settles());
+  EXPECT_TRUE(eventually([&] { return machines(2).warden()->status().kept.empty(); }));
+}
+
 TEST_F(Handovers, AFaultyWardenCannotEndEpochsWithoutPause) {
   begin();
   machines(faulty).stop_warden();

@@ -55,6 +55,19 @@ TEST_F(LogTest, WhatIsSyncedSurvivesAPowerCut) {
   EXPECT_EQ(read_again().value().records.size(), 2U);
 }
 
+// A faulty warden can end an epoch every second, and its lane can leave a credit's worth of batches in each.
+TEST_F(LogTest, OnlyTheLastTwoEpochsAreReadBackIntoMemory) {
+  LogMark mark = 0;
+  for (const u64 epoch : {0, 1, 0, 2, 1, 3, 2}) mark = log.append(Reservation{Epoch{epoch}});
+  runtime.wake();
+  ASSERT_TRUE(scheduler.run_until([&] { return log.is_synced(mark); }, 1s));
+  const Log::Votes votes = read_again().value();
+  std::vector<u64> epochs;
+  for (const OrderingRecord& record : votes.records)
+    epochs.push_back(std::get<Reservation>(record).epoch.value);
+  EXPECT_EQ(epochs, (std::vector<u64>{2, 3, 2}));
+}
+
 TEST_F(LogTest, ATornLastWriteIsDroppedWhereverItTore) {
   vote_and_sync(1);
   const std::size_t before = end_of_frames();

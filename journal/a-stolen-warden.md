@@ -1,0 +1,27 @@
+# What a stolen warden adds, and other late finds
+
+## The problem
+The simulator's attacker steals processes, and so always speaks under an honest warden's leases. We read the protocol again as one who also
+holds the warden. None of what follows gave a wrong answer. Each has a test that failed before its fix.
+
+## Leases on the edge
+Honest clocks differ, and a thief chooses when its leases end. So it can hold one that is live for one honest party and not for the next,
+and have whoever passes its signature on take the blame.
+
+| The thief's lease was in | Seen in the simulator, with clocks 1 s apart | Now |
+|---|---|---|
+| A proposal, or a reminder that the leader used | The others refused the proposal, and deposed an honest leader | A leader quotes only summaries with 5 s left |
+| A certificate that the others were timing | The leader could not use it, and was deposed | They time only those with 10 s left |
+| An answer | The gateway dismissed an honest door for lying | A door shows such a lease only once 2f others have agreed, and last |
+
+The same worked with a lease that was just too long by the slower clock. The margins are waived while more than f seats lack them, so leases
+that all end together cost nothing. The price is that one replica within 5 s of its lease's end does not count towards a certificate.
+Believing the roster's ended leases in certificates would have been simpler. It was rejected on paper, to keep view-change evidence the only such case.
+
+## The rest
+| Found | Now |
+|---|---|
+| An owner can withdraw a batch after it is certified. Its holders then stop listing it, and a replica asked only those who did. At 10 replicas, three such lanes in one block left every honest replica without one batch, and nothing more was executed | After f+1 tries every seat is asked in turn |
+| A restarted door could take others' word for its own batch while a complaint about it was being checked, and lose the complaint. Its lane stopped until the next handover | It checks its own batches itself |
+| A restart read every ordering record of the newest log file into memory, and each epoch that a thief ends can leave megabytes there | It keeps the last two epochs |
+| A retired replica whose disk was kept for its segments went on executing every block | It stops once the next epoch has a block, and is sent no batches |
