@@ -16,6 +16,7 @@ enum class Tactic : u8 {
   fetches,
   signatures,  // view changes and accusations
   bulk,        // the largest messages that have to be hashed
+  chatter,     // the smallest that have to be answered
   connections,
 };
 constexpr u64 tactics = static_cast<u64>(Tactic::connections) + 1;
@@ -26,7 +27,9 @@ constexpr std::size_t batch_overhead_bytes = 128;
 constexpr u32 fetches_per_volley = 4;
 constexpr u64 accounts_per_piece = 25'000;
 constexpr u32 signatures_per_volley = 8;
-constexpr u64 volleys_per_bulk = 4;
+// As fast as a link is read. More would only wait in its own queue, in the way of the next tactic.
+constexpr u64 volleys_per_bulk = 25;
+constexpr u32 chatter_per_volley = 24;
 constexpr Duration connection_held = 2s;
 
 class Flood final : public Attack {
@@ -79,13 +82,14 @@ class Flood final : public Attack {
         return send_signatures();
       case Tactic::bulk:
         return send_bulk();
+      case Tactic::chatter:
+        return send_chatter();
       case Tactic::connections:
         return connect();
     }
   }
 
-  void fill_batch(std::string_view act, const std::function<Request()>& make) {
-    if (!lane_.has_credit()) return;
+  static std::vector<Request> batchful(const std::function<Request()>& make) {
     std::vector<Request> requests;
     std::size_t bytes = batch_overhead_bytes;
     for (u64 operations = 0; bytes <= limits::batch_bytes && operations <= limits::batch_operations;) {
@@ -93,7 +97,12 @@ class Flood final : public Attack {
       operations += operation_count(requests.back());
     }
     requests.pop_back();
-    lane_.append(lane_.next(requests));
+    return requests;
+  }
+
+  void fill_batch(std::string_view act, const std::function<Request()>& make) {
+    if (!lane_.has_credit()) return;
+    lane_.append(lane_.next(batchful(make)));
     foothold_.count(act);
   }
 
@@ -154,11 +163,19 @@ class Flood final : public Attack {
 
   void send_bulk() {
     if (volleys_ % volleys_per_bulk != 0) return;
-    Attestation attestation;
-    attestation.header.height = foothold_.report().executed;
-    attestation.header.roster.resize((limits::peer_message_bytes - kib) / sizeof(Incarnation));
-    foothold_.send(foothold_.honest_replicas(), std::move(attestation));
+    if (overheard_.empty()) return;
+    Contents contents;
+    contents.batches.resize(limits::peer_message_bytes / limits::batch_bytes - 1,
+                            lane_.next(batchful([&] { return overheard_.any(); })));
+    foothold_.send(foothold_.honest_replicas(), std::move(contents));
     foothold_.count("sent the largest message");
+  }
+
+  void send_chatter() {
+    const Standing standing{foothold_.now(), foothold_.report().executed};
+    for (u32 count = 0; count < chatter_per_volley; ++count)
+      foothold_.send(foothold_.honest_replicas(), standing);
+    foothold_.count("sent a volley of small messages");
   }
 
   void connect() {

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/allowance.hpp"
 #include "base/codec.hpp"
 #include "io/connection.hpp"
 #include "io/fair_inbox.hpp"
@@ -9,6 +10,18 @@
 namespace keelhold {
 
 enum class WhenFull : u8 { drop_message, close };
+
+// How fast one connection is read. What comes faster waits in the sender's own buffers.
+struct ReadingPace {
+  static constexpr Duration most_saved = 250ms;
+
+  Duration per_frame;
+  std::size_t bytes_per_microsecond;
+
+  Duration cost_of(ByteView frame) const {
+    return per_frame + Duration(frame.size() / bytes_per_microsecond);
+  }
+};
 
 struct CarrierRules {
   FrameLimits frames;
@@ -18,6 +31,7 @@ struct CarrierRules {
   std::size_t buffered_bytes = 0;
   // If given, empty frames keep an idle connection alive, and one that stays silent this long is closed.
   std::optional<Duration> silence_limit;
+  std::optional<ReadingPace> pace;
   Duration least_turn{};  // see EventLoop
 };
 
@@ -71,6 +85,8 @@ class Carrier {
   // A longer frame could take milliseconds to decode, so it is not done where other connections would wait.
   static constexpr std::size_t quick_frame_bytes = 64 * kib;
   static constexpr std::size_t decoder_threads = 4;
+  // Reading a few frames at a time would cost more than the frames.
+  static constexpr Duration least_rest = 5ms;
 
   using Event = Expected<Incoming>;  // an error ends the connection
 
@@ -88,12 +104,14 @@ class Carrier {
     Line(EventLoop& loop, Session session, FrameLimits limits, FrameHandlers handlers)
         : connection(loop, std::move(session), limits, std::move(handlers)) {}
 
-    bool is_reading() const { return !held && undecoded.empty(); }
+    bool is_reading() const { return !held && !rest && undecoded.empty(); }
     void update_reading() { connection.set_reading(is_reading()); }
 
     Connection connection;
     std::list<SharedBytes> undecoded;  // the first is with a decoder, and the rest keep their place behind it
     bool held = false;                 // by the inbox
+    Allowance allowance{ReadingPace::most_saved};
+    std::unique_ptr<Timer> rest;  // while the allowance is spent
     bool sent_since_sweep = false;
     Duration silence{};  // counted in sweeps, so that a pause of this process is not held against the peer
   };
@@ -177,11 +195,26 @@ class Carrier {
   void on_frame(Id id, ByteView frame) {
     Line& line = *find(id);
     line.silence = {};
+    if (rules_.pace) keep_pace(line, rules_.pace->cost_of(frame));
     if (frame.empty() && rules_.silence_limit) return;
     if (line.undecoded.empty() && frame.size() <= quick_frame_bytes) return accept(id, decode_frame(frame));
     line.undecoded.push_back(std::make_shared<const Bytes>(frame.begin(), frame.end()));
     line.update_reading();
     if (line.undecoded.size() == 1) decode_elsewhere(id, line.undecoded.front());
+  }
+
+  void keep_pace(Line& line, Duration cost) {
+    const Time now = loop().now();
+    line.allowance.spend(now, cost);
+    if (line.allowance.allows(now)) return;
+    if (!line.rest) {
+      line.rest = std::make_unique<Timer>(loop(), [&line] {
+        line.rest.reset();
+        line.update_reading();
+      });
+    }
+    line.rest->set(line.allowance.free_at() + least_rest);
+    line.update_reading();
   }
 
   void decode_elsewhere(Id id, SharedBytes frame) {

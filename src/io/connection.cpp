@@ -8,6 +8,7 @@ namespace {
 
 // One connection's share of a turn.
 constexpr std::size_t read_bytes = 64 * kib;
+constexpr std::size_t chunks_written = 4;
 
 // Shared by a thread's connections, so that an idle one holds no buffer.
 struct Scratch {
@@ -68,7 +69,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
   bool send(ByteView frame) {
     if (!is_open() || write_failed) return false;
     if (queued.size() + session.tls->output().size() - written >= limits.send_queue_bytes) return false;
-    append_frame(queued, frame);
+    queued.push(frame);
     if (!std::exchange(flush_due, true)) loop.defer([self = shared_from_this()] { self->flush(); });
     return true;
   }
@@ -87,12 +88,13 @@ struct Connection::State : std::enable_shared_from_this<State> {
 
   Expected<> write() {
     Bytes& output = session.tls->output();
-    if (written == 0 && !queued.empty()) KEELHOLD_TRY(session.tls->encrypt(std::exchange(queued, {})));
-    if (output.empty()) return {};
-    const auto sent = send_some(session.socket, ByteView(output).subspan(written));
-    KEELHOLD_TRY(sent);
-    written += *sent;
-    if (written == output.size()) {
+    for (std::size_t chunk = 0; chunk < chunks_written; ++chunk) {
+      if (output.empty() && !queued.empty()) KEELHOLD_TRY(session.tls->encrypt(queued.pop_chunk()));
+      if (output.empty()) break;
+      const auto sent = send_some(session.socket, ByteView(output).subspan(written));
+      KEELHOLD_TRY(sent);
+      written += *sent;
+      if (written < output.size()) break;
       output = Bytes();
       written = 0;
     }
@@ -116,7 +118,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
   FrameHandlers handlers;
   FrameReader reader;
   std::optional<Watch> watch;
-  Bytes queued;             // frames that are not yet encrypted
+  FrameQueue queued;        // not yet encrypted
   std::size_t written = 0;  // of the session's output
   bool flush_due = false;   // deferred, or awaiting the socket
   bool write_failed = false;
@@ -142,7 +144,8 @@ void Connection::set_reading(bool reading) {
 }
 
 std::size_t Connection::buffered_bytes() const {
-  return state_->reader.buffered_bytes() + state_->queued.capacity() + state_->session.tls->buffered_bytes();
+  return state_->reader.buffered_bytes() + state_->queued.buffered_bytes() +
+         state_->session.tls->buffered_bytes();
 }
 
 }  // namespace keelhold

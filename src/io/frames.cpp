@@ -21,6 +21,28 @@ void append_frame(Bytes& out, ByteView frame) {
   out.insert(out.end(), frame.begin(), frame.end());
 }
 
+void FrameQueue::push(ByteView frame) {
+  if (last_.size() + header_bytes + frame.size() <= chunk_bytes) return append_frame(last_, frame);
+  append(encode(static_cast<u32>(frame.size())));
+  append(frame);
+}
+
+void FrameQueue::append(ByteView bytes) {
+  while (!bytes.empty()) {
+    if (last_.size() == chunk_bytes) full_.push_back(std::exchange(last_, {}));
+    const ByteView part = bytes.first(std::min(bytes.size(), chunk_bytes - last_.size()));
+    last_.insert(last_.end(), part.begin(), part.end());
+    bytes = bytes.subspan(part.size());
+  }
+}
+
+Bytes FrameQueue::pop_chunk() {
+  if (full_.empty()) return std::exchange(last_, {});
+  Bytes chunk = std::move(full_.front());
+  full_.pop_front();
+  return chunk;
+}
+
 Expected<std::optional<ByteView>> FrameReader::next(ByteView& input) {
   if (std::exchange(partial_was_given_, false)) partial_ = Bytes();
   const bool in_place = partial_.empty() && input.size() >= header_bytes;

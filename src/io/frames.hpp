@@ -3,6 +3,7 @@
 // A frame is a u32 length and that many bytes.
 
 #include <functional>
+#include <list>
 #include <optional>
 
 #include "base/bytes.hpp"
@@ -22,6 +23,25 @@ struct FrameHandlers {
 };
 
 void append_frame(Bytes& out, ByteView frame);
+
+// Frames that wait to be written, in chunks. However long it grows, no step copies more than one.
+class FrameQueue {
+ public:
+  static constexpr std::size_t chunk_bytes = 64 * kib;
+
+  void push(ByteView frame);
+  Bytes pop_chunk();
+
+  bool empty() const { return last_.empty(); }
+  std::size_t size() const { return full_.size() * chunk_bytes + last_.size(); }
+  std::size_t buffered_bytes() const { return full_.size() * chunk_bytes + last_.capacity(); }
+
+ private:
+  void append(ByteView bytes);
+
+  std::list<Bytes> full_;
+  Bytes last_;
+};
 
 // Cuts a stream into frames. It holds memory only for bytes of an unfinished frame that have really arrived.
 class FrameReader {

@@ -22,12 +22,19 @@ using PeerCarrier = Carrier<MeshFrame, SharedBytes>;
 constexpr std::size_t max_news = 512;
 constexpr std::size_t max_frame_bytes = limits::peer_message_bytes + 1;
 
+// Well above what an honest peer sends at the highest rates, and well below what would keep a thread busy.
+constexpr ReadingPace pace_of_replicas{.per_frame = 80us, .bytes_per_microsecond = 80};
+constexpr ReadingPace pace_of_history{.per_frame = 40us, .bytes_per_microsecond = 1000};
+
 // For each thread.
-constexpr CarrierRules peer_rules{.frames = {.frame_bytes = max_frame_bytes, .send_queue_bytes = 16 * mib},
-                                  .when_send_queue_is_full = WhenFull::drop_message,
-                                  .inbox = {.source_cost = 1 * mib, .total_cost = 128 * mib},
-                                  .buffered_bytes = 192 * mib,
-                                  .silence_limit = 3s};
+constexpr CarrierRules peer_rules(ReadingPace pace) {
+  return {.frames = {.frame_bytes = max_frame_bytes, .send_queue_bytes = 16 * mib},
+          .when_send_queue_is_full = WhenFull::drop_message,
+          .inbox = {.source_cost = 1 * mib, .total_cost = 128 * mib},
+          .buffered_bytes = 192 * mib,
+          .silence_limit = 3s,
+          .pace = pace};
+}
 
 // The encoding of MeshFrame{message}, without a copy of the message.
 SharedBytes frame_of(const PeerMessage& message) {
@@ -64,9 +71,10 @@ struct Mesh::State {
           const auto* message = std::get_if<PeerMessage>(&frame);
           return message != nullptr ? most_bytes(cluster, *message) + 1 : max_frame_bytes;
         }};
-    carriers.push_back(std::make_unique<PeerCarrier>("mesh-history", loop, peer_rules, handlers));
+    carriers.push_back(
+        std::make_unique<PeerCarrier>("mesh-history", loop, peer_rules(pace_of_history), handlers));
     for (std::size_t count = 0; own_role == Role::replica && count < cluster.f(); ++count) {
-      carriers.push_back(std::make_unique<PeerCarrier>("mesh", loop, peer_rules, handlers));
+      carriers.push_back(std::make_unique<PeerCarrier>("mesh", loop, peer_rules(pace_of_replicas), handlers));
     }
   }
 

@@ -8,13 +8,18 @@ namespace {
 constexpr std::size_t most_waiting = 32;
 constexpr std::size_t most_reading = 2;
 constexpr std::size_t bytes_per_microsecond = 200;
-constexpr std::size_t times_dearer_again = 10;
+// Pieces come from every seat at once, and share a thread with the votes. Blocks come from one seat at a
+// time.
+constexpr std::size_t times_dearer_in_pieces = 4;
+constexpr std::size_t times_dearer_again = 20;
 constexpr Duration cost_of_any_reply = 200us;
-// Encoding a reply takes the time of the thread that votes. No customer gets more than a fifth of that.
-constexpr int rest_for_work = 5;
+// Encoding a reply takes the time of the thread that votes. No customer gets more than a tenth of that.
+constexpr int rest_for_work = 10;
+// Anything longer is time in which the thread did not run.
+constexpr Duration longest_work = 2ms;
 constexpr Duration kept_after_use = 10s;
 constexpr std::size_t contents_reply_bytes = 2 * mib;
-constexpr std::size_t contents_message_bytes = 512 * kib;
+constexpr std::size_t contents_message_bytes = 256 * kib;
 
 std::vector<PeerMessage> read_contents(const std::vector<Log::StoredBlock>& blocks) {
   std::vector<PeerMessage> messages;
@@ -62,6 +67,10 @@ void Supplier::charge(Customer& customer, std::size_t bytes) const {
   customer.allowance.spend(process_.now(), cost_of_any_reply + Duration(bytes / bytes_per_microsecond));
 }
 
+void Supplier::charge_time(Customer& customer, Time started) const {
+  customer.allowance.spend(started, std::min(process_.now() - started, longest_work) * rest_for_work);
+}
+
 void Supplier::note_use(Customer& customer, Height height) {
   customer.works_from = height;
   customer.worked_at = process_.now();
@@ -92,7 +101,9 @@ Time Supplier::poll() {
       }
       const auto next = std::move(customer.waiting.front());
       customer.waiting.pop_front();
+      const Time started = process_.now();
       std::visit([&](const auto& fetch) { serve(next.first, customer, fetch); }, next.second);
+      charge_time(customer, started);
     }
   }
   return wake;
@@ -141,7 +152,7 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchPiece& fetch) {
   if (!file) return;
   note_use(customer, fetch.checkpoint.height);
   const bool is_again = customer.has_had(fetch, file->manifest().pieces.size());
-  charge(customer, piece_bytes * (is_again ? times_dearer_again : 1));
+  charge(customer, piece_bytes * (is_again ? times_dearer_again : times_dearer_in_pieces));
   read_and_send(peer, customer, [file = std::move(file), fetch] {
     std::vector<PeerMessage> reply;
     if (auto bytes = file->read_piece(fetch.index)) {
@@ -160,7 +171,7 @@ void Supplier::read_and_send(PeerId peer, Customer& customer,
                          const Time started = process_.now();
                          for (const PeerMessage& message : reply) peers_.send(peer, message);
                          reply.clear();
-                         customer.allowance.spend(started, (process_.now() - started) * rest_for_work);
+                         charge_time(customer, started);
                        });
 }
 

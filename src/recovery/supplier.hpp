@@ -35,7 +35,7 @@ class Supplier {
   struct Customer {
     std::deque<std::pair<PeerId, Fetch>> waiting;
     std::size_t reading = 0;
-    Allowance allowance{100ms};
+    Allowance allowance{20ms};
     Height works_from;
     Time worked_at;
     Height has_contents_through;
@@ -48,6 +48,7 @@ class Supplier {
 
   bool may_serve(const Customer& customer) const;
   void charge(Customer& customer, std::size_t bytes) const;
+  void charge_time(Customer& customer, Time started) const;
   void note_use(Customer& customer, Height height);
   void serve(PeerId peer, Customer& customer, const FetchBlocks& fetch);
   void serve(PeerId peer, Customer& customer, const FetchContents& fetch);

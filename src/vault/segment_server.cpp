@@ -1,10 +1,17 @@
 #include "vault/segment_server.hpp"
 
 namespace keelhold {
+namespace {
+
+// A replica needs little history from other seats, and gets it on the thread that carries its votes.
+constexpr u64 times_dearer_for_replicas = 5;
+
+}  // namespace
 
 SegmentServer::SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime, PeerLinks& peers,
                              const Neighbours& neighbours, SegmentStore& store, const Rates& rates)
-    : runtime_(runtime),
+    : seat_(seat),
+      runtime_(runtime),
       peers_(peers),
       neighbours_(neighbours),
       store_(store),
@@ -57,7 +64,9 @@ Time SegmentServer::serve_all(std::vector<Share>& shares) {
 }
 
 void SegmentServer::serve(Share& share, PeerId peer, const FetchSlice& request) {
-  share.pace.spend(runtime_.now(), store_.layout().slice_bytes());
+  const Neighbour& asker = *neighbours_.find(peer);
+  const u64 price = asker.role == Role::replica && asker.seat != seat_ ? times_dearer_for_replicas : 1;
+  share.pace.spend(runtime_.now(), price * store_.layout().slice_bytes());
   store_.read_slice(request.segment, request.index, [this, &share, peer, request](Slice slice) {
     --share.jobs;
     slice.query = request.query;

@@ -42,6 +42,7 @@ class SegmentServer {
   void serve(Share& share, PeerId peer, const FetchSlice& request);
   void serve(Share& share, PeerId peer, const LookUp& request);
 
+  Seat seat_;
   Runtime& runtime_;
   PeerLinks& peers_;
   const Neighbours& neighbours_;

@@ -252,6 +252,26 @@ TEST(Frames, AreTheSameHoweverTheStreamIsCut) {
   }
 }
 
+TEST(Frames, LeaveAQueueInChunksOfBoundedSize) {
+  FrameQueue queue;
+  Bytes expected;
+  constexpr std::size_t chunk = FrameQueue::chunk_bytes;
+  for (const std::size_t size : {chunk - 4, 0UL, chunk - 10, 5UL, 3 * chunk + 1, 1UL}) {
+    Bytes frame(size);
+    fill_random(frame);
+    queue.push(frame);
+    append_frame(expected, frame);
+  }
+  EXPECT_EQ(queue.size(), expected.size());
+  Bytes stream;
+  while (!queue.empty()) {
+    const Bytes next = queue.pop_chunk();
+    EXPECT_LE(next.size(), chunk);
+    stream.insert(stream.end(), next.begin(), next.end());
+  }
+  EXPECT_EQ(stream, expected);
+}
+
 TEST(Frames, AnAnnouncedSizeAllocatesNothing) {
   FrameReader reader(4 * mib);
   const Bytes header = encode(u32{4 * mib});

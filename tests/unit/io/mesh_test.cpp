@@ -105,6 +105,18 @@ TEST_F(Meshes, SmallAndLargeMessagesKeepTheirOrder) {
   EXPECT_EQ(first->pieces, sent);
 }
 
+TEST_F(Meshes, APeerThatFloodsIsReadAtAPaceAndLosesNothing) {
+  const auto first = start(identity(0));
+  const auto second = start(identity(1, listed_port + 1));
+  ASSERT_TRUE(run_until(loop, [&] { return !second->peers.empty(); }));
+  constexpr u32 messages = 30'000;
+  const Time began = loop.now();
+  for (u32 index = 0; index < messages; ++index) second->broadcast(index, 0);
+  ASSERT_TRUE(run_until(loop, [&] { return first->pieces.size() == messages; }));
+  EXPECT_GT(loop.now() - began, 1500ms);
+  EXPECT_EQ(first->ups, 1U);
+}
+
 TEST_F(Meshes, HostsOutsideTheGenesisFindEachOtherThroughAPeer) {
   const auto listed = start(identity(0));
   const auto replica = start(identity(1, listed_port + 1));
