@@ -108,11 +108,14 @@ void Courier::finish(Errands::iterator errand, DoorId door, const Answer& answer
   race_.on_answered(finished.digest);
 
   const bool was_watched = inquiry_ && inquiry_->request == finished.digest;
-  if (finished.door == door) {
+  if (was_watched && inquiry_->watch.is_prompt_for_scout()) {
+    // A door that passed nothing on sees the scout's result too, and may be the first to tell. Once is
+    // chance.
+    if (finished.door != door || std::exchange(free_rider_, door) == door) blame(*finished.door);
+  } else if (finished.door == door) {
+    if (was_watched) free_rider_.reset();
     if (!was_watched) doors_.credit(door);
     patience_.observe(now - finished.last_sent);
-  } else if (was_watched && inquiry_->watch.is_prompt_for_scout()) {
-    blame(*finished.door);
   } else if (finished.first_sent) {
     patience_.observe(now - *finished.first_sent);
   }

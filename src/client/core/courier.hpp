@@ -103,7 +103,8 @@ class Courier final : public DoorLogic {
   Errands waiting_;
   Errands in_flight_;  // in the order in which they were sent
   std::unordered_map<Digest, Errands::iterator, DigestHash> errands_;
-  std::optional<Inquiry> inquiry_;  // about in_flight_.front()
+  std::optional<Inquiry> inquiry_;    // about in_flight_.front()
+  std::optional<DoorId> free_rider_;  // answered the last late request just when its scout would have
   std::optional<RefusalReason> last_refusal_;
   CourierCounts counts_;
 };

@@ -27,7 +27,7 @@ class DoorWatch {
   // The witness has answered a probe with this attested height and its own wait. True if the door is to
   // blame.
   bool on_standing(Height height, Duration witness_wait);
-  // The scout's answer came first. True if so promptly that the cluster was well when it set out.
+  // The answer has come. True if so soon after a scout that the cluster was well when that set out.
   bool is_prompt_for_scout() const;
 
  private:

@@ -41,6 +41,14 @@ TEST_F(OneGateway, AWithholdingDoorIsLeftOnAnIdleCluster) {
   EXPECT_LT(time_to_pay(), 10ms);
 }
 
+TEST_F(OneGateway, ADoorThatAnswersOnlyWhatOthersPassedOnIsLeft) {
+  service.has_other_traffic = false;
+  service.manners[first_seat()].free_rides = true;
+  EXPECT_LT(time_to_pay(), 500ms);
+  EXPECT_LT(time_to_pay(), 500ms);
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
 TEST_F(OneGateway, ADoorThatOnlyRefusesIsLeft) {
   service.manners[first_seat()].refuses = RefusalReason::busy;
   EXPECT_LT(time_to_pay(), 50ms);

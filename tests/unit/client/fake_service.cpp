@@ -60,6 +60,11 @@ void FakeDoor::on_submit(CallerId caller, const Request& request) {
   if (manners.refuses) return send(caller, Refusal{request_digest(request), *manners.refuses});
   if (manners.withholds) return;
   const std::weak_ptr<FakeDoor> self = weak_from_this();
+  if (manners.free_rides) {
+    return service_.overhear(request_digest(request), [self, caller](const Answer& answer) {
+      if (const auto door = self.lock()) door->send(caller, answer);
+    });
+  }
   const auto arrival = arrivals_.insert(runtime_.now());
   runtime_.post(manners.delay, [=, this] {
     service_.order(request, [self, caller, arrival](const Answer& answer) {
@@ -108,6 +113,10 @@ void FakeService::order(Request request, std::function<void(const Answer&)> repl
   pending_.emplace_back(std::move(request), std::move(reply));
 }
 
+void FakeService::overhear(const Digest& request, std::function<void(const Answer&)> reply) {
+  overheard_[request] = std::move(reply);
+}
+
 void FakeService::make_block() {
   scheduler.after(block_time, [this] { make_block(); });
   if (is_stalled || (pending_.empty() && !has_other_traffic)) return;
@@ -134,7 +143,13 @@ void FakeService::make_block() {
   }
   newest = std::make_shared<AttestedHeader>(std::move(attested));
   for (u32 index = 0; index < results.size(); ++index) {
-    pending_[index].second({results[index], index, tree.path(index), newest});
+    const Answer answer{results[index], index, tree.path(index), newest};
+    if (const auto overheard = overheard_.extract(answer.result.request)) {
+      overheard.mapped()(answer);
+      scheduler.after(1ms, std::bind_front(pending_[index].second, answer));
+    } else {
+      pending_[index].second(answer);
+    }
   }
   pending_.erase(pending_.begin(), pending_.begin() + std::ssize(results));
 }

@@ -16,6 +16,7 @@ class FakeService;
 struct Manners {
   Duration delay{};  // before a request is passed on
   bool withholds = false;
+  bool free_rides = false;  // passes nothing on, but is the first to answer what another door has passed on
   std::optional<RefusalReason> refuses;
   // Sees all that the door sends, and may change it. False drops it.
   std::function<bool(FromDoor&)> tamper;
@@ -61,6 +62,7 @@ class FakeService {
   // The successor joins, the predecessor drains for a second, and then they change places.
   void rebuild(Seat seat);
   void order(Request request, std::function<void(const Answer&)> reply);
+  void overhear(const Digest& request, std::function<void(const Answer&)> reply);
 
   ProvenEntry prove(Position position, u64 journal_size) const;
   Entries walk(const WalkAccount& query) const;
@@ -89,6 +91,7 @@ class FakeService {
 
   std::vector<Identity> identities_;
   std::vector<std::pair<Request, std::function<void(const Answer&)>>> pending_;
+  std::map<Digest, std::function<void(const Answer&)>> overheard_;
   std::vector<std::shared_ptr<FakeDoor>> successors_;
 };
 
