@@ -23,5 +23,6 @@ Believing the roster's ended leases in certificates would have been simpler. It 
 |---|---|
 | An owner can withdraw a batch after it is certified. Its holders then stop listing it, and a replica asked only those who did. At 10 replicas, three such lanes in one block left every honest replica without one batch, and nothing more was executed | After f+1 tries every seat is asked in turn |
 | A restarted door could take others' word for its own batch while a complaint about it was being checked, and lose the complaint. Its lane stopped until the next handover | It checks its own batches itself |
+| Fetches were paced for each process, and a thief can link 200 new ones a second | Beyond the first three, a seat's processes share one allowance |
 | A restart read every ordering record of the newest log file into memory, and each epoch that a thief ends can leave megabytes there | It keeps the last two epochs |
 | A retired replica whose disk was kept for its segments went on executing every block | It stops once the next epoch has a block, and is sent no batches |

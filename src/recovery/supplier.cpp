@@ -5,6 +5,7 @@
 namespace keelhold {
 namespace {
 
+constexpr std::ptrdiff_t processes_per_seat = 3;
 constexpr std::size_t most_waiting = 32;
 constexpr std::size_t most_reading = 2;
 constexpr std::size_t bytes_per_microsecond = 200;
@@ -54,8 +55,18 @@ bool Supplier::Customer::has_had(const FetchPiece& fetch, std::size_t pieces) {
   return had;
 }
 
+// A stolen warden can lease any number of processes, so beyond the first few a seat's are all one customer.
+Supplier::Customer& Supplier::customer_of(const Lease& lease) {
+  const Seat seat = lease.terms.seat;
+  if (const auto known = customers_.find({seat, lease.terms.key}); known != customers_.end())
+    return known->second;
+  const auto of_seat =
+      std::ranges::count_if(customers_, [&](const auto& one) { return one.first.first == seat; });
+  return customers_[{seat, of_seat < processes_per_seat ? lease.terms.key : PublicKey{}}];
+}
+
 void Supplier::on_fetch(PeerId from, const Lease& lease, const Fetch& fetch) {
-  auto& waiting = customers_[lease.terms.key].waiting;
+  auto& waiting = customer_of(lease).waiting;
   if (waiting.size() < most_waiting) waiting.emplace_back(from, fetch);
 }
 

@@ -23,8 +23,8 @@ class Supplier {
   void on_fetch(PeerId from, const Lease& lease, const Fetch& fetch);
 
   // For replies that others make: whether the peer is within its rate, and what a reply cost.
-  bool may_serve(const Lease& lease) { return may_serve(customers_[lease.terms.key]); }
-  void charge(const Lease& lease, std::size_t bytes) { charge(customers_[lease.terms.key], bytes); }
+  bool may_serve(const Lease& lease) { return may_serve(customer_of(lease)); }
+  void charge(const Lease& lease, std::size_t bytes) { charge(customer_of(lease), bytes); }
 
   // The lowest height that a peer has worked from lately.
   std::optional<Height> in_use() const;
@@ -46,6 +46,7 @@ class Supplier {
     bool has_had(const FetchPiece& fetch, std::size_t pieces);
   };
 
+  Customer& customer_of(const Lease& lease);
   bool may_serve(const Customer& customer) const;
   void charge(Customer& customer, std::size_t bytes) const;
   void charge_time(Customer& customer, Time started) const;
@@ -60,7 +61,7 @@ class Supplier {
   const ReplicaPeers& peers_;
   const Log& log_;
   const Checkpoints& checkpoints_;
-  std::map<PublicKey, Customer> customers_;
+  std::map<std::pair<Seat, PublicKey>, Customer> customers_;
 };
 
 }  // namespace keelhold

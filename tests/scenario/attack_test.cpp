@@ -470,6 +470,34 @@ TEST_F(Attacks, EverythingIsOffForLongerThanALeaseAndOneSeatDeniesWhatItSaw) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(Attacks, AStolenWardenGainsLittleByFetchingUnderEverNewKeys) {
+  begin();
+  const CheckpointName checkpoint = next_from<Standing>(1).value().checkpoints.at(0);
+  PeerId link = ~PeerId{0};
+  const auto pieces_served = [&](bool changes_key) {
+    int pieces = 0;
+    stage().on_send = [&](const FakeNode&, const PeerMessage& message) {
+      pieces += is<Piece>(message) ? 1 : 0;
+    };
+    const Time began = stage().now();
+    for (int round = 0; round < 100; ++round) {
+      Replica& victim = *replica(1).replica();
+      const Time granted = changes_key ? stage().now() : began;
+      victim.on_peer_up(--link, stage().keys.identity(3, Role::replica, seated(3), granted).lease);
+      for (int count = 0; count < 4; ++count) victim.on_peer_message(link, FetchPiece{checkpoint, 0});
+      replica(1).runtime().wake();
+      stage().run_for(5ms);
+      victim.on_peer_down(link);
+    }
+    stage().on_send = nullptr;
+    stage().run_for(15s);
+    return pieces;
+  };
+  const int under_one_key = pieces_served(false);
+  EXPECT_GT(under_one_key, 0);
+  EXPECT_LT(pieces_served(true), 5 * under_one_key);
+}
+
 TEST_F(Attacks, TheVaultsAreEmptiedOneAfterAnother) {
   begin();
   member().pay(std::vector(100, Payment{.debit = 0, .credit = 1, .amount = 1}));
