@@ -98,6 +98,11 @@ void Door::on_submit(CallerId caller, Request request, const Executor* state) {
   if (state_ != DoorState::open || state == nullptr) return refuse(RefusalReason::not_open);
   const auto sender = sender_of(caller, request, *state);
   if (!sender) return refuse(RefusalReason::not_admitted);
+  unclaimed_.trim(state->height(), process_.now());
+  if (auto known = unclaimed_.claim(digest)) {
+    unattested_[known->height].emplace_back(Pending{caller, process_.now()}, std::move(known->answer));
+    return;
+  }
   // A copy of one that is under way costs nothing more.
   if (!pending_.contains(digest) && !intake_.admit(*sender, std::move(request), digest)) {
     ++report_.shed;
@@ -141,6 +146,7 @@ void Door::refuse_pending() {
     links_.send(pending.caller, Refusal{request, RefusalReason::not_open});
   }
   pending_.clear();
+  unclaimed_ = {};
 }
 
 void Door::drain(Duration within) {
@@ -161,17 +167,23 @@ void Door::drain(Duration within) {
 
 void Door::on_executed(Height height, Execution& execution) {
   const MerklePaths paths(execution.tree);
-  for (u32 index = 0; index < execution.results.size() && !pending_.empty(); ++index) {
+  const Time now = process_.now();
+  for (u32 index = 0; index < execution.results.size(); ++index) {
     Result& result = execution.results[index];
     const auto pending = pending_.find(result.request);
-    if (pending == pending_.end()) continue;
+    if (pending == pending_.end()) {
+      if (UnclaimedAnswers::is_worth_keeping(result))
+        unclaimed_.keep({height, {std::move(result), index, paths.of(index)}}, now);
+      continue;
+    }
     if (result.request == timed_) {
-      last_wait_ = process_.now() - timed_since_;
-      last_wait_stale_at_ = process_.now() + last_wait_;
+      last_wait_ = now - timed_since_;
+      last_wait_stale_at_ = now + last_wait_;
     }
     unattested_[height].emplace_back(pending->second, Answer{std::move(result), index, paths.of(index)});
     pending_.erase(pending);
   }
+  unclaimed_.trim(height, now);
 }
 
 Time Door::take_requests(Lanes& lanes) {

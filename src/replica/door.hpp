@@ -7,6 +7,7 @@
 #include "recovery/executor.hpp"
 #include "replica/attestations.hpp"
 #include "replica/intake.hpp"
+#include "replica/unclaimed_answers.hpp"
 
 namespace keelhold {
 
@@ -77,6 +78,7 @@ class Door {
   DoorState state_ = DoorState::joining;
   boost::unordered_flat_map<CallerId, Caller> callers_;
   boost::unordered_flat_map<Digest, Pending, DigestHash> pending_;
+  UnclaimedAnswers unclaimed_;
   DoorReport report_;
   // One request at a time is timed, as TCP times its segments.
   Digest timed_{};

@@ -60,6 +60,43 @@ TEST_F(Attacks, ADoorWithholdsOneIdAndForwardsLaterOnes) {
   EXPECT_EQ(report(1).journal_size, member().transfers().size());
 }
 
+// An honest door that has fallen behind in an overload looks the same.
+TEST_F(Attacks, AFileWhoseAnswerIsWithheldCostsNoSearchForEachTransfer) {
+  begin();
+  Process& door = take_over(find_door());
+  int withheld = 0;
+  door.hooks.send_to_caller = [&](CallerId /*caller*/, const FromDoor& /*message*/) { ++withheld; };
+  int searches = 0;
+  for (Seat seat = 0; seat < 4; ++seat) {
+    replica(seat).hooks.from_caller = [&](const ToDoor& message) {
+      searches += std::holds_alternative<FindVerdict>(message) ? 1 : 0;
+      return true;
+    };
+  }
+  member().pay(std::vector(500, Payment{0, 1, 1}));
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+  EXPECT_GT(withheld, 0);
+  EXPECT_EQ(searches, 0);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, AFileThatIsSentAgainMuchLaterIsOrderedAgain) {
+  begin();
+  std::vector<Operation> transfers;
+  for (TransferId id = 1; id <= 10; ++id) transfers.emplace_back(Transfer{id, 1, 0, 1});
+  const Request file = stage().keys.request(other_gateway, transfers, 1);
+  const auto outcome_at = [&](Seat door) {
+    submit(door, TestCluster::gateway_key(other_gateway), file);
+    stage().run_for(200ms);
+    return result_of(file).value().operations.back().outcome;
+  };
+  EXPECT_EQ(outcome_at(1), Outcome::ok);
+  EXPECT_EQ(outcome_at(2), Outcome::ok);
+  stage().run_for(10s);
+  EXPECT_EQ(outcome_at(3), Outcome::decided_earlier);
+  EXPECT_EQ(report(3).journal_size, transfers.size());
+}
+
 TEST_F(Attacks, AGatewaySendsAnAbsurdIdAndAnAbsurdFloor) {
   begin();
   constexpr TransferId absurd = TransferId{1} << 60;
