@@ -1,11 +1,12 @@
 // As leader, proposes everything as late as it can without being replaced. It knows the bound, since it
 // measures the same network as its judges. To that it adds the time before they start their clocks, takes off
-// the time that its slowest recent block took, and gives way a little whenever one complains. In any role it
-// answers pings late and claims a slow disk, to stretch the bound, and it votes only when that keeps it in
-// office.
+// the time that its slowest recent block took, and gives way a little whenever one complains. It goes to the
+// full bound as often as it may, and otherwise to the usual one. In any role it answers pings late and claims
+// a slow disk, to stretch the bounds, and it votes only when that keeps it in office.
 
 #include "attack/ambition.hpp"
 #include "attack/kinds.hpp"
+#include "ordering/leader_watch.hpp"
 
 namespace keelhold::attack {
 namespace {
@@ -14,6 +15,10 @@ namespace {
 constexpr int first_share = 95;
 constexpr int share_setback = 10;
 constexpr Duration head_start = 3ms;
+// It keeps its judges' score, somewhat more strictly, and is late in spells that end well short of their
+// limit.
+constexpr int marks_for_being_late = 6;
+constexpr int marks_risked = 60;
 // A slow block is remembered for about this many more.
 constexpr int blocks_remembered = 8;
 
@@ -31,8 +36,11 @@ class SlowLeader final : public Attack {
     if (as<Reminder>(message)) return foothold_.count("ignored a reminder");
     if (!as<SharedSummary>(message)) return Attack::from_peer(from, std::move(message));
     foothold_.count("held back a proposal");
-    foothold_.later(head_start + foothold_.report().leader_bound * share_ / 100 - block_time_,
-                    [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
+    const Duration hold = std::max(limit() - block_time_, Duration{});
+    foothold_.later(hold, [this, from, hold, message = std::move(message)] {
+      last_hold_ = hold;
+      foothold_.deliver(from, message);
+    });
   }
 
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
@@ -50,13 +58,34 @@ class SlowLeader final : public Attack {
   }
 
  private:
+  struct Timed {
+    Height height;
+    Time proposed;
+    Duration held;
+  };
+
+  Duration limit() const {
+    const Duration bound = foothold_.report().leader_bound;
+    return is_in_spell_ ? head_start + bound * share_ / 100 : usual_bound() * share_ / 100;
+  }
+
+  Duration usual_bound() const {
+    return LeaderWatch::usual_bound(foothold_.cluster, foothold_.report().leader_bound);
+  }
+
+  void keep_score(Duration took) {
+    marks_ = took > usual_bound() ? marks_ + marks_for_being_late : std::max(marks_ - 1, 0);
+    is_in_spell_ = marks_ == 0 || (is_in_spell_ && marks_ < marks_risked);
+  }
+
   // The judges decide about when this replica has executed.
   void time_block(const PeerMessage& message) {
     const auto* proposal = as<Proposal>(message);
-    if (proposal != nullptr && !timed_) timed_ = {proposal->block.height, foothold_.now()};
+    if (proposal != nullptr && !timed_) timed_ = {proposal->block.height, foothold_.now(), last_hold_};
     const auto* attestation = as<Attestation>(message);
-    if (attestation == nullptr || !timed_ || attestation->block.height < timed_->first) return;
-    const Duration took = foothold_.now() - std::exchange(timed_, std::nullopt)->second;
+    if (attestation == nullptr || !timed_ || attestation->block.height < timed_->height) return;
+    const Duration took = foothold_.now() - timed_->proposed;
+    keep_score(std::exchange(timed_, std::nullopt)->held + took);
     block_time_ = std::max(took, block_time_ - block_time_ / blocks_remembered);
   }
 
@@ -69,7 +98,10 @@ class SlowLeader final : public Attack {
   }
 
   int share_ = first_share;
-  std::optional<std::pair<Height, Time>> timed_;
+  int marks_ = 0;
+  bool is_in_spell_ = false;
+  Duration last_hold_{};
+  std::optional<Timed> timed_;
   Duration block_time_{};
   std::optional<std::pair<Epoch, View>> last_complaint_in_;
 };

@@ -26,8 +26,13 @@ Duration LeaderWatch::bound() const {
   return std::min(base * (1 << failed_views_), longest_bound);
 }
 
+Duration LeaderWatch::usual_bound(const Cluster& cluster, Duration bound) {
+  return bound - least_bound + Cadence(cluster).incomplete_blocks;
+}
+
 void LeaderWatch::go_on_from(const LeaderWatch& earlier) {
   if (earlier.views_.leader() != views_.leader()) return;
+  punctuality_.go_on_from(earlier.punctuality_);
   grace_used_ = earlier.grace_used_;
   grace_reckoned_at_ = earlier.grace_reckoned_at_;
 }
@@ -55,6 +60,7 @@ void LeaderWatch::notice_view() {
   view_seen_ = current;
   view_seen_at_ = context_.now();
   certified_.clear();
+  punctuality_ = {};
   table_version_seen_ = 0;
   decision_ = company_ = {};
   grace_used_ = {};
@@ -79,6 +85,7 @@ Time LeaderWatch::poll(bool expects_blocks) {
     paused_at_ = now;
   } else {
     if (expects_blocks) {
+      notice_decisions();
       notice_certificates();
       wake = watch_certificates();
       if (!certified_.empty() && certified_.front().handed_over) allow(certified_.front().since, bound());
@@ -91,13 +98,14 @@ Time LeaderWatch::poll(bool expects_blocks) {
 
   if (paused_at_) return never;
   if (views_.in_view()) deadline = allow_grace(deadline);
-  if (deadline > now) return std::min(wake, deadline);
+  if (deadline > now && !punctuality_.is_habitually_late()) return std::min(wake, deadline);
   views_.complain();
   return wake;
 }
 
 void LeaderWatch::resume(Duration paused_for) {
   for (Certified& certified : certified_) certified.since += paused_for;
+  punctuality_.postpone(paused_for);
   decision_.since += paused_for;
   grace_reckoned_at_ += paused_for;
 }
@@ -115,10 +123,15 @@ Time LeaderWatch::allow_grace(Time deadline) {
   return now + (grace - grace_used_);
 }
 
+void LeaderWatch::notice_decisions() {
+  const std::vector<Tip>& decided = agreement_.decided_tips();
+  while (!certified_.empty() && !advances(certified_.front().tips, decided)) certified_.pop_front();
+  if (context_.seat() >= decided.size()) return;
+  punctuality_.on_decided(decided[context_.seat()].number, context_.now(),
+                          usual_bound(context_.cluster, bound()));
+}
+
 void LeaderWatch::notice_certificates() {
-  while (!certified_.empty() && !advances(certified_.front().tips, agreement_.decided_tips())) {
-    certified_.pop_front();
-  }
   const Time now = context_.now();
   if (table_version_seen_ == summaries_.version() || now < table_seen_at_ + sampling_gap) return;
   if (certified_.size() >= certificates_timed) return;
@@ -127,6 +140,7 @@ void LeaderWatch::notice_certificates() {
   // The leader must be able to pass them on in its turn.
   Summaries all = summaries_.lasting(summaries_.all(), 2 * lease_margin);
   std::vector<Tip> tips = certified_tips(context_.cluster, all);
+  punctuality_.on_certified(tips[context_.seat()].number, now);
   const bool is_new = certified_.empty() || advances(tips, certified_.back().tips);
   if (is_new && advances(tips, agreement_.decided_tips())) {
     certified_.push_back({std::move(tips), std::move(all), now});

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "ordering/punctuality.hpp"
 #include "ordering/summary_table.hpp"
 #include "ordering/views.hpp"
 
@@ -17,6 +18,8 @@ class LeaderWatch {
 
   // Doubles with each view that decides nothing.
   Duration bound() const;
+  // For most blocks, and from the moment of certification: see Punctuality.
+  static Duration usual_bound(const Cluster& cluster, Duration bound);
 
   // A leader that stays on into the next epoch is owed no fresh grace.
   void go_on_from(const LeaderWatch& earlier);
@@ -42,6 +45,7 @@ class LeaderWatch {
   };
 
   void notice_view();
+  void notice_decisions();
   void notice_certificates();
   Time watch_certificates();
   void resume(Duration paused_for);
@@ -58,6 +62,7 @@ class LeaderWatch {
   unsigned failed_views_ = 0;
 
   std::deque<Certified> certified_;
+  Punctuality punctuality_;
   u64 table_version_seen_ = 0;
   Time table_seen_at_;
   std::optional<Time> paused_at_;

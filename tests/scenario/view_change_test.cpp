@@ -65,6 +65,41 @@ TEST_F(ViewChanges, OneReplicaAloneCannotDeposeTheLeader) {
   EXPECT_EQ(report(1).view, View{});
 }
 
+// Seat 0 leads, and holds back the summaries that it gets.
+class LateLeaders : public Scenario {
+ protected:
+  void run_with_delay_while(const std::function<bool()>& is_late) {
+    begin();
+    Process& leader = take_over(0);
+    leader.hooks.from_peer = [&](PeerId from, PeerMessage& message) {
+      if (!is<SharedSummary>(message) || !is_late()) return !is<Reminder>(message);
+      leader.runtime().post(report(1).leader_bound - 2ms,
+                            [&leader, from, message] { leader.replica()->on_peer_message(from, message); });
+      return false;
+    };
+    for (Seat round = 0; round < 400; ++round) {
+      for (Seat door = 1; door < 4; ++door) {
+        submit(door, TestCluster::gateway_key(1),
+               stage().keys.request(1, {ReadAccount{u64{4} * round + door}}));
+      }
+      stage().run_for(4ms);
+    }
+    leader.hooks = {};
+  }
+};
+
+TEST_F(LateLeaders, OneThatIsAlwaysJustWithinTheBoundIsReplaced) {
+  run_with_delay_while([] { return true; });
+  EXPECT_EQ(report(1).view, View{1});
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(LateLeaders, OneThatIsLateNowAndThenStays) {
+  run_with_delay_while([&] { return stage().now().time_since_epoch() / 50ms % 8 == 0; });
+  EXPECT_EQ(report(1).view, View{});
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(ViewChanges, ABlockLockedAtOneReplicaSurvives) {
   begin();
   drop(
