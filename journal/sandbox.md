@@ -23,3 +23,11 @@ in it that are best known.
 
 **Wiping** shrinks each file 8 MiB at a time, with pauses, on a background thread, since freeing gigabytes in one transaction
 can hold up every sync on the file system. It follows no link, because the disk's last user was perhaps the attacker.
+
+A review then tried three more things from the disk's side, and all worked:
+
+| Left on the disk | What it did | Now |
+|---|---|---|
+| Directories nested 5,000 deep | Every wipe failed with "File name too long", so the host was lost to its seat for good | The filter forbids `mkdir` |
+| A default access list on the disk's own directory | It outlived the wipe, and no later process could open a file that it had written | A wipe replaces the directory, unless that is a mount point |
+| Files that are only holes | 4 ms of pause for each, without limit | Pauses go by the blocks in use |

@@ -33,10 +33,11 @@ void shrink_gradually(const fs::path& path) {
   if (!file || ::fstat(file.get(), &about) != 0 || !S_ISREG(about.st_mode) || about.st_nlink != 1) return;
   // Counted from the blocks in use, so that a vast sparse file takes no longer.
   constexpr off_t block_bytes = 512;
-  const off_t steps = about.st_blocks * block_bytes / bytes_freed_at_once + 1;
+  const off_t used_bytes = about.st_blocks * block_bytes;
+  const off_t steps = used_bytes / bytes_freed_at_once + 1;
   for (off_t step = steps - 1; step >= 0 && ::ftruncate(file.get(), about.st_size / steps * step) == 0;
        --step) {
-    if (about.st_size >= bytes_freed_at_once / 8) std::this_thread::sleep_for(pause_between_frees);
+    if (used_bytes >= bytes_freed_at_once / 8) std::this_thread::sleep_for(pause_between_frees);
   }
 }
 
@@ -86,10 +87,13 @@ Expected<> HostDisks::wipe(Bay bay) const {
       shrink_gradually(entry.path());
     }
     for (const auto& entry : fs::directory_iterator(path(bay))) fs::remove_all(entry.path());
+    // It may have been given access lists or flags that later files would inherit. A mount point has to stay.
+    if (::rmdir(path(bay).c_str()) == 0) fs::create_directory(path(bay));
   } catch (const fs::filesystem_error& error) {
     return failure("cannot wipe {}: {}", path(bay).string(), error.code().message());
   }
-  return sync_directory(path(bay));
+  KEELHOLD_TRY(sync_directory(path(bay)));
+  return sync_directory(path(bay).parent_path());
 }
 
 }  // namespace keelhold

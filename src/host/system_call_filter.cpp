@@ -17,7 +17,7 @@ constexpr const char* forbidden[] = {
     "unshare", "setns", "mount", "umount2", "pivot_root", "chroot", "fsopen", "fsconfig", "fsmount", "fspick",
     "move_mount", "open_tree", "mount_setattr", "name_to_handle_at", "open_by_handle_at",
     // Traps for whoever reads or wipes the disk.
-    "symlink", "symlinkat", "mknod", "mknodat", "chmod", "fchmodat",
+    "symlink", "symlinkat", "mkdir", "mkdirat", "mknod", "mknodat", "chmod", "fchmodat",
     // What outlasts a process, or has often had flaws.
     "add_key", "request_key", "keyctl", "bpf", "perf_event_open", "userfaultfd", "io_uring_setup", "syslog"};
 

@@ -1,9 +1,11 @@
 #include "host/sandbox.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "host/disks.hpp"
@@ -86,6 +88,19 @@ TEST_F(SandboxTest, KeepsItFromOtherProcesses) {
   EXPECT_EQ(attempt("unshare"), refused);
 }
 
+TEST_F(SandboxTest, LetsNoDiskBeMadeThatCannotBeWiped) {
+  ASSERT_EQ(attempt("nest", disks_.path(0)), worked);
+  const Expected<> wiped = disks_.wipe(0);
+  EXPECT_TRUE(wiped) << wiped.error().message;
+}
+
+TEST_F(SandboxTest, AWipeLeavesNoTrapOnTheDisksOwnDirectory) {
+  if (attempt("forbid", disks_.path(0)) != worked) GTEST_SKIP() << "this file system has no access lists";
+  ASSERT_TRUE(disks_.wipe(0));
+  EXPECT_EQ(attempt("write", disks_.path(0) / "log"), worked);
+  EXPECT_EQ(attempt("read", disks_.path(0) / "log"), worked);
+}
+
 TEST_F(SandboxTest, NamesTheImagesOwnProcess) {
   const Inmate inmate = start_lingering();
   const ProcessHandle process = ProcessHandle::open(inmate.pid()).value();
@@ -115,6 +130,26 @@ TEST(HostDisks, AWipeEmptiesItsOwnDiskAndFollowsNoLink) {
   ASSERT_TRUE(disks.wipe(0));
   EXPECT_TRUE(disks.is_empty(0));
   EXPECT_EQ(fs::file_size(outside), 4U);
+}
+
+TEST(HostDisks, AWipeDoesNotPauseForFilesThatAreOnlyHoles) {
+  constexpr int files = 1000;
+  const Scratch scratch;
+  const HostDisks disks(scratch.path);
+  ASSERT_TRUE(disks.claim(0));
+  for (int number = 0; number < files; ++number) {
+    const fs::path file = disks.path(0) / std::to_string(number);
+    std::ofstream{file};
+    fs::resize_file(file, 2 * mib);
+  }
+  const auto pauses = [] {
+    rusage usage{};
+    ::getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  const long before = pauses();
+  ASSERT_TRUE(disks.wipe(0));
+  EXPECT_LT(pauses() - before, files);
 }
 
 }  // namespace
