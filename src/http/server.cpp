@@ -27,17 +27,19 @@ using Parser = http::request_parser<http::string_body>;
 constexpr auto without_throwing = asio::as_tuple(use_awaitable);
 constexpr Duration accept_pause = 20ms;
 constexpr Duration longest_linger = 2s;
+// A body passes through it. Trailers must fit in it whole, which is their only limit: Beast throws from a
+// handler, and so ends the process, at one of 64 KiB.
+constexpr std::size_t buffer_bytes = 2 * HttpServer::most_header_bytes;
 
 constexpr ProblemType bad_http{400, "bad-http", "The request is not HTTP/1.1"};
 constexpr ProblemType too_large{413, "too-large", "The request is too large"};
 
-HttpRequest convert(http::request<http::string_body> message) {
+HttpRequest head_of(const http::request<http::string_body>& message) {
   const std::string target(message.target());
   const std::size_t mark = target.find('?');
   HttpRequest request{.method = std::string(message.method_string()),
                       .path = target.substr(0, mark),
-                      .query = mark == std::string::npos ? "" : target.substr(mark + 1),
-                      .body = std::move(message.body())};
+                      .query = mark == std::string::npos ? "" : target.substr(mark + 1)};
   for (const auto& field : message) {
     std::string name(field.name_string());
     for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
@@ -49,7 +51,8 @@ HttpRequest convert(http::request<http::string_body> message) {
 
 // Nothing if the client has gone.
 std::optional<Problem> explain(const beast::error_code& error) {
-  if (error == http::error::body_limit || error == http::error::header_limit) {
+  if (error == http::error::body_limit || error == http::error::header_limit ||
+      error == http::error::buffer_overflow) {
     return Problem{too_large, fmt::format("Keep the body within {} bytes, and the headers within {}.",
                                           HttpServer::most_body_bytes, HttpServer::most_header_bytes)};
   }
@@ -73,12 +76,14 @@ awaitable<void> send(Stream& stream, HttpResponse response, bool keep_alive, boo
 }
 
 template <class Stream>
-awaitable<beast::error_code> receive(Stream& stream, beast::flat_buffer& buffer, Parser& parser) {
+awaitable<beast::error_code> receive(Stream& stream, beast::flat_buffer& buffer, Parser& parser,
+                                     HttpRequest& request) {
   parser.header_limit(HttpServer::most_header_bytes);
   parser.body_limit(HttpServer::most_body_bytes);
   beast::get_lowest_layer(stream).expires_after(HttpServer::patience);
   const auto header = co_await http::async_read_header(stream, buffer, parser, without_throwing);
   if (std::get<0>(header)) co_return std::get<0>(header);
+  request = head_of(parser.get());  // now, since the parser takes trailers for more headers
   if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
     http::response<http::empty_body> go_on(http::status::continue_, parser.get().version());
     co_await http::async_write(stream, go_on, use_awaitable);
@@ -165,10 +170,11 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
 
   template <class Stream>
   awaitable<void> converse(Stream& stream, Visit& visit) {
-    beast::flat_buffer buffer(most_header_bytes + most_body_bytes);
+    beast::flat_buffer buffer(buffer_bytes);
     for (bool keep_alive = true; keep_alive;) {
       Parser parser;
-      const beast::error_code error = co_await receive(stream, buffer, parser);
+      HttpRequest request;
+      const beast::error_code error = co_await receive(stream, buffer, parser, request);
       if (error) {
         const auto reason = explain(error);
         if (!reason) co_return;
@@ -177,7 +183,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       }
       keep_alive = parser.get().keep_alive() && parser.get().version() >= 11;
       const bool has_body = parser.get().method() != http::verb::head;
-      HttpRequest request = convert(parser.release());
+      request.body = std::move(parser.get().body());
       visit.idle_since = Instant::max();
       HttpResponse response = co_await ask_loop(std::move(request));
       visit.idle_since = std::chrono::steady_clock::now();

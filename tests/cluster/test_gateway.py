@@ -1,6 +1,7 @@
 """`keelhold gateway`, as a member's developer meets it. The harness checks each exchange against the OpenAPI file."""
 
 import contextlib
+import json
 import re
 import secrets
 import shutil
@@ -177,6 +178,22 @@ def test_on_its_own_machine_with_tls_and_a_token(cluster, new_gateway):
     assert gateway.balance(1) == 995
     gateway.process.terminate()
     assert gateway.process.wait() == 0
+
+
+def test_trailers_after_a_chunked_body_are_no_headers_and_harm_nothing(cluster, new_gateway):
+    gateway = new_gateway(cluster)
+
+    def status_of(headers, trailers):
+        body = json.dumps(payment(0, 1, 5))
+        with socket.create_connection(("127.0.0.1", gateway.port), PATIENCE_S) as caller:
+            caller.sendall("POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
+                           f"Transfer-Encoding: chunked\r\n{headers}\r\n{len(body):x}\r\n{body}\r\n0\r\n{trailers}\r\n".encode())
+            return caller.makefile().readline().split()[1:2]
+
+    key = "Idempotency-Key: k\r\n"
+    assert status_of(key, f"Note: {'a' * 70_000}\r\n") == ["413"]
+    assert status_of("", key) == ["400"]
+    assert status_of(key, "Note: a\r\n") == ["200"]
 
 
 def test_strangers_who_hold_every_connection_keep_nobody_out(cluster, new_gateway):
