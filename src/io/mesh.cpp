@@ -1,10 +1,9 @@
 #include "io/mesh.hpp"
 
-#include <set>
-
 #include "io/carrier.hpp"
 #include "io/handshaker.hpp"
 #include "io/mesh_directory.hpp"
+#include "io/mesh_news.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/verifier.hpp"
 
@@ -19,7 +18,6 @@ struct News {
 using MeshFrame = std::variant<PeerMessage, News>;
 using PeerCarrier = Carrier<MeshFrame, SharedBytes>;
 
-constexpr std::size_t max_news = 512;
 constexpr std::size_t max_frame_bytes = limits::peer_message_bytes + 1;
 
 // Well above what an honest peer sends at the highest rates, and well below what would keep a thread busy.
@@ -34,6 +32,12 @@ constexpr CarrierRules peer_rules(ReadingPace pace) {
           .buffered_bytes = 192 * mib,
           .silence_limit = 3s,
           .pace = pace};
+}
+
+// Each lease has been a hello.
+std::size_t most_bytes(const Cluster& /*cluster*/, const News& news) {
+  if (news.leases.size() > MeshNews::most_leases) return 0;
+  return sizeof(u32) + news.leases.size() * Credentials::max_hello_bytes;
 }
 
 // The encoding of MeshFrame{message}, without a copy of the message.
@@ -68,8 +72,7 @@ struct Mesh::State {
           timer.set(directory.next_due());
         },
         [&cluster](const MeshFrame& frame) {
-          const auto* message = std::get_if<PeerMessage>(&frame);
-          return message != nullptr ? most_bytes(cluster, *message) + 1 : max_frame_bytes;
+          return std::visit([&](const auto& kind) { return most_bytes(cluster, kind); }, frame) + 1;
         }};
     carriers.push_back(
         std::make_unique<PeerCarrier>("mesh-history", loop, peer_rules(pace_of_history), handlers));
@@ -118,6 +121,7 @@ struct Mesh::State {
     const PeerId peer = new_peer_id(lease);
     carrier_of(peer).attach(peer, std::move(session));
     if (News news{directory.news()}; !news.leases.empty()) {
+      news.leases.resize(std::min(news.leases.size(), MeshNews::most_leases));
       carrier_of(peer).send(peer, std::make_shared<const Bytes>(encode(MeshFrame{std::move(news)})));
     }
     directory.on_up(peer, lease, dialled_here, loop.now());
@@ -140,7 +144,7 @@ struct Mesh::State {
     loop.log(Severity::debug, fmt::format("link to seat {} at {} is down: {}", terms.seat,
                                           to_string(terms.addresses.peers), reason));
     directory.on_down(peer, loop.now());
-    gave_news.erase(peer);
+    heard.on_down(peer);
     carrier_of(peer).close(peer);
     logic->on_peer_down(peer);
   }
@@ -152,15 +156,12 @@ struct Mesh::State {
     if (loop.now() >= found->second.lease.terms.expires) return tend();
     if (auto* message = std::get_if<PeerMessage>(&frame))
       return logic->on_peer_message(peer, std::move(*message));
-    if (gave_news.insert(peer).second) on_news(std::get<News>(frame));
+    if (heard.on_news(peer, found->second.lease.terms.seat, std::move(std::get<News>(frame).leases)))
+      news_timer.set(loop.now());
   }
 
-  void on_news(const News& news) {
-    for (const Lease& lease : std::span(news.leases).first(std::min(news.leases.size(), max_news))) {
-      if (!is_live(verifier.cluster(), lease, loop.now())) continue;
-      if (!verifier.is_genuine(lease)) break;
-      if (!verifier.is_superseded(lease)) directory.learn(lease);
-    }
+  void check_news() {
+    news_timer.set(heard.poll(loop.now()));
     drop_superseded();
     timer.set(directory.next_due());
   }
@@ -172,13 +173,14 @@ struct Mesh::State {
   MeshDirectory directory;
   PeerLogic* logic = nullptr;
   u64 links_made = 0;
-  std::set<PeerId> gave_news;
+  MeshNews heard{verifier, directory};
 
   std::vector<std::unique_ptr<PeerCarrier>> carriers;
   Handshaker handshaker;
   std::unique_ptr<Listener> listener;
   std::map<MeshDirectory::Host, Dial> dials;
   Timer timer{loop, [this] { tend(); }};
+  Timer news_timer{loop, [this] { check_news(); }};
 };
 
 Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& cluster,

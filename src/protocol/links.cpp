@@ -11,17 +11,25 @@ std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
   const std::size_t seats = cluster.seats();
   const std::size_t leases = cluster.quorum() * (cluster.quorum() * limits::pipeline_depth + 1);
   const std::size_t vote_bytes = 16 * kib + 2 * kib * seats * seats;
+  // The thread that votes has to free each part, even of a reply that nobody asked for.
+  const auto up_to = [](std::size_t most_parts, const auto& parts) {
+    return parts.size() <= most_parts ? limits::peer_message_bytes : 0;
+  };
   const auto limit = Overloaded{
       [](const SharedBatch& /*batch*/) { return limits::batch_bytes + kib; },
-      [](const Blocks& /*reply*/) { return limits::peer_message_bytes; },
-      [](const Contents& /*reply*/) { return limits::peer_message_bytes; },
+      [&](const Blocks& reply) { return up_to(limits::parts_per_reply, reply.blocks); },
+      [&](const Contents& reply) { return up_to(limits::parts_per_reply, reply.batches); },
       [](const Manifest& /*reply*/) { return limits::peer_message_bytes; },
       [](const Piece& /*reply*/) { return limits::peer_message_bytes; },
       [&](const NewView& /*view*/) { return vote_bytes + leases * limits::warden_list_bytes; },
       [&](const auto& /*other*/) { return vote_bytes; },
   };
   return std::visit(Overloaded{
-                        [](const HistoryMessage& /*history*/) { return limits::peer_message_bytes; },
+                        [&](const HistoryMessage& history) {
+                          const auto* reply = std::get_if<LookedUp>(&history);
+                          return reply != nullptr ? up_to(limits::entries_per_query, reply->entries)
+                                                  : limits::peer_message_bytes;
+                        },
                         [&](const Equivocation& /*proof*/) { return vote_bytes; },
                         [&](const auto& family) { return std::visit(limit, family); },
                     },

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "ordering/lane.hpp"
+#include "protocol/limits.hpp"
 #include "recovery/replica_peers.hpp"
 
 namespace keelhold {
@@ -13,7 +14,7 @@ namespace keelhold {
 class CatchUp {
  public:
   // A reply to FetchBlocks has at most this many.
-  static constexpr u64 blocks_per_reply = 256;
+  static constexpr u64 blocks_per_reply = limits::parts_per_reply;
 
   CatchUp(const Process& process, const ReplicaPeers& peers) : process_(process), peers_(peers) {}
 

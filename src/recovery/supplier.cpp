@@ -30,7 +30,7 @@ std::vector<PeerMessage> read_contents(const std::vector<Log::StoredBlock>& bloc
     auto executed = stored.read();
     if (!executed) break;
     for (SharedBatch& batch : executed->batches) {
-      if (bytes >= contents_message_bytes) {
+      if (bytes >= contents_message_bytes || contents.batches.size() == limits::parts_per_reply) {
         messages.emplace_back(std::exchange(contents, {}));
         bytes = 0;
       }

@@ -124,6 +124,27 @@ TEST_F(Meshes, HostsOutsideTheGenesisFindEachOtherThroughAPeer) {
   EXPECT_TRUE(run_until(loop, [&] { return replica->peers.size() == 2 && vault->peers.size() == 2; }));
 }
 
+// A faulty warden can sign any number of leases, and each is checked on the thread that votes.
+TEST_F(Meshes, ASeatsNewsIsCheckedALittleAtATime) {
+  const auto listed = start(identity(0));
+  const Identity faulty = identity(3);
+  const Identity last = identity(3, listed_port + 2);
+  std::vector<Lease> leases;
+  while (leases.size() < 300) leases.push_back(identity(3, listed_port + 1).lease);
+  leases.push_back(last.lease);
+  std::optional<Time> dialled;
+  const auto listener = Listener::open(loop, handshaker, last.lease.terms.addresses.peers, {last.key},
+                                       [&](Session /*session*/) { dialled = dialled.value_or(loop.now()); });
+  Connection link(loop, knock(faulty.key, faulty.lease).value(), {1 * mib, 1 * mib}, {[](ByteView) {}});
+  const Time told = loop.now();
+  link.send(encode(std::variant<PeerMessage, std::vector<Lease>>(leases)));
+  ASSERT_TRUE(run_until(loop, [&] {
+    link.send({});
+    return dialled.has_value();
+  }));
+  EXPECT_GT(*dialled - told, 1s);
+}
+
 TEST_F(Meshes, AProcessThatGoesIsMissedAndItsSuccessorIsLinked) {
   const auto stays = start(identity(0));
   auto goes = start(identity(1));

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "fakes/test_cluster.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
 
@@ -24,6 +25,17 @@ TEST(Codec, EveryFamilyOfMessagesRoundTrips) {
   expect_only_the_exact_encoding_decodes<PeerMessage>(make_batch({}, {request}));
   expect_only_the_exact_encoding_decodes<FromProcess>(ReplicaReport{.first_vote = Time{5s}});
   expect_only_the_exact_encoding_decodes<ToProcess>(Grant{});
+}
+
+TEST(Codec, NoReplyMayHaveThousandsOfParts) {
+  const fakes::TestCluster keys;
+  for (const std::size_t parts : {256, 2000}) {
+    for (const PeerMessage& reply : {PeerMessage(Contents{std::vector(parts, make_batch({}, {}))}),
+                                     PeerMessage(Blocks{std::vector<Block>(parts)}),
+                                     PeerMessage(LookedUp{0, std::vector<ProvenEntry>(parts)})}) {
+      EXPECT_EQ(encoded_size(reply) <= most_bytes(keys.cluster(), reply), parts == 256);
+    }
+  }
 }
 
 TEST(Codec, AJournalEntryHasItsStatedSize) {
