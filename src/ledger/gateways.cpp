@@ -101,12 +101,17 @@ std::vector<IdRun> Gateways::raise_floor(GatewayId gateway, TransferId floor) {
   Row row = rows_[gateway];
   if (floor <= row.floor) return {};
   std::vector<IdRun> unclaimed;
-  // However far the floor moves, this visits at most one window.
-  for (TransferId id = row.floor; id < std::min(floor, row.next_id); ++id) {
-    if (is_marked(gateway, id)) {
-      flip_mark(gateway, id);
+  // However far the floor moves, this visits at most one window. Gaps go a word at a time, since a gateway
+  // can leave a whole window unclaimed with every request.
+  const TransferId end = std::min(floor, row.next_id);
+  for (TransferId id = row.floor; id < end;) {
+    const auto to_mark = static_cast<u64>(std::countr_zero(marks_[word_of(gateway, id)] >> id % word_bits));
+    const u64 gap = std::min({to_mark, word_bits - id % word_bits, end - id});
+    if (gap == 0) {
+      flip_mark(gateway, id++);
     } else {
-      add_run(unclaimed, {.first = id, .count = 1});
+      add_run(unclaimed, {.first = id, .count = gap});
+      id += gap;
     }
   }
   if (floor > row.next_id) add_run(unclaimed, {.first = row.next_id, .count = floor - row.next_id});
