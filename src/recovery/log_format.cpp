@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::size_t largest_frame_bytes = 256 * mib;
 constexpr std::size_t checked_header_bytes = FrameHeader::encoded_bytes - sizeof(Digest);
+// One frame, and the zeros that are written ahead. A file of holes could otherwise be searched for ever.
+constexpr std::size_t longest_torn_bytes = largest_frame_bytes + 1 * mib;
 constexpr std::size_t scan_bytes = 1 * mib;
 
 Digest checksum_of(ByteView header, ByteView records) {
@@ -32,6 +34,7 @@ std::optional<Frame> read_frame(File& file, u64 offset, u64 file_size) {
 // A later frame was begun, so the one at `bad_offset` had been synced. The later one need not be whole: its
 // salt and its own offset say enough. What cannot be read is assumed to hide one.
 bool was_followed(File& file, u64 salt, u64 bad_offset, u64 file_size) {
+  if (file_size - bad_offset > longest_torn_bytes) return true;
   constexpr std::size_t mark_bytes = 2 * sizeof(u64);
   const Bytes pattern = encode(salt);
   const std::boyer_moore_horspool_searcher searcher(pattern.begin(), pattern.end());

@@ -11,6 +11,7 @@ namespace {
 // Several times what an honest seat keeps.
 constexpr std::size_t checkpoints_per_seat = 256;
 constexpr u64 log_bytes_per_seat = u64{4096} * mib;
+constexpr u64 log_file_bytes_per_seat = 16 * log_bytes_per_seat;
 constexpr std::size_t segments_per_seat = 4'000'000;
 
 // Unlike list_numbered(), this removes nothing.
@@ -43,8 +44,8 @@ class Reader {
       const auto number = segment_number(name);
       if (number && ++load.segments <= segments_per_seat) remains_.segments[*number].push_back(disk);
     }
-    if (load.log_bytes <= log_bytes_per_seat && load.checkpoints <= checkpoints_per_seat &&
-        load.segments <= segments_per_seat)
+    if (load.log_bytes <= log_bytes_per_seat && load.log_file_bytes <= log_file_bytes_per_seat &&
+        load.checkpoints <= checkpoints_per_seat && load.segments <= segments_per_seat)
       return {};
     return failure(
         "seat {0}'s disks hold far more than an honest seat's: leave them out with --ignore-seat {0}",
@@ -55,7 +56,8 @@ class Reader {
 
  private:
   struct Load {
-    u64 log_bytes = 0;
+    u64 log_bytes = 0;       // that are kept
+    u64 log_file_bytes = 0;  // that are read, holes too
     std::size_t checkpoints = 0;
     std::size_t segments = 0;
   };
@@ -64,6 +66,9 @@ class Reader {
   bool read_log(const SurvivingDisk& disk, u64 number) {
     const auto file = disk.files->open(numbered_name(log_prefix, number));
     if (!file) return true;
+    u64& file_bytes = loads_[disk.seat].log_file_bytes;
+    if (file_bytes <= log_file_bytes_per_seat) file_bytes += (*file)->size().value_or(0);
+    if (file_bytes > log_file_bytes_per_seat) return true;
     std::optional<bool> is_own;
     read_frames(**file, [&](ByteView bytes) {
       auto record = decode<LogRecord>(bytes);

@@ -1,6 +1,7 @@
 """More than f seats lose their disks for good, under load."""
 
 import json
+import os
 import shutil
 from pathlib import Path
 
@@ -48,6 +49,15 @@ def check_retries(cluster, sent):
         verdicts = [entry[-1] for entry in entries if entry[1:3] == [str(row.gateway), str(row.id)]]
         assert verdicts == ([] if said["outcome"] == "void" else [said["outcome"]])
     cluster.ask([Row(0, cluster.shape.spare_gateway(account), "statement", account, 1000) for account in range(8)])
+
+
+def test_a_survivor_whose_log_is_a_terabyte_of_holes_is_named(new_cluster):
+    cluster = new_cluster()
+    cluster.transfer(0, 1, 5)
+    cluster.kill_everything()
+    os.truncate(max(cluster.dir.glob("hosts/seat1-replica*/disks/0/log-*")), 1 << 40)
+    assert "--ignore-seat 1" in cluster.run("recover", "--examine", check=False).stderr
+    assert cluster.json("recover", "--examine", "--ignore-seat", 1)["entries"] > 0
 
 
 def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):

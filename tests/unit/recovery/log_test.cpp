@@ -122,6 +122,33 @@ TEST_F(LogTest, DamageAfterTheLastVoteCostsNoVote) {
   }
 }
 
+// These bytes, and then a terabyte that takes no room.
+struct HollowFile final : File {
+  explicit HollowFile(Bytes first) : start(std::move(first)) {}
+
+  Expected<u64> size() override { return u64{1} << 40; }
+  Expected<Bytes> read(u64 offset, std::size_t count) override {
+    if ((bytes_read += count) > 1024 * mib) return failure("the test has seen enough");
+    Bytes bytes(count);
+    for (u64 at = offset; at < std::min<u64>(start.size(), offset + count); ++at)
+      bytes[at - offset] = start[at];
+    return bytes;
+  }
+  Expected<> write(u64 /*offset*/, ByteView /*bytes*/) override { return {}; }
+  Expected<> truncate(u64 /*size*/) override { return {}; }
+  Expected<> sync() override { return {}; }
+
+  Bytes start;
+  u64 bytes_read = 0;
+};
+
+TEST_F(LogTest, AnEndThatIsLongerThanAnyWriteIsDamageAndIsNotSearched) {
+  vote_and_sync(1);
+  HollowFile file(newest_file());
+  EXPECT_EQ(read_frames(file, [](ByteView /*record*/) { return true; }), LogEnd::damaged);
+  EXPECT_LT(file.bytes_read, 1 * mib);
+}
+
 TEST_F(LogTest, ASyncThatFailsAtTheStartHaltsBeforeTheVotesAreGivenUp) {
   vote_and_sync(1);
   files.fail_after(0, [] {});
