@@ -4,9 +4,27 @@
 #include "io/disk_files.hpp"
 
 namespace keelhold {
+namespace {
+
+void make_printable(std::string& text) {
+  std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+}
+
+}  // namespace
 
 bool SeatSurvey::is_voting() const {
   return status.incumbent.replica && status.incumbent.replica->phase == ReplicaPhase::voting;
+}
+
+void SeatSurvey::vet() {
+  status.seat = config.settings.seat;
+  for (std::string* text : {&status.rebuild_reason, &status.rebuild_step, &status.incumbent.variant}) {
+    make_printable(*text);
+  }
+  for (Alarm& alarm : status.alarms) {
+    make_printable(alarm.name);
+    make_printable(alarm.detail);
+  }
 }
 
 std::size_t Survey::voting() const {
@@ -60,6 +78,7 @@ Survey Surveyor::survey(Duration limit) const {
     auto& answer = answers[seat];
     survey.seats.push_back(
         {configs_[seat], answer.has_value(), answer ? std::move(*answer) : last_saved(seat)});
+    survey.seats.back().vet();
   }
   return survey;
 }

@@ -11,6 +11,8 @@ struct SeatSurvey {
   WardenStatus status;
 
   bool is_voting() const;
+  // Leaves a faulty warden no way to speak as another seat, or to steer a terminal.
+  void vet();
 };
 
 // What the wardens say of a cluster. It is for people and tests: nothing in it is proved.

@@ -119,6 +119,14 @@ TEST_F(Overviews, EvidenceCountsOnlyIfItsSignaturesHold) {
   EXPECT_TRUE(overview.evidence().accuses(0, {1}));
 }
 
+TEST(Surveys, KeepNothingThatSteersATerminalOrSpeaksForAnotherSeat) {
+  SeatSurvey seat{
+      {.settings = {.seat = liar}}, true, {.seat = 0, .alarms = {{"name", "\x1b[2J\nALARM seat 2"}}}};
+  seat.vet();
+  EXPECT_EQ(seat.status.seat, liar);
+  EXPECT_EQ(seat.status.alarms[0].detail, "?[2J?ALARM seat 2");
+}
+
 TEST_F(Overviews, AWardenCanNeitherSpeakForAnotherSeatNorSwellThePages) {
   for (u64 second = 0; second < 30; ++second) {
     pass_a_second([&](Survey& survey) {
