@@ -1,6 +1,8 @@
 // What is read from a disk. Whoever has owned a disk can compute its checksums too, so some targets
 // take the contents as input, and get them past the checksums.
 
+#include "audit/net_positions.hpp"
+#include "audit/replay.hpp"
 #include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
 #include "recovery/numbered_files.hpp"
@@ -236,6 +238,31 @@ std::vector<Bytes> segment_examples() {
   return {HonestSeat().file(Role::vault, segment_name(0))};
 }
 
+// An auditor's copy of the journal, which is replayed before its root can be checked.
+void run_journal(ByteView input) {
+  const Opening& opening = cluster().genesis().opening;
+  Replay replay(opening);
+  NetPositions positions(opening, {});
+  codec::Reader reader(input);
+  for (JournalEntry entry; reader.read(entry);) {
+    if (!replay.apply(entry)) return;
+    positions.add(replay.position() - 1, entry);
+  }
+  KEELHOLD_ASSERT(replay.count_money().has_value());
+}
+
+std::vector<Bytes> journal_examples() {
+  TestCluster signer(plan().shape);
+  Ledger ledger = Ledger::open(cluster(), keys().gateway_keys());
+  ledger.execute(signer.request(0, {Transfer{5, 0, 1, 7}, Transfer{3, 1, 0, 7}}, 3).order, start_of_time);
+  u64 serial = 0;
+  for (const OperatorAction& action : specimens<OperatorAction>()) {
+    ledger.execute(OperatorOrder{++serial, action}, start_of_time);
+  }
+  const ByteView entries = ledger.journal().tail_entries();
+  return {{entries.begin(), entries.end()}};
+}
+
 // The first byte says whether the rest is the whole file, or the state that is to be saved in it.
 void run_warden_state(ByteView input) {
   static const WardenSettings settings = HonestSeat().world.seats[1]->settings();
@@ -265,6 +292,7 @@ std::vector<Target> file_targets() {
           {"disk", run_disk, disk_examples},
           {"salvage", run_salvage, salvage_examples},
           {"segment", run_segment, segment_examples},
+          {"journal", run_journal, journal_examples},
           {"warden-state", run_warden_state, warden_state_examples}};
 }
 

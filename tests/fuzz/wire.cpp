@@ -1,10 +1,16 @@
 // What arrives on a socket or a pipe, up to the point where it is a message.
 
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "console/pages.hpp"
 #include "fakes/test_cluster.hpp"
 #include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
 #include "host/images.hpp"
+#include "http/server.hpp"
 #include "io/handshake.hpp"
+#include "io/sockets.hpp"
 #include "protocol/links.hpp"
 #include "warden/shell/console.hpp"
 
@@ -143,12 +149,75 @@ std::vector<Bytes> handshake_examples() {
   return all;
 }
 
+// Bytes on a connection to the real server, which answers every request alike.
+void run_http(ByteView input) {
+  static LoopThread& answering = *new LoopThread("answering", Priority::normal);
+  static const HttpServer& server =
+      *HttpServer::open(answering.loop(), {0x7f000001, 0}, {},
+                        [](const HttpRequest& request, const Respond& respond) {
+                          KEELHOLD_ASSERT(request.body.size() <= HttpServer::most_body_bytes);
+                          respond({200, "text/plain"});
+                        })
+           .value()
+           .release();
+  const Descriptor socket = start_connecting(server.address()).value();
+  std::array<u8, 4 * kib> ignored{};
+  for (bool is_sending = true; receive_some(socket, ignored);) {
+    pollfd ready{socket.get(), static_cast<short>(is_sending ? POLLIN | POLLOUT : POLLIN), 0};
+    if (::poll(&ready, 1, -1) != 1 || (ready.revents & POLLOUT) == 0) continue;
+    input = input.subspan(send_some(socket, input).value_or(input.size()));
+    is_sending = !input.empty();
+    if (!is_sending) ::shutdown(socket.get(), SHUT_WR);
+  }
+}
+
+std::vector<Bytes> http_examples() {
+  const std::string chunked =
+      "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\n{}\r\n0\r\nNote: ";
+  std::vector<Bytes> all;
+  for (const std::string& text :
+       {std::string("GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\nHEAD / HTTP/1.0\r\nA: b\r\n c\r\n\r\n"),
+        std::string("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n{}"),
+        chunked + "a\r\n\r\n",
+        // This once ended the process.
+        chunked + std::string(64 * kib, 'a') + "\r\n\r\n"}) {
+    all.emplace_back(text.begin(), text.end());
+  }
+  return all;
+}
+
+// One seat's warden says this to the console, twice, while the others are silent.
+void run_status(ByteView input) {
+  static const fakes::TestCluster keys;
+  const auto status = decode<WardenStatus>(input);
+  if (!status) return;
+  Overview overview(keys.cluster());
+  for (const Time asked : {fakes::start_of_time, fakes::start_of_time + 1s}) {
+    Survey survey;
+    for (Seat seat = 0; seat < keys.cluster().seats(); ++seat) {
+      survey.seats.push_back({{.settings = {.seat = seat, .hosts = {{"host"}}}}});
+    }
+    survey.seats[1].answered = true;
+    survey.seats[1].status = *status;
+    overview.add(std::move(survey), asked);
+  }
+  KEELHOLD_ASSERT(overview.evidence().all().empty() && !overview.leadership());
+  static_cast<void>(state_page(overview));
+  static_cast<void>(metrics_page(overview));
+}
+
+std::vector<Bytes> status_examples() {
+  return {encode(WardenStatus{}), encode(specimens<WardenStatus>().front())};
+}
+
 }  // namespace
 
 std::vector<Target> wire_targets() {
   return {{"messages", Messages::run, Messages::examples},
           {"frames", run_frames, frame_examples},
-          {"handshake", run_handshake, handshake_examples}};
+          {"handshake", run_handshake, handshake_examples},
+          {"http", run_http, http_examples},
+          {"status", run_status, status_examples}};
 }
 
 }  // namespace keelhold::fuzz
