@@ -167,7 +167,7 @@ class Reader {
 }  // namespace codec
 
 template <class T>
-std::size_t encoded_size(const T& value) {
+[[gnu::flatten]] std::size_t encoded_size(const T& value) {
   std::size_t total = 0;
   auto count = [&](const void* /*data*/, std::size_t size) { total += size; };
   codec::write(value, count);
@@ -176,7 +176,7 @@ std::size_t encoded_size(const T& value) {
 
 // `out` must have room for encoded_size(value) bytes.
 template <class T>
-void encode_at(u8* out, const T& value) {
+[[gnu::flatten]] void encode_at(u8* out, const T& value) {
   auto put = [&](const void* data, std::size_t size) {
     std::memcpy(out, data, size);
     out += size;

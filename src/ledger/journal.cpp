@@ -39,7 +39,7 @@ Position Journal::append(const JournalEntry& entry) {
   const Position position = size();
   std::array<u8, JournalEntry::encoded_bytes> encoded;
   encode_at(encoded.data(), entry);
-  tail_.push_back(entry);
+  tail_.push_back_encoded(encoded);
   tail_entries_.insert(tail_entries_.end(), encoded.begin(), encoded.end());
   tail_tree_.append(leaf_of(encoded));
   if (tail_.size() == segment_entries_) seal();

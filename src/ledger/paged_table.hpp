@@ -41,7 +41,7 @@ class PagedTable {
 
   u64 size() const { return size_; }
 
-  Row operator[](u64 index) const {
+  [[gnu::flatten]] Row operator[](u64 index) const {
     KEELHOLD_ASSERT(index < size_);
     Row row{};
     const u8* next = address_of(index);
@@ -62,6 +62,8 @@ class PagedTable {
     if (index >= size_) return;
     __builtin_prefetch(address_of(index));
     __builtin_prefetch(address_of(index) + row_bytes - 1);
+    // GCC would otherwise find that this function has no effect, and remove its calls.
+    __asm__ volatile("");
   }
 
   void set(u64 index, const Row& row) {
@@ -71,6 +73,12 @@ class PagedTable {
   }
 
   void push_back(const Row& row) {
+    std::array<u8, row_bytes> encoded;
+    encode_at(encoded.data(), row);
+    push_back_encoded(encoded);
+  }
+
+  void push_back_encoded(std::span<const u8, row_bytes> encoded) {
     if (size_ % rows_per_page == 0) {
       pages_.emplace_back();
       starts_.emplace_back();
@@ -78,8 +86,6 @@ class PagedTable {
     }
     make_own(pages_.size() - 1);
     auto& page = const_cast<Bytes&>(*pages_.back());
-    std::array<u8, row_bytes> encoded;
-    encode_at(encoded.data(), row);
     page.insert(page.end(), encoded.begin(), encoded.end());
     ++size_;
   }

@@ -12,8 +12,10 @@ constexpr Duration least_fetch_retry = 5ms;
 
 std::vector<u32> find_untagged(const Batch& batch, const TagKeys& keys) {
   std::vector<u32> untagged;
+  Request request;
   for (u32 index = 0; index < batch.size(); ++index) {
-    if (!keys.authenticates(batch.request(index), batch.request_digest(index))) untagged.push_back(index);
+    batch.read(index, request);
+    if (!keys.authenticates(request, batch.request_digest(index))) untagged.push_back(index);
   }
   return untagged;
 }

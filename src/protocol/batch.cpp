@@ -1,6 +1,18 @@
 #include "protocol/batch.hpp"
 
 namespace keelhold {
+namespace {
+
+// The codec would make the variant's contents anew, and with them two vectors.
+bool read_over(codec::Reader& reader, Request& request) {
+  static_assert(std::is_same_v<std::variant_alternative_t<0, Request>, GatewayRequest>);
+  auto* earlier = std::get_if<GatewayRequest>(&request);
+  if (earlier == nullptr || reader.at_end() || reader.rest().front() != 0) return reader.read(request);
+  u8 kind = 0;
+  return reader.read(kind) && reader.read(*earlier);
+}
+
+}  // namespace
 
 Batch::Batch(const BatchHeader& header, const std::vector<Request>& requests) : BatchHeader(header) {
   encoding_.reserve(encoded_size(header) + encoded_size(requests));
@@ -23,7 +35,7 @@ bool Batch::decode_from(codec::Reader& reader) {
   entries_.reserve(count);
   for (Request request; entries_.size() < count;) {
     const std::size_t request_offset = offset();
-    if (!reader.read(request)) return false;
+    if (!read_over(reader, request)) return false;
     note(request, request_offset);
   }
   if (!reader.charge(offset())) return false;
@@ -40,9 +52,14 @@ void Batch::note(const Request& request, std::size_t offset) {
 
 Request Batch::request(std::size_t index) const {
   Request request;
-  const bool was_checked = codec::Reader(encoding().subspan(entries_[index].offset), SIZE_MAX).read(request);
-  KEELHOLD_ASSERT(was_checked);
+  read(index, request);
   return request;
+}
+
+void Batch::read(std::size_t index, Request& request) const {
+  codec::Reader reader(encoding().subspan(entries_[index].offset), SIZE_MAX);
+  const bool was_checked = read_over(reader, request);
+  KEELHOLD_ASSERT(was_checked);
 }
 
 std::vector<Request> Batch::requests() const {

@@ -30,6 +30,8 @@ class Batch : public BatchHeader {
   u64 operations() const { return operations_; }
 
   Request request(std::size_t index) const;
+  // The same, reusing the memory of the request before. For going through a whole batch.
+  void read(std::size_t index, Request& request) const;
   const Digest& request_digest(std::size_t index) const { return entries_[index].digest; }
   std::vector<Request> requests() const;
 

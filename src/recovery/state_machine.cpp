@@ -156,14 +156,17 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
 
 void StateMachine::execute(const Batch& batch, Execution& execution) {
   // Each request is decoded a turn early, so that its accounts come from memory while the one before runs.
+  std::array<Request, 2> decoded;
   const auto fetch = [&](std::size_t index) {
-    Request request = index < batch.size() ? batch.request(index) : Request{};
+    if (index >= batch.size()) return;
+    Request& request = decoded[index % decoded.size()];
+    batch.read(index, request);
     if (const auto* kind = std::get_if<GatewayRequest>(&request)) ledger_.prefetch(kind->order);
-    return request;
   };
-  Request next = fetch(0);
+  fetch(0);
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    const Request request = std::exchange(next, fetch(index + 1));
+    fetch(index + 1);
+    const Request& request = decoded[index % decoded.size()];
     const u64 entries_before = ledger_.journal().size();
     const Result& result =
         execution.results.emplace_back(Result{batch.request_digest(index), execute(request)});
