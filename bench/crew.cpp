@@ -21,7 +21,8 @@ std::size_t divided_up(std::size_t total, std::size_t parts) {
 
 [[noreturn]] void run_process(const Setting& setting, std::size_t first_driver,
                               std::vector<Descriptor> pipes) {
-  Handshaker handshaker(std::min(pipes.size(), most_handshake_threads));
+  // A real gateway has a processor to itself, and its handshake does not wait for others' requests.
+  Handshaker handshaker(std::min(pipes.size(), most_handshake_threads), Priority::normal);
   const auto headers = std::make_shared<HeaderCache>();
   const std::size_t gateways_each = divided_up(setting.gateways, setting.board.tallies().size());
   std::deque<Driver> drivers;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t most_connecting = 48;
 constexpr Duration connect_patience = 30s;
-constexpr Duration second_door_patience = 3s;
+constexpr Duration warm_door_patience = 3s;
 constexpr u64 answer_patience_us = 30'000'000;
 // How soon a driver sees that another has failed.
 constexpr Duration longest_sleep = 100ms;
@@ -30,8 +30,8 @@ Reference reference_for(GatewayId gateway, TransferId id) {
 void combine(CourierCounts& total, const CourierCounts& other, const auto& operation) {
   for (u64 CourierCounts::* count :
        {&CourierCounts::requests, &CourierCounts::operations_sent, &CourierCounts::samples,
-        &CourierCounts::probes, &CourierCounts::refusals, &CourierCounts::doors_blamed,
-        &CourierCounts::false_answers}) {
+        &CourierCounts::hedges, &CourierCounts::probes, &CourierCounts::refusals,
+        &CourierCounts::doors_blamed, &CourierCounts::false_answers}) {
     total.*count = operation(total.*count, other.*count);
   }
 }
@@ -96,7 +96,7 @@ Time Driver::connect() {
       require(
           failure("gateway {} cannot start: {}", index * drivers_ + number_, gateway.courier().trouble()));
     }
-    if (!gateway.is_started() || (!gateway.courier().has_second_door() && idle < second_door_patience))
+    if (!gateway.is_started() || (!gateway.courier().has_all_doors() && idle < warm_door_patience))
       return never;
   }
   TransferId highest_id = 0;

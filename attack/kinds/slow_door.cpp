@@ -1,7 +1,8 @@
 // Holds each answer until just before its gateway would call it late. It runs the gateway's own estimator to
 // know when that is, and every answer that it holds stretches that patience further. A gateway compares doors
 // by sending a sample through another. The sample shows up in that door's lane, so this one sees it, and for
-// once answers promptly.
+// once answers promptly. It sees a hedge in the same way, and then answers at once, so that the hedge seems
+// needless.
 
 #include "attack/kinds.hpp"
 #include "client/core/patience.hpp"
@@ -31,8 +32,14 @@ class SlowDoor final : public Attack {
   void from_peer(PeerId from, PeerMessage message) override {
     if (const auto* batch = as<SharedBatch>(message); batch && (*batch)->lane != foothold_.seat()) {
       for (const Request& request : (*batch)->requests()) {
-        if (const auto* sample = as<GatewayRequest>(request))
-          victims_[sample->order.gateway].sampled_at = foothold_.now();
+        const auto* seen = as<GatewayRequest>(request);
+        if (seen == nullptr) continue;
+        Victim& victim = victims_[seen->order.gateway];
+        victim.sampled_at = foothold_.now();
+        if (!victim.held.empty() && victim.held.contains(digest_of(seen->order))) {
+          foothold_.count("hurried for a hedge");
+          release(victim, digest_of(seen->order));
+        }
       }
     }
     Attack::from_peer(from, std::move(message));
@@ -48,10 +55,9 @@ class SlowDoor final : public Attack {
     const Duration wait = victim.patience.bound(0s) * share_of_patience_percent / 100 - way_there_and_back;
     const Duration hold = is_raced ? 0s : std::max<Duration>(0s, awaited.since + wait - foothold_.now());
     foothold_.count(is_raced ? "hurried for a race" : "held an answer");
-    foothold_.later(hold, [this, to, &victim, awaited, message = std::move(message)] {
-      victim.patience.observe(foothold_.now() - awaited.since);
-      foothold_.answer(to, message);
-    });
+    const Digest request = answer->result.request;
+    victim.held.emplace(request, Held{to, std::move(message), awaited.since});
+    foothold_.later(hold, [this, &victim, request] { release(victim, request); });
   }
 
  private:
@@ -60,10 +66,24 @@ class SlowDoor final : public Attack {
     Time since;
   };
 
+  struct Held {
+    CallerId caller = 0;
+    FromDoor answer;
+    Time since;
+  };
+
   struct Victim {
     Patience patience;
     Time sampled_at;
+    std::map<Digest, Held> held;
   };
+
+  void release(Victim& victim, const Digest& request) {
+    const auto held = victim.held.extract(request);
+    if (!held) return;
+    victim.patience.observe(foothold_.now() - held.mapped().since);
+    foothold_.answer(held.mapped().caller, held.mapped().answer);
+  }
 
   std::map<Digest, Awaited> awaited_;
   std::map<GatewayId, Victim> victims_;

@@ -49,6 +49,7 @@ void report(const bench::Summary& summary, Output& output) {
                  {"sends", counts.operations_sent},
                  {"signed_requests", counts.requests},
                  {"samples", counts.samples},
+                 {"hedges", counts.hedges},
                  {"probes", counts.probes},
                  {"refusals", counts.refusals},
                  {"doors_blamed", counts.doors_blamed},

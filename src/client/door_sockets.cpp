@@ -23,7 +23,10 @@ DoorId DoorSockets::dial(const Address& address) {
     logic_->on_door_down(door);
     on_event_();
   };
-  connections_.try_emplace(door, loop_, handshaker_, address, key_, std::move(handlers));
+  // Where many gateways share a handshaker, each needs one door before any needs a warm one.
+  const bool has_one = std::ranges::any_of(connections_, [](const auto& one) { return one.second.is_up(); });
+  connections_.try_emplace(door, loop_, handshaker_, address, key_, std::move(handlers),
+                           has_one ? Urgency::usual : Urgency::urgent);
   return door;
 }
 

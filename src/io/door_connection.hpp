@@ -14,8 +14,8 @@ class DoorConnection : public Link<FromDoor, ToDoor> {
                                             .send_queue_bytes = 1 * mib};
 
   DoorConnection(EventLoop& loop, Handshaker& handshaker, const Address& door, const SigningKey& key,
-                 Handlers handlers)
-      : Link(loop, handshaker, door, key, frame_limits, std::move(handlers)) {}
+                 Handlers handlers, Urgency urgency = Urgency::usual)
+      : Link(loop, handshaker, door, key, frame_limits, std::move(handlers), {}, urgency) {}
 };
 
 }  // namespace keelhold

@@ -1,6 +1,5 @@
 #include "io/handshake_thread.hpp"
 
-#include "io/handshaker.hpp"
 #include "io/sockets.hpp"
 
 namespace keelhold {
@@ -147,24 +146,26 @@ class HandshakeThread::Acceptor {
   u64 arrivals_ = 0;
 };
 
-HandshakeThread::HandshakeThread(std::shared_ptr<const TlsContext> context) : context_(std::move(context)) {}
+HandshakeThread::HandshakeThread(std::shared_ptr<const TlsContext> context, Priority priority)
+    : context_(std::move(context)), thread_("handshake", priority) {}
 
 HandshakeThread::~HandshakeThread() {
   thread_.join();
 }
 
-void HandshakeThread::dial(Id id, Address address, std::shared_ptr<const Credentials> credentials,
-                           OnDone on_done) {
+void HandshakeThread::dial(Id id, Address address, Urgency urgency,
+                           std::shared_ptr<const Credentials> credentials, OnDone on_done) {
   auto end = [this, id, address, on_done = std::move(on_done)](Expected<Session> result) {
     if (result) destinations_.at(address).last_success = thread_.loop().now();
     end_dial(id);
     on_done(std::move(result));
   };
-  thread_.loop().post([this, id, address, credentials = std::move(credentials), end = std::move(end)] {
-    dials_[id] = std::make_unique<Attempt>(*this, Side::dialler, address, credentials, end);
-    destinations_[address].waiting[id] = dials_[id].get();
-    start_waiting_dials(address);
-  });
+  thread_.loop().post(
+      [this, id, address, urgency, credentials = std::move(credentials), end = std::move(end)] {
+        dials_[id] = std::make_unique<Attempt>(*this, Side::dialler, address, credentials, end);
+        destinations_[address].waiting[{urgency, id}] = dials_[id].get();
+        start_waiting_dials(address);
+      });
 }
 
 void HandshakeThread::listen(Id id, std::shared_ptr<const Descriptor> socket, std::size_t max_unproved,
@@ -186,8 +187,7 @@ void HandshakeThread::start_waiting_dials(Address address) {
   Destination& destination = destinations_[address];
   while (destination.active < dials_per_address && !destination.waiting.empty()) {
     ++destination.active;
-    // The newest, since in a long line the oldest is about to be given up on.
-    destination.waiting.extract(std::prev(destination.waiting.end())).mapped()->connect();
+    destination.waiting.extract(destination.waiting.begin()).mapped()->connect();
   }
   if (destination.active == 0) destinations_.erase(address);
 }
@@ -197,7 +197,8 @@ void HandshakeThread::end_dial(Id id) {
   if (ended.empty()) return;
   const Address address = ended.mapped()->peer();
   Destination& destination = destinations_[address];
-  if (destination.waiting.erase(id) == 0) --destination.active;
+  auto& waiting = destination.waiting;
+  if (waiting.erase({Urgency::urgent, id}) + waiting.erase({Urgency::usual, id}) == 0) --destination.active;
   start_waiting_dials(address);
 }
 

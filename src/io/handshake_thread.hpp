@@ -4,6 +4,7 @@
 
 #include "io/event_loop.hpp"
 #include "io/handshake.hpp"
+#include "io/handshaker.hpp"
 
 namespace keelhold {
 
@@ -13,10 +14,11 @@ class HandshakeThread {
   using Id = u64;  // of a dial or a listener, chosen by the caller
   using OnDone = std::function<void(Expected<Session>)>;
 
-  explicit HandshakeThread(std::shared_ptr<const TlsContext> context);
+  HandshakeThread(std::shared_ptr<const TlsContext> context, Priority priority);
   ~HandshakeThread();
 
-  void dial(Id id, Address address, std::shared_ptr<const Credentials> credentials, OnDone on_done);
+  void dial(Id id, Address address, Urgency urgency, std::shared_ptr<const Credentials> credentials,
+            OnDone on_done);
   // Several threads may listen on one socket. Each keeps at most `max_unproved` connections of it.
   void listen(Id id, std::shared_ptr<const Descriptor> socket, std::size_t max_unproved,
               std::shared_ptr<const Credentials> credentials, OnDone on_done);
@@ -26,21 +28,20 @@ class HandshakeThread {
   class Attempt;
   class Acceptor;
 
-  // Those under way share one thread. With many more, a busy machine finishes none before its caller gives
-  // up.
+  // Those under way share one thread. With many more, a busy machine finishes none before its deadline.
   static constexpr std::size_t dials_per_address = 16;
 
   struct Destination {
     std::size_t active = 0;
     Time last_success;
-    std::map<Id, Attempt*> waiting;
+    std::map<std::pair<Urgency, Id>, Attempt*> waiting;
   };
 
   void start_waiting_dials(Address address);
   void end_dial(Id id);
 
   std::shared_ptr<const TlsContext> context_;
-  LoopThread thread_{"handshake", Priority::lowered};
+  LoopThread thread_;
   std::map<Id, std::unique_ptr<Attempt>> dials_;
   std::map<Address, Destination> destinations_;
   std::map<Id, std::unique_ptr<Acceptor>> acceptors_;

@@ -50,10 +50,10 @@ struct Handshaker::State {
   std::atomic<HandshakeThread::Id> next_id = 0;
 };
 
-Handshaker::Handshaker(std::size_t threads) : state_(std::make_unique<State>()) {
+Handshaker::Handshaker(std::size_t threads, Priority priority) : state_(std::make_unique<State>()) {
   const auto context = std::make_shared<const TlsContext>();
   do {
-    state_->threads.push_back(std::make_unique<HandshakeThread>(context));
+    state_->threads.push_back(std::make_unique<HandshakeThread>(context, priority));
   } while (state_->threads.size() < threads);
 }
 
@@ -66,13 +66,13 @@ struct Dial::State {
 };
 
 Dial::Dial(EventLoop& loop, Handshaker& handshaker, const Address& address, const Credentials& credentials,
-           std::function<void(Expected<Session>)> on_done)
+           std::function<void(Expected<Session>)> on_done, Urgency urgency)
     : state_(std::make_shared<State>()) {
   const auto& threads = handshaker.state_->threads;
   state_->id = handshaker.state_->next_id++;
   state_->thread = threads[state_->id % threads.size()].get();
   state_->delivery = std::make_shared<Delivery>(loop, std::move(on_done));
-  state_->thread->dial(state_->id, address, std::make_shared<const Credentials>(credentials),
+  state_->thread->dial(state_->id, address, urgency, std::make_shared<const Credentials>(credentials),
                        [address, delivery = state_->delivery](Expected<Session> result) {
                          if (!result) result.error().message.insert(0, to_string(address) + ": ");
                          delivery->send(std::move(result));

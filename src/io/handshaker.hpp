@@ -12,7 +12,7 @@ class Handshaker {
   // For connecting and proving keys together. Among many dials to one address, it runs from a dial's turn.
   static constexpr Duration deadline = 5s;
 
-  explicit Handshaker(std::size_t threads = 1);
+  explicit Handshaker(std::size_t threads = 1, Priority priority = Priority::lowered);
   ~Handshaker();
 
  private:
@@ -22,11 +22,14 @@ class Handshaker {
   std::unique_ptr<State> state_;
 };
 
+// Among dials to one address that await their turn, the urgent go first.
+enum class Urgency : u8 { urgent, usual };
+
 // One attempt to connect. `on_done` is called once, on `loop`, never from the constructor.
 class Dial {
  public:
   Dial(EventLoop& loop, Handshaker& handshaker, const Address& address, const Credentials& credentials,
-       std::function<void(Expected<Session>)> on_done);
+       std::function<void(Expected<Session>)> on_done, Urgency urgency = Urgency::usual);
   Dial(const Dial&) = delete;
   ~Dial();
 

@@ -18,15 +18,17 @@ class Link {
 
   // Dials once.
   Link(EventLoop& loop, Handshaker& handshaker, const Address& address, const SigningKey& key,
-       FrameLimits limits, Handlers handlers, Bytes hello = {})
+       FrameLimits limits, Handlers handlers, Bytes hello = {}, Urgency urgency = Urgency::usual)
       : handlers_(std::make_shared<Handlers>(std::move(handlers))) {
-    dial_.emplace(loop, handshaker, address, Credentials{key, std::move(hello)},
-                  [this, &loop, limits](Expected<Session> session) {
-                    if (!session) return go_down(session.error());
-                    const PublicKey peer_key = session->peer_key;
-                    attach(loop, std::move(*session), limits);
-                    if (const auto held = handlers_; held->on_up) held->on_up(peer_key);
-                  });
+    dial_.emplace(
+        loop, handshaker, address, Credentials{key, std::move(hello)},
+        [this, &loop, limits](Expected<Session> session) {
+          if (!session) return go_down(session.error());
+          const PublicKey peer_key = session->peer_key;
+          attach(loop, std::move(*session), limits);
+          if (const auto held = handlers_; held->on_up) held->on_up(peer_key);
+        },
+        urgency);
   }
 
   // Takes over what a Listener accepted, and is up from the start.

@@ -11,6 +11,8 @@ constexpr u32 setbacks_per_rotation = 8;
 // A quiet gateway's patience may date from one slow answer long ago. Asking is safe however far away the
 // doors are, since blame takes three round trips to the witness.
 constexpr Duration longest_wait_before_asking = 400ms;
+// A hedge asks what an inquiry would, so that begins only when the hedge has had its time.
+constexpr int patiences_for_hedge = 4;
 
 }  // namespace
 
@@ -21,7 +23,8 @@ Courier::Courier(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicK
       links_(links),
       make_sample_(std::move(make_sample)),
       doors_(trust, runtime, links, own_key),
-      race_(trust.cluster(), runtime, doors_, patience_),
+      race_(runtime, doors_, patience_),
+      hedge_(runtime, doors_),
       window_(runtime),
       queries_(runtime, links, doors_) {}
 
@@ -86,15 +89,17 @@ void Courier::on_door_message(DoorId door, FromDoor message) {
 void Courier::on_answer(DoorId door, Answer answer) {
   const auto found = errands_.find(answer.result.request);
   const bool is_sample = race_.is_sample(door, answer.result.request);
-  if (found == errands_.end() && !is_sample) return;
-  const std::size_t operations = is_sample ? 1 : found->second->operations;
+  const bool is_awaited = found != errands_.end();
+  if (!is_awaited && !is_sample && !hedge_.awaits(door, answer.result.request)) return;
   answer.attested = trust_.verify(answer, runtime_.now());
-  if (answer.result.operations.size() != operations || !answer.attested) {
+  if (!answer.attested || (is_awaited && answer.result.operations.size() != found->second->operations)) {
     ++counts_.false_answers;
     return doors_.dismiss(door);
   }
+  doors_.on_answer(door);
   if (is_sample) return race_.on_sample_answered();
-  finish(found->second, door, answer);
+  hedge_.on_answered(door, answer.result.request);
+  if (is_awaited) finish(found->second, door, answer);
 }
 
 void Courier::finish(Errands::iterator errand, DoorId door, const Answer& answer) {
@@ -109,14 +114,12 @@ void Courier::finish(Errands::iterator errand, DoorId door, const Answer& answer
 
   const bool was_watched = inquiry_ && inquiry_->request == finished.digest;
   if (was_watched && inquiry_->watch.is_prompt_for_scout()) {
-    // A door that passed nothing on sees the scout's result too, and may be the first to tell. Once is
-    // chance.
-    if (finished.door != door || std::exchange(free_rider_, door) == door) blame(*finished.door);
+    finished.door == door ? doors_.on_free_ride(door) : blame(*finished.door);
   } else if (finished.door == door) {
-    if (was_watched) free_rider_.reset();
     if (!was_watched) doors_.credit(door);
+    if (now - finished.last_sent < patience()) hedge_.on_answer_in_time();
     patience_.observe(now - finished.last_sent);
-  } else if (finished.first_sent) {
+  } else if (finished.first_sent && !hedge_.is_for(finished.digest)) {
     patience_.observe(now - *finished.first_sent);
   }
   if (was_watched) inquiry_.reset();
@@ -161,6 +164,7 @@ void Courier::blame(DoorId door) {
 
 void Courier::take_back(Errands::iterator errand) {
   if (inquiry_ && inquiry_->request == errand->digest) inquiry_.reset();
+  if (hedge_.is_for(errand->digest)) hedge_.cancel();
   doors_.count_awaited(*std::exchange(errand->door, std::nullopt), -1);
   // The oldest go out again first: the floor waits for them.
   const auto younger = std::ranges::find_if(waiting_, [&](const Errand& other) {
@@ -215,7 +219,7 @@ void Courier::send(const Errand& errand, DoorId door) {
 }
 
 void Courier::start_race(const Errand& errand) {
-  const auto second = doors_.second();
+  const auto second = race_.rival_of(*errand.door);
   if (!second) return;
   Request sample = make_sample_();
   race_.start(*errand.door, errand.digest, errand.operations, *second, request_digest(sample));
@@ -225,15 +229,33 @@ void Courier::start_race(const Errand& errand) {
   links_.send(*second, Submit{std::move(sample)});
 }
 
+Duration Courier::hedge_bound(const Errand& errand) const {
+  // What other doors took, in a crowd perhaps, is no excuse for one that has never answered.
+  const Duration newest = doors_.has_answered(*errand.door) ? patience_.newest() : doors_.quickest_greeting();
+  return std::min({patience() * 3 / 2, Patience::well_beyond(newest), longest_wait_before_asking}) +
+         Patience::allowance(errand.operations);
+}
+
+void Courier::hedge(const Errand& oldest, WakeTime& wake) {
+  const auto door = hedge_.next_copy(
+      {*oldest.door, oldest.digest, oldest.operations, oldest.last_sent, hedge_bound(oldest)}, wake);
+  if (!door) return;
+  ++counts_.hedges;
+  send(oldest, *door);
+}
+
 void Courier::watch_oldest(WakeTime& wake) {
   if (in_flight_.empty()) return;
   const Errand& oldest = in_flight_.front();
+  hedge(oldest, wake);
   if (!inquiry_) {
     // A request that was late at one door after another is meeting overload, and moving it adds to that.
     const auto bound = [&](Duration base) {
       return doubled(base, oldest.times_late, Patience::most) + Patience::allowance(oldest.operations);
     };
-    const Time ask_at = oldest.last_sent + bound(std::min(patience(), longest_wait_before_asking));
+    const Duration allowed =
+        hedge_.covers(oldest.digest, oldest.operations) ? patiences_for_hedge * patience() : patience();
+    const Time ask_at = oldest.last_sent + bound(std::min(allowed, longest_wait_before_asking));
     if (runtime_.now() < ask_at) return wake.offer(ask_at);
     inquiry_.emplace(Inquiry{oldest.digest, DoorWatch(runtime_, oldest.last_sent, bound(patience()),
                                                       oldest.operations, trust_.cluster().f())});
@@ -266,6 +288,7 @@ Time Courier::poll() {
   WakeTime wake(runtime_.now());
   // Each step may give work to another, and the doors' own step is free when it has none.
   race_.poll(wake);
+  for (const DoorId door : hedge_.poll(wake)) blame(door);
   doors_.poll(wake);
   send_waiting();
   watch_oldest(wake);

@@ -5,6 +5,7 @@
 
 #include "client/core/door_race.hpp"
 #include "client/core/door_watch.hpp"
+#include "client/core/hedge.hpp"
 #include "client/core/queries.hpp"
 #include "client/core/send_window.hpp"
 
@@ -14,6 +15,7 @@ struct CourierCounts {
   u64 requests = 0;         // distinct, samples too
   u64 operations_sent = 0;  // counted again each time that their request is sent
   u64 samples = 0;
+  u64 hedges = 0;  // copies sent
   u64 probes = 0;  // about late answers
   u64 refusals = 0;
   u64 doors_blamed = 0;  // for being late while blocks advanced
@@ -45,7 +47,7 @@ class Courier final : public DoorLogic {
   // Requests are piling up on the way, so that one more would only wait behind them.
   bool is_backed_up() const;
   std::span<const PublicKey> members() const { return doors_.members(); }
-  bool has_second_door() const { return doors_.second().has_value(); }
+  bool has_all_doors() const { return doors_.are_all_open(); }
   // What seems to be holding up answers, for a person to read. Doors are not trusted, so it is only a hint.
   std::string_view trouble() const;
   const CourierCounts& counts() const { return counts_; }
@@ -86,10 +88,12 @@ class Courier final : public DoorLogic {
   void take_back_all(DoorId door);
   void take_back_lost();
   void take_back_from_shunned();
+  void hedge(const Errand& oldest, WakeTime& wake);
   void watch_oldest(WakeTime& wake);
   void inquire(const Errand& late, DoorWatch::Step step);
   void blame(DoorId door);
   Duration patience() const { return patience_.bound(doors_.quickest_greeting()); }
+  Duration hedge_bound(const Errand& errand) const;
 
   Trust& trust_;
   Runtime& runtime_;
@@ -98,13 +102,13 @@ class Courier final : public DoorLogic {
   Doors doors_;
   Patience patience_;
   DoorRace race_;
+  Hedge hedge_;
   SendWindow window_;
   Queries queries_;
   Errands waiting_;
   Errands in_flight_;  // in the order in which they were sent
   std::unordered_map<Digest, Errands::iterator, DigestHash> errands_;
-  std::optional<Inquiry> inquiry_;    // about in_flight_.front()
-  std::optional<DoorId> free_rider_;  // answered the last late request just when its scout would have
+  std::optional<Inquiry> inquiry_;  // about in_flight_.front()
   std::optional<RefusalReason> last_refusal_;
   CourierCounts counts_;
 };

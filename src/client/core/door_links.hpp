@@ -13,7 +13,8 @@ class DoorLinks {
  public:
   virtual ~DoorLinks() = default;
 
-  // Leads to on_door_up, to on_door_down, or to nothing at all.
+  // Leads to on_door_up or to on_door_down. Only the links know whether a dial is slow or still awaits its
+  // turn, so giving up on it is left to them.
   virtual DoorId dial(const Address& address) = 0;
   virtual void send(DoorId door, const ToDoor& message) = 0;
   // Events that still arrive for `door` are ignored.

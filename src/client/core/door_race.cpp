@@ -4,7 +4,11 @@ namespace keelhold {
 namespace {
 
 constexpr u64 requests_per_race = 40;
+// Enough for the first door's usual wait to be mostly news.
+constexpr u64 requests_after_dawdle = 6;
 constexpr Duration least_race_gap = 1s;
+// A command that asks for its next id, pays and ends has no use for a warm door's trial.
+constexpr u64 requests_before_trials = 2;
 constexpr Duration least_margin = 4ms;
 constexpr Duration least_sample_timeout = 1s;
 // A lost race adds two and any other takes one away, so a door cannot hide by being slow only half the time.
@@ -20,22 +24,28 @@ bool is_clearly_slower(Duration took, Duration other_took) {
 
 }  // namespace
 
-DoorRace::DoorRace(const Cluster& cluster, Runtime& runtime, Doors& doors, Patience& patience)
+DoorRace::DoorRace(Runtime& runtime, Doors& doors, Patience& patience)
     : runtime_(runtime),
       doors_(doors),
       patience_(patience),
-      doors_may_collude_(cluster.f() > 1),
       requests_until_next_(runtime.random() % requests_per_race) {}
 
 bool DoorRace::wants_sample(Duration patience) {
   if (requests_until_next_ > 0) --requests_until_next_;
+  const bool wants_trial = ++requests_ > requests_before_trials && doors_.unproven();
   if (race_) return false;
   // A door that creeps up on the bound stretches it, so each stretch must be borne out by the other door.
   const bool stretched = patience_at_last_ && patience > *patience_at_last_ * 3 / 2;
-  const bool is_due = requests_until_next_ == 0 && runtime_.now() >= earliest_next_;
+  const bool is_due = (requests_until_next_ == 0 || wants_trial) && runtime_.now() >= earliest_next_;
   const bool wanted = suspicion_ > 0 || stretched || is_due;
   patience_at_last_ = wanted ? patience : std::min(patience, patience_at_last_.value_or(patience));
   return wanted;
+}
+
+std::optional<DoorId> DoorRace::rival_of(DoorId first) const {
+  if (const auto unproven = doors_.unproven()) return unproven;
+  const std::vector<DoorId> warm = doors_.warm_beside(first);
+  return warm.empty() ? std::nullopt : std::optional(warm[races_ % warm.size()]);
 }
 
 void DoorRace::start(DoorId first, const Digest& request, std::size_t operations, DoorId second,
@@ -70,6 +80,10 @@ void DoorRace::judge() {
   if (suspicion_ == 0) {
     const bool dawdled = is_clearly_slower(race.usual - race.allowance, *race.second.took);
     dawdles_ = dawdled ? dawdles_ + 1 : 0;
+    if (dawdled) {
+      requests_until_next_ = requests_after_dawdle;
+      earliest_next_ = {};
+    }
   }
   patience_.check_against(*race.second.took + race.allowance);
   if (is_clearly_slower(*race.first.took - race.allowance, *race.second.took)) {
@@ -81,8 +95,9 @@ void DoorRace::judge() {
     suspicion_ = dawdles_ = 0;
     doors_.shun(race.first.door);
     patience_.restart(*race.second.took);
-  } else if (doors_may_collude_ && suspicion_ == 0 && wants_third_opinion(*race.second.took)) {
-    doors_.rotate(race.second.door);
+  } else if (suspicion_ == 0 && dawdles_ == 0) {
+    ++races_;
+    if (doors_.may_all_be_faulty() && wants_third_opinion(*race.second.took)) doors_.rotate(race.second.door);
   }
 }
 
@@ -92,7 +107,7 @@ bool DoorRace::wants_third_opinion(Duration sample_took) {
   quickest_sample_ = std::min(quickest_sample_.value_or(sample_took), sample_took);
   const bool has_slowed = sample_took > slowdown_per_second_door * std::max(*quickest_sample_, least_margin);
   if (has_slowed) quickest_sample_ = sample_took;
-  return ++races_ % races_per_second_door == 0 || has_slowed;
+  return races_ % races_per_second_door == 0 || has_slowed;
 }
 
 void DoorRace::poll(WakeTime& wake) {

@@ -14,10 +14,13 @@ namespace keelhold {
 // also held against what the first door usually takes, and against the patience that it has taught.
 class DoorRace {
  public:
-  DoorRace(const Cluster& cluster, Runtime& runtime, Doors& doors, Patience& patience);
+  DoorRace(Runtime& runtime, Doors& doors, Patience& patience);
 
   // Asked once for each new request.
   bool wants_sample(Duration patience);
+  // A new door goes first, so that a bad one is found out before it is needed. Then the warm doors take
+  // turns, but one that has raised a doubt is asked until that is settled.
+  std::optional<DoorId> rival_of(DoorId first) const;
   void start(DoorId first, const Digest& request, std::size_t operations, DoorId second,
              const Digest& sample);
 
@@ -48,15 +51,15 @@ class DoorRace {
   Runtime& runtime_;
   Doors& doors_;
   Patience& patience_;
-  bool doors_may_collude_;
   std::optional<Race> race_;
+  u64 requests_ = 0;
   u64 requests_until_next_;
   Time earliest_next_;
   std::optional<Duration> patience_at_last_;
   std::optional<Duration> quickest_sample_;  // since samples last slowed
   u32 suspicion_ = 0;
   u32 dawdles_ = 0;
-  u32 races_ = 0;
+  u32 races_ = 0;  // that left no doubt
 };
 
 }  // namespace keelhold

@@ -1,13 +1,8 @@
 #include "client/core/doors.hpp"
 
-#include <bitset>
-
-#include "protocol/limits.hpp"
-
 namespace keelhold {
 namespace {
 
-constexpr std::size_t doors_wanted = 2;
 constexpr Duration first_greeting_timeout = 2s;
 constexpr Duration longest_greeting_timeout = 8s;
 // A dial that takes longer is left to run, and another seat is tried beside it.
@@ -19,13 +14,19 @@ constexpr Duration redial_spread = 1500ms;
 constexpr Duration drift_spread = 1s;
 constexpr Duration successor_patience = 3s;
 constexpr Duration good_while = 5s;
-constexpr Duration aside_time = 2s;
+// After a blackout every door is joining, and going round them would cost a handshake at each step.
+constexpr Duration joining_patience = 2s;
 constexpr Duration rotation_time = 30s;
+constexpr u32 doubt_per_free_ride = 25;
 
 }  // namespace
 
 Doors::Doors(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key)
-    : trust_(trust), runtime_(runtime), links_(links), ranking_(trust.cluster(), runtime, own_key) {
+    : trust_(trust),
+      runtime_(runtime),
+      links_(links),
+      wanted_(wanted(trust.cluster())),
+      ranking_(trust.cluster(), runtime, own_key) {
   for (const SeatCharter& charter : trust.cluster().genesis().seats) searches_.emplace_back(charter, runtime);
 }
 
@@ -50,6 +51,18 @@ bool Doors::is_greeted(DoorId id) const {
   return door != nullptr && door->state;
 }
 
+bool Doors::has_answered(DoorId id) const {
+  const Door* door = find(id);
+  return door != nullptr && door->has_answered;
+}
+
+std::optional<DoorId> Doors::unproven() const {
+  const auto found = std::ranges::find_if(doors_, [&](const Door& door) {
+    return door.state == DoorState::open && !door.has_answered && door.id != first_;
+  });
+  return found == doors_.end() ? std::nullopt : std::optional(found->id);
+}
+
 std::span<const PublicKey> Doors::members() const {
   const Door* door = first_ ? find(*first_) : nullptr;
   return door != nullptr ? door->members : std::span<const PublicKey>();
@@ -61,22 +74,24 @@ bool Doors::is_shunned(DoorId id) const {
 }
 
 std::size_t Doors::open_seats() const {
-  std::bitset<limits::seats> open;
+  Seats open;
   for (const Door& door : doors_) {
     if (door.state == DoorState::open) open.set(door.seat);
   }
   return open.count();
 }
 
-const Doors::Door* Doors::best(std::optional<Seat> excluded, Time now) const {
+const Doors::Door* Doors::best(Seats excluded) const {
+  const Time now = runtime_.now();
   const auto faults = [&](const Door& door) {
-    const bool untried = ranking_.has_strikes(door.seat) && !door.passed_trial && door.id != first_;
-    return std::tuple(ranking_.shunned_since(door.seat, now), door.state == DoorState::leaving,
-                      std::max(door.aside_until, now), untried, ranking_.rank(door.seat));
+    const bool untried = ranking_.has_strikes(door.seat) && !door.passed_trial;
+    return std::tuple(ranking_.shunned_since(door.seat, now), std::max(door.aside_until, now), untried,
+                      door.state == DoorState::leaving, std::max(door.new_until, now),
+                      ranking_.rank(door.seat));
   };
   const Door* chosen = nullptr;
   for (const Door& door : doors_) {
-    if (!door.serves() || door.seat == excluded) continue;
+    if (!door.serves() || excluded[door.seat]) continue;
     if (chosen == nullptr || faults(door) < faults(*chosen)) chosen = &door;
   }
   return chosen;
@@ -84,18 +99,37 @@ const Doors::Door* Doors::best(std::optional<Seat> excluded, Time now) const {
 
 std::optional<DoorId> Doors::other_than(DoorId id) const {
   const Door* door = find(id);
-  const Door* other = best(door != nullptr ? std::optional(door->seat) : std::nullopt, runtime_.now());
+  const Door* other = best(door != nullptr ? Seats().set(door->seat) : Seats());
   return other != nullptr ? std::optional(other->id) : std::nullopt;
 }
 
+std::vector<DoorId> Doors::warm_beside(DoorId id) const {
+  Seats taken;
+  if (const Door* door = find(id)) taken.set(door->seat);
+  std::vector<DoorId> warm;
+  while (warm.size() + 1 < wanted_) {
+    const Door* next = best(taken);
+    if (next == nullptr) break;
+    taken.set(next->seat);
+    warm.push_back(next->id);
+  }
+  return warm;
+}
+
 void Doors::choose_first() {
-  const Door* door = best(std::nullopt, runtime_.now());
+  const Door* door = best({});
+  has_had_door_ = has_had_door_ || door != nullptr;
   first_ = door != nullptr ? std::optional(door->id) : std::nullopt;
   arrange_at_ = {};
 }
 
 void Doors::on_up(DoorId id, const PublicKey& key) {
-  if (Door* door = find(id)) door->key = key;
+  Door* door = find(id);
+  if (door == nullptr) return;
+  door->key = key;
+  door->ends = runtime_.now() +
+               doubled(first_greeting_timeout, searches_[door->seat].failures(), longest_greeting_timeout);
+  arrange_at_ = std::min(arrange_at_, door->ends);
 }
 
 void Doors::on_down(DoorId id) {
@@ -105,7 +139,7 @@ void Doors::on_down(DoorId id) {
     const Time now = runtime_.now();
     if (now - door->dialled > good_while) searches_[door->seat].forgive();
     searches_[door->seat].rest();
-    dial_after_ = now + between(runtime_, 0s, redial_spread);
+    put_off_dials();
   }
   drop(id);
 }
@@ -150,12 +184,12 @@ void Doors::set_state(Door& door, DoorState state) {
   const Time now = runtime_.now();
   if (state == DoorState::joining && door.serves()) {
     lost_.push_back(door.id);
-    dial_after_ = now + between(runtime_, 0s, redial_spread);
+    put_off_dials();
   }
   if (state == DoorState::leaving && now - door.dialled > good_while) searches_[door.seat].forgive();
   if (state == DoorState::open) {
-    searches_[door.seat].found();
-    if (first_) door.aside_until = now + between(runtime_, 0s, drift_spread);
+    searches_[door.seat].end_sweep();
+    if (first_) door.new_until = now + between(runtime_, 0s, drift_spread);
   }
   door.state = state;
   choose_first();
@@ -188,30 +222,49 @@ void Doors::count_awaited(DoorId id, int change) {
   if (door->awaited == 0 && has_surplus_) arrange_at_ = {};
 }
 
+void Doors::on_answer(DoorId id) {
+  if (Door* door = find(id)) door->has_answered = true;
+}
+
 void Doors::credit(DoorId id) {
-  if (const Door* door = find(id)) ranking_.credit(door->seat);
+  Door* door = find(id);
+  if (door == nullptr) return;
+  door->passed_trial = true;
+  if (door->doubt > 0) --door->doubt;
+  ranking_.credit(door->seat);
 }
 
 void Doors::shun(DoorId id) {
   Door* door = find(id);
   if (door == nullptr) return;
   door->passed_trial = false;
+  const bool is_repeat = ranking_.has_strikes(door->seat);
   ranking_.shun(door->seat);
+  // It may have been a hiccup, which thousands of gateways saw. So it costs no handshake if a warm door is
+  // honest.
+  if (is_repeat && may_all_be_faulty()) ranking_.demote_while_shunned(door->seat);
   choose_first();
 }
 
 void Doors::dismiss(DoorId id) {
-  if (find(id) == nullptr) return;
+  const Door* door = find(id);
+  if (door == nullptr) return;
   shun(id);
+  ranking_.demote_while_shunned(door->seat);
   rotate(id);
   on_down(id);
 }
 
-void Doors::step_aside(DoorId id) {
+void Doors::step_aside(DoorId id, Duration duration) {
   Door* door = find(id);
   if (door == nullptr) return;
-  door->aside_until = runtime_.now() + aside_time;
+  door->aside_until = std::max(door->aside_until, runtime_.now() + duration);
   choose_first();
+}
+
+void Doors::on_free_ride(DoorId id) {
+  Door* door = find(id);
+  if (door != nullptr && std::exchange(door->doubt, doubt_per_free_ride) > 0) step_aside(id, rotation_time);
 }
 
 void Doors::rotate(DoorId id) {
@@ -220,7 +273,7 @@ void Doors::rotate(DoorId id) {
 }
 
 void Doors::replace_if_shunned(std::optional<DoorId> id) {
-  if (!id || !is_shunned(*id) || trust_.cluster().f() == 1) return;
+  if (!id || !is_shunned(*id) || !may_all_be_faulty()) return;
   rotate(*id);
   hurry();
 }
@@ -228,6 +281,10 @@ void Doors::replace_if_shunned(std::optional<DoorId> id) {
 void Doors::on_passed_trial(DoorId id) {
   if (Door* door = find(id)) door->passed_trial = true;
   choose_first();
+}
+
+void Doors::put_off_dials() {
+  dial_after_ = runtime_.now() + between(runtime_, 0s, redial_spread);
 }
 
 void Doors::hurry() {
@@ -257,11 +314,25 @@ void Doors::drop_overdue(Time now) {
 }
 
 void Doors::arrange(Time now) {
+  if (is_doorless_ != (has_had_door_ && !first_)) start_afresh();
+  // What took all of this gateway's doors took everybody's, and each needs one before any needs a warm one.
+  const std::size_t seats = is_doorless_ ? 1 : wanted_;
   std::vector<Seat> chosen;
   for (const Seat seat : ranking_.in_order(now)) {
-    if (chosen.size() < doors_wanted && cover(seat, now)) chosen.push_back(seat);
+    if (chosen.size() < seats && cover(seat, now)) chosen.push_back(seat);
   }
   close_surplus(chosen);
+}
+
+// On losing the last door, and on finding one again: dials that still wait are in the wrong line.
+void Doors::start_afresh() {
+  is_doorless_ = !is_doorless_;
+  for (const Door& door : std::vector(doors_)) {
+    if (door.key) continue;
+    searches_[door.seat].end_sweep();
+    drop(door.id);
+  }
+  put_off_dials();
 }
 
 // Whether the seat has an open door, or is likely to have one soon.
@@ -271,21 +342,16 @@ bool Doors::cover(Seat seat, Time now) {
     if (now < joining->successor_due || find(seat, DoorState::leaving) != nullptr) return true;
   }
   if (const Door* dialling = find(seat, std::nullopt)) return now < dialling->dialled + slow_dial;
-  if (now < searches_[seat].rests_until(open_seats() < doors_wanted)) return false;
+  if (now < searches_[seat].rests_until(!are_all_open())) return false;
   if (first_ && now < dial_after_) return true;
-  return make_room(seat) && dial(seat, now);
+  return make_room(seat, now) && dial(seat, now);
 }
 
 bool Doors::dial(Seat seat, Time now) {
   HostSearch& search = searches_[seat];
   while (const auto address = search.next()) {
     if (std::ranges::find(doors_, *address, &Door::address) != doors_.end()) continue;
-    const Duration timeout = doubled(first_greeting_timeout, search.failures(), longest_greeting_timeout);
-    doors_.push_back({.id = links_.dial(*address),
-                      .seat = seat,
-                      .address = *address,
-                      .dialled = now,
-                      .ends = now + timeout});
+    doors_.push_back({.id = links_.dial(*address), .seat = seat, .address = *address, .dialled = now});
     return true;
   }
   search.rest();
@@ -294,49 +360,52 @@ bool Doors::dial(Seat seat, Time now) {
   return false;
 }
 
-// Gives up a greeted connection that is neither the first nor the second door, if there is no other way.
-bool Doors::make_room(Seat seat) {
+// Gives up a greeted connection that is neither the first door nor a warm one, if there is no other way.
+bool Doors::make_room(Seat seat, Time now) {
   // Faulty seats may accept a connection and never greet, and f of them must not fill every place.
-  const auto is_slow_dial = [&](const Door& door) {
-    return !door.state && runtime_.now() >= door.dialled + slow_dial;
-  };
+  const auto is_slow_dial = [&](const Door& door) { return !door.state && now >= door.dialled + slow_dial; };
   const auto slow_dials = static_cast<std::size_t>(std::ranges::count_if(doors_, is_slow_dial));
-  if (doors_.size() < most_connections + std::min(slow_dials, trust_.cluster().f() - 1)) return true;
-  const auto warm = second();
+  const Cluster& cluster = trust_.cluster();
+  if (doors_.size() < std::min<std::size_t>(most_connections(cluster) + slow_dials, cluster.f() + 2))
+    return true;
+  const std::vector<DoorId> warm = first_ ? warm_beside(*first_) : std::vector<DoorId>();
   const auto spare = std::ranges::find_if(doors_, [&](const Door& door) {
-    return door.state && door.id != first_ && door.id != warm && (door.awaited == 0 || !door.serves());
+    if (!door.serves()) return door.state && now >= leave_joining_after_;
+    return door.id != first_ && std::ranges::count(warm, door.id) == 0 && door.awaited == 0;
   });
   has_surplus_ = true;
   if (spare == doors_.end()) return false;
   // Or two seats that are both joining would take the place from each other without pause.
   if (spare->seat != seat && !spare->serves()) searches_[spare->seat].rest();
+  if (!spare->serves()) leave_joining_after_ = now + jittered(runtime_, joining_patience);
   drop(spare->id);
   return true;
 }
 
 void Doors::close_surplus(const std::vector<Seat>& chosen) {
   const auto is_open = [&](Seat seat) { return find(seat, DoorState::open) != nullptr; };
-  if (chosen.size() < doors_wanted || !std::ranges::all_of(chosen, is_open)) return;
+  if (chosen.size() < wanted_ || !std::ranges::all_of(chosen, is_open)) return;
   for (const Door& door : std::vector(doors_)) {
-    const bool wanted =
+    const bool is_wanted =
         std::ranges::count(chosen, door.seat) > 0 && find(door.seat, DoorState::open)->id == door.id;
-    if (wanted || !door.state) continue;
+    if (is_wanted || !door.state) continue;
     if (door.awaited == 0) {
       drop(door.id);
     } else if (door.id == first_) {
       step_aside(door.id);
     }
   }
-  has_surplus_ = doors_.size() > doors_wanted;
+  has_surplus_ = doors_.size() > wanted_;
 }
 
 Time Doors::next_change(Time now) const {
   WakeTime wake(now);
   wake.offer(dial_after_);
+  wake.offer(leave_joining_after_);
   ranking_.offer_changes(wake);
-  for (const HostSearch& search : searches_) wake.offer(search.rests_until(open_seats() < doors_wanted));
+  for (const HostSearch& search : searches_) wake.offer(search.rests_until(!are_all_open()));
   for (const Door& door : doors_) {
-    for (const Time time : {door.ends, door.probe_due, door.aside_until, door.successor_due})
+    for (const Time time : {door.ends, door.probe_due, door.aside_until, door.new_until, door.successor_due})
       wake.offer(time);
     if (!door.state) wake.offer(door.dialled + slow_dial);
   }

@@ -1,18 +1,24 @@
 #pragma once
 
+#include <bitset>
+
 #include "client/core/door_links.hpp"
 #include "client/core/host_search.hpp"
 #include "client/core/seat_ranking.hpp"
 #include "client/core/trust.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 
-// One gateway's connections. It keeps doors open in its two best seats that have one: the first takes the
-// requests, and the second is warm. A third connection is for changing over.
+// One gateway's connections. It keeps doors open in its best seats that have one: the first takes the
+// requests, and the others are warm. One more connection is for changing over.
 class Doors {
  public:
-  // Beside these, up to f - 1 dials that are slow to be greeted.
-  static constexpr std::size_t most_connections = 3;
+  // f + 1, so that one is honest. Above three that would take too many of the doors' connections, and a
+  // gateway makes do with two that it changes from time to time.
+  static std::size_t wanted(const Cluster& cluster) { return cluster.f() == 2 ? 3 : 2; }
+  // Beside these, dials that are slow to be greeted may bring it to f + 2.
+  static std::size_t most_connections(const Cluster& cluster) { return wanted(cluster) + 1; }
 
   Doors(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key);
 
@@ -27,7 +33,14 @@ class Doors {
   // The best door that serves, in another seat than `id`'s.
   std::optional<DoorId> other_than(DoorId id) const;
   std::optional<DoorId> second() const { return first_ ? other_than(*first_) : std::nullopt; }
+  // The best door of each other seat, best first, and no more than are kept warm.
+  std::vector<DoorId> warm_beside(DoorId id) const;
+  bool are_all_open() const { return open_seats() >= wanted_; }
+  bool may_all_be_faulty() const { return wanted_ <= trust_.cluster().f(); }
   bool is_greeted(DoorId id) const;
+  bool has_answered(DoorId id) const;
+  // An open door beside the first that has yet to show that it takes requests.
+  std::optional<DoorId> unproven() const;
   bool is_shunned(DoorId id) const;
   // The replicas' keys, as the first door gives them.
   std::span<const PublicKey> members() const;
@@ -39,15 +52,19 @@ class Doors {
   // A door is not closed for a better one while answers are due from it.
   void count_awaited(DoorId id, int change);
 
+  void on_answer(DoorId id);
   void credit(DoorId id);
   void shun(DoorId id);
   // For a door that stayed silent or lied: shuns it, hangs up, and looks elsewhere.
   void dismiss(DoorId id);
-  // Lets the other door go first for a while, without blame.
-  void step_aside(DoorId id);
+  // Lets the other doors go first for a while, without blame.
+  void step_aside(DoorId id, Duration duration = 2s);
+  // The door answered a late request just after a copy went through another. It may have passed nothing on,
+  // and seen the copy's result. That happens by chance in an overload, so a repeat only makes it step aside.
+  void on_free_ride(DoorId id);
   // Looks for another seat instead of this one, without blame.
   void rotate(DoorId id);
-  // For a door that is needed now. With f > 1 both may be faulty, and would pass the gateway to and fro.
+  // For a door that is needed now. If all are faulty, they would pass the gateway to and fro.
   void replace_if_shunned(std::optional<DoorId> id);
   // The door answered a sample in good time, so it may go first again once it is no longer shunned.
   void on_passed_trial(DoorId id);
@@ -63,13 +80,16 @@ class Doors {
     Seat seat = 0;
     Address address;
     Time dialled;
-    Time ends;  // the time to greet, then the lease's end
+    Time ends = never;  // once up, the time to greet; then the lease's end
     std::optional<PublicKey> key;
     std::optional<DoorState> state;  // once greeted
     Time probe_due = never;
     Time aside_until;
+    Time new_until;
     Time successor_due;  // while joining: until when it stands in for its seat
     int awaited = 0;
+    u32 doubt = 0;  // the answers that it takes to forget a free ride
+    bool has_answered = false;
     bool passed_trial = false;
     std::vector<PublicKey> members;
 
@@ -79,30 +99,37 @@ class Doors {
   Door* find(DoorId id);
   const Door* find(DoorId id) const;
   const Door* find(Seat seat, std::optional<DoorState> state) const;
-  const Door* best(std::optional<Seat> excluded, Time now) const;
+  using Seats = std::bitset<limits::seats>;
+  const Door* best(Seats excluded) const;
   std::size_t open_seats() const;
 
   void set_state(Door& door, DoorState state);
   void drop(DoorId id);
   void drop_overdue(Time now);
   void arrange(Time now);
+  void start_afresh();
   bool cover(Seat seat, Time now);
   bool dial(Seat seat, Time now);
-  bool make_room(Seat seat);
+  bool make_room(Seat seat, Time now);
   void close_surplus(const std::vector<Seat>& chosen);
   void choose_first();
+  void put_off_dials();
   Time next_change(Time now) const;
 
   Trust& trust_;
   Runtime& runtime_;
   DoorLinks& links_;
+  std::size_t wanted_;
   SeatRanking ranking_;
   std::vector<HostSearch> searches_;  // by seat
   std::vector<Door> doors_;
   std::optional<DoorId> first_;
   std::vector<DoorId> lost_;
   Time dial_after_;
+  Time leave_joining_after_;
   Time arrange_at_;
+  bool has_had_door_ = false;
+  bool is_doorless_ = false;  // after it has had one
   bool has_surplus_ = false;
   Duration quickest_greeting_ = Duration::max();
 };

@@ -238,8 +238,9 @@ void Gateway::continue_walk(AccountId account, std::shared_ptr<StatementWalk> wa
     const auto* page = std::get_if<Entries>(&reply);
     if (page == nullptr || !walk->take(page->entries)) return Query::Finding::lie;
     if (page->entries.empty()) return Query::Finding::not_here;
+    const bool is_short = page->entries.size() < question.count && !walk->is_finished();
     continue_walk(account, walk, waiter);
-    return Query::Finding::answered;
+    return is_short ? Query::Finding::in_part : Query::Finding::answered;
   };
   courier_.ask({question, std::move(examine), [waiter] { return waiter->is_waiting(); }});
 }

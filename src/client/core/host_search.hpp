@@ -16,7 +16,7 @@ class HostSearch {
 
   // The sweep's next host; nothing once it is over.
   std::optional<Address> next();
-  void found() { sweep_.reset(); }
+  void end_sweep() { sweep_.reset(); }
   void rest();
   // The seat kept a connection open for a good while, so its earlier failures no longer count.
   void forgive() { failures_ = 0; }

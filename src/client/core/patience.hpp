@@ -26,9 +26,12 @@ class Patience {
 
   // A wait beyond this means that requests queue up somewhere. Unlike the bound, it does not get used to
   // that.
-  Duration backlog_bound() const { return 2 * quickest_ + least_backlog; }
+  Duration backlog_bound() const { return well_beyond(quickest_); }
+
+  static constexpr Duration well_beyond(Duration took) { return 2 * took + least_backlog; }
 
   void observe(Duration took) {
+    newest_ = took;
     quickest_ = std::min(quickest_, took);
     if (!usual_) return restart(took);
     // One stall of the whole cluster says little about the next answer.
@@ -37,6 +40,7 @@ class Patience {
     *usual_ += (took - *usual_) / 8;
   }
 
+  Duration newest() const { return newest_; }
   Duration usual() const { return usual_.value_or(0us); }
 
   // Another door has just answered in this time, so a much longer bound is this door's own doing.
@@ -60,6 +64,7 @@ class Patience {
   std::optional<Duration> usual_;
   Duration deviation_{};
   Duration quickest_ = most;
+  Duration newest_ = most;
 };
 
 }  // namespace keelhold

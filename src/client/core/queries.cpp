@@ -29,7 +29,8 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   Asking& asking = found->second;
   // A door that was given up on may still be the first with a good answer.
   const Query::Finding finding = asking.query.examine(reply);
-  if (finding == Query::Finding::answered) {
+  if (finding == Query::Finding::in_part) last_to_fail_ = door;
+  if (finding == Query::Finding::answered || finding == Query::Finding::in_part) {
     if (asking.door) doors_.count_awaited(*asking.door, -1);
     const bool was_stuck = asking.failures >= failures_per_rotation;
     asking_.erase(found);
@@ -72,15 +73,24 @@ void Queries::retry_at_once() {
 void Queries::on_silence(Asking& asking) {
   const DoorId door = *asking.door;
   on_failed(asking);
-  if (++asking.silences % silences_per_rotation != 0) return;
+  if (++asking.silences % silences_per_rotation != 0 || !doors_.may_all_be_faulty()) return;
   doors_.rotate(door);
   doors_.hurry();
 }
 
+std::optional<DoorId> Queries::next_door() const {
+  const auto first = doors_.first();
+  if (!first || !last_to_fail_) return first;
+  const std::vector<DoorId> warm = doors_.warm_beside(*first);
+  auto next = std::ranges::find(warm, *last_to_fail_);
+  if (next != warm.end()) ++next;
+  if (first == last_to_fail_) next = warm.begin();
+  return next != warm.end() ? *next : first;
+}
+
 void Queries::send(u64 number, Asking& asking, Duration patience) {
-  asking.door = doors_.first();
+  asking.door = next_door();
   if (!asking.door) return;
-  if (asking.door == last_to_fail_) asking.door = doors_.second().value_or(*asking.door);
   const Duration timeout = std::min(2 * patience, longest_first_timeout);
   asking.next_try =
       runtime_.now() + doubled(timeout, asking.silences / silences_per_rotation, longest_timeout);

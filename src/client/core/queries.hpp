@@ -8,7 +8,8 @@ namespace keelhold {
 
 // A question that is answered outside execution. Its own `query` number is filled in when it is sent.
 struct Query {
-  enum class Finding : u8 { answered, not_here, lie };
+  // After `in_part`, the rest is asked of another door, or one could hand it out an entry at a time.
+  enum class Finding : u8 { answered, in_part, not_here, lie };
 
   std::variant<Probe, WalkAccount, FindVerdict, ReadJournal> question;
   // Checks a reply, which may be of any kind, and acts on it if it is good.
@@ -43,6 +44,7 @@ class Queries {
   // Sends it if it is due. False if nobody wants it any more.
   bool tend(u64 number, Asking& asking, Duration patience);
   void overtake(u64 first_in_line, Duration patience, WakeTime& wake);
+  std::optional<DoorId> next_door() const;
   void send(u64 number, Asking& asking, Duration patience);
   void on_failed(Asking& asking);
   void on_silence(Asking& asking);

@@ -39,7 +39,6 @@ void SeatRanking::shun(Seat seat) {
   Record& record = seats_[seat];
   record.shunned_at = now;
   record.shunned_until = now + jittered(runtime_, doubled(first_shun, 2 * record.strikes, longest_shun));
-  if (record.strikes > 0) record.demoted_until = std::max(record.demoted_until, record.shunned_until);
   record.strikes = std::min(record.strikes + 1, most_strikes);
   record.credits = 0;
   limit_shunning(seat, now);
@@ -61,6 +60,10 @@ void SeatRanking::limit_shunning(Seat newest, Time now) {
 
 void SeatRanking::demote(Seat seat, Duration duration) {
   seats_[seat].demoted_until = std::max(seats_[seat].demoted_until, runtime_.now() + duration);
+}
+
+void SeatRanking::demote_while_shunned(Seat seat) {
+  seats_[seat].demoted_until = std::max(seats_[seat].demoted_until, seats_[seat].shunned_until);
 }
 
 void SeatRanking::credit(Seat seat) {

@@ -19,11 +19,11 @@ class SeatRanking {
   std::optional<Time> shunned_since(Seat seat, Time now) const;
   bool has_strikes(Seat seat) const { return seats_[seat].strikes > 0; }
 
-  // The seat failed where another did not. It gets no requests, for longer each time. A first offence may be
-  // a hiccup and costs no new connection; after a second the seat is also demoted.
+  // The seat failed where another did not. It gets no requests, for longer each time.
   void shun(Seat seat);
   // Puts the seat last in order for a while, without blame.
   void demote(Seat seat, Duration duration);
+  void demote_while_shunned(Seat seat);
   // The seat gave an answer in good time.
   void credit(Seat seat);
 

@@ -22,6 +22,8 @@ class Tagger {
   const Cluster& cluster_;
   const SigningKey& key_;
   std::vector<Member> members_;  // by seat
+  // A warm door's list is as old as its last answer, so a change of door goes back to these for a moment.
+  std::vector<Member> previous_;
 };
 
 }  // namespace keelhold

@@ -49,6 +49,57 @@ TEST_F(OneGateway, ADoorThatAnswersOnlyWhatOthersPassedOnIsLeft) {
   EXPECT_LT(time_to_pay(), 10ms);
 }
 
+TEST_F(OneGateway, OneLateRequestIsHedgedThoughNoBlockWouldShowItsDoorUp) {
+  service.has_other_traffic = false;
+  service.manners[first_seat()].withholds = true;
+  EXPECT_LT(time_to_pay(), 40ms);
+  run_for(100ms);
+  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 1U);
+}
+
+TEST_F(OneGateway, HedgesRunOutInAClusterThatKeepsStalling) {
+  for (int stalls = 0; stalls < 20; ++stalls) {
+    service.is_stalled = true;
+    service.scheduler.after(100ms, [&] { service.is_stalled = false; });
+    time_to_pay();
+    time_to_pay();
+  }
+  EXPECT_LE(gateway()->courier().counts().hedges, 4U);
+  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 0U);
+}
+
+TEST_F(OneGateway, ASeatThatFailedGetsNoRequestWhileTheOtherIsRebuilt) {
+  service.manners[first_seat()].withholds = true;
+  time_to_pay();
+  run_for(9s);
+  service.rebuild(first_seat());
+  run_for(1s);
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
+TEST_F(OneGateway, AWarmDoorThatWithholdsIsReplacedBeforeItIsNeeded) {
+  const SeatRanking ranking(service.cluster(), gateway().runtime, TestCluster::gateway_key(0).public_key());
+  const std::vector<Seat> seats = ranking.in_order(service.scheduler.now());
+  service.manners[seats[1]].withholds = true;
+  service.rebuild(seats[1]);
+  run_for(3s);
+  time_to_pay();
+  time_to_pay();
+  run_for(3s);
+  service.doors[seats[0]].reset();
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
+TEST_F(OneGateway, ADoorCannotHandOutAStatementLineByLine) {
+  for (int payments = 0; payments < 20; ++payments) pay();
+  int pages = 0;
+  service.manners[first_seat()].misread = [&](ToDoor& message) {
+    if (auto* walk = std::get_if<WalkAccount>(&message)) pages += static_cast<int>(walk->count = 1);
+  };
+  EXPECT_EQ(read(0, 20).value().lines.size(), 20U);
+  EXPECT_EQ(pages, 1);
+}
+
 TEST_F(OneGateway, ADoorThatOnlyRefusesIsLeft) {
   service.manners[first_seat()].refuses = RefusalReason::busy;
   EXPECT_LT(time_to_pay(), 50ms);
@@ -147,6 +198,12 @@ TEST_F(SevenSeats, TwoDoorsThatWithholdAndSayThatNothingAdvancesAreLeft) {
   EXPECT_LT(time_to_pay(), 20ms);
 }
 
+TEST_F(SevenSeats, TwoDoorsThatFeignAStallCostOneHedge) {
+  for (const Seat seat : both_seats()) service.manners[seat] = {.withholds = true, .tamper = stays_silent};
+  EXPECT_LT(time_to_pay(), 50ms);
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
 TEST_F(SevenSeats, TwoDoorsThatWithholdAndPleadOverloadAreLeft) {
   for (const Seat seat : both_seats()) {
     service.manners[seat].withholds = true;
@@ -191,7 +248,7 @@ TEST_F(TenSeats, TwoDoorsThatNeverGreetDoNotLeaveTheGatewayAloneWithAThird) {
   for (const Seat mute : {seats[0], seats[1]}) service.manners[mute].tamper = [](FromDoor&) { return false; };
   restart();
   ASSERT_EQ(first_seat(), seats[2]);
-  EXPECT_TRUE(gateway()->courier().has_second_door());
+  EXPECT_TRUE(gateway()->courier().has_all_doors());
   service.manners[seats[2]].withholds = true;
   EXPECT_LT(time_to_pay(), 100ms);
 }
@@ -247,7 +304,8 @@ class ManyGateways : public testing::Test {
   Duration p99() const { return waits[waits.size() * 99 / 100]; }
 
   void TearDown() override {
-    for (const TestGateway& gateway : gateways) EXPECT_LE(gateway.most_connections, Doors::most_connections);
+    for (const TestGateway& gateway : gateways)
+      EXPECT_LE(gateway.most_connections, Doors::most_connections(service.cluster()));
   }
 
   FakeService service{4, count};
@@ -273,6 +331,15 @@ TEST_F(ManyGateways, OverloadMakesNobodyMoveThoughBlocksAdvance) {
   EXPECT_GT(waiting, offered / 2);
   EXPECT_LT(sends_per_request(), 1.3);
   for (TestGateway& gateway : gateways) EXPECT_EQ(gateway->courier().counts().doors_blamed, 0U);
+}
+
+TEST_F(ManyGateways, HiccupsOfHonestDoorsCostNoHandshake) {
+  for (Seat turn = 0; turn < 12; ++turn) {
+    service.scheduler.after(turn * 1s, [this, turn] { service.manners[turn % 4].delay = 100ms; });
+    service.scheduler.after(turn * 1s + 500ms, [this, turn] { service.manners[turn % 4].delay = 0ms; });
+  }
+  measure(14s);
+  EXPECT_EQ(service.connections, 0U);
 }
 
 TEST_F(ManyGateways, APausedLeaderCostsLittleMoreThanItsViewChange) {
@@ -303,6 +370,23 @@ TEST_F(ManyGateways, RebuildsCostOneConnectionEachAndLeaveTheLoadAsItWas) {
   EXPECT_LE(service.connections, 2 * count * 11 / 10);
   measure(4s);
   for (Seat seat = 0; seat < 4; ++seat) EXPECT_NEAR(service.submits[seat], before[seat], before[seat] / 5);
+}
+
+TEST_F(ManyGateways, AfterABlackoutEachFindsADoorThoughHandshakesAreScarce) {
+  service.time_per_handshake = 30ms;
+  for (Seat seat = 0; seat < 4; ++seat) service.start_door(seat);
+  measure(6s);
+  EXPECT_LT(waiting, count / 4);
+  EXPECT_LE(service.connections, 3 * count);
+}
+
+TEST_F(ManyGateways, DoorsThatAreAllJoiningAreNotDialledInTurn) {
+  for (const auto& door : service.doors) door->announce(DoorState::joining);
+  measure(10s);
+  EXPECT_LT(service.connections, 10 * count);
+  for (Seat seat = 1; seat < 4; ++seat) service.doors[seat]->announce(DoorState::open);
+  measure(1s);
+  EXPECT_LT(waiting, count / 4);
 }
 
 TEST_F(ManyGateways, ALongOutageEndsWithoutAStorm) {

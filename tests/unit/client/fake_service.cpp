@@ -109,6 +109,15 @@ void FakeService::rebuild(Seat seat) {
   });
 }
 
+Duration FakeService::wait_to_dial(const Address& address) {
+  const auto is_there = [&](const auto& door) {
+    return door && door->identity().lease.terms.addresses.door == address;
+  };
+  if (std::ranges::none_of(doors, is_there)) return 0us;
+  handshakes_end_ = std::max(handshakes_end_, scheduler.now()) + time_per_handshake;
+  return handshakes_end_ - scheduler.now();
+}
+
 void FakeService::order(Request request, std::function<void(const Answer&)> reply) {
   pending_.emplace_back(std::move(request), std::move(reply));
 }
@@ -185,6 +194,7 @@ std::size_t FakeService::count_entries(EntryKind kind) const {
 
 TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox)
     : runtime(service.scheduler),
+      service_(service),
       key_(TestCluster::gateway_key(id).public_key()),
       node_(service.network, runtime),
       outbox_(make_outbox ? make_outbox(runtime) : std::make_unique<ForgetfulOutbox>()),
@@ -195,18 +205,30 @@ TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, const
 }
 
 DoorId TestGateway::dial(const Address& address) {
-  const auto door = std::make_shared<DoorId>();
-  *door = node_.dial(address, key_,
-                     {[this, door](const PublicKey& key) { gateway_.on_door_up(*door, key); },
-                      [this, door](FromDoor message) { gateway_.on_door_message(*door, std::move(message)); },
-                      [this, door] { gateway_.on_door_down(*door); }});
-  connections_.insert(*door);
+  const DoorId door = ++last_door_;
+  connections_[door] = std::nullopt;
   most_connections = std::max(most_connections, connections_.size());
-  return *door;
+  runtime.post(service_.wait_to_dial(address), [=, this] { connect(door, address); });
+  return door;
+}
+
+void TestGateway::connect(DoorId door, const Address& address) {
+  if (!connections_.contains(door)) return;
+  connections_[door] =
+      node_.dial(address, key_,
+                 {[this, door](const PublicKey& key) { gateway_.on_door_up(door, key); },
+                  [this, door](FromDoor message) { gateway_.on_door_message(door, std::move(message)); },
+                  [this, door] { gateway_.on_door_down(door); }});
+}
+
+void TestGateway::send(DoorId door, const ToDoor& message) {
+  const auto found = connections_.find(door);
+  if (found != connections_.end() && found->second) node_.send_to_door(*found->second, message);
 }
 
 void TestGateway::close(DoorId door) {
-  if (connections_.erase(door) > 0) node_.hang_up(door);
+  const auto closed = connections_.extract(door);
+  if (closed && closed.mapped()) node_.hang_up(*closed.mapped());
 }
 
 }  // namespace keelhold::fakes

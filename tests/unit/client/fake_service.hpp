@@ -61,6 +61,7 @@ class FakeService {
   void start_door(Seat seat);
   // The successor joins, the predecessor drains for a second, and then they change places.
   void rebuild(Seat seat);
+  Duration wait_to_dial(const Address& address);
   void order(Request request, std::function<void(const Answer&)> reply);
   void overhear(const Digest& request, std::function<void(const Answer&)> reply);
 
@@ -78,6 +79,9 @@ class FakeService {
   bool has_other_traffic = true;  // without it, there are blocks only when a test's gateways send
   Duration block_time = 4ms;
   std::size_t requests_per_block = ~std::size_t{0};
+  // Handshakes take turns on one processor, as those of `bench` do. One that is given up on still has its
+  // turn.
+  Duration time_per_handshake{};
   std::shared_ptr<const AttestedHeader> newest;
   // What the doors have seen.
   std::vector<u64> submits;  // by seat
@@ -89,6 +93,7 @@ class FakeService {
   std::shared_ptr<FakeDoor> make_door(Seat seat, DoorState state);
   void make_block();
 
+  Time handshakes_end_;
   std::vector<Identity> identities_;
   std::vector<std::pair<Request, std::function<void(const Answer&)>>> pending_;
   std::map<Digest, std::function<void(const Answer&)>> overheard_;
@@ -104,7 +109,7 @@ class TestGateway final : public DoorLinks {
   ~TestGateway() override { runtime.stop(); }
 
   DoorId dial(const Address& address) override;
-  void send(DoorId door, const ToDoor& message) override { node_.send_to_door(door, message); }
+  void send(DoorId door, const ToDoor& message) override;
   void close(DoorId door) override;
 
   Gateway* operator->() {
@@ -117,11 +122,15 @@ class TestGateway final : public DoorLinks {
   std::size_t most_connections = 0;
 
  private:
+  void connect(DoorId door, const Address& address);
+
+  FakeService& service_;
   PublicKey key_;
   FakeNode node_;
   std::unique_ptr<Outbox> outbox_;
   Gateway gateway_;
-  std::set<DoorId> connections_;
+  std::map<DoorId, std::optional<ConnectionId>> connections_;  // none while a dial awaits its turn
+  DoorId last_door_ = 0;
 };
 
 }  // namespace keelhold::fakes

@@ -149,13 +149,15 @@ TEST_F(Connections, BothEndsGiveUpOnSilence) {
   EXPECT_TRUE(run_until(loop, [&] { return client.closed && was_hung_up_on(silent_dialler); }));
 }
 
-TEST_F(Connections, InAWaveOfDialsFewRunAtOnceAndTheNewestGoNext) {
+TEST_F(Connections, InAWaveOfDialsFewRunAtOnceAndTheUrgentGoNext) {
   const Descriptor host = listen_on(any_loopback_port).value();
   std::deque<Dial> wave;
   std::vector<int> ended;
   for (int number = 0; number < 200; ++number) {
-    wave.emplace_back(loop, handshaker, local_address(host), client.credentials,
-                      [&ended, number](const Expected<Session>&) { ended.push_back(number); });
+    wave.emplace_back(
+        loop, handshaker, local_address(host), client.credentials,
+        [&ended, number](const Expected<Session>&) { ended.push_back(number); },
+        number == 199 ? Urgency::urgent : Urgency::usual);
   }
   // Once a later dial has been refused, the whole wave is in line.
   const Address empty = local_address(listen_on(any_loopback_port).value());
@@ -166,8 +168,8 @@ TEST_F(Connections, InAWaveOfDialsFewRunAtOnceAndTheNewestGoNext) {
     std::ignore = accept_from(host, peer);
     return ended.size() == wave.size();
   }));
-  EXPECT_LT(std::ranges::find(ended, 199), std::ranges::find(ended, 100));
-  EXPECT_LT(std::ranges::find(ended, 100), std::ranges::find(ended, 32));
+  EXPECT_LT(std::ranges::find(ended, 32), std::ranges::find(ended, 100));
+  EXPECT_LT(std::ranges::find(ended, 199), std::ranges::find(ended, 32));
 }
 
 TEST_F(Connections, SilentAndBabblingStrangersKeepNobodyOut) {

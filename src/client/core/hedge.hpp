@@ -1,0 +1,65 @@
+#pragma once
+
+#include "base/hash.hpp"
+#include "client/core/doors.hpp"
+
+namespace keelhold {
+
+// Sends a late request through the warm doors too, one after another, before anybody knows why it is late.
+// That is the quickest way round a bad door, and useless in a stall or an overload. So only one request is
+// hedged at a time, and hedges are paid for with answers that came in time.
+//
+// A door answers as soon as it sees the result, in whichever lane the request travelled. So after a stall all
+// doors answer together, and one that still has not, a while after another did, is to blame.
+class Hedge {
+ public:
+  Hedge(Runtime& runtime, Doors& doors) : runtime_(runtime), doors_(doors) {}
+
+  struct Oldest {
+    DoorId door = 0;
+    Digest request{};
+    std::size_t operations = 0;
+    Time sent;
+    Duration bound{};  // beyond which it is late
+  };
+
+  // The door that a copy must go through now, if any.
+  std::optional<DoorId> next_copy(const Oldest& oldest, WakeTime& wake);
+  // It has been hedged, or will be if it is late.
+  bool covers(const Digest& request, std::size_t operations) const {
+    return is_for(request) || can_start(operations);
+  }
+  bool is_for(const Digest& request) const { return copies_ && copies_->request == request; }
+  bool awaits(DoorId door, const Digest& request) const;
+
+  void on_answered(DoorId door, const Digest& request);
+  void on_answer_in_time();
+  void cancel() { copies_.reset(); }
+  // The doors that are to blame, if any.
+  std::vector<DoorId> poll(WakeTime& wake);
+
+ private:
+  static constexpr u32 answers_per_hedge = 25;
+  static constexpr u32 most_savings = 3 * answers_per_hedge;
+
+  struct Copies {
+    Digest request{};
+    Time sent;
+    std::vector<DoorId> silent;  // in the order in which they got it
+    std::vector<DoorId> unused;
+    Time next_due;
+    Time prompt_until;  // for an answer to the first copy
+    Time verdict_due = never;
+  };
+
+  bool can_start(std::size_t operations) const;
+  void start_if_late(const Oldest& oldest, WakeTime& wake);
+
+  Runtime& runtime_;
+  Doors& doors_;
+  std::optional<Copies> copies_;
+  u32 savings_ = most_savings;
+  Time last_needless_;
+};
+
+}  // namespace keelhold
