@@ -38,7 +38,7 @@ class SlowLeader final : public Attack {
     foothold_.count("held back a proposal");
     const Duration hold = std::max(limit() - block_time_, Duration{});
     foothold_.later(hold, [this, from, hold, message = std::move(message)] {
-      last_hold_ = hold;
+      if (++released_ == foothold_.cluster.f() + 1U) next_ = {{}, foothold_.now(), hold};
       foothold_.deliver(from, message);
     });
   }
@@ -60,7 +60,7 @@ class SlowLeader final : public Attack {
  private:
   struct Timed {
     Height height;
-    Time proposed;
+    Time released;  // about when its certificate was complete
     Duration held;
   };
 
@@ -81,10 +81,12 @@ class SlowLeader final : public Attack {
   // The judges decide about when this replica has executed.
   void time_block(const PeerMessage& message) {
     const auto* proposal = as<Proposal>(message);
-    if (proposal != nullptr && !timed_) timed_ = {proposal->block.height, foothold_.now(), last_hold_};
+    if (proposal != nullptr && std::exchange(released_, 0) > foothold_.cluster.f() && !timed_) {
+      timed_ = {proposal->block.height, next_.released, next_.held};
+    }
     const auto* attestation = as<Attestation>(message);
     if (attestation == nullptr || !timed_ || attestation->block.height < timed_->height) return;
-    const Duration took = foothold_.now() - timed_->proposed;
+    const Duration took = foothold_.now() - timed_->released;
     keep_score(std::exchange(timed_, std::nullopt)->held + took);
     block_time_ = std::max(took, block_time_ - block_time_ / blocks_remembered);
   }
@@ -100,7 +102,8 @@ class SlowLeader final : public Attack {
   int share_ = first_share;
   int marks_ = 0;
   bool is_in_spell_ = false;
-  Duration last_hold_{};
+  std::size_t released_ = 0;  // summaries, since the last proposal
+  Timed next_{};
   std::optional<Timed> timed_;
   Duration block_time_{};
   std::optional<std::pair<Epoch, View>> last_complaint_in_;

@@ -16,11 +16,9 @@ struct ReadingPace {
   static constexpr Duration most_saved = 250ms;
 
   Duration per_frame;
-  std::size_t bytes_per_microsecond;
+  std::size_t bytes_per_microsecond;  // as decoded, since many small parts are work to make and to free
 
-  Duration cost_of(ByteView frame) const {
-    return per_frame + Duration(frame.size() / bytes_per_microsecond);
-  }
+  Duration cost_of(std::size_t bytes) const { return per_frame + Duration(bytes / bytes_per_microsecond); }
 };
 
 struct CarrierRules {
@@ -195,17 +193,17 @@ class Carrier {
   void on_frame(Id id, ByteView frame) {
     Line& line = *find(id);
     line.silence = {};
-    if (rules_.pace) keep_pace(line, rules_.pace->cost_of(frame));
-    if (frame.empty() && rules_.silence_limit) return;
+    if (frame.empty() && rules_.silence_limit) return keep_pace(line, 0);
     if (line.undecoded.empty() && frame.size() <= quick_frame_bytes) return accept(id, decode_frame(frame));
     line.undecoded.push_back(std::make_shared<const Bytes>(frame.begin(), frame.end()));
     line.update_reading();
     if (line.undecoded.size() == 1) decode_elsewhere(id, line.undecoded.front());
   }
 
-  void keep_pace(Line& line, Duration cost) {
+  void keep_pace(Line& line, std::size_t bytes) {
+    if (!rules_.pace) return;
     const Time now = loop().now();
-    line.allowance.spend(now, cost);
+    line.allowance.spend(now, rules_.pace->cost_of(bytes));
     if (line.allowance.allows(now)) return;
     if (!line.rest) {
       line.rest = std::make_unique<Timer>(loop(), [&line] {
@@ -239,8 +237,9 @@ class Carrier {
 
   void accept(Id id, Decoded decoded) {
     if (!decoded.event) return end(id, decoded.event.error());
-    if (push(id, std::move(decoded))) return;
     Line& line = *find(id);
+    keep_pace(line, decoded.cost);
+    if (push(id, std::move(decoded))) return;
     line.held = true;
     line.update_reading();
   }

@@ -21,7 +21,7 @@ using PeerCarrier = Carrier<MeshFrame, SharedBytes>;
 constexpr std::size_t max_frame_bytes = limits::peer_message_bytes + 1;
 
 // Well above what an honest peer sends at the highest rates, and well below what would keep a thread busy.
-constexpr ReadingPace pace_of_replicas{.per_frame = 80us, .bytes_per_microsecond = 80};
+constexpr ReadingPace pace_of_replicas{.per_frame = 80us, .bytes_per_microsecond = 120};
 constexpr ReadingPace pace_of_history{.per_frame = 40us, .bytes_per_microsecond = 1000};
 
 // For each thread.
