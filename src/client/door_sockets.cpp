@@ -24,9 +24,10 @@ DoorId DoorSockets::dial(const Address& address) {
     on_event_();
   };
   // Where many gateways share a handshaker, each needs one door before any needs a warm one.
-  const bool has_one = std::ranges::any_of(connections_, [](const auto& one) { return one.second.is_up(); });
-  connections_.try_emplace(door, loop_, handshaker_, address, key_, std::move(handlers),
-                           has_one ? Urgency::usual : Urgency::urgent);
+  const bool is_urgent = std::ranges::none_of(
+      connections_, [&](const auto& one) { return one.second.is_up() || one.first == urgent_; });
+  if (is_urgent) urgent_ = door;
+  connections_.try_emplace(door, loop_, handshaker_, address, key_, std::move(handlers), is_urgent ? Urgency::urgent : Urgency::usual);
   return door;
 }
 

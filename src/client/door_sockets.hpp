@@ -27,6 +27,7 @@ class DoorSockets final : public DoorLinks {
   DoorLogic* logic_ = nullptr;
   std::function<void()> on_event_;
   DoorId last_id_ = 0;
+  DoorId urgent_ = 0;
   std::map<DoorId, DoorConnection> connections_;
 };
 

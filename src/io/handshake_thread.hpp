@@ -35,6 +35,8 @@ class HandshakeThread {
     std::size_t active = 0;
     Time last_success;
     std::map<std::pair<Urgency, Id>, Attempt*> waiting;
+
+    bool is_next_urgent() const { return !waiting.empty() && waiting.begin()->first.first == Urgency::urgent; }
   };
 
   void start_waiting_dials(Address address);
