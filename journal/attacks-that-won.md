@@ -56,7 +56,7 @@ p50 was 110 to 176 ms, and honest leaders were deposed. Now requests and operati
 at most: that tactic's p50 was 15 and its p99 25, as in the quiet seconds. The first fix allowed every lane 100,000 operations a second, and
 a test showed that this also slows a lane that has the cluster to itself. So the allowance shrinks only as the others grow busy.
 
-**Fetches are not cured.** In the second in which `flood` fetches all it can, p50 was 98 ms against 19. No thread was saturated. We
+**Fetches were not cured at first** ([later they were](a-flooding-peer.md)). In the second in which `flood` fetches all it can, p50 was 98 ms against 19. No thread was saturated. We
 guessed at checkpoints and blocks, and made it ten times dearer to fetch the same one again: 77 ms, so that was little of it. Playing each
 kind of fetch alone, at 5,000 a second, showed history the worst (p50 21 against 10), served by vaults that here share the replicas' cores.
 A vault now serves other seats at 128 MB/s instead of 512. The run after that was too disturbed to tell by how much it helps.

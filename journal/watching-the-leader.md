@@ -43,3 +43,27 @@ cost a p50 of 24 ms and a p99 of 51, against 41 and 68 (one run each). Honest le
 - A reminder makes both sides check signatures, just when they are behind. None is sent now for what has already been proposed.
 - The grace was fresh in each epoch, which at a period of 20 s gave a slow leader 80 ms in every 5 s. It now carries over.
 - A leader whose link closes is given up at once.
+
+## Late as a habit
+Even so, `slow-leader` doubled the median: one bound for every block has to fit an honest leader's worst moments. At peak on a busy machine,
+an honest leader took 2.2 to 2.7 measured delays from certificate to decision at the median, and about 6 at p99. The bound allowed 9, and the attacker took 7 each time.
+
+| Option | |
+|---|---|
+| A lower bound, with the grace for the rest | Rejected on those numbers: the grace is earned too slowly for an honest leader's p99 |
+| Every seat leads in turn | Rejected on paper: a quarter of all blocks would be late, for good |
+| Judge the mean delay of all lanes | Rejected on paper: a faulty seat that hides its batches from the leader makes every honest leader late, since reminders take time |
+| **Each replica times its own lane against a tighter bound, and puts up with one late block in five** | Nobody can hide that lane from the leader, so no reminder is needed (`ordering/punctuality`) |
+
+Three runs each, in turn, on a quiet machine; 95aeedf against c1696fc:
+
+| p50, p99 in ms | One bound | And the habit |
+|---|---|---|
+| `slow-leader`, 4 replicas | 17.7, 23.3; 16.9, 20.7; 19.5, 25.9 | 9.9, 18.7; 9.9, 17.9; 9.9, 17.7 |
+| `slow-leader`, 7 replicas | 23.8, 32.5; 22.3, 32.0; 23.8, 33.8 | 16.9, 28.7; 16.3, 57.9; 17.9, 28.4 |
+| No attack, 7 replicas | 12.2, 25.9; 11.8, 27.9; 11.8, 24.6 | 11.1, 23.8; 13.8, 27.1; 12.3, 25.1 |
+| Leaders changed in 6 s at 120,000 a second, with no attack | 2, 1, 2 | 2, 3, 3 |
+
+The right-hand column flatters: the attacker misjudged the new limit, and was deposed in every run. It now keeps its judges' score, and
+[the attack table](../docs/measured/README.md) is of that version. The gain is in the median. An attacker who spends its late fifth, or
+delays f lanes that are too few to depose it, still reaches p99 with the full bound.

@@ -11,7 +11,7 @@ constexpr std::size_t most_reading = 2;
 constexpr std::size_t bytes_per_microsecond = 200;
 // Pieces come from every seat at once, and share a thread with the votes. Blocks come from one seat at a
 // time.
-constexpr std::size_t times_dearer_in_pieces = 4;
+constexpr std::size_t times_dearer_in_pieces = 3;
 constexpr std::size_t times_dearer_again = 20;
 constexpr Duration cost_of_any_reply = 200us;
 // Encoding a reply takes the time of the thread that votes. No customer gets more than a tenth of that.
