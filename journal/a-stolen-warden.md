@@ -16,6 +16,8 @@ and have whoever passes its signature on take the blame.
 
 The same worked with a lease that was just too long by the slower clock. The margins are waived while more than f seats lack them, so leases
 that all end together cost nothing. The price is that one replica within 5 s of its lease's end does not count towards a certificate.
+At first the 10 s also let a silent leader stay while an honest lease was ending, since nobody had a certificate to time (seed 44160 at c475812).
+So a replica now times its own lane by all summaries, with a second to spare.
 Believing the roster's ended leases in certificates would have been simpler. It was rejected on paper, to keep view-change evidence the only such case.
 
 ## The rest

@@ -17,6 +17,8 @@ constexpr int time_to_earn_grace = 200;
 constexpr Duration least_reminder_wait = 3ms;
 constexpr Duration sampling_gap = 3ms;
 constexpr std::size_t certificates_timed = 32;
+// Time for every honest seat to list an honest batch, so that the leader needs no lease that is about to end.
+constexpr Duration own_lane_allowance = 1s;
 
 }  // namespace
 
@@ -60,6 +62,7 @@ void LeaderWatch::notice_view() {
   view_seen_ = current;
   view_seen_at_ = context_.now();
   certified_.clear();
+  own_batch_ = {};
   punctuality_ = {};
   table_version_seen_ = 0;
   decision_ = company_ = {};
@@ -89,6 +92,7 @@ Time LeaderWatch::poll(bool expects_blocks) {
       notice_certificates();
       wake = watch_certificates();
       if (!certified_.empty() && certified_.front().handed_over) allow(certified_.front().since, bound());
+      allow(own_batch_.since, bound() + own_lane_allowance);
       allow(decision_.update(agreement_.accepted(), agreement_.decided(), now), 2 * bound() + beat);
     }
     // A leader may let a block be decided here and at too few other seats for it to be attested.
@@ -107,6 +111,7 @@ void LeaderWatch::resume(Duration paused_for) {
   for (Certified& certified : certified_) certified.since += paused_for;
   punctuality_.postpone(paused_for);
   decision_.since += paused_for;
+  if (own_batch_.since != never) own_batch_.since += paused_for;
   grace_reckoned_at_ += paused_for;
 }
 
@@ -127,6 +132,7 @@ void LeaderWatch::notice_decisions() {
   const std::vector<Tip>& decided = agreement_.decided_tips();
   while (!certified_.empty() && !advances(certified_.front().tips, decided)) certified_.pop_front();
   if (context_.seat() >= decided.size()) return;
+  if (decided[context_.seat()].number >= own_batch_.number) own_batch_ = {};
   punctuality_.on_decided(decided[context_.seat()].number, context_.now(),
                           usual_bound(context_.cluster, bound()));
 }
@@ -141,10 +147,20 @@ void LeaderWatch::notice_certificates() {
   Summaries all = summaries_.lasting(summaries_.all(), 2 * lease_margin);
   std::vector<Tip> tips = certified_tips(context_.cluster, all);
   punctuality_.on_certified(tips[context_.seat()].number, now);
+  if (all.size() < summaries_.all().size()) notice_own_batch();
   const bool is_new = certified_.empty() || advances(tips, certified_.back().tips);
   if (is_new && advances(tips, agreement_.decided_tips())) {
     certified_.push_back({std::move(tips), std::move(all), now});
   }
+}
+
+// The lease that was left out may be an honest seat's, and a faulty leader need not make up for it.
+void LeaderWatch::notice_own_batch() {
+  if (own_batch_.since != never) return;
+  const Seat seat = context_.seat();
+  const u64 number = certified_tips(context_.cluster, summaries_.all())[seat].number;
+  const std::vector<Tip>& decided = agreement_.decided_tips();
+  if (number > (seat < decided.size() ? decided[seat].number : 0)) own_batch_ = {number, context_.now()};
 }
 
 Time LeaderWatch::watch_certificates() {

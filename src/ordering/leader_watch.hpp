@@ -35,6 +35,12 @@ class LeaderWatch {
     bool handed_over = false;
   };
 
+  // The oldest of this seat's batches that is timed although its certificate may not last.
+  struct OwnBatch {
+    u64 number = 0;
+    Time since = never;
+  };
+
   // A height that has been wanted, without being reached, since a time.
   struct Awaited {
     Height height;
@@ -47,6 +53,7 @@ class LeaderWatch {
   void notice_view();
   void notice_decisions();
   void notice_certificates();
+  void notice_own_batch();
   Time watch_certificates();
   void resume(Duration paused_for);
   Time allow_grace(Time deadline);
@@ -62,6 +69,7 @@ class LeaderWatch {
   unsigned failed_views_ = 0;
 
   std::deque<Certified> certified_;
+  OwnBatch own_batch_;
   Punctuality punctuality_;
   u64 table_version_seen_ = 0;
   Time table_seen_at_;

@@ -124,6 +124,15 @@ TEST_F(BorderlineLeases, ALeaderDoesNotAnswerForACertificateThatHasEndedByItsClo
   EXPECT_EQ(report(1).view, View{});
 }
 
+// Here seat 3 stands for an honest one whose handover is late, and no certificate can do without it.
+TEST_F(BorderlineLeases, ASilentLeaderIsReplacedWhileAnHonestLeaseIsAboutToEnd) {
+  speak_under_leases_of(8s, {0, 1, 2});
+  stage().run_for(500ms);
+  silence(0);
+  pay();
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 3s));
+}
+
 TEST_F(BorderlineLeases, ADoorShowsNoEndorsementThatHasEndedForAGateway) {
   member().runtime()->options().skew = 1s;
   speak_under_leases_of(nearly_over, {0, 1, 2});
