@@ -7,8 +7,8 @@ constexpr u64 requests_per_race = 40;
 // Enough for the first door's usual wait to be mostly news.
 constexpr u64 requests_after_dawdle = 6;
 constexpr Duration least_race_gap = 1s;
-// A command that asks for its next id, pays and ends has no use for a warm door's trial.
-constexpr u64 requests_before_trials = 2;
+// A gateway that hardly sends, or makes one payment and ends, is not worth a trial of each new door.
+constexpr u64 least_requests_per_trial = 10;
 constexpr Duration least_margin = 4ms;
 constexpr Duration least_sample_timeout = 1s;
 // A lost race adds two and any other takes one away, so a door cannot hide by being slow only half the time.
@@ -32,7 +32,7 @@ DoorRace::DoorRace(Runtime& runtime, Doors& doors, Patience& patience)
 
 bool DoorRace::wants_sample(Duration patience) {
   if (requests_until_next_ > 0) --requests_until_next_;
-  const bool wants_trial = ++requests_ > requests_before_trials && doors_.unproven();
+  const bool wants_trial = ++requests_since_last_ >= least_requests_per_trial && doors_.unproven();
   if (race_) return false;
   // A door that creeps up on the bound stretches it, so each stretch must be borne out by the other door.
   const bool stretched = patience_at_last_ && patience > *patience_at_last_ * 3 / 2;
@@ -53,6 +53,7 @@ void DoorRace::start(DoorId first, const Digest& request, std::size_t operations
   const Time now = runtime_.now();
   race_ = Race{now, Patience::allowance(operations), patience_.usual(), {first, request}, {second, sample}};
   requests_until_next_ = requests_per_race / 2 + runtime_.random() % requests_per_race;
+  requests_since_last_ = 0;
   earliest_next_ = now + least_race_gap;
 }
 

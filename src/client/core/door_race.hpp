@@ -52,7 +52,7 @@ class DoorRace {
   Doors& doors_;
   Patience& patience_;
   std::optional<Race> race_;
-  u64 requests_ = 0;
+  u64 requests_since_last_ = 0;
   u64 requests_until_next_;
   Time earliest_next_;
   std::optional<Duration> patience_at_last_;

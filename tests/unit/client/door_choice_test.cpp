@@ -83,8 +83,7 @@ TEST_F(OneGateway, AWarmDoorThatWithholdsIsReplacedBeforeItIsNeeded) {
   service.manners[seats[1]].withholds = true;
   service.rebuild(seats[1]);
   run_for(3s);
-  time_to_pay();
-  time_to_pay();
+  for (int payments = 0; payments < 10; ++payments) time_to_pay();
   run_for(3s);
   service.doors[seats[0]].reset();
   EXPECT_LT(time_to_pay(), 10ms);
