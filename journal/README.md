@@ -18,6 +18,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A key stands for ids, not for an answer](idempotency-keys.md)
 - [A receipt expires](receipts-expire.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md)
+- [Hedging a late request](hedging.md)
+- [Finding a door again after a blackout](finding-a-door-again.md)
 - [One door, or f+1 at once?](one-door-or-several.md)
 - [In an overload, gateways share signatures](overload.md)
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)

@@ -77,6 +77,6 @@ the longest wait went from 530 and 557 ms to 433.
 four seconds and the table flattered us. Now it works the limit out. Against a bound of 15 ms plus three delays, a first version of that stayed
 in office, and took p50 from 24 to 40 ms. On a busy machine it is still deposed now and then, as honest leaders are.
 
-**Still open.** At 7 replicas, one gateway in 21 has both its doors among the two that collude. It leaves them only after a scout and a new
+**Two colluding doors,** since met by [a third door and a hedge](hedging.md). At 7 replicas, one gateway in 21 has both its doors among the two that collude. It leaves them only after a scout and a new
 connection, and waited up to 2.9 s under `silent`, on a machine where p50 was 60 ms. Changing witness sooner was rejected on paper: every
 leader change would then make all gateways dial at once.

@@ -18,7 +18,7 @@ with two exporters, so he can pass on neither proof; `tests/unit/io/connection_t
 parsed, and libsodium alone judges signatures. The price: the dialler waits one more round trip, and shows its public key
 to whoever answers.
 
-**A wave.** Handshakes run on threads of their own, at most 16 at once towards one address, the newest first. A listener keeps 512 unproved
+**A wave.** Handshakes run on threads of their own, at most 16 at once towards one address, in a line. A listener keeps 512 unproved
 connections and drops the oldest.
 
 **Wrong guess.** At first those threads had niceness 10, like copying history, and a dial's five seconds included its
@@ -31,3 +31,5 @@ unanswered beside a healthy cluster of seven. The 6,000 gateways of `bench` shar
 1,800 handshakes took turns on a busy machine, nearly all were given up on after 2 to 8 s, and each was replaced by another. Eight seconds
 after such a kill, the doors had 350 callers; with 8 at once and the newest first, 3,800 (one run each, side by side). The newest first
 alone did not help. 16 was chosen for distant doors, where each handshake holds its place for several round trips.
+
+That was not the cause, and the newest no longer go first: see [finding a door again](finding-a-door-again.md).
