@@ -15,6 +15,8 @@ elseif(KEELHOLD_VARIANT STREQUAL "gcc-jemalloc")
   find_library(variant_allocator libjemalloc_pic.a REQUIRED)
   add_compile_definitions(_FORTIFY_SOURCE=3)
   add_compile_options(-fcf-protection=full -ffunction-sections)
+  # GCC would copy into small buffers with `rep movs`, which takes longer to start than a hash does to finish.
+  add_compile_options(-mstringop-strategy=libcall)
   add_link_options(LINKER:--sort-section=name)
 elseif(KEELHOLD_VARIANT STREQUAL "clang-tcmalloc")
   set(variant_cores_per_door_thread 9)
