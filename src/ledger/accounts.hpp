@@ -35,6 +35,7 @@ class Accounts {
   Outcome open(InstitutionId institution, u64 count);
 
   std::size_t page_count() const { return table_.page_count(); }
+  void copy_ahead(double share) { table_.copy_ahead(share); }
   void share_into(Snapshot& snapshot) { table_.share_into(snapshot); }
 
  private:

@@ -121,6 +121,11 @@ std::vector<IdRun> Gateways::raise_floor(GatewayId gateway, TransferId floor) {
   return unclaimed;
 }
 
+void Gateways::copy_ahead(double share) {
+  rows_.copy_ahead(share);
+  marks_.copy_ahead(share);
+}
+
 void Gateways::share_into(Snapshot& snapshot) {
   rows_.share_into(snapshot);
   marks_.share_into(snapshot);

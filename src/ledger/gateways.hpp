@@ -48,6 +48,7 @@ class Gateways {
   std::vector<IdRun> raise_floor(GatewayId gateway, TransferId floor);
 
   std::size_t page_count() const { return rows_.page_count() + marks_.page_count(); }
+  void copy_ahead(double share);
   void share_into(Snapshot& snapshot);
 
  private:

@@ -36,17 +36,30 @@ Expected<Journal> Journal::restore(u64 segment_entries, u64 size, UnreadPages& u
 }
 
 Position Journal::append(const JournalEntry& entry) {
+  const Position position = append_unhashed(entry);
+  hash_appended();
+  return position;
+}
+
+Position Journal::append_unhashed(const JournalEntry& entry) {
   const Position position = size();
   std::array<u8, JournalEntry::encoded_bytes> encoded;
   encode_at(encoded.data(), entry);
   tail_.push_back_encoded(encoded);
   tail_entries_.insert(tail_entries_.end(), encoded.begin(), encoded.end());
-  tail_tree_.append(leaf_of(encoded));
   if (tail_.size() == segment_entries_) seal();
   return position;
 }
 
+void Journal::hash_appended() {
+  constexpr std::size_t stride = JournalEntry::encoded_bytes;
+  while (tail_tree_.size() < tail_.size()) {
+    tail_tree_.append(leaf_of(tail_entries().subspan(tail_tree_.size() * stride, stride)));
+  }
+}
+
 Digest Journal::root() const {
+  KEELHOLD_ASSERT(tail_tree_.size() == tail_.size());
   if (tail_.size() == 0) return segment_roots_.root();
   return segment_roots_.root(segment_roots_.size(), tail_tree_.root());
 }
@@ -70,6 +83,7 @@ void Journal::start_tail() {
 }
 
 void Journal::seal() {
+  hash_appended();
   const Digest root = tail_tree_.root();
   sealed_.push_back({.number = segment_roots_.size(),
                      .root = root,

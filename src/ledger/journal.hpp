@@ -29,6 +29,10 @@ class Journal {
 
   // Seals the tail as soon as it is full.
   Position append(const JournalEntry& entry);
+  // The same in two steps. Hashing waits for every earlier write to reach the cache, so it is much quicker
+  // for a run of entries than between them. Until then, root() and tail_tree() must not be asked for.
+  Position append_unhashed(const JournalEntry& entry);
+  void hash_appended();
 
   u64 size() const { return tail_start() + tail_.size(); }
   // Of the Merkle tree over all entries.

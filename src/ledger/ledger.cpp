@@ -13,7 +13,7 @@ struct Contents {
 };
 
 // How many operations ahead accounts are fetched from memory.
-constexpr std::size_t lookahead = 4;
+constexpr std::size_t lookahead = 8;
 
 }  // namespace
 
@@ -45,6 +45,11 @@ Ledger::Ledger(Accounts accounts, Gateways gateways, Journal journal, u64 next_s
       gateways_(std::move(gateways)),
       journal_(std::move(journal)),
       next_serial_(next_serial) {}
+
+void Ledger::prepare_snapshot(double share) {
+  accounts_.copy_ahead(share);
+  gateways_.copy_ahead(share);
+}
 
 Snapshot Ledger::snapshot() {
   Snapshot pages;
@@ -88,6 +93,7 @@ std::vector<OperationResult> Ledger::execute(const GatewayOrder& order, Time tim
     results.push_back(std::visit([&](const auto& operation) { return perform(operation, sender, time); },
                                  operations[index]));
   }
+  journal_.hash_appended();
   return results;
 }
 
@@ -122,7 +128,7 @@ OperationResult Ledger::perform(const Transfer& transfer, Sender sender, Time ti
                      .reference = transfer.reference,
                      .time = time};
   accounts_.transfer(sender.institution, entry, journal_.size());
-  return {.outcome = entry.outcome, .position = journal_.append(entry)};
+  return {.outcome = entry.outcome, .position = journal_.append_unhashed(entry)};
 }
 
 OperationResult Ledger::perform(const ReadAccount& read, Sender sender, Time /*time*/) const {

@@ -27,6 +27,8 @@ class Ledger {
 
   // Copies no page: a page is copied when it is next written.
   Snapshot snapshot();
+  // Does this share, from 0 to 1, of the copying that would follow the next snapshot. It changes no result.
+  void prepare_snapshot(double share);
 
   u64 gateway_count() const { return gateways_.size(); }
   // Nothing if unknown or revoked.

@@ -10,6 +10,9 @@ using UnreadPages = std::span<const SharedBytes>;
 
 // An array of rows, kept in their canonical encoding in copy-on-write pages, so that a snapshot of it is a
 // list of pointers. Every Row encodes to exactly `row_bytes`.
+//
+// Random writes would copy nearly every page within moments of a snapshot. So pages can be copied at leisure
+// beforehand: a page's twin takes every write too, and goes to the next snapshot in its place.
 template <class Row, std::size_t row_bytes = sizeof(Row)>
 class PagedTable {
  public:
@@ -18,7 +21,7 @@ class PagedTable {
   PagedTable(PagedTable&&) noexcept = default;
   PagedTable& operator=(PagedTable&&) noexcept = default;
 
-  // Takes the pages of `rows` rows from the front of `unread`, sharing them. Both are untrusted.
+  // Takes the pages of `rows` rows from the front of `unread`. Both are untrusted.
   static Expected<PagedTable> restore(u64 rows, UnreadPages& unread) {
     if (rows > unread.size() * rows_per_page) return failure("the snapshot lacks pages");
     PagedTable table;
@@ -33,6 +36,7 @@ class PagedTable {
       table.pages_.push_back(page);
       table.starts_.push_back(page->data());
       table.is_own_.push_back(false);
+      if (table.pages_.size() <= most_copied_ahead) table.make_own(table.pages_.size() - 1);
       table.size_ += count;
       unread = unread.subspan(1);
     }
@@ -68,8 +72,12 @@ class PagedTable {
 
   void set(u64 index, const Row& row) {
     KEELHOLD_ASSERT(index < size_);
-    make_own(index / rows_per_page);
+    const std::size_t page = index / rows_per_page;
+    make_own(page);
     encode_at(const_cast<u8*>(address_of(index)), row);
+    if (page < twin_starts_.size() && twin_starts_[page] != nullptr) {
+      encode_at(twin_starts_[page] + index % rows_per_page * row_bytes, row);
+    }
   }
 
   void push_back(const Row& row) {
@@ -92,18 +100,34 @@ class PagedTable {
 
   std::size_t page_count() const { return pages_.size(); }
 
+  // Gives twins to this share of the pages, from 0 to 1, that could have one. It changes no contents.
+  void copy_ahead(double share) {
+    // Only whole pages, which push_back() leaves alone.
+    const auto most = static_cast<double>(std::min(size_ / rows_per_page, most_copied_ahead));
+    while (twins_.size() < static_cast<std::size_t>(most * share)) {
+      const std::size_t page = twins_.size();
+      // One that is still shared is rarely written.
+      auto twin = is_own_[page] ? std::make_shared<Bytes>(*pages_[page]) : nullptr;
+      twin_starts_.push_back(twin ? twin->data() : nullptr);
+      twins_.push_back(std::move(twin));
+    }
+  }
+
   void share_into(Snapshot& snapshot) {
     constexpr std::size_t lookahead = 16;
     for (std::size_t index = 0; index < pages_.size(); ++index) {
       // The reference count lies beside the Bytes, and missing it in the cache is most of the cost.
       if (index + lookahead < pages_.size()) __builtin_prefetch(pages_[index + lookahead].get(), 1);
-      snapshot.push_back(pages_[index]);
+      is_own_[index] = index < twins_.size() && twins_[index];
+      snapshot.push_back(is_own_[index] ? std::move(twins_[index]) : pages_[index]);
     }
-    is_own_.assign(pages_.size(), false);
+    twins_.clear();
+    twin_starts_.clear();
   }
 
  private:
   static constexpr u64 rows_per_page = 4 * kib / row_bytes;
+  static constexpr u64 most_copied_ahead = 16'384;  // pages: 64 MiB
 
   const u8* address_of(u64 index) const {
     return starts_[index / rows_per_page] + index % rows_per_page * row_bytes;
@@ -125,6 +149,9 @@ class PagedTable {
   // Set until a snapshot shares the page. A use count would not do: another thread's dropping its pointer
   // does not order that thread's reads before our writes.
   std::vector<bool> is_own_;
+  // Of the first so many pages; null where there is none.
+  std::vector<SharedBytes> twins_;
+  std::vector<u8*> twin_starts_;
   u64 size_ = 0;
 };
 

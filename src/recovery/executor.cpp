@@ -11,6 +11,7 @@ Executor::Finished execute(StateMachine& machine, const Block& block, std::vecto
   finished.execution = machine.execute(block, finished.batches);
   finished.sealed = machine.ledger().journal().take_sealed();
   if (finished.execution.is_checkpoint) finished.checkpoint = machine.snapshot();
+  machine.prepare_snapshot();
   return finished;
 }
 

@@ -94,6 +94,17 @@ Snapshot StateMachine::snapshot() {
   return snapshot_of(chain_, ledger_);
 }
 
+// In the second half of the way to it, when the last one has been written and its memory is free again.
+void StateMachine::prepare_snapshot() {
+  const Genesis& genesis = cluster_->genesis();
+  const auto share = [](u64 part, u64 whole) {
+    return static_cast<double>(part) / static_cast<double>(whole);
+  };
+  const double way = std::max(share(height().value - chain_.last_checkpoint.value, genesis.checkpoint_blocks),
+                              share(chain_.operations_since_checkpoint, genesis.checkpoint_operations));
+  ledger_.prepare_snapshot(std::clamp(2 * way - 1, 0.0, 1.0));
+}
+
 std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
                                                              const BatchFinder& find) const {
   const bool is_next = block.epoch == chain_.terms.epoch && block.height == height() + 1;

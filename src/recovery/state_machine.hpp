@@ -41,6 +41,8 @@ class StateMachine {
   Execution execute(const Block& block, const std::vector<SharedBatch>& batches);
 
   Snapshot snapshot();
+  // After each block, to spread the cost of the next checkpoint. It changes no result.
+  void prepare_snapshot();
 
   const Chain& chain() const { return chain_; }
   Height height() const { return chain_.header.height; }
