@@ -12,7 +12,10 @@ namespace keelhold::bench {
 namespace {
 
 constexpr std::size_t files_besides_doors = 500;
-constexpr std::size_t most_handshake_threads = 4;
+// Linux shares the processors among sessions, and each replica has one. In a single session, these threads
+// would wait for a processor many times as long as a replica's do, and that would count as the cluster's
+// wait.
+constexpr std::size_t threads_per_process = 4;
 constexpr int pipe_bytes = 1 * mib;
 
 std::size_t divided_up(std::size_t total, std::size_t parts) {
@@ -21,8 +24,7 @@ std::size_t divided_up(std::size_t total, std::size_t parts) {
 
 [[noreturn]] void run_process(const Setting& setting, std::size_t first_driver,
                               std::vector<Descriptor> pipes) {
-  // A real gateway has a processor to itself, and its handshake does not wait for others' requests.
-  Handshaker handshaker(std::min(pipes.size(), most_handshake_threads), Priority::normal);
+  Handshaker handshaker(divided_up(pipes.size(), 2), Priority::normal);
   const auto headers = std::make_shared<HeaderCache>();
   const std::size_t gateways_each = divided_up(setting.gateways, setting.board.tallies().size());
   std::deque<Driver> drivers;
@@ -48,8 +50,10 @@ std::size_t divided_up(std::size_t total, std::size_t parts) {
 Crew::Shape Crew::Shape::for_run(std::size_t gateways, std::size_t connections_each, std::size_t threads) {
   const std::size_t files = raise_open_file_limit();
   const std::size_t for_doors = files - std::min(files / 2, files_besides_doors);
-  const std::size_t processes = divided_up(gateways * connections_each, for_doors);
-  return {processes, divided_up(std::min(threads, gateways), processes)};
+  const std::size_t drivers = std::min(threads, gateways);
+  const std::size_t processes =
+      std::max(divided_up(gateways * connections_each, for_doors), divided_up(drivers, threads_per_process));
+  return {processes, divided_up(drivers, processes)};
 }
 
 Crew::Crew(const Setting& setting, Shape shape) : board_(setting.board), part_(setting.part) {
@@ -74,6 +78,7 @@ Expected<> Crew::fork_process(const Setting& setting, std::size_t first_driver, 
   if (child == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != parent) ::_exit(EXIT_FAILURE);
+    ::setsid();
     pipes_.clear();
     run_process(setting, first_driver, std::move(reading_ends));
   }

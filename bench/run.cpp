@@ -24,7 +24,7 @@ Expected<Descriptor> create_output(const std::filesystem::path& path) {
 // A call takes about 70 us. This leaves room for bursts, and for a thread that has several of the busy
 // gateways.
 std::size_t threads_for(const RunOptions& options) {
-  constexpr double calls_per_thread = 4000;
+  constexpr double calls_per_thread = 7500;
   constexpr std::size_t most_for_unknown_load = 16;
   if (options.threads > 0) return options.threads;
   const std::size_t cores = available_cores();
