@@ -31,6 +31,7 @@ struct CarrierRules {
   std::optional<Duration> silence_limit;
   std::optional<ReadingPace> pace;
   Duration least_turn{};  // see EventLoop
+  Priority priority = Priority::normal;
 };
 
 // A thread that carries connections for a logic thread. It reads, decodes and writes, and encodes too unless
@@ -53,7 +54,7 @@ class Carrier {
         rules_(rules),
         handlers_(std::move(handlers)),
         inbox_(rules.inbox),
-        thread_(std::move(name), Priority::normal) {
+        thread_(std::move(name), rules.priority) {
     loop().post([this] {
       loop().set_least_turn(rules_.least_turn);
       sweep_timer_.emplace(loop(), [this] { sweep(); });

@@ -17,7 +17,9 @@ constexpr CarrierRules caller_rules{
     .when_send_queue_is_full = WhenFull::close,
     .inbox = {.source_cost = 64 * kib, .total_cost = 16 * mib},
     .buffered_bytes = 32 * mib,
-    .least_turn = 400us};
+    .least_turn = 400us,
+    // A request meets these threads twice, and those that vote some twenty times.
+    .priority = Priority::lowered};
 constexpr std::size_t kernel_buffer_bytes = 128 * kib;
 
 // For files, peers, and handshakes under way.
