@@ -27,7 +27,8 @@ DoorId DoorSockets::dial(const Address& address) {
   const bool is_urgent = std::ranges::none_of(
       connections_, [&](const auto& one) { return one.second.is_up() || one.first == urgent_; });
   if (is_urgent) urgent_ = door;
-  connections_.try_emplace(door, loop_, handshaker_, address, key_, std::move(handlers), is_urgent ? Urgency::urgent : Urgency::usual);
+  connections_.try_emplace(door, loop_, handshaker_, address, key_, std::move(handlers),
+                           is_urgent ? Urgency::urgent : Urgency::usual);
   return door;
 }
 

@@ -188,7 +188,8 @@ void HandshakeThread::start_waiting_dials(Address address) {
   // While urgent dials wait for other addresses, the rest leave the thread to them.
   const auto places = [&] {
     const auto is_urgent = [](const auto& one) { return one.second.is_next_urgent(); };
-    return destination.is_next_urgent() || std::ranges::none_of(destinations_, is_urgent) ? dials_per_address : 1;
+    return destination.is_next_urgent() || std::ranges::none_of(destinations_, is_urgent) ? dials_per_address
+                                                                                          : 1;
   };
   while (!destination.waiting.empty() && destination.active < places()) {
     ++destination.active;

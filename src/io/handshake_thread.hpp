@@ -36,7 +36,9 @@ class HandshakeThread {
     Time last_success;
     std::map<std::pair<Urgency, Id>, Attempt*> waiting;
 
-    bool is_next_urgent() const { return !waiting.empty() && waiting.begin()->first.first == Urgency::urgent; }
+    bool is_next_urgent() const {
+      return !waiting.empty() && waiting.begin()->first.first == Urgency::urgent;
+    }
   };
 
   void start_waiting_dials(Address address);
