@@ -9,6 +9,7 @@ namespace {
 constexpr TransferId far_id = TransferId{1} << 60;
 constexpr std::size_t forgeries_per_turn = 16;
 constexpr std::size_t probes_per_turn = 4;
+constexpr std::ptrdiff_t middling_operations = 100;
 constexpr Duration idle_time = 10min;
 
 AccountId own_account(const Turn& turn) {
@@ -79,12 +80,13 @@ void far_ids(const Turn& turn) {
   send_to_all(turn, Submit{signed_request(turn, floor, operations)}, "sent a far id");
 }
 
-// Valid requests of the largest and the smallest size, and every kind of query.
+// Valid requests of the largest, a middling and the smallest size, and every kind of query.
 void flood(const Turn& turn) {
   const GatewayId gateway = turn.gateway.id;
   const TransferId id = turn.gateway.next_id++;
   const std::vector<Operation> reads(limits::operations_per_request, ReadNextId{});
   send_to_all(turn, Submit{signed_request(turn, 0, reads)}, "sent the largest request");
+  send_to_all(turn, Submit{signed_request(turn, 0, {reads.begin(), reads.begin() + middling_operations})}, "sent a middling request");
   send_to_all(turn, Submit{signed_request(turn, id, {payment(turn, id, 1)})}, "sent a transfer");
   send_to_all(turn, FindVerdict{id, gateway, id / 2, 1}, "sent a query");
   send_to_all(turn, WalkAccount{id, gateway, own_account(turn), 0, limits::entries_per_query, 1},

@@ -10,8 +10,8 @@ constexpr std::size_t signature_cost = 1 * kib;
 // Some 28,000 single transfers: enough for any leader change, little enough to clear in a second or so.
 constexpr std::size_t door_share = 32 * mib;
 constexpr std::size_t gateway_share = 2 * mib;
-// A few single payments, however much the institution's other gateways have queued.
-constexpr std::size_t least_gateway_share = 8 * kib;
+// A few requests that are not large, however much the institution's other gateways have queued.
+constexpr std::size_t least_gateway_share = 24 * kib;
 
 // Past the fair queue it is first come, first served, so little is let past at a time.
 constexpr std::size_t most_checking = 128;
@@ -21,8 +21,12 @@ constexpr std::size_t window_bytes = 128 * kib;
 constexpr std::size_t requests_per_job = 8;
 constexpr Duration check_gap = 400us;
 
-enum Size : u32 { small, large };
-constexpr std::size_t most_small_cost = 2 * signature_cost;
+// A request waits only behind others of about its own size. Medium is what a busy gateway sends once it is kept waiting.
+enum Size : u32 { small, medium, large };
+
+Size size_of(std::size_t cost) {
+  return cost <= 2 * signature_cost ? small : cost <= 8 * signature_cost ? medium : large;
+}
 
 constexpr std::size_t batch_overhead_bytes = 128;
 
@@ -45,7 +49,7 @@ bool Intake::admit(Sender sender, Request request, const Digest& digest) {
   if (waiting_.empty() && has_room() && under_way_bytes_[sender.institution] < window_bytes) {
     let_in(std::move(item));
   } else {
-    waiting_.push(std::move(item), sender.institution, cost <= most_small_cost ? small : large,
+    waiting_.push(std::move(item), sender.institution, size_of(cost),
                   sender.gateway);
   }
   return true;
@@ -58,7 +62,7 @@ bool Intake::has_share(Sender sender, std::size_t cost) const {
   const std::size_t share = door_share / (waiting_.flow_count() + 1);
   std::size_t own = 0;
   std::size_t flows = 0;
-  for (const Size size : {small, large}) {
+  for (const Size size : {small, medium, large}) {
     const auto* gateways = institution->find(size);
     if (gateways == nullptr) continue;
     own += gateways->cost_of(sender.gateway);

@@ -343,7 +343,7 @@ bool Doors::cover(Seat seat, Time now) {
   }
   if (const Door* dialling = find(seat, std::nullopt)) return now < dialling->dialled + slow_dial;
   if (now < searches_[seat].rests_until(!are_all_open())) return false;
-  if (first_ && now < dial_after_) return true;
+  if (first_ && !is_shunned(*first_) && now < dial_after_) return true;
   return make_room(seat, now) && dial(seat, now);
 }
 

@@ -35,6 +35,7 @@ class Doors {
   std::optional<DoorId> second() const { return first_ ? other_than(*first_) : std::nullopt; }
   // The best door of each other seat, best first, and no more than are kept warm.
   std::vector<DoorId> warm_beside(DoorId id) const;
+  std::size_t wanted() const { return wanted_; }
   bool are_all_open() const { return open_seats() >= wanted_; }
   bool may_all_be_faulty() const { return wanted_ <= trust_.cluster().f(); }
   bool is_greeted(DoorId id) const;

@@ -17,24 +17,24 @@ void Hedge::start_if_late(const Oldest& oldest, WakeTime& wake) {
   // When a stall has just ended, the next request is late too, and its answer is on the way.
   const Time due = std::max(oldest.sent, last_needless_) + oldest.bound;
   if (runtime_.now() < due) return wake.offer(due);
-  std::vector<DoorId> warm = doors_.warm_beside(oldest.door);
-  if (warm.empty()) return;
+  if (!doors_.other_than(oldest.door)) return;
   savings_ -= answers_per_hedge;
-  copies_ =
-      Copies{oldest.request, oldest.sent, {oldest.door}, std::move(warm), {}, runtime_.now() + oldest.bound};
+  copies_ = Copies{oldest.request, oldest.sent, {oldest.door}, {}, runtime_.now() + oldest.bound};
 }
 
 std::optional<DoorId> Hedge::next_copy(const Oldest& oldest, WakeTime& wake) {
   start_if_late(oldest, wake);
-  if (!is_for(oldest.request) || copies_->unused.empty()) return std::nullopt;
-  std::optional<DoorId> door;
-  if (runtime_.now() >= copies_->next_due) {
-    door = copies_->silent.emplace_back(copies_->unused.front());
-    copies_->unused.erase(copies_->unused.begin());
-    copies_->next_due = runtime_.now() + oldest.bound / 2;
-  }
+  if (!is_for(oldest.request) || copies_->silent.size() >= doors_.wanted()) return std::nullopt;
   wake.offer(copies_->next_due);
-  return door;
+  if (runtime_.now() < copies_->next_due) return std::nullopt;
+  for (const DoorId door : doors_.warm_beside(oldest.door)) {
+    if (awaits(door, oldest.request)) continue;
+    copies_->silent.push_back(door);
+    copies_->next_due = runtime_.now() + oldest.bound / 2;
+    wake.offer(copies_->next_due);
+    return door;
+  }
+  return std::nullopt;
 }
 
 bool Hedge::awaits(DoorId door, const Digest& request) const {

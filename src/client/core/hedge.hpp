@@ -46,7 +46,6 @@ class Hedge {
     Digest request{};
     Time sent;
     std::vector<DoorId> silent;  // in the order in which they got it
-    std::vector<DoorId> unused;
     Time next_due;
     Time prompt_until;  // for an answer to the first copy
     Time verdict_due = never;

@@ -5,7 +5,7 @@
 namespace keelhold {
 namespace {
 
-constexpr Duration first_shun = 8s;  // four times longer for each further strike
+constexpr Duration first_shun = 30s;  // four times longer for each further strike
 constexpr Duration longest_shun = 20min;
 constexpr u32 most_strikes = 5;
 // A door that offends just rarely enough to be forgiven delays one request in this many.

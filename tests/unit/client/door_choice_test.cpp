@@ -71,7 +71,7 @@ TEST_F(OneGateway, HedgesRunOutInAClusterThatKeepsStalling) {
 TEST_F(OneGateway, ASeatThatFailedGetsNoRequestWhileTheOtherIsRebuilt) {
   service.manners[first_seat()].withholds = true;
   time_to_pay();
-  run_for(9s);
+  run_for(31s);
   service.rebuild(first_seat());
   run_for(1s);
   EXPECT_LT(time_to_pay(), 10ms);
