@@ -138,6 +138,8 @@ void Doors::on_down(DoorId id) {
   if (door->serves()) {
     const Time now = runtime_.now();
     if (now - door->dialled > good_while) searches_[door->seat].forgive();
+    // A seat that is replaced again and again would cost a handshake each time, and leave gaps.
+    if (searches_[door->seat].failures() > 1) rotate(id);
     searches_[door->seat].rest();
     put_off_dials();
   }
@@ -343,7 +345,9 @@ bool Doors::cover(Seat seat, Time now) {
   }
   if (const Door* dialling = find(seat, std::nullopt)) return now < dialling->dialled + slow_dial;
   if (now < searches_[seat].rests_until(!are_all_open())) return false;
-  if (first_ && !is_shunned(*first_) && now < dial_after_) return true;
+  // A leaving door has spread its gateways out already, and its successor will soon be needed.
+  const bool can_wait = first_ && !is_shunned(*first_) && find(seat, DoorState::leaving) == nullptr;
+  if (can_wait && now < dial_after_) return true;
   return make_room(seat, now) && dial(seat, now);
 }
 

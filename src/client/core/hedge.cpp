@@ -24,7 +24,8 @@ void Hedge::start_if_late(const Oldest& oldest, WakeTime& wake) {
 
 std::optional<DoorId> Hedge::next_copy(const Oldest& oldest, WakeTime& wake) {
   start_if_late(oldest, wake);
-  if (!is_for(oldest.request) || copies_->silent.size() >= doors_.wanted()) return std::nullopt;
+  // One copy more than there are warm doors, since one of those may close.
+  if (!is_for(oldest.request) || copies_->silent.size() > doors_.wanted()) return std::nullopt;
   wake.offer(copies_->next_due);
   if (runtime_.now() < copies_->next_due) return std::nullopt;
   for (const DoorId door : doors_.warm_beside(oldest.door)) {

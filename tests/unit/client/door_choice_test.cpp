@@ -388,6 +388,13 @@ TEST_F(ManyGateways, DoorsThatAreAllJoiningAreNotDialledInTurn) {
   EXPECT_LT(waiting, count / 4);
 }
 
+TEST_F(ManyGateways, ASeatThatIsReplacedEveryFewSecondsIsLeftAlone) {
+  for (int turn = 0; turn < 8; ++turn) service.scheduler.after(turn * 3s, [this] { service.start_door(1); });
+  measure(12s);
+  measure(12s);
+  EXPECT_LT(service.connections, count / 4);
+}
+
 TEST_F(ManyGateways, ALongOutageEndsWithoutAStorm) {
   service.is_stalled = true;
   service.doors[0].reset();
