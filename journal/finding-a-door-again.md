@@ -27,6 +27,8 @@ In simulated time, with 120 gateways (`door_choice_test.cpp`):
 **Result.** The same storm and seed, once, on 22 cores at a load average of 90: all 4,500,000 requests were answered, the last 2.2 s after
 the load ended. The longest wait was 32 s, p99 was 11 s, and the longest time without any answer 8 s. That is better, and not "a few seconds".
 
+The short run above, on 22 cores and for 14 s, had no answers for 1.6 s; its backlog was gone 3 s later, and its longest wait was 3.9 s.
+
 **Not cured.** On 8 cores the load generator twice could not send even a quarter of the peak before any fault, and those runs did not
 drain in the time that we gave them. A pause of two seats of four for 25 s, with 1,500 gateways, drained in under a second; but a few
 gateways were seen to need 20 s after a partition on separate machines, before these changes, and we could not reproduce that.

@@ -48,6 +48,11 @@ So a handover got no cheaper: half as many doors again ate what the needless cha
 tag key for the successor. A warm door's list of keys is stale, so each change of door derived old keys and then the new ones again. Remembering each
 seat's previous key cut the time in X25519 by 39%. Sharing the conversion of a replica's key among the gateways of `bench` was not tried: it would help no real gateway.
 
+**A seat that is replaced again and again,** as one that equivocates is, left gateways with no door at all. Each of its deaths put off their dials, so they
+missed the successor of their other door, and then they went back to that same seat. A successor is now dialled at once, and a seat whose doors keep dying young
+is left for 30 s. At peak the worst gateway's p99 was 475 ms before and 184 after, but the load generator itself lagged by 118 and 244 ms, so that shows little.
+With `silent` from the start, four replicas and 40 s at peak, that figure was 99 ms in one run and 182 in a more crowded one: we have not shown that it meets its target.
+
 **Stolen gateways, at peak.** Four replicas, 150 thieves of one member, 10 s with a rebuild, single runs on the same busy machine:
 
 | ms | p99 | Longest wait | The worst gateway's p99 |
