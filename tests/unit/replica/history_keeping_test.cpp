@@ -282,22 +282,36 @@ TEST_F(KeepingLarge, ARestartedShardLeavesCheckingToItsSuccessorOnceItsWholeRang
   EXPECT_TRUE(vault_fills(0, 500ms));
 }
 
-TEST_F(KeepingLarge, AGreedySeatGetsItsRateAndDelaysNoOther) {
-  grow_to_segments(4);
-  scheduler.run_for(1s);
-  u64 bytes = 0;
-  replicas[0]->tamper = [&](HistoryMessage& message) {
-    if (const auto* slice = std::get_if<Slice>(&message)) bytes += slice->entries->size();
-    return Duration{};
-  };
-  for (int request = 0; request < 2000; ++request) {
-    replicas[3]->node.send(replicas[3]->node.peers(), HistoryMessage{FetchSlice{1, 0, 0}});
+class GreedySeats : public KeepingLarge {
+ protected:
+  void expect_its_rate_and_no_other_delayed(fakes::FakeNode& greedy, u64 least_bytes, u64 most_bytes) {
+    grow_to_segments(4);
+    scheduler.run_for(1s);
+    replicas[0]->tamper = [this](HistoryMessage& message) {
+      if (const auto* slice = std::get_if<Slice>(&message)) bytes_ += slice->entries->size();
+      return Duration{};
+    };
+    for (int request = 0; request < 2000; ++request) {
+      greedy.send(greedy.peers(), HistoryMessage{FetchSlice{1, 0, 0}});
+    }
+    scheduler.run_for(200ms);
+    EXPECT_GT(bytes_, least_bytes);
+    EXPECT_LT(bytes_, most_bytes);
+    start_vault(0);
+    EXPECT_TRUE(vault_fills(0, 500ms));
   }
-  scheduler.run_for(200ms);
-  EXPECT_GT(bytes, 10 * mib);
-  EXPECT_LT(bytes, 32 * mib);
-  start_vault(0);
-  EXPECT_TRUE(vault_fills(0, 500ms));
+
+ private:
+  u64 bytes_ = 0;
+};
+
+TEST_F(GreedySeats, AVaultGetsItsRateAndDelaysNoOtherSeat) {
+  start_vault(3);
+  expect_its_rate_and_no_other_delayed(vaults[3]->node, 10 * mib, 32 * mib);
+}
+
+TEST_F(GreedySeats, AReplicaGetsAFifthOfThat) {
+  expect_its_rate_and_no_other_delayed(replicas[3]->node, 10 * mib / 5, 32 * mib / 5);
 }
 
 }  // namespace
