@@ -86,7 +86,8 @@ void flood(const Turn& turn) {
   const TransferId id = turn.gateway.next_id++;
   const std::vector<Operation> reads(limits::operations_per_request, ReadNextId{});
   send_to_all(turn, Submit{signed_request(turn, 0, reads)}, "sent the largest request");
-  send_to_all(turn, Submit{signed_request(turn, 0, {reads.begin(), reads.begin() + middling_operations})}, "sent a middling request");
+  send_to_all(turn, Submit{signed_request(turn, 0, {reads.begin(), reads.begin() + middling_operations})},
+              "sent a middling request");
   send_to_all(turn, Submit{signed_request(turn, id, {payment(turn, id, 1)})}, "sent a transfer");
   send_to_all(turn, FindVerdict{id, gateway, id / 2, 1}, "sent a query");
   send_to_all(turn, WalkAccount{id, gateway, own_account(turn), 0, limits::entries_per_query, 1},

@@ -21,7 +21,8 @@ constexpr std::size_t window_bytes = 128 * kib;
 constexpr std::size_t requests_per_job = 8;
 constexpr Duration check_gap = 400us;
 
-// A request waits only behind others of about its own size. Medium is what a busy gateway sends once it is kept waiting.
+// A request waits only behind others of about its own size. Medium is what a busy gateway sends once it is
+// kept waiting.
 enum Size : u32 { small, medium, large };
 
 Size size_of(std::size_t cost) {
@@ -49,8 +50,7 @@ bool Intake::admit(Sender sender, Request request, const Digest& digest) {
   if (waiting_.empty() && has_room() && under_way_bytes_[sender.institution] < window_bytes) {
     let_in(std::move(item));
   } else {
-    waiting_.push(std::move(item), sender.institution, size_of(cost),
-                  sender.gateway);
+    waiting_.push(std::move(item), sender.institution, size_of(cost), sender.gateway);
   }
   return true;
 }
