@@ -30,5 +30,5 @@ the load ended. The longest wait was 32 s, p99 was 11 s, and the longest time wi
 The short run above, on 22 cores and for 14 s, had no answers for 1.6 s; its backlog was gone 3 s later, and its longest wait was 3.9 s.
 
 **Not cured.** On 8 cores the load generator twice could not send even a quarter of the peak before any fault, and those runs did not
-drain in the time that we gave them. A pause of two seats of four for 25 s, with 1,500 gateways, drained in under a second; but a few
-gateways were seen to need 20 s after a partition on separate machines, before these changes, and we could not reproduce that.
+drain in the time that we gave them. A pause of two seats of four for 25 s, with 1,500 gateways, drained in under a second.
+After a minute's outage at peak on separate machines, look-ups in the history took some 20 s more. That has nothing to do with doors.
