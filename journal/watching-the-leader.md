@@ -67,3 +67,12 @@ Three runs each, in turn, on a quiet machine; 95aeedf against c1696fc:
 The right-hand column flatters: the attacker misjudged the new limit, and was deposed in every run. It now keeps its judges' score, and
 [the attack table](../docs/measured/README.md) is of that version. The gain is in the median. An attacker who spends its late fifth, or
 delays f lanes that are too few to depose it, still reaches p99 with the full bound.
+
+## Two false alarms
+A sweep over networks and disks in the simulator, with nobody faulty, found two kinds of cluster that changed leaders without end.
+
+- On a very quick network a block was decided before its certificate was sampled. It then counted as awaited until the next event, and so as
+  late: 3 changes in 30 s at 33 requests a second, and now none.
+- A write waits for the sync before it, which the gauge left out. In 6 s at 500 requests a second there were 3 changes with syncs of 7 ms, and 7
+  with syncs of 31 ms. Counting every sync twice ended that, but raised the bound with syncs of 3 ms from 16 ms to 25. Counting twice only what
+  exceeds 3 ms ended it too.

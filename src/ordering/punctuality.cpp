@@ -11,6 +11,8 @@ void Punctuality::on_certified(u64 number, Time now) {
 }
 
 void Punctuality::on_decided(u64 number, Time now, Duration usual_bound) {
+  // On a quick network a block may be decided before its certificate is noticed.
+  certified_ = std::max(certified_, number);
   for (; !awaited_.empty() && awaited_.front().number <= number; awaited_.pop_front()) {
     if (now > awaited_.front().since + usual_bound) {
       marks_ = std::min(marks_ + marks_for_being_late, most_marks);

@@ -11,6 +11,8 @@ constexpr std::size_t most_waiting_walks = 4096;
 constexpr std::size_t waiting_walks_per_caller = 16;
 constexpr u64 attestations_per_reply = 32;
 constexpr Duration longest_echo = 10s;
+// Under load a write first waits for the sync before it. The floors of the bounds have room for this much.
+constexpr Duration quick_sync = 3ms;
 constexpr Duration door_standing_lasts = 2ms;
 
 const NewView* new_view_in(const PeerMessage& message) {
@@ -112,7 +114,8 @@ void Replica::on_echo(const Peer& peer, const Echo& echo) {
   if (echo.sent > now || echo.sent < now - longest_echo || seat == identity_.seat()) return;
   // A successor that is busy catching up says nothing about how fast its seat votes.
   if (state_ && !state_->chain().terms.has_member(peer.lease)) return;
-  gauge_.on_sample(seat, now - echo.sent + std::clamp<Duration>(echo.sync_time, 0s, longest_echo));
+  const Duration sync = std::clamp<Duration>(echo.sync_time, 0s, longest_echo);
+  gauge_.on_sample(seat, now - echo.sent + sync + std::max(sync - quick_sync, Duration{}));
 }
 
 void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch) {

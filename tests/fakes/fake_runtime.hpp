@@ -13,6 +13,7 @@ struct RuntimeOptions {
   Duration longest_job = 500us;
   u64 slow_jobs_per_mille = 0;
   Duration slowest_job = 200ms;
+  Duration log_sync{};  // added to each job of Queue::log
   std::function<void(Severity, std::string_view)> log;
   std::function<void()> on_halt;  // called from the scheduler, so it may destroy the runtime
 };

@@ -100,6 +100,34 @@ TEST_F(LateLeaders, OneThatIsLateNowAndThenStays) {
   EXPECT_TRUE(settles());
 }
 
+// Nobody is faulty.
+class HonestLeaders : public Scenario {
+ protected:
+  void read_through_each_door_in_turn(u64 reads, Duration gap) {
+    for (u64 read = 0; read < reads; ++read) {
+      submit(read % 4, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{read}}));
+      stage().run_for(gap);
+    }
+  }
+};
+
+TEST_F(HonestLeaders, OneThatDecidesBeforeItsJudgesLookStays) {
+  begin();
+  stage().network.weather = {.shortest_delay = 20us, .longest_delay = 50us};
+  for (Seat seat = 0; seat < 4; ++seat) replica(seat).runtime().options().longest_job = 100us;
+  read_through_each_door_in_turn(500, 31ms);
+  EXPECT_EQ(report(1).view, View{});
+}
+
+TEST_F(HonestLeaders, OneStaysThoughEveryDiskIsSlow) {
+  begin();
+  for (Seat seat = 0; seat < 4; ++seat) replica(seat).runtime().options().log_sync = 15ms;
+  read_through_each_door_in_turn(500, 4ms);  // while the change is being measured
+  const View settled = report(1).view;
+  read_through_each_door_in_turn(1000, 4ms);
+  EXPECT_EQ(report(1).view, settled);
+}
+
 TEST_F(ViewChanges, ABlockLockedAtOneReplicaSurvives) {
   begin();
   drop(
