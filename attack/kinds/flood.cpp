@@ -27,8 +27,8 @@ constexpr std::size_t batch_overhead_bytes = 128;
 constexpr u32 fetches_per_volley = 4;
 constexpr u64 accounts_per_piece = 25'000;
 constexpr u32 signatures_per_volley = 8;
-// As fast as a link is read. More would only wait in its own queue, in the way of the next tactic.
-constexpr u64 volleys_per_bulk = 32;
+// Faster than a link is read. Still more would only wait in its own queue, in the way of the next tactic.
+constexpr u64 volleys_per_bulk = 16;
 constexpr u32 chatter_per_volley = 24;
 constexpr Duration connection_held = 2s;
 
