@@ -22,6 +22,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Finding a door again after a blackout](finding-a-door-again.md)
 - [One door, or f+1 at once?](one-door-or-several.md)
 - [In an overload, gateways share signatures](overload.md)
+- [A file that is sent again gets its first answer](resent-files.md)
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)
 
 ## Rebuilds
@@ -45,6 +46,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Processes
 - [Which thread does what](threads.md)
 - [Executing on a thread of its own](executing-beside-the-votes.md)
+- [Towards 120,000 single transfers a second](highest-rate.md)
 - [Handshakes without certificates](handshakes.md)
 - [Checkpoints must not stall the vote log](background-writes.md)
 - [Watching processes that may lie](monitoring.md)

@@ -9,7 +9,7 @@ accounts when a checkpoint is due would mean copying 40 MB on the thread that ex
 - Deciding whether to copy a page by its use count: another thread's dropping a pointer does not order its reads before
   our writes. Each page has a flag instead, which a snapshot clears.
 - **Chosen:** rows live in their canonical encoding, in 4 KB copy-on-write pages. There is no second form that could
-  differ, and a restored ledger shares the pages that it was given. The journal's tail is kept twice, in pages and in one
+  differ. Up to 64 MB of each table are copied ahead of a snapshot, so that [the copying is spread](highest-rate.md). The journal's tail is kept twice, in pages and in one
   piece, so that neither a snapshot nor sealing copies its 5 MB.
 
 **Measured** on one thread of the 32-core machine (clang 19, one run each): 4 million transfers between evenly random
