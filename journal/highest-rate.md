@@ -8,7 +8,7 @@ All figures are from 32-core virtual machines. Those of single runs are noisy: t
 ## What it was
 | Cause | How we knew | Now |
 |---|---|---|
-| Gateways left honest doors in every burst, and each move was a handshake | Handshakes took 2.4 to 2.9 cores with no fault | A shunned door stays connected |
+| Gateways left honest doors in every burst, and each move was a handshake | Handshakes took 2.4 to 2.9 cores with no fault | [A shunned door stays connected](hedging.md) |
 | **The load generator was starved.** Linux shares processors among sessions. Each replica has one, and all of `bench` had one | Its threads ran for 6.4 cores and waited for 4.1 | Four threads to a session: lag fell from 112 to 18 ms and p99 from 114 to 81, one run each. This mends the measurement, not the cluster |
 | Votes waited for a processor behind the door's threads | From a batch's cut to its decision took 10 ms at the median and 25 in the slowest blocks; all other steps together 4 and 11 | The door's threads have a lower priority: p99 45 and 44 against 55; with 24 load threads 48 and 74 against 58 |
 | After a checkpoint, execution copied every page within 150 ms | That thread's load tripled | Pages get twins beforehand, at leisure. Its effect on p99 was lost in the noise (92 with, 79 without, on a contended host) |
