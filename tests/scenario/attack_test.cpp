@@ -585,6 +585,10 @@ TEST_F(Attacks, APaymentDoesNotWaitForAFileFromEachStolenGatewayOfItsInstitution
   ASSERT_TRUE(eventually([&] { return files_answered() > 0; }));
   ask_as_other_gateway(1, {ReadAccount{1}});
   EXPECT_LT(files_answered(), stolen / 3);
+  // Nor does what a busy gateway has gathered while it was kept waiting.
+  const auto answered_before = files_answered();
+  ask_as_other_gateway(1, std::vector<Operation>(50, ReadAccount{1}));
+  EXPECT_LT(files_answered() - answered_before, stolen / 3);
 }
 
 TEST_F(Attacks, ARealRequestIsRepackedWithoutEnd) {
