@@ -30,6 +30,8 @@ class CatchUp {
   SharedBatch find(const Tip& tip) const;
   // The next block is decided, but a batch of it is missing.
   void on_batches_missing();
+  // It has them all now. While it is being executed, those of later blocks must be kept.
+  void on_batches_found() { missing_since_ = never; }
 
   // Peers have been ahead for this long without a block being executed here.
   Duration stuck_for() const;

@@ -115,7 +115,10 @@ std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
     const SharedBatch found = lanes.find(lane, tip);
     return found != nullptr ? found : catch_up_.find(tip);
   });
-  if (batches) return batches;
+  if (batches) {
+    catch_up_.on_batches_found();
+    return batches;
+  }
 
   catch_up_.on_batches_missing();
   if (peers_.executed() > block.height + attests_within_blocks) return std::nullopt;

@@ -40,6 +40,31 @@ TEST_F(Restarts, ACheckpointThatOvertakesTheLogCostsALaggardNoBlocks) {
   EXPECT_GT(report(2).executed, checkpoint);
 }
 
+// Fetching a block again is dear, and here everybody waits for the laggard.
+TEST_F(Restarts, ALaggardFetchesEachLargeBlockOnce) {
+  begin(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
+                   .checkpoint_blocks = 4096,
+                   .checkpoint_operations = 300'000},
+                  16min));
+  drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
+  constexpr u64 files = 200;
+  for (u64 file = 0; file < files; ++file) {
+    const Transfer too_early{.id = limits::id_window + 1 + file, .debit = 0, .credit = 1, .amount = 1};
+    submit(0, TestCluster::gateway_key(1), stage().keys.request(1, std::vector<Operation>(1000, too_early)));
+    stage().run_for(12ms);
+  }
+  silence(3);
+  heal();
+  u64 fetched = 0;
+  stage().on_send = [&](const FakeNode&, const PeerMessage& message) {
+    if (const auto* contents = as<Contents>(message)) fetched += contents->batches.size();
+  };
+  ASSERT_TRUE(eventually([&] { return report(2).executed == report(1).executed; }));
+  stage().on_send = nullptr;
+  EXPECT_GT(fetched, files / 2);
+  EXPECT_LE(fetched, files);
+}
+
 // Seat 2 lags, and the leader is faulty. Seat 3 fetches a checkpoint on the word of the leader and of a
 // successor, which is then given up. Seat 1 loses that checkpoint's block, so seat 2 needs seat 3's earlier
 // blocks.

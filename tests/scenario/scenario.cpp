@@ -12,7 +12,10 @@ constexpr Site outsider_site = 3 * first_outside_site;
 
 void Scenario::begin(Seat seats, Duration period, GatewayId gateways) {
   const Opening opening{.accounts = 4, .gateways = gateways, .institutions = 2, .balance = 1000};
-  const Plan plan = calm_plan({.seats = seats, .opening = opening}, period);
+  begin(calm_plan({.seats = seats, .opening = opening}, period));
+}
+
+void Scenario::begin(const Plan& plan) {
   world_ = std::make_unique<World>(seed, plan, verbosity_from_environment());
   outsider_ = std::make_unique<FakeRuntime>(stage().scheduler);
   stage().network.lets_through = [this](const FakeNode& from, const FakeNode& to,
