@@ -7,7 +7,7 @@ namespace {
 
 constexpr u64 blocks_ahead = 4 * CatchUp::blocks_per_reply;
 constexpr Duration least_retry = 10ms;
-constexpr Duration least_reply_time = 100ms;
+constexpr Duration most_reply_time = 3s;
 constexpr Duration failed_source_rests = 3s;
 
 }  // namespace
@@ -36,7 +36,7 @@ void CatchUp::on_claim(const Lease& from, const Block& block) {
 }
 
 void CatchUp::on_contents(PeerId from, const Contents& contents) {
-  if (!request_ || request_->source != from || request_->answered) return;
+  if (!request_ || request_->source != from || request_->answered_after) return;
   // The largest block, and the rest of a reply.
   const std::size_t room = (process_.cluster.seats() + 4U) * (limits::lane_bytes + limits::batch_bytes);
   for (const SharedBatch& batch : contents.batches) {
@@ -44,7 +44,7 @@ void CatchUp::on_contents(PeerId from, const Contents& contents) {
     contents_bytes_ += batch->bytes();
     contents_.try_emplace(batch->digest(), batch);
   }
-  request_->answered = contents.ends_reply;
+  if (contents.ends_reply) request_->answered_after = process_.now() - request_->sent;
 }
 
 void CatchUp::on_executed(Height height, Epoch epoch) {
@@ -82,6 +82,7 @@ Duration CatchUp::stuck_for() const {
 Time CatchUp::poll() {
   const Height peers_executed = peers_.executed();
   behind_since_ = peers_executed > executed_ ? std::min(behind_since_, process_.now()) : never;
+  if (behind_since_ == never) reply_time_ = least_reply_time;
   return std::min(fetch_blocks(peers_executed), fetch_contents(peers_executed));
 }
 
@@ -105,15 +106,10 @@ Time CatchUp::fetch_contents(Height peers_executed) {
   const Time now = process_.now();
   const Duration delay = process_.gauge.delay();
   if (request_) {
-    const Time overdue = request_->sent + least_reply_time + 4 * delay;
-    if (!request_->answered && now < overdue) return overdue;
+    const Time overdue = request_->sent + reply_time_ + 4 * delay;
+    if (!request_->answered_after && now < overdue) return overdue;
     if (missing_since_ == never && executed_ < peers_executed) return never;  // it is still being used
-    if (!request_->answered || executed_ < request_->first) failed_at_[request_->source] = now;
-    const bool was_useless = executed_ < request_->first;
-    request_.reset();
-    contents_.clear();
-    contents_bytes_ = 0;
-    if (was_useless && missing_since_ != never) missing_since_ = now;
+    end_request();
   }
   if (missing_since_ == never) return never;
   const bool is_far_behind = peers_executed > executed_ + 2 * limits::pipeline_depth;
@@ -122,9 +118,26 @@ Time CatchUp::fetch_contents(Height peers_executed) {
   if (now < due) return due;
   const auto source = next_source();
   if (!source) return now + least_retry;
-  request_ = ContentsRequest{*source, executed_ + 1, now};
+  request_ = ContentsRequest{*source, executed_ + 1, now, std::nullopt};
   peers_.send(*source, FetchContents{request_->first});
   return now + least_reply_time;
+}
+
+// A late reply is dropped, so under a fixed limit nothing would ever come from sources that are all slow. No
+// answer raises the limit, or a faulty source could stretch it, and no useless one lowers it.
+void CatchUp::end_request() {
+  const Time now = process_.now();
+  const bool was_useless = executed_ < request_->first;
+  if (!request_->answered_after) {
+    reply_time_ = std::min(2 * reply_time_, most_reply_time);
+  } else if (!was_useless) {
+    reply_time_ = std::clamp(2 * *request_->answered_after, least_reply_time, reply_time_);
+  }
+  if (!request_->answered_after || was_useless) failed_at_[request_->source] = now;
+  request_.reset();
+  contents_.clear();
+  contents_bytes_ = 0;
+  if (was_useless && missing_since_ != never) missing_since_ = now;
 }
 
 // In turn among the peers that are ahead, preferring those that have not failed lately.

@@ -48,11 +48,14 @@ class CatchUp {
     PeerId source = 0;
     Height first;
     Time sent;
-    bool answered = false;
+    std::optional<Duration> answered_after;
   };
+
+  static constexpr Duration least_reply_time = 100ms;
 
   Time fetch_blocks(Height peers_executed);
   Time fetch_contents(Height peers_executed);
+  void end_request();
   std::optional<PeerId> next_source();
 
   const Process& process_;
@@ -69,6 +72,7 @@ class CatchUp {
 
   Time missing_since_ = never;
   std::optional<ContentsRequest> request_;
+  Duration reply_time_ = least_reply_time;
   std::unordered_map<Digest, SharedBatch, DigestHash> contents_;
   std::size_t contents_bytes_ = 0;
   std::map<PeerId, Time> failed_at_;

@@ -65,6 +65,35 @@ TEST_F(Restarts, ALaggardFetchesEachLargeBlockOnce) {
   EXPECT_LE(fetched, files);
 }
 
+// Busy machines read old blocks slowly, though they still vote quickly.
+TEST_F(Restarts, ALaggardCatchesUpThoughEverySourceIsSlow) {
+  begin(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
+                   .checkpoint_blocks = 4096,
+                   .checkpoint_operations = 300'000},
+                  16min));
+  drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
+  const Height head{1000};
+  order_blocks_through(head);
+  rebuild(1);  // the lanes start afresh, so the batches must come with their blocks
+  stage().run_for(3s);
+  Process& laggard = replica(2);
+  int replies = 0;
+  laggard.hooks.from_peer = [&](PeerId from, PeerMessage& message) {
+    const auto* contents = as<Contents>(message);
+    if (contents == nullptr) return true;
+    replies += contents->ends_reply ? 1 : 0;
+    laggard.runtime().post(250ms,
+                           [&laggard, from, message] { laggard.replica()->on_peer_message(from, message); });
+    return false;
+  };
+  heal();
+  EXPECT_TRUE(eventually([&] { return report(2).executed >= head; }));
+  laggard.hooks = {};
+  EXPECT_GE(replies, 4);
+  EXPECT_LE(replies, 8);
+  EXPECT_TRUE(settles());
+}
+
 // Seat 2 lags, and the leader is faulty. Seat 3 fetches a checkpoint on the word of the leader and of a
 // successor, which is then given up. Seat 1 loses that checkpoint's block, so seat 2 needs seat 3's earlier
 // blocks.
