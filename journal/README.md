@@ -30,6 +30,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [The warden decides, saves, and only then acts](warden-decides-saves-acts.md)
 - [Running exactly the approved bytes, and leaving nothing behind](sandbox.md)
 - [Three variants of one image](variants.md)
+- [Rebuilds with too little processor time](too-little-processor-time.md)
 
 ## Operators
 - [Signing apart](motions.md)
