@@ -1,6 +1,6 @@
 # Finding a door again after a blackout
 
-**Problem.** The [storm](../docs/auditor/promises.md) at seven replicas ended with 197,000 requests unanswered beside a healthy cluster,
+**Problem.** The [storm](../docs/promises.md) at seven replicas ended with 197,000 requests unanswered beside a healthy cluster,
 and waits of 145 s. We [had blamed](handshakes.md) the order of the dials, and then the number of threads.
 
 All runs here are single ones, on a machine that was busy with other work.

@@ -26,7 +26,7 @@ wait for a turn. With a load average of 50 on 32 cores, 2,445 of 6,000 simultane
 waiting dials kept for as long as earlier ones get through, all 6,000 were up in 2.4 s (load average 70; one run each, so
 the two changes were not told apart). An idle connection then held 15 KB of heap at each end.
 
-**A collapse.** It was 64 at once, the oldest first, until the [storm](../docs/auditor/promises.md) left 1.6 million requests
+**A collapse.** It was 64 at once, the oldest first, until the [storm](../docs/promises.md) left 1.6 million requests
 unanswered beside a healthy cluster of seven. The 6,000 gateways of `bench` share four handshake threads. After every replica was killed,
 1,800 handshakes took turns on a busy machine, nearly all were given up on after 2 to 8 s, and each was replaced by another. Eight seconds
 after such a kill, the doors had 350 callers; with 8 at once and the newest first, 3,800 (one run each, side by side). The newest first

@@ -1,6 +1,6 @@
 # Rebuilds with too little processor time
 
-**Problem.** Four light [storms](../docs/auditor/promises.md#the-storm), 22 seats in all, ran at once on eight cores that other work also used.
+**Problem.** Four light [storms](../docs/promises.md#the-storm), 22 seats in all, ran at once on eight cores that other work also used.
 The load average reached 470. At bb65788 three of them all but stopped for two minutes. No answer was wrong, and the two that were started again on their disks
 were whole in 4 s.
 

@@ -57,6 +57,6 @@ def test_every_test_that_holds_a_promise_exists():
         text = file.read_text(errors="replace")
         tests |= {file.name, *re.findall(r"def (test_\w+)", text)}
         tests |= set(map(".".join, re.findall(r"(?:TEST|RC_GTEST)\w*\(\s*(\w+),\s*(\w+)", text)))
-    named = re.findall(r"`(test_[\w.]+|[A-Z]\w+\.[\w*]+)`", prose(ROOT / "docs" / "auditor" / "promises.md"))
+    named = re.findall(r"`(test_[\w.]+|[A-Z]\w+\.[\w*]+)`", prose(ROOT / "docs" / "promises.md"))
     assert named
     assert [name for name in named if not fnmatch.filter(tests, name)] == []
