@@ -5,6 +5,16 @@ namespace {
 
 class Handovers : public Scenario {
  protected:
+  void seal_a_segment_that_cannot_be_copied() {
+    begin();
+    drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
+    member().pay(std::vector(20, Payment{.debit = 0, .credit = 1, .amount = 1}));
+    ASSERT_TRUE(eventually([&] { return report(0).archive.sealed == 1; }));
+    // So the successors start beyond the segment, and cannot seal it for themselves.
+    order_blocks_through(Height{stage().cluster().genesis().checkpoint_blocks});
+    stage().run_for(500ms);
+  }
+
   static constexpr Seat faulty = 3;
 
   // Seat 2 is handed over, and only seat `witness` learns that the block was decided.
@@ -143,13 +153,7 @@ TEST_F(Handovers, OfferedDisksFillThePoolAndTheNewestIsLost) {
 }
 
 TEST_F(Handovers, EverySeatIsReplacedBeforeASealedSegmentIsCopied) {
-  begin();
-  drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
-  member().pay(std::vector(20, Payment{.debit = 0, .credit = 1, .amount = 1}));
-  ASSERT_TRUE(eventually([&] { return report(0).archive.sealed == 1; }));
-  // So the successors start beyond the segment, and cannot seal it for themselves.
-  order_blocks_through(Height{stage().cluster().genesis().checkpoint_blocks});
-  stage().run_for(500ms);
+  ASSERT_NO_FATAL_FAILURE(seal_a_segment_that_cannot_be_copied());
   for (const Seat seat : {0, 1, 2, 3, 0}) {
     const Incarnation before = seated(seat);
     rebuild(seat);
@@ -162,12 +166,7 @@ TEST_F(Handovers, EverySeatIsReplacedBeforeASealedSegmentIsCopied) {
 
 // In a long outage of the vaults every kept disk runs such a replica, and each would execute every block.
 TEST_F(Handovers, APredecessorThatIsKeptForItsSegmentsFollowsNoBlocks) {
-  begin();
-  drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
-  member().pay(std::vector(20, Payment{.debit = 0, .credit = 1, .amount = 1}));
-  ASSERT_TRUE(eventually([&] { return report(0).archive.sealed == 1; }));
-  order_blocks_through(Height{stage().cluster().genesis().checkpoint_blocks});
-  stage().run_for(500ms);
+  ASSERT_NO_FATAL_FAILURE(seal_a_segment_that_cannot_be_copied());
   const SeatMachines::Room kept = machines(2).incumbent().value();
   const Lease first_lease = kept.process()->lease();
   rebuild(2);

@@ -8,7 +8,17 @@
 namespace keelhold::sim {
 namespace {
 
-using Restarts = Scenario;
+class Restarts : public Scenario {
+ protected:
+  // Checkpoints are as rare as in a real cluster, so that it has to catch up by blocks.
+  void begin_with_seat_two_cut_off() {
+    begin(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
+                     .checkpoint_blocks = 4096,
+                     .checkpoint_operations = 300'000},
+                    16min));
+    drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
+  }
+};
 
 // Seat 2 lags, and the leader is faulty. Seat 1 alone among the honest executes a checkpoint's block, so no
 // two of them vouch for that checkpoint: seat 2 can catch up only if both the others still serve the earlier
@@ -42,11 +52,7 @@ TEST_F(Restarts, ACheckpointThatOvertakesTheLogCostsALaggardNoBlocks) {
 
 // Fetching a block again is dear, and here everybody waits for the laggard.
 TEST_F(Restarts, ALaggardFetchesEachLargeBlockOnce) {
-  begin(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
-                   .checkpoint_blocks = 4096,
-                   .checkpoint_operations = 300'000},
-                  16min));
-  drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
+  begin_with_seat_two_cut_off();
   constexpr u64 files = 200;
   for (u64 file = 0; file < files; ++file) {
     const Transfer too_early{.id = limits::id_window + 1 + file, .debit = 0, .credit = 1, .amount = 1};
@@ -67,11 +73,7 @@ TEST_F(Restarts, ALaggardFetchesEachLargeBlockOnce) {
 
 // Busy machines read old blocks slowly, though they still vote quickly.
 TEST_F(Restarts, ALaggardCatchesUpThoughEverySourceIsSlow) {
-  begin(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
-                   .checkpoint_blocks = 4096,
-                   .checkpoint_operations = 300'000},
-                  16min));
-  drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
+  begin_with_seat_two_cut_off();
   const Height head{1000};
   order_blocks_through(head);
   rebuild(1);  // the lanes start afresh, so the batches must come with their blocks
