@@ -1,0 +1,174 @@
+// A faulty door against its gateways, and faulty gateways against a door.
+
+#include "protocol/limits.hpp"
+#include "scenario/attacks.hpp"
+#include "sim/mutation.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+TEST_F(Attacks, ADoorWithholdsOneIdAndForwardsLaterOnes) {
+  begin();
+  Process& door = take_over(find_door());
+  int withheld = 0;
+  door.hooks.from_caller = [&](const ToDoor& message) {
+    const Transfer* transfer = transfer_in(message);
+    return transfer == nullptr || transfer->id != 2 || ++withheld == 0;
+  };
+  for (int count = 0; count < 5; ++count) {
+    pay();
+    stage().run_for(3ms);
+  }
+  EXPECT_TRUE(settles());
+  EXPECT_GT(withheld, 0);
+  EXPECT_EQ(report(1).journal_size, member().transfers().size());
+}
+
+// An honest door that has fallen behind in an overload looks the same.
+TEST_F(Attacks, AFileWhoseAnswerIsWithheldCostsNoSearchForEachTransfer) {
+  begin();
+  Process& door = take_over(find_door());
+  int withheld = 0;
+  door.hooks.send_to_caller = [&](CallerId /*caller*/, const FromDoor& /*message*/) { ++withheld; };
+  int searches = 0;
+  for (Seat seat = 0; seat < 4; ++seat) {
+    replica(seat).hooks.from_caller = [&](const ToDoor& message) {
+      searches += std::holds_alternative<FindVerdict>(message) ? 1 : 0;
+      return true;
+    };
+  }
+  member().pay(std::vector(500, Payment{0, 1, 1}));
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+  EXPECT_GT(withheld, 0);
+  EXPECT_EQ(searches, 0);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, AFileThatIsSentAgainMuchLaterIsOrderedAgain) {
+  begin();
+  std::vector<Operation> transfers;
+  for (TransferId id = 1; id <= 10; ++id) transfers.emplace_back(Transfer{id, 1, 0, 1});
+  const Request file = stage().keys.request(other_gateway, transfers, 1);
+  const auto outcome_at = [&](Seat door) {
+    submit(door, TestCluster::gateway_key(other_gateway), file);
+    stage().run_for(200ms);
+    return result_of(file).value().operations.back().outcome;
+  };
+  EXPECT_EQ(outcome_at(1), Outcome::ok);
+  EXPECT_EQ(outcome_at(2), Outcome::ok);
+  stage().run_for(10s);
+  EXPECT_EQ(outcome_at(3), Outcome::decided_earlier);
+  EXPECT_EQ(report(3).journal_size, transfers.size());
+}
+
+TEST_F(Attacks, AGatewaySendsAnAbsurdIdAndAnAbsurdFloor) {
+  begin();
+  constexpr TransferId absurd = TransferId{1} << 60;
+  EXPECT_EQ(ask_as_other_gateway(1, {Transfer{absurd, 1, 0, 5}}).operations[0].outcome, Outcome::too_early);
+  EXPECT_EQ(report(1).journal_size, 0U);
+  EXPECT_EQ(ask_as_other_gateway(1, {ReadNextId{}}, absurd).operations[0].value, absurd);
+  EXPECT_EQ(report(1).journal_size, 1U);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, ADoorStartsAStatementAtAnOlderEntry) {
+  begin();
+  pay();
+  pay();
+  Process& door = take_over(find_door());
+  int lies = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    if (auto* page = std::get_if<Entries>(&message); page != nullptr && page->entries.size() > 1) {
+      page->entries.erase(page->entries.begin());
+      ++lies;
+    }
+    door.node().send(caller, std::move(message));
+  };
+  EXPECT_TRUE(settles());
+  EXPECT_GT(lies, 0);
+}
+
+TEST_F(Attacks, ADoorReplaysAnOldBalance) {
+  begin();
+  Process& door = take_over(find_door());
+  std::optional<Answer> old;
+  int replays = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    const auto* answer = std::get_if<Answer>(&message);
+    if (answer != nullptr && answer->result.operations[0].newest_entry != no_position) {
+      replays += old ? 1 : 0;
+      if (!old) old = *answer;
+      message = *old;
+    }
+    door.node().send(caller, std::move(message));
+  };
+  member().read(0);
+  stage().run_for(100ms);
+  pay();
+  stage().run_for(100ms);
+  member().read(0);
+  EXPECT_TRUE(settles());
+  EXPECT_GT(replays, 0);
+}
+
+TEST_F(Attacks, ADoorKeepsItsGatewayJustUnderTheWaitAtWhichItWouldLeave) {
+  begin();
+  Process& door = take_over(find_door());
+  int answers = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    answers += std::holds_alternative<Answer>(message) ? 1 : 0;
+    door.runtime().post(Patience::least / 2, [&door, caller, message] { door.node().send(caller, message); });
+  };
+  constexpr int payments = 400;
+  for (int count = 0; count < payments; ++count) {
+    pay();
+    stage().run_for(100ms);
+  }
+  EXPECT_GT(answers, 0);
+  EXPECT_LT(answers, payments / 4);
+  EXPECT_TRUE(settles());
+}
+
+class ForgedAnswers : public Attacks, public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(ForgedAnswers, ADoorEndorsesOneThisManyTimesByItself) {
+  begin();
+  Process& door = take_over(find_door());
+  int forgeries = 0;
+  door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    if (auto* answer = std::get_if<Answer>(&message)) {
+      answer->result.operations[0].value += 1'000'000;
+      forge(*answer, stage().cluster(), std::vector(GetParam(), door.identity()));
+      ++forgeries;
+    }
+    door.node().send(caller, std::move(message));
+  };
+  member().read(0);
+  EXPECT_TRUE(settles());
+  EXPECT_GT(forgeries, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Attacks, ForgedAnswers, testing::Values(0, 1, 2));
+
+TEST_F(Attacks, APaymentDoesNotWaitForAFileFromEachStolenGatewayOfItsInstitution) {
+  constexpr GatewayId stolen = 60;
+  begin(4, 16min, 2 * (stolen + 1));
+  const std::vector<Operation> reads(limits::operations_per_request, ReadAccount{1});
+  std::vector<Request> files;
+  for (GatewayId gateway = other_gateway + 2; files.size() < stolen; gateway += 2) {
+    submit(1, TestCluster::gateway_key(gateway), files.emplace_back(stage().keys.request(gateway, reads)));
+  }
+  const auto files_answered = [&] {
+    return std::ranges::count_if(files, [&](const Request& file) { return result_of(file).has_value(); });
+  };
+  ASSERT_TRUE(eventually([&] { return files_answered() > 0; }));
+  ask_as_other_gateway(1, {ReadAccount{1}});
+  EXPECT_LT(files_answered(), stolen / 3);
+  // Nor does what a busy gateway has gathered while it was kept waiting.
+  const auto answered_before = files_answered();
+  ask_as_other_gateway(1, std::vector<Operation>(50, ReadAccount{1}));
+  EXPECT_LT(files_answered() - answered_before, stolen / 3);
+}
+
+}  // namespace
+}  // namespace keelhold::sim

@@ -1,0 +1,290 @@
+// Faulty seats and gateways against the lanes and the leader.
+
+#include "protocol/limits.hpp"
+#include "protocol/tags.hpp"
+#include "scenario/attacks.hpp"
+#include "sim/cheap_signature.hpp"
+#include "sim/mutation.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+// A false signature, with good tags for some seats only.
+class HalfForgedRequests : public Attacks {
+ protected:
+  GatewayRequest tagged_for(std::initializer_list<Seat> seats, GatewayRequest request) {
+    request.tags.resize(4);
+    const SigningKey own = TestCluster::gateway_key(request.order.gateway);
+    for (const Seat seat : seats) {
+      const auto key = derive_tag_key(stage().cluster(), own, replica(seat).identity().key.public_key());
+      request.tags[seat] = tag_of(key.value(), digest_of(request.order));
+    }
+    return request;
+  }
+
+  GatewayRequest half_forged(std::initializer_list<Seat> seats) {
+    GatewayRequest request = stage().keys.request(other_gateway, {ReadNextId{}});
+    request.signature = {};
+    return tagged_for(seats, std::move(request));
+  }
+
+  void count_withdrawals() {
+    stage().on_send = [this](const FakeNode& /*from*/, const PeerMessage& message) {
+      const auto* batch = as<SharedBatch>(message);
+      if (batch != nullptr && (*batch)->withdraws > 0) withdrawals.insert((*batch)->number);
+    };
+  }
+
+  static constexpr GatewayId honest_gateway = 0;
+  std::set<u64> withdrawals;
+};
+
+TEST_F(HalfForgedRequests, HoldUpALaneOnlyOnceAndTheirNeighboursAreAnswered) {
+  begin();
+  stage().run_for(200ms);
+  count_withdrawals();
+  for (int round = 0; round < 5; ++round) {
+    const Request forged = half_forged({1});
+    const Request honest = tagged_for({0, 1, 2, 3}, stage().keys.request(honest_gateway, {ReadNextId{}}));
+    submit(1, TestCluster::gateway_key(other_gateway), forged);
+    submit(1, TestCluster::gateway_key(honest_gateway), honest);
+    EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
+    stage().run_for(200ms);
+    EXPECT_FALSE(result_of(forged));
+  }
+  EXPECT_EQ(withdrawals.size(), 1U);
+  stage().on_send = nullptr;
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(HalfForgedRequests, AreNotExecutedThoughOnlySomeSeatsHearOfTheWithdrawal) {
+  begin();
+  stage().run_for(200ms);
+  count_withdrawals();
+  drop([](Seat /*from*/, Seat to, const PeerMessage& message) {
+    const auto* batch = as<SharedBatch>(message);
+    return to != 0 && batch != nullptr && (*batch)->withdraws > 0;
+  });
+  const Request forged = half_forged({1});
+  submit(1, TestCluster::gateway_key(other_gateway), forged);
+  stage().run_for(500ms);
+  EXPECT_EQ(withdrawals.size(), 1U);
+  heal();
+  ask_as_other_gateway(1, {ReadNextId{}});
+  EXPECT_FALSE(result_of(forged));
+  stage().on_send = nullptr;
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(HalfForgedRequests, ThatAllButOneSeatTakeDoNotStallTheLaneWhileAnotherIsSilent) {
+  begin();
+  stage().run_for(200ms);
+  silence(3);
+  submit(1, TestCluster::gateway_key(other_gateway), half_forged({0, 1, 3}));
+  stage().run_for(5ms);
+  const Request honest = stage().keys.request(honest_gateway, {ReadNextId{}});
+  submit(1, TestCluster::gateway_key(honest_gateway), honest);
+  EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
+}
+
+// The door has a new key, so it checks its own batch again. Meanwhile it hears the complaint, and then that
+// two seats have the batch. One of those is faulty, and its summary is of no use to the leader.
+TEST_F(HalfForgedRequests, DoNotStallTheLaneOfADoorThatRestarts) {
+  begin();
+  stage().run_for(200ms);
+  Process& liar = take_over(3);
+  liar.hooks.send_to_peer = [&](PeerId peer, PeerMessage message) {
+    if (const auto* honest = as<SharedSummary>(message)) {
+      message = OrderingMessage(
+          std::make_shared<const SignedSummary>((*honest)->summary, Endorsement{liar.lease(), {}}));
+    }
+    if (!is<Reminder>(message)) liar.node().send_to(peer, message);
+  };
+  const auto takes_no_handover = [](const ToDoor& message) {
+    const auto* submit = std::get_if<Submit>(&message);
+    return submit == nullptr || !std::holds_alternative<HandoverRequest>(submit->request);
+  };
+  for (const Seat seat : {0, 2, 3}) replica(seat).hooks.from_caller = takes_no_handover;
+  std::set<Seat> heard_by_door;
+  drop([&](Seat from, Seat to, const PeerMessage& message) {
+    return to == 1 && is<SharedSummary>(message) && !heard_by_door.contains(from);
+  });
+  submit(1, TestCluster::gateway_key(other_gateway), half_forged({0, 1, 3}));
+  stage().run_for(100ms);
+
+  restart({1});
+  ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
+  replica(1).hooks.from_caller = takes_no_handover;
+  replica(1).runtime().stall_compute(1s);
+  ASSERT_TRUE(eventually([&] { return machines(1).is_voting(); }));
+  heard_by_door = {2};
+  stage().run_for(200ms);
+  heal();
+  stage().run_for(1s);
+  const Request honest = stage().keys.request(honest_gateway, {ReadNextId{}});
+  submit(1, TestCluster::gateway_key(honest_gateway), honest);
+  EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 1s));
+}
+
+// Three faulty lanes go into one block, and each honest seat lacks one of them. Each owner then sends a
+// withdrawal that fits no chain, after which only faulty seats list its batch.
+TEST_F(Attacks, ADecidedBatchIsFetchedFromSeatsThatNoLongerListIt) {
+  begin(10);
+  const std::map<Seat, std::set<Seat>> left_out{{7, {0, 1, 2}}, {8, {3, 4, 5}}, {9, {6, 0, 1}}};
+  bool holds_summaries = true;
+  bool holds_commits = true;
+  drop([&](Seat from, Seat to, const PeerMessage& message) {
+    if (is<SharedSummary>(message)) return holds_summaries;
+    if (!left_out.contains(from)) return holds_commits && is<Commit>(message);
+    const auto* batch = as<SharedBatch>(message);
+    return is<Contents>(message) || (batch != nullptr && left_out.contains((*batch)->lane) &&
+                                     left_out.at((*batch)->lane).contains(to));
+  });
+  const Height before = report(0).executed;
+  for (const auto& [owner, seats] : left_out) {
+    inject(take_over(owner), TestCluster::gateway_key(other_gateway).public_key(),
+           stage().keys.request(other_gateway, {ReadNextId{}}));
+  }
+  stage().run_for(100ms);
+  holds_summaries = false;
+  ASSERT_TRUE(next_from<Commit>(0));
+  for (const auto& [owner, seats] : left_out) {
+    FakeNode& node = replica(owner).node();
+    for (const PeerId peer : node.peers()) {
+      if (left_out.contains(node.peer(peer)->lease().terms.seat)) continue;
+      node.send_to(peer, OrderingMessage(make_batch({Epoch{}, owner, 40, Digest{}, 39}, {})));
+    }
+  }
+  stage().run_for(100ms);
+  holds_commits = false;
+  EXPECT_TRUE(eventually([&] { return report(0).executed > before; }, 5s));
+}
+
+// Seat 3 fills its lane with batches, and withdraws them to get its credit back.
+class WithdrawnBatches : public Attacks {
+ protected:
+  void SetUp() override {
+    begin();
+    take_over(owner).hooks.from_caller = [](const ToDoor& /*message*/) { return false; };
+  }
+
+  void send(const std::vector<Request>& requests, u32 withdraws = 0) {
+    const SharedBatch batch = make_batch({Epoch{}, owner, end.number + 1, end.digest, withdraws}, requests);
+    replica(owner).node().send(replica(owner).node().peers(), OrderingMessage(batch));
+    end = {batch->number, batch->digest()};
+    bytes += batch->bytes();
+  }
+
+  bool withdraw(u32 batches) {
+    const Height before = report(1).executed;
+    send({}, batches);
+    return eventually([&] { return report(1).executed > before; }, 1s);
+  }
+
+  static constexpr Seat owner = 3;
+  Tip end;
+  std::size_t bytes = 0;
+};
+
+// Nobody authenticates them, so one request may be padded to fill a batch.
+TEST_F(WithdrawnBatches, GetNoMoreOfTheLogThanAnyOthers) {
+  GatewayRequest padded = stage().keys.request(other_gateway, {ReadNextId{}});
+  padded.tags.resize((limits::batch_bytes - kib) / sizeof(Tag));
+  for (const Time deadline = stage().now() + 500ms; stage().now() < deadline;) {
+    for (int count = 0; count < 4; ++count) send({padded});
+    ASSERT_TRUE(withdraw(4));
+  }
+  EXPECT_LT(bytes, 16 * mib);
+  EXPECT_TRUE(settles());
+}
+
+// Otherwise the lane's credit would not bound the backlog, and handovers wait in the same queue.
+TEST_F(WithdrawnBatches, LeaveNoBacklogOfSignaturesToCheck) {
+  const std::vector<Request> untagged(200, stage().keys.request(other_gateway, {ReadNextId{}}));
+  const Time idle_at = stage().now() + 2s;
+  for (Seat seat = 0; seat < owner; ++seat) replica(seat).runtime().stall_compute(2s);
+  for (int round = 0; round < 20; ++round) {
+    send(untagged);
+    stage().run_for(30ms);
+    ASSERT_TRUE(withdraw(1));
+  }
+  stage().run_for(idle_at - stage().now());
+  const u64 before = signatures_checked();
+  stage().run_for(10ms);
+  EXPECT_LT(signatures_checked() - before, untagged.size());
+  EXPECT_TRUE(settles());
+}
+
+// A faulty lane can keep those threads busy at will, with real requests that it has stripped of their tags.
+TEST_F(Attacks, NoVoteWaitsBehindTheSignaturesOfRequests) {
+  begin(7);
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 7; ++seat) replica(seat).runtime().stall_compute(10s);
+  pay();
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 1s));
+  EXPECT_EQ(report(1).view, View{});
+}
+
+TEST_F(Attacks, AFalseComplaintOfAForgeryWithdrawsNothing) {
+  begin();
+  Process& liar = take_over(3);
+  int complaints = 0;
+  liar.hooks.send_to_peer = [&](PeerId peer, PeerMessage message) {
+    if (const auto* honest = as<SharedSummary>(message)) {
+      SignedSummary lie = **honest;
+      for (Holding& lane : lie.summary.lanes) lane.forgery = Forgery{lane.first, 0};
+      message = OrderingMessage(std::make_shared<const SignedSummary>(lie));
+      sign_again(message, stage().cluster(), liar.identity());
+      ++complaints;
+    }
+    liar.node().send_to(peer, message);
+  };
+  stage().on_send = [](const FakeNode& /*from*/, const PeerMessage& message) {
+    if (const auto* batch = as<SharedBatch>(message)) {
+      EXPECT_EQ((*batch)->withdraws, 0U);
+    }
+  };
+  for (int count = 0; count < 20; ++count) ask_as_other_gateway(1, {ReadNextId{}});
+  EXPECT_GT(complaints, 0);
+}
+
+TEST_F(Attacks, LargeBatchesGoToEveryoneButTheLeader) {
+  begin();
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    return from == 3 && to == 0 && is<SharedBatch>(message);
+  });
+  const Duration bound = report(1).leader_bound;
+  const std::vector<Operation> reads(limits::operations_per_request, ReadAccount{1});
+  for (int count = 0; count < 300; ++count) {
+    submit(3, TestCluster::gateway_key(other_gateway), stage().keys.request(other_gateway, reads));
+    stage().run_for(2ms);
+  }
+  EXPECT_GT(report(1).executed, Height{100});
+  EXPECT_EQ(report(1).view, View{});
+  EXPECT_LT(report(1).leader_bound, 2 * bound);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Attacks, ARealRequestIsRepackedWithoutEnd) {
+  begin();
+  Process& door = take_over(find_door());
+  std::optional<Request> real;
+  door.hooks.from_caller = [&](const ToDoor& message) {
+    if (!real && transfer_in(message) != nullptr) real = std::get<Submit>(message).request;
+    return true;
+  };
+  pay();
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+  for (int round = 0; round < 1000; ++round) {
+    inject(door, TestCluster::gateway_key(0).public_key(), real.value());
+    if (round % 100 == 0) pay();
+    stage().run_for(1ms);
+  }
+  EXPECT_GT(report(1).executed, Height{100});
+  EXPECT_TRUE(member().is_answered(never));
+  EXPECT_EQ(report(1).journal_size, member().transfers().size());
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace keelhold::sim
