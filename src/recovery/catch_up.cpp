@@ -113,7 +113,7 @@ Time CatchUp::fetch_contents(Height peers_executed) {
   }
   if (missing_since_ == never) return never;
   const bool is_far_behind = peers_executed > executed_ + 2 * limits::pipeline_depth;
-  const bool just_failed = failed_at_.contains(last_source_) && now < failed_at_[last_source_] + least_retry;
+  const bool just_failed = now < sources_[last_source_].failed_at + least_retry;
   const Time due = missing_since_ + (is_far_behind && !just_failed ? Duration{} : least_retry + 3 * delay);
   if (now < due) return due;
   const auto source = next_source();
@@ -133,27 +133,29 @@ void CatchUp::end_request() {
   } else if (!was_useless) {
     reply_time_ = std::clamp(2 * *request_->answered_after, least_reply_time, reply_time_);
   }
-  if (!request_->answered_after || was_useless) failed_at_[request_->source] = now;
+  if (!request_->answered_after || was_useless) sources_[last_source_].failed_at = now;
   request_.reset();
   contents_.clear();
   contents_bytes_ = 0;
   if (was_useless && missing_since_ != never) missing_since_ = now;
 }
 
-// In turn among the peers that are ahead, preferring those that have not failed lately.
+// In turn among the seats that are ahead, preferring those that have not failed lately, and then in turn
+// among that seat's links. Were turns given to links, a faulty seat would make a new one for each.
 std::optional<PeerId> CatchUp::next_source() {
   const Time now = process_.now();
-  std::erase_if(failed_at_, [&](const auto& entry) { return entry.second + failed_source_rests < now; });
-  std::optional<std::tuple<Time, bool, PeerId>> best;
+  std::optional<std::tuple<Time, bool, Seat, bool, PeerId>> best;
   for (const auto& [id, peer] : peers_.all()) {
     if (peer.executed <= executed_) continue;
-    const auto failed = failed_at_.find(id);
-    const std::tuple rank(failed != failed_at_.end() ? failed->second : Time{}, id <= last_source_, id);
+    const Seat seat = peer.lease.terms.seat;
+    const Source& source = sources_[seat];
+    const Time failed_at = now <= source.failed_at + failed_source_rests ? source.failed_at : Time{};
+    const std::tuple rank(failed_at, seat <= last_source_, seat, id <= source.last_link, id);
     if (!best || rank < *best) best = rank;
   }
   if (!best) return std::nullopt;
-  last_source_ = std::get<PeerId>(*best);
-  return last_source_;
+  last_source_ = std::get<Seat>(*best);
+  return sources_[last_source_].last_link = std::get<PeerId>(*best);
 }
 
 }  // namespace keelhold

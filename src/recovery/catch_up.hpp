@@ -16,7 +16,8 @@ class CatchUp {
   // A reply to FetchBlocks has at most this many.
   static constexpr u64 blocks_per_reply = limits::parts_per_reply;
 
-  CatchUp(const Process& process, const ReplicaPeers& peers) : process_(process), peers_(peers) {}
+  CatchUp(const Process& process, const ReplicaPeers& peers)
+      : process_(process), peers_(peers), sources_(process.cluster.seats()) {}
 
   void on_decided(const Block& block);
   // The peer has executed this block.
@@ -51,6 +52,11 @@ class CatchUp {
     std::optional<Duration> answered_after;
   };
 
+  struct Source {
+    Time failed_at;
+    PeerId last_link = 0;
+  };
+
   static constexpr Duration least_reply_time = 100ms;
 
   Time fetch_blocks(Height peers_executed);
@@ -75,8 +81,8 @@ class CatchUp {
   Duration reply_time_ = least_reply_time;
   std::unordered_map<Digest, SharedBatch, DigestHash> contents_;
   std::size_t contents_bytes_ = 0;
-  std::map<PeerId, Time> failed_at_;
-  PeerId last_source_ = 0;
+  std::vector<Source> sources_;  // by seat
+  Seat last_source_ = 0;
 };
 
 }  // namespace keelhold
