@@ -68,6 +68,11 @@ bool Lanes::is_all_within(const std::vector<Tip>& tips) const {
   return true;
 }
 
+Duration Lanes::held_for(Seat lane, u64 number) const {
+  const auto found = lanes_[lane].held().find(number);
+  return found != lanes_[lane].held().end() ? context_.now() - found->second.arrived : Duration{};
+}
+
 void Lanes::add_own(const std::vector<Request>& requests) {
   append_own(requests, 0);
 }

@@ -20,6 +20,8 @@ class Lanes {
   void begin_round() { round_has_batch_ = false; }
   // Every batch that is held here lies within `tips`.
   bool is_all_within(const std::vector<Tip>& tips) const;
+  // Zero if that batch is not held.
+  Duration held_for(Seat lane, u64 number) const;
 
   // When the own lane takes its next batch: `never` while its credit is used up.
   Time next_batch_at() const;

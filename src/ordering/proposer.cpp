@@ -66,12 +66,28 @@ bool Proposer::draft_from_reminder() {
 }
 
 bool Proposer::draft(Summaries summaries) {
-  summaries = summaries_.lasting(std::move(summaries), lease_margin);
+  summaries = summaries_.lasting(std::move(summaries), lease_margin, lanes_held_up_by_margin());
   if (!advances(certified_tips(context_.cluster, summaries), proposed_)) return false;
   std::vector<Precheck::Claim> claims;
   for (const SharedSummary& one : summaries) claims.push_back({one->endorsement, digest_of(one->summary)});
   draft_.emplace(Draft{std::move(summaries), Precheck(context_, std::move(claims))});
   return true;
+}
+
+// Every honest seat lists an honest lane's batch before long, so such a lane needs no faulty seat's lease.
+SeatSet Proposer::lanes_held_up_by_margin() const {
+  const Summaries all = summaries_.all();
+  const Summaries lasting = summaries_.lasting(all, lease_margin);
+  SeatSet held_up;
+  if (lasting.size() == all.size()) return held_up;
+  const std::vector<Tip> certified = certified_tips(context_.cluster, all);
+  std::vector<Tip> reached = certified_tips(context_.cluster, lasting);
+  raise_tips(reached, proposed_);
+  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) {
+    const u64 next = reached[lane].number + 1;
+    held_up[lane] = next <= certified[lane].number && lanes_.held_for(lane, next) > silence;
+  }
+  return held_up;
 }
 
 void Proposer::propose(Height height, Summaries certificate) {

@@ -34,6 +34,7 @@ class Proposer {
   bool draft_from_table(bool must_be_complete);
   bool draft_from_reminder();
   bool draft(Summaries summaries);
+  SeatSet lanes_held_up_by_margin() const;
   void propose(Height height, Summaries certificate);
   Seat deputy() const;
 

@@ -30,13 +30,17 @@ Summaries SummaryTable::all() const {
   return summaries;
 }
 
-Summaries SummaryTable::lasting(Summaries summaries, Duration margin) const {
-  const auto is_ending = [until = context_.now() + margin](const SharedSummary& summary) {
-    return summary->endorsement.lease.terms.expires < until;
+Summaries SummaryTable::lasting(Summaries summaries, Duration margin, SeatSet suspects) const {
+  const Time now = context_.now();
+  const auto is_ending = [&](const SharedSummary& summary) {
+    return summary->endorsement.lease.terms.expires < now + margin;
   };
   if (std::ranges::none_of(summaries, is_ending)) return summaries;
-  if (std::cmp_less_equal(std::ranges::count_if(all(), is_ending), context_.cluster.f()))
-    std::erase_if(summaries, is_ending);
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
+    const bool is_silent = std::max(heard_at(seat), began_) + silence < now;
+    if (is_silent || (newest(seat) != nullptr && is_ending(seats_[seat].newest))) suspects.set(seat);
+  }
+  if (suspects.count() <= context_.cluster.f()) std::erase_if(summaries, is_ending);
   return summaries;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "ordering/context.hpp"
@@ -7,11 +8,14 @@
 
 namespace keelhold {
 
+using SeatSet = std::bitset<limits::seats>;
+
 // The newest summary of each seat. One that came over its author's own link is believed as it is; a signature
 // is checked only when the summary is to be shown to others, or was shown by another.
 class SummaryTable {
  public:
-  explicit SummaryTable(const Context& context) : context_(context), seats_(context.cluster.seats()) {}
+  explicit SummaryTable(const Context& context)
+      : context_(context), seats_(context.cluster.seats()), began_(context.now()) {}
 
   void on_summary(const Lease& from, SharedSummary summary);
 
@@ -22,8 +26,9 @@ class SummaryTable {
   const Summary* newest(Seat seat) const;
   Time heard_at(Seat seat) const { return seats_[seat].heard_at; }
   Summaries all() const;
-  // Those whose leases have `margin` left. But all, while more than f seats have less, so honest ones too.
-  Summaries lasting(Summaries summaries, Duration margin) const;
+  // Those whose leases have `margin` left. But all, while more than f seats have less, are silent, or are
+  // among `suspects`: one of those is honest, so a certificate may not be had without the ending leases.
+  Summaries lasting(Summaries summaries, Duration margin, SeatSet suspects = {}) const;
 
   // Those of `summaries` that any replica would accept. A seat that signed badly is not listened to again.
   Summaries presentable(Summaries summaries);
@@ -47,6 +52,7 @@ class SummaryTable {
 
   const Context& context_;
   std::vector<Author> seats_;
+  Time began_;
   u64 version_ = 0;
 };
 

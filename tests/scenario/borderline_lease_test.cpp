@@ -133,6 +133,48 @@ TEST_F(BorderlineLeases, ASilentLeaderIsReplacedWhileAnHonestLeaseIsAboutToEnd) 
   EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 3s));
 }
 
+// The same, but the faulty seat is a follower, and too little is left of that lease for a leader to like it.
+class HonestLeasesThatEnd : public BorderlineLeases {
+ protected:
+  static constexpr Seat faulty = 2;
+
+  void expect_reads_through(Seat door, Duration longest_wait) {
+    speak_under_leases_of(3s, {0, 1, 2});
+    // Those would quote the seat's real lease, which is long.
+    drop([](Seat from, Seat, const PeerMessage& message) { return from == 3 && is<Reminder>(message); });
+    stage().run_for(500ms);
+    for (AccountId account = 0; account < 5; ++account) {
+      const Request read = stage().keys.request(other_gateway, {ReadAccount{account}});
+      submit(door, TestCluster::gateway_key(other_gateway), read);
+      ASSERT_TRUE(eventually([&] { return result_of(read).has_value(); }, longest_wait));
+    }
+    EXPECT_EQ(report(1).view, View{});
+  }
+};
+
+TEST_F(HonestLeasesThatEnd, OneIsQuotedWhileAFollowerIsSilent) {
+  silence(faulty);
+  expect_reads_through(3, 100ms);
+}
+
+TEST_F(HonestLeasesThatEnd, OneIsQuotedWhileAFollowerListsNoBatch) {
+  drop([](Seat, Seat to, const PeerMessage& message) { return to == faulty && is<SharedBatch>(message); });
+  expect_reads_through(1, 500ms);
+}
+
+// Only the thief's own lane waits for its summary, however long.
+TEST_F(BorderlineLeases, ALeaderIsNotTalkedIntoQuotingOneByABatchThatNeedsIt) {
+  run_clock_ahead({1, 2});
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    return from == thief && to == 2 && is<SharedBatch>(message);
+  });
+  speak_under_leases_of(nearly_over, {0});
+  drop([](Seat from, Seat, const PeerMessage& message) { return from == thief && is<Reminder>(message); });
+  submit(thief, TestCluster::gateway_key(other_gateway), stage().keys.request(other_gateway, {ReadNextId{}}));
+  stage().run_for(1s);
+  expect_payments_without_a_view_change();
+}
+
 TEST_F(BorderlineLeases, ADoorShowsNoEndorsementThatHasEndedForAGateway) {
   member().runtime()->options().skew = 1s;
   speak_under_leases_of(nearly_over, {0, 1, 2});
