@@ -1,5 +1,7 @@
 #include "ordering/leader_watch.hpp"
 
+#include <ranges>
+
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -19,6 +21,18 @@ constexpr Duration sampling_gap = 3ms;
 constexpr std::size_t certificates_timed = 32;
 // Time for every honest seat to list an honest batch, so that the leader needs no lease that is about to end.
 constexpr Duration own_lane_allowance = 1s;
+
+// How far `tips` takes the lanes in which `owed` goes beyond `proposed`. Zero if it falls short in any of
+// them.
+u64 reach_of(const std::vector<Tip>& tips, const std::vector<Tip>& owed, const std::vector<Tip>& proposed) {
+  u64 reach = 0;
+  for (std::size_t lane = 0; lane < owed.size(); ++lane) {
+    if (owed[lane].number <= proposed[lane].number) continue;
+    if (tips[lane].number < owed[lane].number) return 0;
+    reach += tips[lane].number;
+  }
+  return reach;
+}
 
 }  // namespace
 
@@ -143,22 +157,23 @@ void LeaderWatch::notice_certificates() {
   if (certified_.size() >= certificates_timed) return;
   table_version_seen_ = summaries_.version();
   table_seen_at_ = now;
+  const Summaries all = summaries_.all();
   // The leader must be able to pass them on in its turn.
-  Summaries all = summaries_.lasting(summaries_.all(), 2 * lease_margin);
-  std::vector<Tip> tips = certified_tips(context_.cluster, all);
+  Summaries lasting = summaries_.lasting(all, 2 * lease_margin);
+  std::vector<Tip> tips = certified_tips(context_.cluster, lasting);
   punctuality_.on_certified(tips[context_.seat()].number, now);
-  if (all.size() < summaries_.all().size()) notice_own_batch();
+  if (lasting.size() < all.size()) notice_own_batch(all);
   const bool is_new = certified_.empty() || advances(tips, certified_.back().tips);
   if (is_new && advances(tips, agreement_.decided_tips())) {
-    certified_.push_back({std::move(tips), std::move(all), now});
+    certified_.push_back({std::move(tips), std::move(lasting), now});
   }
 }
 
 // The lease that was left out may be an honest seat's, and a faulty leader need not make up for it.
-void LeaderWatch::notice_own_batch() {
+void LeaderWatch::notice_own_batch(const Summaries& all) {
   if (own_batch_.since != never) return;
   const Seat seat = context_.seat();
-  const u64 number = certified_tips(context_.cluster, summaries_.all())[seat].number;
+  const u64 number = certified_tips(context_.cluster, all)[seat].number;
   const std::vector<Tip>& decided = agreement_.decided_tips();
   if (number > (seat < decided.size() ? decided[seat].number : 0)) own_batch_ = {number, context_.now()};
 }
@@ -172,19 +187,32 @@ Time LeaderWatch::watch_certificates() {
   Certified& oldest = certified_.front();
   const Time due = oldest.since + least_reminder_wait + 2 * context_.gauge.delay();
   if (now < due) return std::min(wake, due);
+  if (!remind_of(oldest)) return now;
   oldest.handed_over = true;
   oldest.since = due;
-  // A reminder costs both sides signature checks, just when they are behind.
-  if (!advances(oldest.tips, agreement_.accepted_tips())) return wake;
-  // The leader answers only for what it can show to others.
-  oldest.certificate = summaries_.presentable(std::move(oldest.certificate));
-  oldest.tips = certified_tips(context_.cluster, oldest.certificate);
-  if (!advances(oldest.tips, agreement_.decided_tips())) {
-    certified_.pop_front();
-    return now;
-  }
-  context_.send(views_.leader(), Reminder{context_.terms.epoch, oldest.certificate});
   return wake;
+}
+
+// One reminder is out at a time, while the clocks of all later certificates run. So it must cover those too,
+// or a lane that is kept from the leader would bring certificates faster than they could be handed over.
+bool LeaderWatch::remind_of(const Certified& oldest) {
+  std::vector<Tip> proposed = agreement_.accepted_tips();
+  raise_tips(proposed, agreement_.decided_tips());
+  // A reminder costs both sides signature checks, just when they are behind.
+  if (!advances(oldest.tips, proposed)) return true;
+  proposed.resize(oldest.tips.size());
+  Certified& furthest = *std::ranges::max_element(
+      certified_ | std::views::reverse, {},
+      [&](const Certified& one) { return reach_of(one.tips, oldest.tips, proposed); });
+  // The leader answers only for what it can show to others.
+  Summaries shown = summaries_.presentable(furthest.certificate);
+  if (shown.size() < furthest.certificate.size()) {
+    furthest.tips = certified_tips(context_.cluster, shown);
+    furthest.certificate = std::move(shown);
+    return false;
+  }
+  context_.send(views_.leader(), Reminder{context_.terms.epoch, std::move(shown)});
+  return true;
 }
 
 }  // namespace keelhold

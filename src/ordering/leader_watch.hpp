@@ -53,8 +53,10 @@ class LeaderWatch {
   void notice_view();
   void notice_decisions();
   void notice_certificates();
-  void notice_own_batch();
+  void notice_own_batch(const Summaries& all);
   Time watch_certificates();
+  // False if a certificate turned out to prove less, and must be looked at again.
+  bool remind_of(const Certified& oldest);
   void resume(Duration paused_for);
   Time allow_grace(Time deadline);
 
