@@ -18,7 +18,8 @@ constexpr int greeting_burst = 8;
 Door::Door(const Process& process, CallerLinks& links)
     : process_(process),
       links_(links),
-      intake_(process, [this](const Digest& request) { on_forged(request); }) {}
+      intake_(process, [this](const Digest& request) { on_forged(request); }),
+      greetings_(greeting_burst * greeting_gap) {}
 
 void Door::on_caller_up(CallerId caller, const PublicKey& key) {
   callers_[caller] = Caller{key, draining_};
@@ -41,8 +42,8 @@ void Door::greet_if_members_changed(CallerId caller) {
   const auto known = callers_.find(caller);
   if (known == callers_.end() || known->second.members_version == members_version_) return;
   const Time now = process_.now();
-  if (members_told_until_ > now + greeting_burst * greeting_gap) return;
-  members_told_until_ = std::max(members_told_until_, now) + greeting_gap;
+  if (!greetings_.allows(now)) return;
+  greetings_.spend(now, greeting_gap);
   greet(caller);
 }
 

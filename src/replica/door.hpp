@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/allowance.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
 #include "recovery/executor.hpp"
@@ -89,7 +90,7 @@ class Door {
   Time ask_for_attestations_at_ = never;
   std::vector<PublicKey> members_;
   u64 members_version_ = 0;
-  Time members_told_until_;
+  Allowance greetings_;  // that tell of new members
   bool draining_ = false;
   std::vector<std::pair<Time, CallerId>> departures_;  // the next at the back
 };
