@@ -23,6 +23,17 @@ The pace is 12,500 messages or 120 MB a second, several times what an honest rep
 sender's own buffers. Bytes are counted as decoded: counted on the wire, replies of 256 empty batches still took 37% of the thread that votes.
 The attack learned two tactics that run exactly at this pace.
 
+A later reading found three ways round the pace. Each is now a test, which at first took this long instead of over 2 s:
+
+| Way | Took | Now |
+|---|---|---|
+| Linking anew, since each link began with 250 ms saved up | 0.16 s | A new link starts no better off than the worst of its seat's, and waits 1 s at most |
+| A message in TLS records of one byte, which cost 0.7 us each to open | 0.02 s | A record that is not full and ends no message counts as a message |
+| 4 MB that are malformed or never finished, and then a new link | 1.2 s | They are charged when the link ends |
+
+One allowance for all of a seat's links would be simpler, but a hostile predecessor could then starve its successor for good. Now it can
+cost it a second for each new link.
+
 ## Numbers
 17 s at peak with a flooding follower, three runs each, in turn, on a quiet machine:
 

@@ -14,6 +14,8 @@ enum class WhenFull : u8 { drop_message, close };
 // How fast one connection is read. What comes faster waits in the sender's own buffers.
 struct ReadingPace {
   static constexpr Duration most_saved = 250ms;
+  // The most that a new connection waits for what its account's others have read.
+  static constexpr Duration most_inherited = 1s;
 
   Duration per_frame;
   std::size_t bytes_per_microsecond;  // as decoded, since many small parts are work to make and to free
@@ -40,6 +42,9 @@ template <class Incoming, class Outgoing>
 class Carrier {
  public:
   using Id = u64;  // of a connection, chosen by the caller
+  // A new connection starts no better off than the worst of its account, or calling again would beat the
+  // pace.
+  using Account = u16;
 
   // They may still be called for a connection after close().
   struct Handlers {
@@ -64,11 +69,14 @@ class Carrier {
 
   ~Carrier() { thread_.join(); }
 
-  void attach(Id id, Session session) {
-    loop().post([this, id, held = std::make_shared<Session>(std::move(session))] {
+  void attach(Id id, Session session, Account account = 0) {
+    loop().post([this, id, account, held = std::make_shared<Session>(std::move(session))] {
       FrameHandlers handlers{[this, id](ByteView frame) { on_frame(id, frame); },
-                             [this, id](const Error& reason) { end(id, reason); }};
-      lines_.try_emplace(id, loop(), std::move(*held), rules_.frames, std::move(handlers));
+                             [this, id](const Error& reason) { end(id, reason); },
+                             [this, id](std::size_t count) { on_scraps(id, count); }};
+      inherit(
+          lines_.try_emplace(id, loop(), std::move(*held), rules_.frames, std::move(handlers)).first->second,
+          account);
     });
   }
 
@@ -109,6 +117,7 @@ class Carrier {
     Connection connection;
     std::list<SharedBytes> undecoded;  // the first is with a decoder, and the rest keep their place behind it
     bool held = false;                 // by the inbox
+    Account account = 0;
     Allowance allowance{ReadingPace::most_saved};
     std::unique_ptr<Timer> rest;  // while the allowance is spent
     bool sent_since_sweep = false;
@@ -163,7 +172,7 @@ class Carrier {
   void carry_out(const Order& order) {
     Line* line = find(order.id);
     if (line == nullptr) return;
-    if (!order.message) return void(lines_.erase(order.id));
+    if (!order.message) return remove(order.id);
     line->sent_since_sweep = true;
     if (line->connection.send(frame_of(*order.message))) return;
     if (rules_.when_send_queue_is_full == WhenFull::close)
@@ -202,9 +211,24 @@ class Carrier {
   }
 
   void keep_pace(Line& line, std::size_t bytes) {
-    if (!rules_.pace) return;
+    if (rules_.pace) charge(line, rules_.pace->cost_of(bytes));
+  }
+
+  void on_scraps(Id id, std::size_t count) {
+    if (rules_.pace) charge(*find(id), rules_.pace->per_frame * static_cast<Duration::rep>(count));
+  }
+
+  void inherit(Line& line, Account account) {
+    line.account = account;
+    const Duration owed = std::min(owed_until_[account] - loop().now(), ReadingPace::most_inherited);
+    if (owed > -ReadingPace::most_saved) charge(line, ReadingPace::most_saved + owed);
+  }
+
+  void charge(Line& line, Duration cost) {
     const Time now = loop().now();
-    line.allowance.spend(now, rules_.pace->cost_of(bytes));
+    line.allowance.spend(now, cost);
+    Time& owed_until = owed_until_[line.account];
+    owed_until = std::max(owed_until, line.allowance.free_at());
     if (line.allowance.allows(now)) return;
     if (!line.rest) {
       line.rest = std::make_unique<Timer>(loop(), [&line] {
@@ -247,6 +271,16 @@ class Carrier {
 
   void end(Id id, const Error& reason) {
     push(id, {tl::unexpected(reason)});
+    remove(id);
+  }
+
+  // What never became a message was work to read all the same.
+  void remove(Id id) {
+    Line* line = find(id);
+    if (line == nullptr) return;
+    std::size_t wasted = line->connection.partly_read_bytes();
+    for (const SharedBytes& frame : line->undecoded) wasted += frame->size();
+    keep_pace(*line, wasted);
     lines_.erase(id);
   }
 
@@ -311,6 +345,7 @@ class Carrier {
 
   LoopThread thread_;
   std::unordered_map<Id, Line> lines_;
+  std::unordered_map<Account, Time> owed_until_;
   Bytes encoded_;
   std::optional<Timer> sweep_timer_;
   WorkerPool decoders_{"decode", Priority::normal, decoder_threads};

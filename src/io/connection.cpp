@@ -40,6 +40,14 @@ struct Connection::State : std::enable_shared_from_this<State> {
     if (const auto received = receive(); !received) end(received.error());
   }
 
+  // The socket will not tell of what was read with the handshake.
+  void post_early_input() {
+    if (session.early_input.empty()) return;
+    loop.post([self = shared_from_this()] {
+      if (self->is_reading) self->on_readable();
+    });
+  }
+
   Expected<> receive() {
     KEELHOLD_TRY(deliver(std::exchange(session.early_input, {})));
     if (!is_open()) return {};
@@ -53,6 +61,9 @@ struct Connection::State : std::enable_shared_from_this<State> {
       if (record->empty()) break;
       KEELHOLD_TRY(deliver(*record));
     }
+    const std::size_t records = session.tls->take_short_records();
+    const std::size_t scraps = records - std::min(records, std::exchange(frames_in_this_read, 0));
+    if (scraps > 0 && is_open() && handlers.on_scraps) handlers.on_scraps(scraps);
     return {};
   }
 
@@ -61,6 +72,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
       const auto frame = reader.next(input);
       KEELHOLD_TRY(frame);
       if (!*frame) break;
+      ++frames_in_this_read;
       handlers.on_frame(**frame);
     }
     return {};
@@ -118,6 +130,8 @@ struct Connection::State : std::enable_shared_from_this<State> {
   FrameHandlers handlers;
   FrameReader reader;
   std::optional<Watch> watch;
+  bool is_reading = true;
+  std::size_t frames_in_this_read = 0;
   FrameQueue queued;        // not yet encrypted
   std::size_t written = 0;  // of the session's output
   bool flush_due = false;   // deferred, or awaiting the socket
@@ -126,8 +140,7 @@ struct Connection::State : std::enable_shared_from_this<State> {
 
 Connection::Connection(EventLoop& loop, Session session, FrameLimits limits, FrameHandlers handlers)
     : state_(std::make_shared<State>(loop, std::move(session), limits, std::move(handlers))) {
-  if (state_->session.early_input.empty()) return;
-  loop.post([state = state_] { state->on_readable(); });
+  state_->post_early_input();
 }
 
 Connection::~Connection() {
@@ -140,12 +153,17 @@ bool Connection::send(ByteView frame) {
 }
 
 void Connection::set_reading(bool reading) {
-  if (state_->is_open()) state_->watch->set_reading(reading);
+  if (!state_->is_open() || std::exchange(state_->is_reading, reading) == reading) return;
+  state_->watch->set_reading(reading);
+  if (reading) state_->post_early_input();
+}
+
+std::size_t Connection::partly_read_bytes() const {
+  return state_->reader.buffered_bytes();
 }
 
 std::size_t Connection::buffered_bytes() const {
-  return state_->reader.buffered_bytes() + state_->queued.buffered_bytes() +
-         state_->session.tls->buffered_bytes();
+  return partly_read_bytes() + state_->queued.buffered_bytes() + state_->session.tls->buffered_bytes();
 }
 
 }  // namespace keelhold

@@ -21,6 +21,8 @@ class Connection {
 
   // Memory held for frames that are partly received or not yet written.
   std::size_t buffered_bytes() const;
+  // The first of those.
+  std::size_t partly_read_bytes() const;
 
  private:
   struct State;

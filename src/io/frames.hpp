@@ -20,6 +20,8 @@ struct FrameLimits {
 struct FrameHandlers {
   std::function<void(ByteView frame)> on_frame;  // the view ends with the call
   std::function<void(const Error& reason)> on_closed;
+  // If given, hears of TLS records that were neither full nor the end of a frame. A Connection sends none.
+  std::function<void(std::size_t count)> on_scraps;
 };
 
 void append_frame(Bytes& out, ByteView frame);

@@ -119,7 +119,7 @@ struct Mesh::State {
     if (!admitted) return;
     if (displaced) drop(*displaced, "a newer link takes its place");
     const PeerId peer = new_peer_id(lease);
-    carrier_of(peer).attach(peer, std::move(session));
+    carrier_of(peer).attach(peer, std::move(session), lease.terms.seat);
     if (News news{directory.news()}; !news.leases.empty()) {
       news.leases.resize(std::min(news.leases.size(), MeshNews::most_leases));
       carrier_of(peer).send(peer, std::make_shared<const Bytes>(encode(MeshFrame{std::move(news)})));

@@ -127,6 +127,7 @@ Expected<ByteView> Tls::decrypt(Bytes& scratch) {
     if (!record || record->empty()) return record;
     auto plaintext = receiving_->open(*record, scratch);
     partial_ = Bytes();
+    if (plaintext && plaintext->size() < TlsRecords::plaintext_bytes) ++short_records_;
     if (!plaintext || !plaintext->empty()) return plaintext;
   }
 }

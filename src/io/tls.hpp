@@ -5,6 +5,7 @@
 // ends of this very session have in common. journal/handshakes.md says why.
 
 #include <memory>
+#include <utility>
 
 #include "io/tls_records.hpp"
 
@@ -42,10 +43,12 @@ class Tls {
   // True once it is complete, false if it needs more input.
   Expected<bool> handshake();
 
-  // The next three are for a complete handshake.
+  // The next four are for a complete handshake.
   const Digest& binding() const { return binding_; }
   // The next record's contents, which lie in `scratch`. Empty if it needs more input.
   Expected<ByteView> decrypt(Bytes& scratch);
+  // How many records that were not full, empty ones too, it has opened since the last call.
+  std::size_t take_short_records() { return std::exchange(short_records_, 0); }
   Expected<> encrypt(ByteView plaintext) { return sending_->seal(plaintext, output_); }
 
   // Ciphertext for the other end, which the caller takes from here.
@@ -66,6 +69,7 @@ class Tls {
   ByteView input_;
   Bytes partial_;  // of a record that has not all arrived
   Bytes output_;
+  std::size_t short_records_ = 0;
   std::optional<TlsRecords> sending_;
   std::optional<TlsRecords> receiving_;
   Digest binding_{};

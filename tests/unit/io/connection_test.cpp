@@ -127,6 +127,20 @@ TEST_F(Connections, TheSendQueueIsBoundedAndLosesNothingThatItAccepted) {
   EXPECT_EQ(client.connection->buffered_bytes() + server.connection->buffered_bytes(), 0U);
 }
 
+TEST_F(Connections, WhatCameRightBehindTheProofWaitsWhileNobodyReads) {
+  listener = Listener::open(loop, handshaker, any_loopback_port, server.credentials, [&](Session session) {
+               append_frame(session.early_input, Bytes{7});
+               server.attach(loop, std::move(session));
+               server.connection->set_reading(false);
+             }).value();
+  dial(listener->address());
+  ASSERT_TRUE(run_until(loop, [&] { return client.connection && server.connection; }));
+  run_for(loop, 50ms);
+  EXPECT_TRUE(server.frames.empty());
+  server.connection->set_reading(true);
+  EXPECT_TRUE(run_until(loop, [&] { return server.frames == std::vector<Bytes>{{7}}; }));
+}
+
 TEST_F(Connections, AKeyThatIsNotAcceptedGetsNoSession) {
   server.credentials.accepts = [](const PublicKey& /*key*/, ByteView /*hello*/) { return false; };
   listen();

@@ -1,11 +1,16 @@
 #include "io/mesh.hpp"
 
+#include <sys/socket.h>
+
 #include <map>
 
 #include "fakes/test_cluster.hpp"
 #include "io/connection.hpp"
 #include "io/handshaker.hpp"
+#include "io/sockets.hpp"
+#include "io/tls.hpp"
 #include "loop_helpers.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
@@ -64,6 +69,11 @@ class Meshes : public testing::Test {
     return process;
   }
 
+  static Bytes frame_of_a_piece(std::size_t bytes) {
+    return encode(
+        std::variant<PeerMessage, std::vector<Lease>>(RecoveryMessage{Piece{.bytes = Bytes(bytes)}}));
+  }
+
   // Dials seat 0 by hand.
   Expected<Session> knock(const SigningKey& key, const Lease& lease) {
     std::optional<Expected<Session>> result;
@@ -71,6 +81,15 @@ class Meshes : public testing::Test {
                     [&](Expected<Session> session) { result = std::move(session); });
     EXPECT_TRUE(run_until(loop, [&] { return result.has_value(); }));
     return std::move(result).value();
+  }
+
+  // For what no Connection would send.
+  bool send_output(const Session& session) {
+    ByteView unsent = session.tls->output();
+    return run_until(loop, [&] {
+      unsent = unsent.subspan(send_some(session.socket, unsent).value());
+      return unsent.empty();
+    });
   }
 
   u32 ip = private_loopback_ip();
@@ -115,6 +134,67 @@ TEST_F(Meshes, APeerThatFloodsIsReadAtAPaceAndLosesNothing) {
   ASSERT_TRUE(run_until(loop, [&] { return first->pieces.size() == messages; }));
   EXPECT_GT(loop.now() - began, 1500ms);
   EXPECT_EQ(first->ups, 1U);
+}
+
+TEST_F(Meshes, LargeMessagesAreReadAtAPaceInBytes) {
+  const auto first = start(identity(0));
+  const auto second = start(identity(1, listed_port + 1));
+  ASSERT_TRUE(run_until(loop, [&] { return !second->peers.empty(); }));
+  constexpr u32 messages = 600;
+  constexpr u32 most_under_way = 24;  // less than fills the send queue
+  const Time began = loop.now();
+  u32 sent = 0;
+  ASSERT_TRUE(run_until(loop, [&] {
+    while (sent < messages && sent < first->pieces.size() + most_under_way)
+      second->broadcast(sent++, 500 * kib);
+    return first->pieces.size() == messages;
+  }));
+  EXPECT_GT(loop.now() - began, 2s);
+}
+
+TEST_F(Meshes, APeerGainsNothingOnItsPaceByLinkingAnew) {
+  const auto process = start(identity(0));
+  constexpr u32 links = 10;
+  constexpr u32 messages_per_link = 3000;  // less than a link may save up
+  const Time began = loop.now();
+  for (u32 link = 1; link <= links; ++link) {
+    const Identity faulty = identity(1, listed_port + 1);
+    Connection connection(loop, knock(faulty.key, faulty.lease).value(), {1 * mib, 1 * mib},
+                          {[](ByteView) {}});
+    for (u32 count = 0; count < messages_per_link; ++count) connection.send(frame_of_a_piece(0));
+    ASSERT_TRUE(run_until(loop, [&] { return process->pieces.size() == link * messages_per_link; }));
+  }
+  EXPECT_GT(loop.now() - began, 1500ms);
+}
+
+TEST_F(Meshes, MessagesThatAreMalformedOrNeverFinishedCountAgainstThePace) {
+  const auto process = start(identity(0));
+  Bytes stream;
+  append_frame(stream, Bytes(limits::peer_message_bytes, 0xff));
+  const Time began = loop.now();
+  for (std::size_t link = 1; link <= 80; ++link) {
+    const Identity faulty = identity(1, listed_port + 1);
+    const Session session = knock(faulty.key, faulty.lease).value();
+    ASSERT_TRUE(session.tls->encrypt(ByteView(stream).first(stream.size() - link % 2)));
+    ASSERT_TRUE(send_output(session));
+    shutdown(session.socket.get(), SHUT_WR);
+    ASSERT_TRUE(run_until(loop, [&] { return process->ups == link && process->peers.empty(); }));
+  }
+  EXPECT_GT(loop.now() - began, 2s);
+}
+
+// Each record is as much work to open as a small message is.
+TEST_F(Meshes, AMessageThatIsCutIntoTinyRecordsIsReadAtAPace) {
+  const auto process = start(identity(0));
+  const Identity faulty = identity(1, listed_port + 1);
+  const Session session = knock(faulty.key, faulty.lease).value();
+  Bytes stream;
+  append_frame(stream, frame_of_a_piece(30'000));
+  for (const u8& byte : stream) ASSERT_TRUE(session.tls->encrypt({&byte, 1}));
+  const Time began = loop.now();
+  ASSERT_TRUE(send_output(session));
+  ASSERT_TRUE(run_until(loop, [&] { return !process->pieces.empty(); }));
+  EXPECT_GT(loop.now() - began, 1500ms);
 }
 
 TEST_F(Meshes, HostsOutsideTheGenesisFindEachOtherThroughAPeer) {
