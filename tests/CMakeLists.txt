@@ -29,6 +29,10 @@ set_target_properties(intruder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRE
 target_compile_definitions(unit_host PRIVATE INTRUDER_PROGRAM="$<TARGET_FILE:intruder>")
 add_dependencies(unit_host intruder)
 
+# For tests/cluster/test_clocks.py.
+add_library(set_back SHARED cluster/harness/set_back.cpp)
+set_target_properties(set_back PROPERTIES LINK_OPTIONS "")  # without -pie
+
 add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)
 add_test(NAME planted_bugs_still_apply WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}
   COMMAND sh -c "cat tests/planted/*.patch | patch --dry-run --force -p1")

@@ -3,6 +3,7 @@
 import csv
 import http.client
 import itertools
+import json
 import random
 import threading
 import time
@@ -134,3 +135,26 @@ def test_other_programs_that_act_as_the_gateway_meanwhile_cannot_confuse_a_key(c
     cluster.ask([Row(0, 0, "transfer", 0, 1, 100)])
     assert outcome("before-bench", 7)["status"] == "void"
     assert sorted(int(row[5]) for row in journal(cluster)) == [10, 10, 100]
+
+
+def test_in_a_stall_it_takes_100000_payments_and_refuses_the_next_without_using_up_its_key(new_cluster, new_gateway):
+    cluster = new_cluster(shape=Shape(opening_balance=10**6), segment_bits=16)
+    gateway = new_gateway(cluster, "--timeout", 1)
+    files = [(f"file-{index}", {"transfers": [payment(0, 1, 1)] * (1000 if index else 999)}) for index in range(100)]
+
+    wait_until("it has heard from the cluster", lambda: gateway.get("/v1/health").code == 200)
+    with paused(cluster.seat_processes(0, 1)):
+        def send(key, body):
+            return gateway.send("POST", "/v1/batches", json.dumps(body),
+                                {"Content-Type": "application/json", "Idempotency-Key": key}).code
+
+        with ThreadPoolExecutor(25) as pool:
+            assert list(pool.map(lambda file: send(*file), files)) == [202] * len(files)
+        assert gateway.pay("the-last", 0, 1, 1).code == 202
+        refused = gateway.pay("one-too-many", 0, 1, 7)
+        assert refused.code == 503 and "100000 transfers are waiting" in refused.body["detail"]
+        assert gateway.pay("the-last", 0, 1, 1).code == 202
+
+    wait_until("all settle", lambda: gateway.get("/v1/accounts/0/balance").body.get("balance") == "900000")
+    paid = wait_until("the refused key pays", lambda: (reply := gateway.pay("one-too-many", 0, 1, 7)).code == 200 and reply)
+    assert paid.body["status"] == "settled" and paid.body["id"] == "100001"
