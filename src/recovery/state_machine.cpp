@@ -16,6 +16,11 @@ constexpr u64 entries_per_count = 6;
 constexpr u64 idle_operations_per_count = 12;
 // A withdrawn batch is no work, but fills the log like any other.
 constexpr u64 withdrawn_bytes_per_count = 512;
+// A small ledger is cheaper to write than that much is to replay, and a slow cluster takes minutes to get so
+// far. So it also has a checkpoint whenever agreed time begins a new span, if that is worth its cost.
+constexpr Duration checkpoint_span = 5s;
+constexpr u64 accounts_written_per_count = 6;
+constexpr u64 least_count_for_checkpoint = 2000;
 // Far beyond any real count or date, and far enough from the end of the range that nothing overflows.
 constexpr u64 largest_count = u64{1} << 62;
 
@@ -55,6 +60,15 @@ std::optional<GatewayId> gateway_named_by(const Request& request) {
   if (const auto* admission = std::get_if<AdmitGateway>(&action)) return admission->gateway;
   if (const auto* revocation = std::get_if<RevokeGateway>(&action)) return revocation->gateway;
   return std::nullopt;
+}
+
+u64 count_worth_a_checkpoint(const Ledger& ledger) {
+  const u64 rows = ledger.accounts().size() + ledger.gateway_count();
+  return std::max(least_count_for_checkpoint, rows / accounts_written_per_count);
+}
+
+bool begins_span(Time before, Time after) {
+  return after.time_since_epoch() / checkpoint_span > before.time_since_epoch() / checkpoint_span;
 }
 
 Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
@@ -100,8 +114,9 @@ void StateMachine::prepare_snapshot() {
   const auto share = [](u64 part, u64 whole) {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
+  const u64 operations = std::min(genesis.checkpoint_operations, count_worth_a_checkpoint(ledger_));
   const double way = std::max(share(height().value - chain_.last_checkpoint.value, genesis.checkpoint_blocks),
-                              share(chain_.operations_since_checkpoint, genesis.checkpoint_operations));
+                              share(chain_.operations_since_checkpoint, operations));
   ledger_.prepare_snapshot(std::clamp(2 * way - 1, 0.0, 1.0));
 }
 
@@ -130,7 +145,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   header.parent = digest_of(header);
   header.height = block.height;
   header.block = digest_of(block);
-  header.time = std::max(header.time, block.time);
+  const Time time_before = std::exchange(header.time, std::max(header.time, block.time));
 
   Execution execution;
   std::size_t requests = 0;
@@ -157,7 +172,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   if (execution.ends_epoch) begin_epoch(block);
 
   chain_.operations_since_checkpoint += execution.operations;
-  execution.is_checkpoint = is_checkpoint_due();
+  execution.is_checkpoint = is_checkpoint_due(time_before);
   if (execution.is_checkpoint) {
     chain_.last_checkpoint = header.height;
     chain_.operations_since_checkpoint = 0;
@@ -226,13 +241,14 @@ void StateMachine::begin_epoch(const Block& last) {
   chain_.tips.assign(cluster_->seats(), Tip{});
 }
 
-bool StateMachine::is_checkpoint_due() const {
+bool StateMachine::is_checkpoint_due(Time time_before) const {
   const u64 blocks = height().value - chain_.last_checkpoint.value;
+  const u64 operations = chain_.operations_since_checkpoint;
   const Genesis& genesis = cluster_->genesis();
   // Honest replicas in a stalled cluster may be a pipeline apart, and must still have a checkpoint in common.
-  return blocks >= limits::pipeline_depth &&
-         (blocks >= genesis.checkpoint_blocks ||
-          chain_.operations_since_checkpoint >= genesis.checkpoint_operations);
+  if (blocks < limits::pipeline_depth) return false;
+  return blocks >= genesis.checkpoint_blocks || operations >= genesis.checkpoint_operations ||
+         (begins_span(time_before, chain_.header.time) && operations >= count_worth_a_checkpoint(ledger_));
 }
 
 }  // namespace keelhold

@@ -57,7 +57,7 @@ class StateMachine {
   std::vector<OperationResult> execute(const Request& request);
   Outcome hand_over(const HandoverOrder& order);
   void begin_epoch(const Block& last);
-  bool is_checkpoint_due() const;
+  bool is_checkpoint_due(Time time_before) const;
 
   const Cluster* cluster_;
   Chain chain_;

@@ -214,7 +214,9 @@ ReplicaPhase Replica::phase() const {
   if (memory_ == Memory::lost) return ReplicaPhase::unfit;
   if (!state_) return ReplicaPhase::fetching;
   if (epochs_.is_voting()) return ReplicaPhase::voting;
-  return caught_up_ ? ReplicaPhase::ready : ReplicaPhase::catching_up;
+  // Seated far behind, a successor would only take the vote from its predecessor.
+  const bool is_ready = caught_up_ && peers_.executed() <= state_->height() + attests_within_blocks;
+  return is_ready ? ReplicaPhase::ready : ReplicaPhase::catching_up;
 }
 
 DoorState Replica::door_state() const {

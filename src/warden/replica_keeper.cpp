@@ -145,6 +145,7 @@ void ReplicaKeeper::start_successor(Rebuild& rebuild) {
       pool_.variant_after(place->host, rebuild.failures > 0 ? rebuild.last_variant : shunned, shunned);
   rebuild.successor = ++state_.last_incarnation;
   rebuild.last_start = runtime_.now();
+  must_reach_.reset();
   state_.last_host = place->host;
   Disk& disk = state_.replicas.emplace_back(ReplicaDisk{{*rebuild.successor, *place}}).disk;
   pool_.start(disk, rebuild.last_variant);
@@ -163,7 +164,8 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
     return abandon(rebuild, successor, "it is unfit to vote");
   }
   if (successor.offered) return;
-  if (report == nullptr || report->phase != ReplicaPhase::ready) {
+  if (!must_reach_ && watch_.header()) must_reach_ = watch_.header()->height;
+  if (!is_ready(report)) {
     const Time since = std::max(rebuild.last_start, opened_);
     if (runtime_.now() > since + ready_limit(rebuild)) abandon(rebuild, successor, "it never got ready");
     return;
@@ -171,6 +173,12 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
   if (!has_drained(rebuild)) return;
   successor.offered = true;
   runtime_.info("handing over from incarnation {} to {}", state_.seated, successor.disk.incarnation);
+}
+
+// A successor that has met only other successors believes that it has caught up.
+bool ReplicaKeeper::is_ready(const ReplicaReport* successor) const {
+  return successor != nullptr && successor->phase == ReplicaPhase::ready && must_reach_ &&
+         successor->executed >= *must_reach_;
 }
 
 void ReplicaKeeper::abandon(Rebuild& rebuild, ReplicaDisk& successor, std::string_view why) {

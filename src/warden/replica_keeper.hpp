@@ -33,6 +33,7 @@ class ReplicaKeeper : Keeper {
   bool may_start_successor(Rebuild& rebuild);
   void start_successor(Rebuild& rebuild);
   void tend_successor(Rebuild& rebuild, ReplicaDisk& successor);
+  bool is_ready(const ReplicaReport* successor) const;
   void abandon(Rebuild& rebuild, ReplicaDisk& successor, std::string_view why);
   bool has_drained(Rebuild& rebuild);
 
@@ -47,6 +48,7 @@ class ReplicaKeeper : Keeper {
 
   Time opened_ = runtime_.now();
   std::optional<Time> incumbent_lost_;
+  std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
 };
 
 }  // namespace keelhold

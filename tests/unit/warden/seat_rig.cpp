@@ -67,7 +67,9 @@ void RigHost::report_to_warden(const AgentReport& report) {
 }
 
 ReplicaReport RigHost::replica_report(const Process& process) const {
-  ReplicaReport report{.epoch = rig_.epoch, .archive = {.holds_the_rest = rig_.archives_hold_the_rest}};
+  ReplicaReport report{.epoch = rig_.epoch,
+                       .executed = rig_.height(),
+                       .archive = {.holds_the_rest = rig_.archives_hold_the_rest}};
   const Incarnation own = process.grant->lease.terms.incarnation;
   if (process.unfit) {
     report.phase = ReplicaPhase::unfit;
@@ -171,7 +173,7 @@ void SeatRig::commit(const HandoverOrder& order) {
 }
 
 DoorStanding SeatRig::standing_of(Seat seat) {
-  const BlockHeader header{.height = {epoch.value + sealed},
+  const BlockHeader header{.height = height(),
                            .journal_size = sealed * cluster.cluster().segment_entries(),
                            .epoch = epoch,
                            .roster = {seated, {1}, {1}, {1}}};

@@ -75,6 +75,7 @@ class SeatRig final : public WardenLinks {
     return scheduler.run_until(done, limit);
   }
 
+  Height height() const { return {epoch.value + sealed}; }
   void commit(const HandoverOrder& order);
   RigHost* host_of(Incarnation replica);
   RigHost::Process* process_of(Incarnation replica);
