@@ -40,6 +40,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## History
 - [What a segment's file stores besides its entries](segment-file.md)
 - [Finding an id among 35,000 segments](finding-old-verdicts.md)
+- [Look-ups after a surge](look-ups-after-a-surge.md)
 - [How a vault shard fills itself](copying-history.md)
 - [When all shards restart at once](when-all-shards-restart.md)
 - [An hour at full size](full-size.md)

@@ -22,6 +22,11 @@ constexpr SegmentServer::Rates serving_rates{
     .bytes_per_second = 100 * mib, .bytes_per_second_for_own_seat = 100 * mib, .look_ups_per_second = 2'000};
 constexpr u64 roots_per_second = 200'000;  // for each seat
 constexpr u64 roots_charged_per_message = 32;
+// A busy replica comes round to its queries seldom, so their steps go by the time that has passed. One takes
+// about a tenth of this.
+constexpr Duration time_per_step = 40us;
+constexpr Duration::rep least_steps = 16;
+constexpr Duration::rep most_steps = 512;
 
 SegmentNumber back_from(SegmentNumber end, SegmentNumber count) {
   return end - std::min(end, count);
@@ -156,9 +161,12 @@ Time Archive::poll() {
 }
 
 Time Archive::answer_queries() {
+  const Time now = runtime_.now();
+  const auto steps = static_cast<std::size_t>(
+      std::clamp((now - std::exchange(last_answered_, now)) / time_per_step, least_steps, most_steps));
   // Queries start searches, and a search that ends lets a query go on.
-  queries_.work();
-  const Time wake = searches_.poll();
+  queries_.work(steps);
+  const Time wake = searches_.poll(steps / 2);
   return std::min(wake, queries_.next_wake());
 }
 

@@ -34,10 +34,11 @@ class Archive {
   void on_peer_down(PeerId peer);
   void on_message(PeerId peer, const HistoryMessage& message);
 
-  // The door has checked that the caller may see this. Each gets exactly one Entries in reply.
+  // The door has checked that the caller may see this. Each gets one Entries in reply; a copy of one
+  // that is still open gets none.
   void on_query(CallerId caller, const WalkAccount& query) { queries_.add(caller, query); }
   void on_query(CallerId caller, const FindVerdict& query) { queries_.add(caller, query); }
-  // Gets exactly one JournalRun.
+  // The same, with a JournalRun.
   void on_query(CallerId caller, const ReadJournal& query) { queries_.add(caller, query); }
 
   // Cheap when there is nothing to do. Returns when it next wants to be called.
@@ -62,6 +63,7 @@ class Archive {
   std::vector<Digest> roots_;     // of the sealed segments
   SegmentNumber safe_below_ = 0;  // may be ahead of this replica
   Time fetch_from_ = never;
+  Time last_answered_;
 
   Neighbours neighbours_;
   SegmentStore store_;

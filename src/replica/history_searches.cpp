@@ -26,9 +26,10 @@ HistorySearches::HistorySearches(const Cluster& cluster, Seat own_seat, Runtime&
       store_(store),
       reputations_(cluster, own_seat, untried_source) {}
 
-HistorySearches::Id HistorySearches::start(const Target& target, std::function<void(Found)> done) {
-  searches_[++last_id_] = {target, std::move(done)};
-  waiting_.insert(last_id_);
+HistorySearches::Id HistorySearches::start(const Target& target, u64 place, std::function<void(Found)> done) {
+  Search& search = searches_[++last_id_] = {target, place, std::move(done)};
+  waiting_.emplace(place, last_id_);
+  wake_at(last_id_, search, runtime_.now() + longest_wait_to_start);
   return last_id_;
 }
 
@@ -36,7 +37,7 @@ void HistorySearches::cancel(Id id) {
   const auto search = searches_.find(id);
   if (search == searches_.end()) return;
   wakes_.erase({search->second.wake, id});
-  waiting_.erase(id);
+  waiting_.erase({search->second.place, id});
   searches_.erase(search);
 }
 
@@ -46,20 +47,17 @@ void HistorySearches::finish(Id id, Found found) {
   done(std::move(found));
 }
 
-Time HistorySearches::poll() {
+Time HistorySearches::poll(std::size_t most_steps) {
   const Time now = runtime_.now();
   const auto can_start = [&] {
     return !waiting_.empty() && searches_.size() - waiting_.size() < most_running;
   };
-  for (std::size_t turn = 0; turn < starts_per_poll; ++turn) {
+  for (std::size_t step = 0; step < most_steps; ++step) {
     if (!wakes_.empty() && wakes_.begin()->first <= now) {
-      const Id id = wakes_.begin()->second;
-      for (const auto& [peer, asked] : searches_.at(id).asked) {
-        if (!asked.answered) reputations_.on_failed(asked.source, next_source_after, now);
-      }
-      move_on(id);
+      on_due(wakes_.begin()->second);
     } else if (can_start()) {
-      const Id id = waiting_.extract(waiting_.begin()).value();
+      const Id id = waiting_.extract(waiting_.begin()).value().second;
+      wake_at(id, searches_.at(id), never);
       search_here(id, searches_.at(id));
     } else {
       break;
@@ -67,6 +65,15 @@ Time HistorySearches::poll() {
   }
   if (can_start()) return now;
   return wakes_.empty() ? never : wakes_.begin()->first;
+}
+
+void HistorySearches::on_due(Id id) {
+  const Search& search = searches_.at(id);
+  if (waiting_.contains({search.place, id})) return finish(id, {});
+  for (const auto& [peer, asked] : search.asked) {
+    if (!asked.answered) reputations_.on_failed(asked.source, next_source_after, runtime_.now());
+  }
+  move_on(id);
 }
 
 std::optional<SegmentNumber> HistorySearches::segment_of(const Target& target) const {

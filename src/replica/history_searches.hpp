@@ -28,17 +28,18 @@ class HistorySearches {
   HistorySearches(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
                   const Neighbours& neighbours, SegmentStore& store);
 
-  // `done` is called later, once, unless the search is cancelled.
-  Id start(const Target& target, std::function<void(Found)> done);
+  // `done` is called later, once, unless the search is cancelled. In a crowd the lowest `place` starts first,
+  // and a search that has waited long finds nothing: what was begun is finished, and the rest costs no work.
+  Id start(const Target& target, u64 place, std::function<void(Found)> done);
   void cancel(Id id);
 
   void on_reply(PeerId peer, const LookedUp& reply);
   void on_reply(PeerId peer, const Slice& reply);
-  Time poll();
+  Time poll(std::size_t most_steps);
 
  private:
   static constexpr std::size_t most_running = 128;
-  static constexpr std::size_t starts_per_poll = 8;
+  static constexpr Duration longest_wait_to_start = 1s;
   static constexpr Duration untried_source = 5ms;
   static constexpr Duration next_source_after = 100ms;
   static constexpr Duration last_source_patience = 1s;
@@ -51,6 +52,7 @@ class HistorySearches {
 
   struct Search {
     Target target;
+    u64 place = 0;
     std::function<void(Found)> done;
     std::set<PeerId> tried;
     std::map<PeerId, Asked> asked;
@@ -59,6 +61,7 @@ class HistorySearches {
     Time wake = never;
   };
 
+  void on_due(Id id);
   std::optional<SegmentNumber> segment_of(const Target& target) const;
   void search_here(Id id, Search& search);
   std::vector<PeerId> next_sources(const Search& search) const;
@@ -81,7 +84,7 @@ class HistorySearches {
 
   Id last_id_ = 0;
   std::map<Id, Search> searches_;
-  std::set<Id> waiting_;
+  std::set<std::pair<u64, Id>> waiting_;  // by place
   std::set<std::pair<Time, Id>> wakes_;
 };
 

@@ -21,6 +21,10 @@ u64 journal_size_for(const JournalQueries::Question& question) {
                     question);
 }
 
+u64 number_of(const JournalQueries::Question& question) {
+  return std::visit([](const auto& kind) { return kind.query; }, question);
+}
+
 Bytes copy_entries(ByteView entries, u64 offset, u64 count) {
   const ByteView part =
       entries.subspan(offset * JournalEntry::encoded_bytes, count * JournalEntry::encoded_bytes);
@@ -37,22 +41,29 @@ JournalQueries::JournalQueries(const Cluster& cluster, Runtime& runtime, CallerL
       searches_(searches),
       tail_index_(segment_entries_, runtime.random()) {}
 
+bool JournalQueries::is_open(CallerId caller, const Question& question) const {
+  const auto known = callers_.find(caller);
+  return known != callers_.end() && known->second.numbers.contains(number_of(question));
+}
+
 // The second half of the room is kept for callers that ask little.
 bool JournalQueries::admits(CallerId caller) const {
   if (queries_.size() >= most_queries) return false;
   const auto known = callers_.find(caller);
   if (known == callers_.end()) return true;
-  const std::size_t open = known->second.started + known->second.waiting.size();
-  return open < (queries_.size() < most_queries / 2 ? queries_per_caller : started_in_a_crowd);
+  return known->second.numbers.size() <
+         (queries_.size() < most_queries / 2 ? queries_per_caller : started_in_a_crowd);
 }
 
 void JournalQueries::add(CallerId caller, const Question& question) {
+  if (is_open(caller, question)) return;
   if (!admits(caller)) return send(caller, question, {}, {});
   const Id id = ++last_id_;
   const u64 journal_size = journal_size_for(question);
   Query& query = queries_.emplace(id, Query{caller, question, journal_size, {segment_entries_, journal_size}})
                      .first->second;
   set_deadline(id, query, runtime_.now() + lifetime);
+  callers_[caller].numbers.insert(number_of(question));
   callers_[caller].waiting.insert(id);
   start_waiting(caller);
 }
@@ -64,7 +75,7 @@ void JournalQueries::start_waiting(CallerId caller) {
   for (; own.started < most_started && !own.waiting.empty(); ++own.started) {
     const Id id = own.waiting.extract(own.waiting.begin()).value();
     Query& query = queries_.at(id);
-    query.started = true;
+    query.place = ++last_place_;
     if (const auto* walk = std::get_if<WalkAccount>(&query.question)) {
       query.next = walk->start;
       query.wanted = std::min<u32>(walk->count, is_crowded ? entries_in_a_crowd : limits::entries_per_query);
@@ -86,8 +97,9 @@ void JournalQueries::reply(Id id) {
   ahead_.erase({query.journal_size, id});
   if (query.search) searches_.cancel(*query.search);
   Caller& caller = callers_.at(query.caller);
+  caller.numbers.erase(number_of(query.question));
   caller.waiting.erase(id);
-  if (query.started) --caller.started;
+  if (query.place) --caller.started;
   start_waiting(query.caller);
   send(query.caller, query.question, std::move(query.proved), std::move(query.run));
 }
@@ -103,7 +115,7 @@ void JournalQueries::send(CallerId caller, const Question& question, std::vector
       question);
 }
 
-void JournalQueries::work() {
+void JournalQueries::work(std::size_t most_steps) {
   if (queries_.empty()) return ready_.clear();
   const Time now = runtime_.now();
   while (journal_ && !ahead_.empty() && ahead_.begin()->first <= journal_->size()) {
@@ -112,10 +124,10 @@ void JournalQueries::work() {
     ready_.push_back(id);
   }
   std::size_t steps = 0;
-  for (; steps < steps_per_turn / 2 && !deadlines_.empty() && deadlines_.begin()->first <= now; ++steps) {
+  for (; steps < most_steps / 2 && !deadlines_.empty() && deadlines_.begin()->first <= now; ++steps) {
     reply(deadlines_.begin()->second);
   }
-  for (; steps < steps_per_turn && !ready_.empty(); ++steps) {
+  for (; steps < most_steps && !ready_.empty(); ++steps) {
     const Id id = ready_.front();
     ready_.pop_front();
     if (!queries_.contains(id)) continue;
@@ -212,8 +224,9 @@ JournalQueries::Next JournalQueries::search_entries(Id id, const Sought& sought)
 
 JournalQueries::Next JournalQueries::search(Id id, const HistorySearches::Target& target,
                                             std::function<void(Query&, HistorySearches::Found)> use) {
-  queries_.at(id).search =
-      searches_.start(target, [this, id, use = std::move(use)](HistorySearches::Found found) {
+  Query& asking = queries_.at(id);
+  asking.search =
+      searches_.start(target, *asking.place, [this, id, use = std::move(use)](HistorySearches::Found found) {
         Query& query = queries_.at(id);
         query.search.reset();
         if (found.entries.empty() && !found.slice) return reply(id);

@@ -7,7 +7,8 @@
 namespace keelhold {
 
 // Callers' questions about the journal. They take turns in steps of a few microseconds, so that no number of
-// them delays a vote, and each gets one reply: what could be proved before its deadline.
+// them delays a vote, and each gets one reply: what could be proved before its deadline. One that is asked
+// again while it is open is the same question.
 class JournalQueries {
  public:
   using Question = std::variant<WalkAccount, FindVerdict, ReadJournal>;
@@ -17,14 +18,12 @@ class JournalQueries {
   void on_state(const Journal& journal) { journal_ = &journal; }
   void add(CallerId caller, const Question& question);
 
-  // Takes a bounded number of steps.
-  void work();
+  void work(std::size_t most_steps);
   Time next_wake();
 
  private:
   using Id = u64;
 
-  static constexpr std::size_t steps_per_turn = 16;
   static constexpr std::size_t most_queries = 8192;
   static constexpr std::size_t queries_per_caller = 1024;
   // A search of old segments is mostly waiting, so a gateway's whole window starts at once, unless in a
@@ -43,7 +42,7 @@ class JournalQueries {
     u64 journal_size = 0;  // that the replica must have reached
     JournalProver prover;
     Time deadline;
-    bool started = false;
+    std::optional<u64> place;  // once started: that of its searches
     std::optional<HistorySearches::Id> search;
 
     Position next = no_position;  // of a walk
@@ -54,12 +53,14 @@ class JournalQueries {
   };
 
   struct Caller {
+    std::set<u64> numbers;  // its own, of those that are open
     std::set<Id> waiting;
     std::size_t started = 0;
   };
 
   enum class Next : u8 { step, wait, reply };
 
+  bool is_open(CallerId caller, const Question& question) const;
   bool admits(CallerId caller) const;
   void start_waiting(CallerId caller);
   void set_deadline(Id id, Query& query, Time deadline);
@@ -85,6 +86,7 @@ class JournalQueries {
   TailIndex tail_index_;
 
   Id last_id_ = 0;
+  u64 last_place_ = 0;
   std::map<Id, Query> queries_;
   std::map<CallerId, Caller> callers_;
   std::deque<Id> ready_;

@@ -17,6 +17,17 @@ class Queries : public HistoryWorld {
   }
 
   std::vector<ProvenEntry> found(const auto& query) { return ask<Entries>(0, query).entries; }
+
+  // About an entry that only the vaults have, from a caller of its own.
+  void ask_for_old_verdict(u64 number) {
+    const JournalEntry& entry = entries[number % (10 * segment_entries)];
+    replicas[0]->archive.on_query(number, FindVerdict{number, entry.gateway, entry.id, entries.size()});
+  }
+
+  std::size_t verdicts_given() const {
+    const auto is_verdict = [](const FromDoor& reply) { return !std::get<Entries>(reply).entries.empty(); };
+    return static_cast<std::size_t>(std::ranges::count_if(replicas[0]->replies, is_verdict));
+  }
 };
 
 TEST_F(Queries, EveryEntryIsProvedAgainstEveryEarlierSizeOfTheJournal) {
@@ -222,6 +233,66 @@ TEST_F(Queries, AFloodGetsOneReplyEachAndDoesNotShutOthersOut) {
                                         [](const FromDoor& one) { return std::get<Entries>(one).query; });
   EXPECT_LT(honest - door.replies.begin(), 100);
   EXPECT_EQ(std::get<Entries>(*honest).entries.size(), 1U);
+}
+
+TEST_F(Queries, AskedMoreThanTheVaultsCanGiveADoorStillAnswersAllThatTheyCan) {
+  settle(30 * segment_entries + 3);
+  // Each search takes 50 ms, and 128 run at once: 2,560 a second.
+  for (const auto& vault : vaults) vault->tamper = [](HistoryMessage& /*message*/) { return 50ms; };
+  u64 number = 0;
+  const auto ask_5000_a_second = [&](Duration duration) {
+    for (const Time end = scheduler.now() + duration; scheduler.now() < end; scheduler.run_for(1ms)) {
+      for (int count = 0; count < 5; ++count) ask_for_old_verdict(++number);
+      replicas[0]->runtime.wake();
+    }
+  };
+  ask_5000_a_second(10s);
+  replicas[0]->replies.clear();
+  ask_5000_a_second(3s);
+  EXPECT_GT(verdicts_given(), 3 * 2400U);
+}
+
+TEST_F(Queries, CallersGetNoEarlierPlaceByAskingMuchInAdvance) {
+  settle(30 * segment_entries + 3);
+  for (const auto& vault : vaults) vault->tamper = [](HistoryMessage& /*message*/) { return 50ms; };
+  ReplicaProcess& door = *replicas[0];
+  for (u64 number = 100; number < 4100; ++number) {
+    door.archive.on_query(100 + number % 50,
+                          FindVerdict{number, entries[0].gateway, entries[0].id, entries.size()});
+  }
+  const Time asked = scheduler.now();
+  ask_for_old_verdict(1);
+  door.runtime.wake();
+  const auto is_it = [](const FromDoor& reply) { return std::get<Entries>(reply).query == 1; };
+  ASSERT_TRUE(scheduler.run_until([&] { return std::ranges::any_of(door.replies, is_it); }, 10s));
+  EXPECT_LT(scheduler.now() - asked, 300ms);
+  EXPECT_EQ(verdicts_given(), door.replies.size());
+}
+
+TEST_F(Queries, ADoorThatSeldomGetsRoundToThemTakesMoreStepsEachTime) {
+  settle(30 * segment_entries + 3);
+  ReplicaProcess& door = *replicas[0];
+  door.runtime.pause();
+  const JournalEntry& newest = entries.back();
+  for (u64 turn = 0; turn < 10; ++turn) {
+    for (u64 number = 50 * turn; number < 50 * (turn + 1); ++number) {
+      door.archive.on_query(number, FindVerdict{number, newest.gateway, newest.id, entries.size()});
+    }
+    scheduler.run_for(20ms);
+    door.archive.answer_queries();
+  }
+  EXPECT_EQ(verdicts_given(), 500U);
+}
+
+TEST_F(Queries, OneThatIsAskedAgainWhileItIsOpenIsAnsweredOnce) {
+  settle(30 * segment_entries + 3);
+  for (std::size_t round = 1; round <= 2; ++round) {
+    for (int copy = 0; copy < 5; ++copy) ask_for_old_verdict(7);
+    replicas[0]->runtime.wake();
+    scheduler.run_for(1s);
+    EXPECT_EQ(replicas[0]->replies.size(), round);
+    EXPECT_EQ(verdicts_given(), round);
+  }
 }
 
 class QueriesLarge : public Queries {
