@@ -10,7 +10,8 @@ constexpr std::size_t most_waiting = 32;
 constexpr std::size_t most_reading = 2;
 constexpr std::size_t bytes_per_microsecond = 200;
 // Pieces come from every seat at once, and share a thread with the votes. Blocks come from one seat at a
-// time.
+// time. This is multiplied by f: a successor has as many more sources, and a source as many more faulty
+// customers.
 constexpr std::size_t times_dearer_in_pieces = 3;
 constexpr std::size_t times_dearer_again = 20;
 constexpr Duration cost_of_any_reply = 200us;
@@ -163,7 +164,8 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchPiece& fetch) {
   if (!file) return;
   note_use(customer, fetch.checkpoint.height);
   const bool is_again = customer.has_had(fetch, file->manifest().pieces.size());
-  charge(customer, piece_bytes * (is_again ? times_dearer_again : times_dearer_in_pieces));
+  const std::size_t price = is_again ? times_dearer_again : times_dearer_in_pieces;
+  charge(customer, piece_bytes * price * process_.cluster.f());
   read_and_send(peer, customer, [file = std::move(file), fetch] {
     std::vector<PeerMessage> reply;
     if (auto bytes = file->read_piece(fetch.index)) {

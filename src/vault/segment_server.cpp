@@ -3,7 +3,8 @@
 namespace keelhold {
 namespace {
 
-// A replica needs little history from other seats, and gets it on the thread that carries its votes.
+// A replica needs little history from other seats, and gets it on the thread that carries its votes. This
+// is multiplied by f, so that f faulty replicas together get no more than one does among four.
 constexpr u64 times_dearer_for_replicas = 5;
 
 }  // namespace
@@ -11,6 +12,7 @@ constexpr u64 times_dearer_for_replicas = 5;
 SegmentServer::SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime, PeerLinks& peers,
                              const Neighbours& neighbours, SegmentStore& store, const Rates& rates)
     : seat_(seat),
+      price_for_replicas_(times_dearer_for_replicas * cluster.f()),
       runtime_(runtime),
       peers_(peers),
       neighbours_(neighbours),
@@ -65,7 +67,7 @@ Time SegmentServer::serve_all(std::vector<Share>& shares) {
 
 void SegmentServer::serve(Share& share, PeerId peer, const FetchSlice& request) {
   const Neighbour& asker = *neighbours_.find(peer);
-  const u64 price = asker.role == Role::replica && asker.seat != seat_ ? times_dearer_for_replicas : 1;
+  const u64 price = asker.role == Role::replica && asker.seat != seat_ ? price_for_replicas_ : 1;
   share.pace.spend(runtime_.now(), price * store_.layout().slice_bytes());
   store_.read_slice(request.segment, request.index, [this, &share, peer, request](Slice slice) {
     --share.jobs;

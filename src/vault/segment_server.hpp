@@ -43,6 +43,7 @@ class SegmentServer {
   void serve(Share& share, PeerId peer, const LookUp& request);
 
   Seat seat_;
+  u64 price_for_replicas_;
   Runtime& runtime_;
   PeerLinks& peers_;
   const Neighbours& neighbours_;
