@@ -34,6 +34,7 @@ class Interposer final : public PeerLogic, public CallerLogic, public PeerLinks,
   void send(std::span<const PeerId> peers, const PeerMessage& message) override;
   void send(CallerId caller, FromDoor message) override { attack_->to_caller(caller, std::move(message)); }
   void close(CallerId caller) override { foothold_.caller_links->close(caller); }
+  void rest(CallerId caller, Time until) override { foothold_.caller_links->rest(caller, until); }
 
  private:
   void take_over_if_due();

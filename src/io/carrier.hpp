@@ -19,8 +19,11 @@ struct ReadingPace {
 
   Duration per_frame;
   std::size_t bytes_per_microsecond;  // as decoded, since many small parts are work to make and to free
+  std::size_t awaited_bytes_per_microsecond = bytes_per_microsecond;
 
-  Duration cost_of(std::size_t bytes) const { return per_frame + Duration(bytes / bytes_per_microsecond); }
+  Duration cost_of(std::size_t bytes, bool is_awaited) const {
+    return per_frame + Duration(bytes / (is_awaited ? awaited_bytes_per_microsecond : bytes_per_microsecond));
+  }
 };
 
 struct CarrierRules {
@@ -84,6 +87,20 @@ class Carrier {
   void send(Id id, Outgoing message) { enqueue({id, std::move(message)}); }
   void close(Id id) { enqueue({id, std::nullopt}); }
 
+  // What has been read already is still delivered.
+  void rest(Id id, Time until) {
+    loop().post([this, id, until] {
+      if (Line* line = find(id)) rest(*line, until);
+    });
+  }
+
+  // Something large has been asked for, so the quicker pace holds until then.
+  void await_bulk(Id id, Time until) {
+    loop().post([this, id, until] {
+      if (Line* line = find(id)) line->bulk_awaited_until = until;
+    });
+  }
+
  private:
   static constexpr Duration sweep_period = 250ms;
   // The logic's poll, and its other sources of events, get their turn at least this often.
@@ -119,7 +136,8 @@ class Carrier {
     bool held = false;                 // by the inbox
     Account account = 0;
     Allowance allowance{ReadingPace::most_saved};
-    std::unique_ptr<Timer> rest;  // while the allowance is spent
+    Time bulk_awaited_until;
+    std::unique_ptr<Timer> rest;  // while the allowance is spent, or the logic wants it so
     bool sent_since_sweep = false;
     Duration silence{};  // counted in sweeps, so that a pause of this process is not held against the peer
   };
@@ -211,7 +229,7 @@ class Carrier {
   }
 
   void keep_pace(Line& line, std::size_t bytes) {
-    if (rules_.pace) charge(line, rules_.pace->cost_of(bytes));
+    if (rules_.pace) charge(line, rules_.pace->cost_of(bytes, loop().now() < line.bulk_awaited_until));
   }
 
   void on_scraps(Id id, std::size_t count) {
@@ -229,14 +247,17 @@ class Carrier {
     line.allowance.spend(now, cost);
     Time& owed_until = owed_until_[line.account];
     owed_until = std::max(owed_until, line.allowance.free_at());
-    if (line.allowance.allows(now)) return;
+    if (!line.allowance.allows(now)) rest(line, line.allowance.free_at() + least_rest);
+  }
+
+  void rest(Line& line, Time until) {
     if (!line.rest) {
       line.rest = std::make_unique<Timer>(loop(), [&line] {
         line.rest.reset();
         line.update_reading();
       });
     }
-    line.rest->set(line.allowance.free_at() + least_rest);
+    line.rest->set(until);
     line.update_reading();
   }
 

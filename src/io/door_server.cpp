@@ -152,6 +152,10 @@ void DoorServer::send(CallerId caller, FromDoor message) {
   state_->carrier_of(caller).send(caller, std::move(message));
 }
 
+void DoorServer::rest(CallerId caller, Time until) {
+  state_->carrier_of(caller).rest(caller, until);
+}
+
 void DoorServer::close(CallerId caller) {
   if (!state_->forget(caller)) return;
   state_->closed.push_back(caller);

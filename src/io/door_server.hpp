@@ -30,6 +30,7 @@ class DoorServer final : public CallerLinks {
   void send(CallerId caller, FromDoor message) override;
   // What was sent before still goes out if it can at once. on_caller_down() follows, as for any other end.
   void close(CallerId caller) override;
+  void rest(CallerId caller, Time until) override;
 
  private:
   struct State;

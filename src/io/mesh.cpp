@@ -21,8 +21,21 @@ using PeerCarrier = Carrier<MeshFrame, SharedBytes>;
 constexpr std::size_t max_frame_bytes = limits::peer_message_bytes + 1;
 
 // Well above what an honest peer sends at the highest rates, and well below what would keep a thread busy.
-constexpr ReadingPace pace_of_replicas{.per_frame = 80us, .bytes_per_microsecond = 120};
+// Unasked, a replica sends its votes, batches that seem lost, and its own lane's part of the load.
+ReadingPace pace_of_replicas(const Cluster& cluster) {
+  return {.per_frame = 80us,
+          .bytes_per_microsecond = 20 + std::size_t{160} / cluster.seats(),
+          .awaited_bytes_per_microsecond = 120};
+}
+
 constexpr ReadingPace pace_of_history{.per_frame = 40us, .bytes_per_microsecond = 1000};
+
+constexpr Duration bulk_awaited_for = 1s;
+
+bool asks_for_bulk(const PeerMessage& message) {
+  const auto* recovery = std::get_if<RecoveryMessage>(&message);
+  return std::get_if<FetchContents>(recovery) != nullptr || std::get_if<FetchPiece>(recovery) != nullptr;
+}
 
 // For each thread.
 constexpr CarrierRules peer_rules(ReadingPace pace) {
@@ -77,7 +90,8 @@ struct Mesh::State {
     carriers.push_back(
         std::make_unique<PeerCarrier>("mesh-history", loop, peer_rules(pace_of_history), handlers));
     for (std::size_t count = 0; own_role == Role::replica && count < cluster.f(); ++count) {
-      carriers.push_back(std::make_unique<PeerCarrier>("mesh", loop, peer_rules(pace_of_replicas), handlers));
+      carriers.push_back(
+          std::make_unique<PeerCarrier>("mesh", loop, peer_rules(pace_of_replicas(cluster)), handlers));
     }
   }
 
@@ -209,7 +223,11 @@ void Mesh::send(std::span<const PeerId> peers, const PeerMessage& message) {
   if (frame->size() > max_frame_bytes) {
     return state_->loop.warn("not sending a message of {} bytes, which is over the limit", frame->size());
   }
-  for (const PeerId peer : peers) state_->carrier_of(peer).send(peer, frame);
+  for (const PeerId peer : peers) {
+    PeerCarrier& carrier = state_->carrier_of(peer);
+    if (asks_for_bulk(message)) carrier.await_bulk(peer, state_->loop.now() + bulk_awaited_for);
+    carrier.send(peer, frame);
+  }
 }
 
 }  // namespace keelhold

@@ -33,6 +33,8 @@ class CallerLinks {
 
   virtual void send(CallerId caller, FromDoor message) = 0;
   virtual void close(CallerId caller) = 0;
+  // Reads no more from the caller until then. What has been read already is still delivered.
+  virtual void rest(CallerId caller, Time until) = 0;
 };
 
 // The logic of a replica or a vault, as its shell drives it, all on one thread.

@@ -12,6 +12,16 @@ constexpr Duration least_attestation_patience = 20ms;
 constexpr Duration longest_drain = 5min;
 constexpr Duration greeting_gap = 500us;
 constexpr int greeting_burst = 8;
+// As many as a busy gateway gathers while it is kept waiting. Charged for those, it would wait longer still.
+constexpr std::size_t operations_free_with_a_request = 16;
+
+std::optional<GatewayId> gateway_named_in(const ToDoor& message) {
+  if (const auto* walk = std::get_if<WalkAccount>(&message)) return walk->gateway;
+  if (const auto* find = std::get_if<FindVerdict>(&message)) return find->gateway;
+  const auto* submit = std::get_if<Submit>(&message);
+  const auto* request = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
+  return request != nullptr ? std::optional(request->order.gateway) : std::nullopt;
+}
 
 }  // namespace
 
@@ -22,6 +32,8 @@ Door::Door(const Process& process, CallerLinks& links)
       greetings_(greeting_burst * greeting_gap) {}
 
 void Door::on_caller_up(CallerId caller, const PublicKey& key) {
+  // Or a thief would end its rest by calling again.
+  if (shares_.is_resting(key, process_.now())) return links_.close(caller);
   callers_[caller] = Caller{key, draining_};
   greet(caller);
 }
@@ -91,6 +103,27 @@ std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& re
                         },
                     },
                     request);
+}
+
+void Door::charge(CallerId caller, const ToDoor& message, const Executor* state) {
+  const auto found = callers_.find(caller);
+  if (found == callers_.end() || state == nullptr) return;
+  Caller& known = found->second;
+  if (const auto gateway = known.institution ? std::nullopt : gateway_named_in(message))
+    known.institution = institution_of(caller, *gateway, *state);
+  if (!known.institution) return;
+
+  using Work = InstitutionShares::Work;
+  const Time now = process_.now();
+  const auto* submit = std::get_if<Submit>(&message);
+  const Work work = submit != nullptr ? Work::requests : Work::questions;
+  Time until = shares_.charge(*known.institution, known.key, work, 1, now);
+  const std::size_t operations = submit != nullptr ? operation_count(submit->request) : 0;
+  if (operations > operations_free_with_a_request) {
+    until = std::max(until, shares_.charge(*known.institution, known.key, Work::operations,
+                                           operations - operations_free_with_a_request, now));
+  }
+  if (until > now) links_.rest(caller, until);
 }
 
 void Door::on_submit(CallerId caller, Request request, const Executor* state) {

@@ -7,6 +7,7 @@
 #include "protocol/links.hpp"
 #include "recovery/executor.hpp"
 #include "replica/attestations.hpp"
+#include "replica/institution_shares.hpp"
 #include "replica/intake.hpp"
 #include "replica/unclaimed_answers.hpp"
 
@@ -27,7 +28,8 @@ class Door {
                                               const Executor& state) const;
   bool is_operator(CallerId caller) const;
 
-  // `state` is null while the replica has no state.
+  // `state` is null while the replica has no state. A caller that has had its share is made to rest.
+  void charge(CallerId caller, const ToDoor& message, const Executor* state);
   void on_submit(CallerId caller, Request request, const Executor* state);
 
   // Open, joining or closed. Leaving comes from drain().
@@ -55,6 +57,7 @@ class Door {
     PublicKey key{};
     bool told_to_leave = false;
     u64 members_version = 0;
+    std::optional<InstitutionId> institution;  // once it has named its gateway
   };
 
   struct Pending {
@@ -75,6 +78,7 @@ class Door {
 
   const Process& process_;
   CallerLinks& links_;
+  InstitutionShares shares_;
   Intake intake_;
   DoorState state_ = DoorState::joining;
   boost::unordered_flat_map<CallerId, Caller> callers_;

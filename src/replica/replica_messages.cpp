@@ -140,6 +140,7 @@ void Replica::on_fetch_attestations(PeerId from, const Peer& peer, const FetchAt
 
 void Replica::on_caller_message(CallerId caller, ToDoor message) {
   const Executor* state = state_ ? &*state_ : nullptr;
+  door_.charge(caller, message, state);
   std::visit(Overloaded{
                  [&](Submit& submit) { door_.on_submit(caller, std::move(submit.request), state); },
                  [&](Probe& probe) { on_probe(caller, probe); },

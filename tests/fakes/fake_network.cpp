@@ -118,6 +118,25 @@ void FakeNode::close(CallerId caller) {
   runtime_.post(0us, [this, caller] { drop(caller, true); });
 }
 
+void FakeNode::rest(CallerId caller, Time until) {
+  const auto found = ends_.find(caller);
+  if (found == ends_.end()) return;
+  found->second.rests_until = until;
+  runtime_.post(until - runtime_.now(), [this, caller, until] {
+    const auto same = ends_.find(caller);
+    if (same == ends_.end() || same->second.rests_until != until) return;
+    same->second.rests_until = {};
+    read_from(caller);
+  });
+}
+
+void FakeNode::read_from(CallerId caller) {
+  End& end = ends_.at(caller);
+  for (; !end.unread.empty() && end.rests_until == Time{}; end.unread.pop_front()) {
+    door_->on_caller_message(caller, std::move(end.unread.front()));
+  }
+}
+
 ConnectionId FakeNode::dial(const Address& door, const PublicKey& own_key, DoorHandlers handlers) {
   const ConnectionId connection = ++network_.last_id_;
   ends_[connection] = {.kind = Kind::door, .handlers = std::make_shared<DoorHandlers>(std::move(handlers))};
@@ -199,7 +218,8 @@ void FakeNode::receive(LinkId link, ByteView bytes) {
     case Kind::peer:
       return mesh_->on_peer_message(link, decode_own<PeerMessage>(bytes));
     case Kind::caller:
-      return door_->on_caller_message(link, decode_own<ToDoor>(bytes));
+      found->second.unread.push_back(decode_own<ToDoor>(bytes));
+      return read_from(link);
     case Kind::door:
       // The handler may hang up, so it is kept alive meanwhile.
       return std::shared_ptr(found->second.handlers)->on_message(decode_own<FromDoor>(bytes));

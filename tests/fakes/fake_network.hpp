@@ -9,6 +9,7 @@
 //   node.join_mesh(identity.lease, logic);
 //   node.open_door(logic);
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -99,6 +100,7 @@ class FakeNode final : public PeerLinks, public CallerLinks {
   void send(std::span<const PeerId> peers, const PeerMessage& message) override;
   void send(CallerId caller, FromDoor message) override;
   void close(CallerId caller) override;
+  void rest(CallerId caller, Time until) override;
 
   ConnectionId dial(const Address& door, const PublicKey& own_key, DoorHandlers handlers);
   void send_to_door(ConnectionId connection, const ToDoor& message);
@@ -122,6 +124,8 @@ class FakeNode final : public PeerLinks, public CallerLinks {
     FakeNetwork::NodeId other = 0;
     bool up = false;  // the logic has been told
     Time last_arrival;
+    Time rests_until;
+    std::deque<ToDoor> unread;
     std::shared_ptr<const DoorHandlers> handlers;
   };
 
@@ -129,6 +133,7 @@ class FakeNode final : public PeerLinks, public CallerLinks {
   FakeNode* reachable(LinkId link) const;
   void transmit(LinkId link, FakeNode& to, const SharedBytes& bytes);
   void receive(LinkId link, ByteView bytes);
+  void read_from(CallerId caller);
   void come_up(LinkId link, std::function<void()> tell_logic);
   // Drops this end, and soon the other.
   void drop(LinkId link, bool tell_logic);

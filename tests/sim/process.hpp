@@ -54,6 +54,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   void send(std::span<const PeerId> peers, const PeerMessage& message) override;
   void send(CallerId caller, FromDoor message) override;
   void close(CallerId caller) override { node_.close(caller); }
+  void rest(CallerId caller, Time until) override { node_.rest(caller, until); }
 
   void on_peer_up(PeerId peer, const Lease& lease) override { logic_->on_peer_up(peer, lease); }
   void on_peer_down(PeerId peer) override { logic_->on_peer_down(peer); }

@@ -102,6 +102,19 @@ TEST_F(DoorServers, ABurstIsHeldBackAndNotLost) {
   EXPECT_EQ(caller.echoes, sent);
 }
 
+TEST_F(DoorServers, ACallerThatRestsIsReadAfterwardsAndOthersMeanwhile) {
+  open({.threads = 1});
+  Caller& resting = connect();
+  Caller& other = connect();
+  const Time until = loop.now() + 1s;
+  door->rest(resting.id, until);
+  other.connection->send(Probe{1});
+  ASSERT_TRUE(run_until(loop, [&] { return !other.echoes.empty(); }));
+  resting.connection->send(Probe{2});
+  ASSERT_TRUE(run_until(loop, [&] { return !resting.echoes.empty(); }));
+  EXPECT_GE(loop.now(), until);
+}
+
 TEST_F(DoorServers, AKeysOldestConnectionMakesRoomForItsNewest) {
   open({.connections_per_key = 2});
   const SigningKey key = fresh_key();

@@ -197,6 +197,21 @@ TEST_F(Meshes, AMessageThatIsCutIntoTinyRecordsIsReadAtAPace) {
   EXPECT_GT(loop.now() - began, 1500ms);
 }
 
+TEST_F(Meshes, BulkThatNobodyAskedForIsReadAtASlowerPace) {
+  const auto first = start(identity(0));
+  const auto second = start(identity(1, listed_port + 1));
+  ASSERT_TRUE(run_until(loop, [&] { return !second->peers.empty(); }));
+  constexpr u32 messages = 150;
+  constexpr u32 under_way = 8;
+  const Time began = loop.now();
+  u32 sent = 0;
+  ASSERT_TRUE(run_until(loop, [&] {
+    while (sent < messages && sent < first->pieces.size() + under_way) second->broadcast(sent++, 1 * mib);
+    return first->pieces.size() == messages;
+  }));
+  EXPECT_GT(loop.now() - began, 2s);
+}
+
 TEST_F(Meshes, HostsOutsideTheGenesisFindEachOtherThroughAPeer) {
   const auto listed = start(identity(0));
   const auto replica = start(identity(1, listed_port + 1));

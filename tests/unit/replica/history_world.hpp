@@ -44,6 +44,7 @@ class ReplicaProcess final : public Process, public PeerLogic, public CallerLink
   using Process::send;
   void send(CallerId /*caller*/, FromDoor message) override { replies.push_back(std::move(message)); }
   void close(CallerId /*caller*/) override {}
+  void rest(CallerId /*caller*/, Time /*until*/) override {}
 
   Ledger ledger;
   Archive archive;

@@ -1,0 +1,138 @@
+// Those who ask for all they can get: the stolen gateways of one institution, and f faulty seats.
+
+#include "protocol/limits.hpp"
+#include "recovery/checkpoint_file.hpp"
+#include "scenario/attacks.hpp"
+#include "sim/mutation.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+class StolenGateways : public Attacks {
+ protected:
+  static constexpr GatewayId thieves = 10;
+  static constexpr Seat door = 1;
+
+  void SetUp() override {
+    begin(4, 16min, 2 * (thieves + 1));
+    runtime_.emplace(stage().scheduler);
+  }
+
+  // For two seconds, while one gateway of their institution and one of another go on as usual. Returns how
+  // many of their messages the door has read.
+  std::size_t flood(Duration gap, const std::function<ToDoor(GatewayId)>& message, bool redials = false) {
+    std::size_t read = 0;
+    replica(door).hooks.from_caller = [&](const ToDoor& /*message*/) { return ++read > 0; };
+    const Address address = replica(door).lease().terms.addresses.door;
+    for (Duration passed{}; passed < 2s; passed += gap) {
+      for (GatewayId thief = 0; thief < thieves; ++thief) {
+        const GatewayId gateway = other_gateway + 2 * (thief + 1);
+        std::optional<Caller>& caller = callers_[gateway];
+        if (!caller || redials) {
+          caller.emplace(stage(), *runtime_, first_outside_site,
+                         TestCluster::gateway_key(gateway).public_key(),
+                         [](const Address& /*door*/, const FromDoor& /*reply*/) {});
+          caller->send(address, FindVerdict{.gateway = gateway});
+        }
+        caller->send(address, message(gateway));
+      }
+      if (passed % 100ms == 0s) {
+        for (const GatewayId gateway : {GatewayId{2}, other_gateway}) {
+          usual_.push_back(stage().keys.request(gateway, {ReadNextId{usual_.size()}}));
+          submit(door, TestCluster::gateway_key(gateway), usual_.back());
+        }
+      }
+      stage().run_for(gap);
+    }
+    stage().run_for(100ms);
+    replica(door).hooks = {};
+    EXPECT_TRUE(std::ranges::all_of(usual_, [&](const Request& one) { return result_of(one).has_value(); }));
+    callers_.clear();
+    return read - usual_.size();
+  }
+
+  ToDoor file_of(GatewayId gateway) {
+    return Submit{stage().keys.request(
+        gateway, std::vector<Operation>(limits::operations_per_request, ReadNextId{++files_}))};
+  }
+
+ private:
+  std::optional<FakeRuntime> runtime_;
+  std::map<GatewayId, std::optional<Caller>> callers_;
+  std::vector<Request> usual_;
+  u64 files_ = 0;
+};
+
+TEST_F(StolenGateways, HaveFewOfAThousandFilesRead) {
+  EXPECT_LT(flood(20ms, [&](GatewayId gateway) { return file_of(gateway); }), 200U);
+}
+
+TEST_F(StolenGateways, GainLittleByCallingAgainForEachFile) {
+  // Two messages for each.
+  EXPECT_LT(flood(20ms, [&](GatewayId gateway) { return file_of(gateway); }, true), 400U);
+}
+
+TEST_F(StolenGateways, HaveFewOfTwentyThousandProbesRead) {
+  EXPECT_LT(flood(1ms, [](GatewayId /*gateway*/) { return Probe{}; }), 7000U);
+}
+
+TEST_F(StolenGateways, HaveFewOfAHundredThousandSmallRequestsRead) {
+  std::map<GatewayId, Request> requests;
+  for (GatewayId gateway = 0; gateway < 2 * (thieves + 1); ++gateway)
+    requests[gateway] = stage().keys.request(gateway, {ReadNextId{}});
+  EXPECT_LT(flood(200us, [&](GatewayId gateway) { return Submit{requests[gateway]}; }), 35'000U);
+}
+
+class GreedyReplicas : public Attacks, public testing::WithParamInterface<Seat> {
+ protected:
+  // The last f seats ask seat 1's process in that role a thousand times in a second. Returns how often it
+  // serves them.
+  std::size_t served(Role role, const PeerMessage& fetch) {
+    std::size_t replies = 0;
+    const auto is_victim = [&](const FakeNode& node) {
+      return node.lease().terms.seat == 1 && node.lease().terms.role == role;
+    };
+    stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
+      const auto* slice = as<Slice>(message);
+      const bool serves = is<Piece>(message) || (slice != nullptr && !slice->entries->empty());
+      replies += serves && is_victim(from) ? 1 : 0;
+    };
+    for (Duration passed{}; passed < 1s; passed += 1ms) {
+      for (Seat seat = GetParam() - static_cast<Seat>(stage().cluster().f()); seat < GetParam(); ++seat) {
+        FakeNode& node = replica(seat).node();
+        for (const PeerId peer : node.peers()) {
+          if (is_victim(*node.peer(peer))) node.send_to(peer, fetch);
+        }
+      }
+      stage().run_for(1ms);
+    }
+    stage().on_send = nullptr;
+    return replies;
+  }
+};
+
+TEST_P(GreedyReplicas, TogetherGetNoMoreOfACheckpointThanOneAmongFour) {
+  begin(GetParam());
+  const CheckpointName checkpoint = next_from<Standing>(1).value().checkpoints.at(0);
+  const std::size_t bytes = served(Role::replica, FetchPiece{checkpoint, 0}) * piece_bytes;
+  EXPECT_GT(bytes, 5 * mib);
+  EXPECT_LT(bytes, 15 * mib);
+}
+
+TEST_P(GreedyReplicas, TogetherGetNoMoreHistoryThanOneAmongFour) {
+  // With smaller segments the disk would be the limit.
+  const Opening opening{.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000};
+  begin(calm_plan({.seats = GetParam(), .opening = opening, .segment_bits = 9}, 16min));
+  member().pay(std::vector(600, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  ASSERT_TRUE(settles());
+  ASSERT_TRUE(eventually([&] { return report(0).archive.safe_below == report(0).archive.sealed; }));
+  const std::size_t bytes = served(Role::vault, HistoryMessage{FetchSlice{1, 0, 0}}) *
+                            stage().cluster().segment_entries() * JournalEntry::encoded_bytes;
+  EXPECT_GT(bytes, 15 * mib);
+  EXPECT_LT(bytes, 32 * mib);
+}
+
+INSTANTIATE_TEST_SUITE_P(Attacks, GreedyReplicas, testing::Values(4, 7));
+
+}  // namespace
+}  // namespace keelhold::sim
