@@ -31,7 +31,7 @@ void combine(CourierCounts& total, const CourierCounts& other, const auto& opera
   for (u64 CourierCounts::* count :
        {&CourierCounts::requests, &CourierCounts::operations_sent, &CourierCounts::samples,
         &CourierCounts::hedges, &CourierCounts::probes, &CourierCounts::refusals,
-        &CourierCounts::doors_blamed, &CourierCounts::false_answers}) {
+        &CourierCounts::doors_blamed, &CourierCounts::false_answers, &CourierCounts::expired_answers}) {
     total.*count = operation(total.*count, other.*count);
   }
 }

@@ -204,6 +204,8 @@ void Service::get_metrics(const Call& call) {
   page.counter("keelhold_gateway_doors_blamed_total", "Doors left for being late", {}, counts.doors_blamed);
   page.counter("keelhold_gateway_false_answers_total", "Answers whose proof failed", {},
                counts.false_answers);
+  page.counter("keelhold_gateway_expired_answers_total", "Answers that came after a signer's lease had ended",
+               {}, counts.expired_answers);
   call.respond({200, MetricsPage::content_type, page.text()});
 }
 

@@ -54,6 +54,7 @@ void report(const bench::Summary& summary, Output& output) {
                  {"refusals", counts.refusals},
                  {"doors_blamed", counts.doors_blamed},
                  {"false_answers_caught", counts.false_answers},
+                 {"expired_answers", counts.expired_answers},
                  {"longest_lag_ms", ms(summary.longest_lag_us)}};
   output.say("{} of {} answered and verified in {:.1f} s: {:.0f} a second, {} unknown.", summary.answered,
              summary.offered, seconds, per_second, summary.unknown);

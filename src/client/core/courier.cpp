@@ -91,15 +91,29 @@ void Courier::on_answer(DoorId door, Answer answer) {
   const bool is_sample = race_.is_sample(door, answer.result.request);
   const bool is_awaited = found != errands_.end();
   if (!is_awaited && !is_sample && !hedge_.awaits(door, answer.result.request)) return;
-  answer.attested = trust_.verify(answer, runtime_.now());
-  if (!answer.attested || (is_awaited && answer.result.operations.size() != found->second->operations)) {
-    ++counts_.false_answers;
-    return doors_.dismiss(door);
+  const Time now = runtime_.now();
+  VerifiedHeader verified = trust_.verify(answer, now);
+  if (!verified || (is_awaited && answer.result.operations.size() != found->second->operations)) {
+    const Time asked = is_awaited  ? found->second->first_sent.value_or(now)
+                       : is_sample ? race_.started()
+                                   : hedge_.first_sent();
+    return reject(door, answer, asked);
   }
+  answer.attested = std::move(verified);
   doors_.on_answer(door);
   if (is_sample) return race_.on_sample_answered();
   hedge_.on_answered(door, answer.result.request);
   if (is_awaited) finish(found->second, door, answer);
+}
+
+void Courier::reject(DoorId door, const Answer& answer, Time asked) {
+  if (!trust_.has_expired(answer, asked, runtime_.now())) {
+    ++counts_.false_answers;
+    return doors_.dismiss(door);
+  }
+  // Mostly it is the door's own lease. And a hostile door gains nothing: it could have hung up itself.
+  ++counts_.expired_answers;
+  doors_.on_down(door);
 }
 
 void Courier::finish(Errands::iterator errand, DoorId door, const Answer& answer) {
@@ -115,7 +129,7 @@ void Courier::finish(Errands::iterator errand, DoorId door, const Answer& answer
   const bool was_watched = inquiry_ && inquiry_->request == finished.digest;
   if (was_watched && inquiry_->watch.is_prompt_for_scout()) {
     finished.door == door ? doors_.on_free_ride(door) : blame(*finished.door);
-  } else if (finished.door == door) {
+  } else if (finished.door == door && !hedge_.may_have_rescued(finished.digest)) {
     if (!was_watched) doors_.credit(door);
     if (now - finished.last_sent < patience()) hedge_.on_answer_in_time();
     patience_.observe(now - finished.last_sent);
@@ -145,9 +159,14 @@ void Courier::on_standing(DoorId door, const DoorStanding& standing) {
   if (!inquiry_ || inquiry_->probe == 0 || standing.query != inquiry_->probe) return;
   inquiry_->probe = 0;
   if (!standing.attested || !trust_.verify(*standing.attested, runtime_.now())) return;
-  if (inquiry_->watch.on_standing(standing.attested->header.height, standing.wait)) {
-    blame(*in_flight_.front().door);
-  }
+  const auto finding = inquiry_->watch.on_standing(standing.attested->header.height, standing.wait);
+  if (finding == DoorWatch::Finding::door_is_to_blame) blame(*in_flight_.front().door);
+  if (finding == DoorWatch::Finding::witness_is_as_slow) pass_over(door);
+}
+
+// It may collude with the late door. Another that is open already is asked next, and gets the request first.
+void Courier::pass_over(DoorId witness) {
+  if (doors_.warm_beside(*in_flight_.front().door).size() > 1) doors_.step_aside(witness);
 }
 
 void Courier::blame(DoorId door) {
@@ -244,6 +263,15 @@ void Courier::hedge(const Errand& oldest, WakeTime& wake) {
   send(oldest, *door);
 }
 
+void Courier::act_on(const Hedge::Verdict& verdict) {
+  for (const DoorId door : verdict.silent) blame(door);
+  for (const DoorId door : verdict.free_riders) doors_.on_free_ride(door);
+  // Or what still waits there would need a hedge for each request, one after another.
+  for (const DoorId door : verdict.free_riders) {
+    if (door != doors_.first()) take_back_all(door);
+  }
+}
+
 void Courier::watch_oldest(WakeTime& wake) {
   if (in_flight_.empty()) return;
   const Errand& oldest = in_flight_.front();
@@ -275,7 +303,9 @@ void Courier::inquire(const Errand& late, DoorWatch::Step step) {
   } else if (step == DoorWatch::Step::change_witness) {
     // Also finds out whether the door's connection has died without a word.
     doors_.probe(*late.door, 0);
-    if (witness) doors_.rotate(*witness);
+    if (!witness) return;
+    pass_over(*witness);
+    doors_.rotate(*witness);
   } else if (witness) {
     ++counts_.probes;
     // An earlier probe's answer is as good, so a slow way to the witness cannot starve the inquiry.
@@ -288,7 +318,7 @@ Time Courier::poll() {
   WakeTime wake(runtime_.now());
   // Each step may give work to another, and the doors' own step is free when it has none.
   race_.poll(wake);
-  for (const DoorId door : hedge_.poll(wake)) blame(door);
+  act_on(hedge_.poll(wake));
   doors_.poll(wake);
   send_waiting();
   watch_oldest(wake);

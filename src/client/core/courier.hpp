@@ -20,6 +20,7 @@ struct CourierCounts {
   u64 refusals = 0;
   u64 doors_blamed = 0;  // for being late while blocks advanced
   u64 false_answers = 0;
+  u64 expired_answers = 0;  // sound, but for a lease that may have ended on the way
 };
 
 // Carries any signed request to the cluster, and brings back only an answer that f + 1 seats attest. It
@@ -79,6 +80,7 @@ class Courier final : public DoorLogic {
   void on_answer(DoorId door, Answer answer);
   void on_refusal(DoorId door, const Refusal& refusal);
   void on_standing(DoorId door, const DoorStanding& standing);
+  void reject(DoorId door, const Answer& answer, Time asked);
   void finish(Errands::iterator errand, DoorId door, const Answer& answer);
 
   void send_waiting();
@@ -89,8 +91,10 @@ class Courier final : public DoorLogic {
   void take_back_lost();
   void take_back_from_shunned();
   void hedge(const Errand& oldest, WakeTime& wake);
+  void act_on(const Hedge::Verdict& verdict);
   void watch_oldest(WakeTime& wake);
   void inquire(const Errand& late, DoorWatch::Step step);
+  void pass_over(DoorId witness);
   void blame(DoorId door);
   Duration patience() const { return patience_.bound(doors_.quickest_greeting()); }
   Duration hedge_bound(const Errand& errand) const;

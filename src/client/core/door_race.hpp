@@ -25,6 +25,7 @@ class DoorRace {
              const Digest& sample);
 
   bool is_sample(DoorId door, const Digest& digest) const;
+  Time started() const { return race_->started; }
   void on_sample_answered();
   void on_answered(const Digest& request);
   void cancel() { race_.reset(); }

@@ -27,6 +27,7 @@ DoorWatch::DoorWatch(Runtime& runtime, Time sent, Duration patience, std::size_t
 void DoorWatch::note_witness(DoorId witness) {
   if (std::exchange(witness_, witness) == witness || quick_witnesses_left_ == 0) return;
   --quick_witnesses_left_;
+  probe_at_ = runtime_.now();
   if (!scout_sent_) return;
   is_scout_next_ = true;
   escalate_at_ = runtime_.now();
@@ -48,7 +49,7 @@ DoorWatch::Step DoorWatch::next_step(std::optional<DoorId> witness) {
   return Step::probe;
 }
 
-bool DoorWatch::on_standing(Height height, Duration witness_wait) {
+DoorWatch::Finding DoorWatch::on_standing(Height height, Duration witness_wait) {
   const bool is_first = !height_;
   advances_ = !is_first && height > *height_ ? advances_ + 1 : 0;
   height_ = std::max(height, height_.value_or(height));
@@ -57,11 +58,11 @@ bool DoorWatch::on_standing(Height height, Duration witness_wait) {
     // If that was only a busy moment, the excuse soon runs out.
     const Time excused_until = sent_ + times_quicker_to_move * std::min(witness_wait, longest_escalation_gap);
     probe_at_ = std::min(probe_at_, excused_until + waited() / 4);
-    return false;
+    return Finding::witness_is_as_slow;
   }
   // The longer the stall was, the longer an honest door may need for its backlog.
   if (is_first || advances_ > 0) probe_at_ = std::min(probe_at_, runtime_.now() + waited() / 4);
-  return advances_ >= advances_to_blame;
+  return advances_ >= advances_to_blame ? Finding::door_is_to_blame : Finding::nothing_yet;
 }
 
 bool DoorWatch::is_prompt_for_scout() const {

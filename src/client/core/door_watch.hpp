@@ -17,6 +17,7 @@ namespace keelhold {
 class DoorWatch {
  public:
   enum class Step : u8 { wait, probe, send_scout, change_witness };
+  enum class Finding : u8 { nothing_yet, witness_is_as_slow, door_is_to_blame };
 
   DoorWatch(Runtime& runtime, Time sent, Duration patience, std::size_t operations, std::size_t f);
 
@@ -24,9 +25,8 @@ class DoorWatch {
   Step next_step(std::optional<DoorId> witness);
   Time next_step_at() const { return std::min(probe_at_, escalate_at_); }
 
-  // The witness has answered a probe with this attested height and its own wait. True if the door is to
-  // blame.
-  bool on_standing(Height height, Duration witness_wait);
+  // The witness has answered a probe with this attested height and its own wait.
+  Finding on_standing(Height height, Duration witness_wait);
   // The answer has come. True if so soon after a scout that the cluster was well when that set out.
   bool is_prompt_for_scout() const;
 

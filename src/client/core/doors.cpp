@@ -58,7 +58,7 @@ bool Doors::has_answered(DoorId id) const {
 
 std::optional<DoorId> Doors::unproven() const {
   const auto found = std::ranges::find_if(doors_, [&](const Door& door) {
-    return door.state == DoorState::open && !door.has_answered && door.id != first_;
+    return door.state == DoorState::open && (!door.has_answered || door.is_in_doubt()) && door.id != first_;
   });
   return found == doors_.end() ? std::nullopt : std::optional(found->id);
 }
@@ -84,7 +84,7 @@ std::size_t Doors::open_seats() const {
 const Doors::Door* Doors::best(Seats excluded) const {
   const Time now = runtime_.now();
   const auto faults = [&](const Door& door) {
-    const bool untried = ranking_.has_strikes(door.seat) && !door.passed_trial;
+    const bool untried = door.is_in_doubt() || (ranking_.has_strikes(door.seat) && !door.passed_trial);
     return std::tuple(ranking_.shunned_since(door.seat, now), std::max(door.aside_until, now), untried,
                       door.state == DoorState::leaving, std::max(door.new_until, now),
                       ranking_.rank(door.seat));
@@ -266,7 +266,10 @@ void Doors::step_aside(DoorId id, Duration duration) {
 
 void Doors::on_free_ride(DoorId id) {
   Door* door = find(id);
-  if (door != nullptr && std::exchange(door->doubt, doubt_per_free_ride) > 0) step_aside(id, rotation_time);
+  if (door == nullptr) return;
+  door->passed_trial = false;
+  if (std::exchange(door->doubt, doubt_per_free_ride) > 0) step_aside(id, rotation_time);
+  choose_first();
 }
 
 void Doors::rotate(DoorId id) {
@@ -321,7 +324,7 @@ void Doors::arrange(Time now) {
   const std::size_t seats = is_doorless_ ? 1 : wanted_;
   std::vector<Seat> chosen;
   for (const Seat seat : ranking_.in_order(now)) {
-    if (chosen.size() < seats && cover(seat, now)) chosen.push_back(seat);
+    if (chosen.size() < seats && cover(seat, chosen, now)) chosen.push_back(seat);
   }
   close_surplus(chosen);
 }
@@ -338,7 +341,7 @@ void Doors::start_afresh() {
 }
 
 // Whether the seat has an open door, or is likely to have one soon.
-bool Doors::cover(Seat seat, Time now) {
+bool Doors::cover(Seat seat, std::span<const Seat> better, Time now) {
   if (find(seat, DoorState::open) != nullptr) return true;
   if (const Door* joining = find(seat, DoorState::joining)) {
     if (now < joining->successor_due || find(seat, DoorState::leaving) != nullptr) return true;
@@ -348,7 +351,7 @@ bool Doors::cover(Seat seat, Time now) {
   // A leaving door has spread its gateways out already, and its successor will soon be needed.
   const bool can_wait = first_ && !is_shunned(*first_) && find(seat, DoorState::leaving) == nullptr;
   if (can_wait && now < dial_after_) return true;
-  return make_room(seat, now) && dial(seat, now);
+  return make_room(seat, better, now) && dial(seat, now);
 }
 
 bool Doors::dial(Seat seat, Time now) {
@@ -365,7 +368,7 @@ bool Doors::dial(Seat seat, Time now) {
 }
 
 // Gives up a greeted connection that is neither the first door nor a warm one, if there is no other way.
-bool Doors::make_room(Seat seat, Time now) {
+bool Doors::make_room(Seat seat, std::span<const Seat> better, Time now) {
   // Faulty seats may accept a connection and never greet, and f of them must not fill every place.
   const auto is_slow_dial = [&](const Door& door) { return !door.state && now >= door.dialled + slow_dial; };
   const auto slow_dials = static_cast<std::size_t>(std::ranges::count_if(doors_, is_slow_dial));
@@ -375,6 +378,8 @@ bool Doors::make_room(Seat seat, Time now) {
   const std::vector<DoorId> warm = first_ ? warm_beside(*first_) : std::vector<DoorId>();
   const auto spare = std::ranges::find_if(doors_, [&](const Door& door) {
     if (!door.serves()) return door.state && now >= leave_joining_after_;
+    // It would be dialled again at once, in place of the one that took its own.
+    if (door.state == DoorState::open && std::ranges::count(better, door.seat) > 0) return false;
     return door.id != first_ && std::ranges::count(warm, door.id) == 0 && door.awaited == 0;
   });
   has_surplus_ = true;

@@ -61,7 +61,8 @@ class Doors {
   // Lets the other doors go first for a while, without blame.
   void step_aside(DoorId id, Duration duration = 2s);
   // The door answered a late request just after a copy went through another. It may have passed nothing on,
-  // and seen the copy's result. That happens by chance in an overload, so a repeat only makes it step aside.
+  // and seen the copy's result. That happens by chance in an overload, so it is not blamed. The others go
+  // first until it has answered a sample, and after a repeat for a while longer.
   void on_free_ride(DoorId id);
   // Looks for another seat instead of this one, without blame.
   void rotate(DoorId id);
@@ -94,6 +95,7 @@ class Doors {
     bool passed_trial = false;
     std::vector<PublicKey> members;
 
+    bool is_in_doubt() const { return doubt > 0 && !passed_trial; }
     bool serves() const { return state == DoorState::open || state == DoorState::leaving; }
   };
 
@@ -109,9 +111,9 @@ class Doors {
   void drop_overdue(Time now);
   void arrange(Time now);
   void start_afresh();
-  bool cover(Seat seat, Time now);
+  bool cover(Seat seat, std::span<const Seat> better, Time now);
   bool dial(Seat seat, Time now);
-  bool make_room(Seat seat, Time now);
+  bool make_room(Seat seat, std::span<const Seat> better, Time now);
   void close_surplus(const std::vector<Seat>& chosen);
   void choose_first();
   void put_off_dials();

@@ -19,18 +19,19 @@ void Hedge::start_if_late(const Oldest& oldest, WakeTime& wake) {
   if (runtime_.now() < due) return wake.offer(due);
   if (!doors_.other_than(oldest.door)) return;
   savings_ -= answers_per_hedge;
-  copies_ = Copies{oldest.request, oldest.sent, {oldest.door}, {}, runtime_.now() + oldest.bound};
+  copies_ = Copies{oldest.request, oldest.sent, {{oldest.door}}};
 }
 
 std::optional<DoorId> Hedge::next_copy(const Oldest& oldest, WakeTime& wake) {
   start_if_late(oldest, wake);
   // One copy more than there are warm doors, since one of those may close.
-  if (!is_for(oldest.request) || copies_->silent.size() > doors_.wanted()) return std::nullopt;
+  if (!is_for(oldest.request) || copies_->asked.size() > doors_.wanted()) return std::nullopt;
   wake.offer(copies_->next_due);
   if (runtime_.now() < copies_->next_due) return std::nullopt;
   for (const DoorId door : doors_.warm_beside(oldest.door)) {
     if (awaits(door, oldest.request)) continue;
-    copies_->silent.push_back(door);
+    copies_->asked.push_back({door});
+    copies_->prompt_until = runtime_.now() + oldest.bound;
     copies_->next_due = runtime_.now() + oldest.bound / 2;
     wake.offer(copies_->next_due);
     return door;
@@ -39,36 +40,52 @@ std::optional<DoorId> Hedge::next_copy(const Oldest& oldest, WakeTime& wake) {
 }
 
 bool Hedge::awaits(DoorId door, const Digest& request) const {
-  return is_for(request) && std::ranges::count(copies_->silent, door) > 0;
+  const auto is_awaited = [door](const Asked& asked) { return asked.door == door && !asked.has_answered; };
+  return is_for(request) && std::ranges::any_of(copies_->asked, is_awaited);
+}
+
+// Doors that got it after the last one to have answered have had less time, and are not judged.
+std::span<const Hedge::Asked> Hedge::overtaken() const {
+  std::size_t last = copies_->asked.size() - 1;
+  while (last > 0 && !copies_->asked[last].has_answered) --last;
+  return std::span(copies_->asked).first(last);
 }
 
 void Hedge::on_answered(DoorId door, const Digest& request) {
   if (!is_for(request)) return;
   const Time now = runtime_.now();
-  if (door == copies_->silent.front()) {
-    if (now < copies_->prompt_until) doors_.on_free_ride(door);
-    last_needless_ = now;
-    return cancel();
+  if (copies_->verdict_due == never) {
+    copies_->was_prompt = now < copies_->prompt_until;
+    // The longer a stall was, the longer an honest door may need for its backlog.
+    copies_->verdict_due = now + (now - copies_->sent) / 2;
   }
-  // Doors that got it later have had less time.
-  copies_->silent.erase(std::ranges::find(copies_->silent, door), copies_->silent.end());
-  if (copies_->verdict_due != never) return;
-  // The longer a stall was, the longer an honest door may need for its backlog.
-  const Duration grace = (now - copies_->sent) / 2;
-  copies_->verdict_due = now + grace;
-  for (const DoorId silent : copies_->silent) doors_.step_aside(silent, grace);
+  if (door == copies_->asked.front().door) {
+    last_needless_ = now;
+    if (!copies_->was_prompt) return cancel();
+  }
+  for (Asked& asked : copies_->asked) asked.has_answered = asked.has_answered || asked.door == door;
+  for (const Asked& asked : overtaken()) doors_.step_aside(asked.door, copies_->verdict_due - now);
 }
 
 void Hedge::on_answer_in_time() {
   savings_ = std::min(savings_ + 1, most_savings);
 }
 
-std::vector<DoorId> Hedge::poll(WakeTime& wake) {
+Hedge::Verdict Hedge::poll(WakeTime& wake) {
   if (!copies_) return {};
   wake.offer(copies_->verdict_due);
   if (runtime_.now() < copies_->verdict_due) return {};
-  savings_ = std::min(savings_ + answers_per_hedge, most_savings);
-  return std::exchange(copies_, std::nullopt)->silent;
+  Verdict verdict;
+  for (const Asked& asked : overtaken()) {
+    if (!asked.has_answered) {
+      verdict.silent.push_back(asked.door);
+    } else if (copies_->was_prompt) {
+      verdict.free_riders.push_back(asked.door);
+    }
+  }
+  if (!verdict.silent.empty()) savings_ = std::min(savings_ + answers_per_hedge, most_savings);
+  copies_.reset();
+  return verdict;
 }
 
 }  // namespace keelhold

@@ -10,7 +10,8 @@ namespace keelhold {
 // hedged at a time, and hedges are paid for with answers that came in time.
 //
 // A door answers as soon as it sees the result, in whichever lane the request travelled. So after a stall all
-// doors answer together, and one that still has not, a while after another did, is to blame.
+// doors answer together, and one that still has not, a while after another did, is to blame. One that answers
+// just after a copy went through another may have passed nothing on: that is a free ride.
 class Hedge {
  public:
   Hedge(Runtime& runtime, Doors& doors) : runtime_(runtime), doors_(doors) {}
@@ -23,6 +24,12 @@ class Hedge {
     Duration bound{};  // beyond which it is late
   };
 
+  // On the doors that had the request before one that answered it.
+  struct Verdict {
+    std::vector<DoorId> silent;
+    std::vector<DoorId> free_riders;
+  };
+
   // The door that a copy must go through now, if any.
   std::optional<DoorId> next_copy(const Oldest& oldest, WakeTime& wake);
   // It has been hedged, or will be if it is late.
@@ -31,27 +38,36 @@ class Hedge {
   }
   bool is_for(const Digest& request) const { return copies_ && copies_->request == request; }
   bool awaits(DoorId door, const Digest& request) const;
+  Time first_sent() const { return copies_->sent; }
+  // Its answer came so soon after a copy that the wait says nothing about the cluster.
+  bool may_have_rescued(const Digest& request) const { return is_for(request) && copies_->was_prompt; }
 
   void on_answered(DoorId door, const Digest& request);
   void on_answer_in_time();
   void cancel() { copies_.reset(); }
-  // The doors that are to blame, if any.
-  std::vector<DoorId> poll(WakeTime& wake);
+  Verdict poll(WakeTime& wake);
 
  private:
   static constexpr u32 answers_per_hedge = 25;
   static constexpr u32 most_savings = 3 * answers_per_hedge;
 
+  struct Asked {
+    DoorId door = 0;
+    bool has_answered = false;
+  };
+
   struct Copies {
     Digest request{};
     Time sent;
-    std::vector<DoorId> silent;  // in the order in which they got it
+    std::vector<Asked> asked;  // in the order in which they got it
     Time next_due;
-    Time prompt_until;  // for an answer to the first copy
+    Time prompt_until;  // for an answer to the newest copy
+    bool was_prompt = false;
     Time verdict_due = never;
   };
 
   bool can_start(std::size_t operations) const;
+  std::span<const Asked> overtaken() const;
   void start_if_late(const Oldest& oldest, WakeTime& wake);
 
   Runtime& runtime_;

@@ -1,6 +1,19 @@
 #include "client/core/trust.hpp"
 
+#include "protocol/limits.hpp"
+
 namespace keelhold {
+namespace {
+
+Time first_expiry(const AttestedHeader& attested) {
+  Time first = never;
+  for (const Endorsement& endorsement : attested.endorsements) {
+    first = std::min(first, endorsement.lease.terms.expires);
+  }
+  return first;
+}
+
+}  // namespace
 
 VerifiedHeader HeaderCache::verify(Verifier& verifier, const AttestedHeader& attested, Time now) {
   const Digest digest = digest_of(attested.header);
@@ -10,10 +23,7 @@ VerifiedHeader HeaderCache::verify(Verifier& verifier, const AttestedHeader& att
   if (slot.header == digest && now < slot.until) return slot.verified;
   if (!verifier.attests(attested.endorsements, digest, verifier.cluster().weak_quorum(), now)) return nullptr;
   slot.header = digest;
-  slot.until = never;
-  for (const Endorsement& endorsement : attested.endorsements) {
-    slot.until = std::min(slot.until, endorsement.lease.terms.expires);
-  }
+  slot.until = first_expiry(attested);
   slot.verified = std::make_shared<const AttestedHeader>(attested);
   return slot.verified;
 }
@@ -28,6 +38,15 @@ VerifiedHeader Trust::verify(const AttestedHeader& attested, Time now) {
 
 VerifiedHeader Trust::verify(const Answer& answer, Time now) {
   return answer.attested && is_included(answer) ? verify(*answer.attested, now) : nullptr;
+}
+
+bool Trust::has_expired(const Answer& answer, Time asked, Time now) {
+  if (!answer.attested || !is_included(answer)) return false;
+  const AttestedHeader& attested = *answer.attested;
+  const Time expiry = first_expiry(attested);
+  if (expiry > now || expiry <= asked - 2 * limits::clock_skew) return false;
+  return verifier_.attests(attested.endorsements, digest_of(attested.header), cluster().weak_quorum(),
+                           expiry - 1us);
 }
 
 }  // namespace keelhold

@@ -46,6 +46,9 @@ class Trust {
   VerifiedHeader verify(const AttestedHeader& attested, Time now);
   // As above, if the result is in that header. Whose result it is, is for the caller to check.
   VerifiedHeader verify(const Answer& answer, Time now);
+  // It was sound until a lease ended, and an honest door may have sent it before that, in answer to what was
+  // `asked` then. That is no reason to believe it.
+  bool has_expired(const Answer& answer, Time asked, Time now);
 
  private:
   Verifier verifier_;

@@ -123,7 +123,7 @@ void FakeService::order(Request request, std::function<void(const Answer&)> repl
 }
 
 void FakeService::overhear(const Digest& request, std::function<void(const Answer&)> reply) {
-  overheard_[request] = std::move(reply);
+  overheard_.emplace(request, std::move(reply));
 }
 
 void FakeService::make_block() {
@@ -153,8 +153,8 @@ void FakeService::make_block() {
   newest = std::make_shared<AttestedHeader>(std::move(attested));
   for (u32 index = 0; index < results.size(); ++index) {
     const Answer answer{results[index], index, tree.path(index), newest};
-    if (const auto overheard = overheard_.extract(answer.result.request)) {
-      overheard.mapped()(answer);
+    if (overheard_.contains(answer.result.request)) {
+      while (const auto overheard = overheard_.extract(answer.result.request)) overheard.mapped()(answer);
       scheduler.after(1ms, std::bind_front(pending_[index].second, answer));
     } else {
       pending_[index].second(answer);

@@ -96,7 +96,7 @@ class FakeService {
   Time handshakes_end_;
   std::vector<Identity> identities_;
   std::vector<std::pair<Request, std::function<void(const Answer&)>>> pending_;
-  std::map<Digest, std::function<void(const Answer&)>> overheard_;
+  std::multimap<Digest, std::function<void(const Answer&)>> overheard_;
   std::vector<std::shared_ptr<FakeDoor>> successors_;
 };
 

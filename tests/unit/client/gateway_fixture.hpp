@@ -64,6 +64,33 @@ class OneGateway : public testing::Test {
     return service.scheduler.now() - start;
   }
 
+  // The longest wait of payments that are made one every `gap`, whatever became of earlier ones.
+  Duration longest_of_payments(int count, Duration gap) {
+    Duration longest{};
+    int waiting = count;
+    for (int made = 0; made < count; ++made) {
+      const Payment payment{0, 1, 1};
+      EXPECT_TRUE(gateway()->transfer({&payment, 1}, in(1min), [&, due = in(0s)](auto /*replies*/) {
+        longest = std::max(longest, in(0s) - due);
+        --waiting;
+      }));
+      run_for(gap);
+    }
+    EXPECT_TRUE(service.scheduler.run_until([&] { return waiting == 0; }, 2min));
+    return longest;
+  }
+
+  void stall_for(Duration duration) {
+    service.is_stalled = true;
+    service.scheduler.after(duration, [this] { service.is_stalled = false; });
+  }
+
+  // The seats that the gateway likes best, best first.
+  std::vector<Seat> favourites() {
+    const SeatRanking ranking(service.cluster(), gateway().runtime, TestCluster::gateway_key(0).public_key());
+    return ranking.in_order(service.scheduler.now());
+  }
+
   // Where requests go now: a sample may go elsewhere, but not three.
   Seat first_seat() {
     std::ranges::fill(service.submits, 0);

@@ -206,6 +206,71 @@ TEST_F(OneGateway, ADoorGetsNoRequestUnlessItsLeaseIsGenuineLiveAndForItsKey) {
   }
 }
 
+class EndedLeases : public OneGateway {
+ protected:
+  // The door's answers are true, but one of their endorsers' leases has ended `ago`.
+  void endorse_under_ended_lease(Seat door, Duration ago) {
+    service.manners[door].tamper = [=, this](FromDoor& message) {
+      auto* answer = std::get_if<Answer>(&message);
+      if (answer == nullptr) return true;
+      const Time granted = in(-ago) - service.cluster().genesis().max_lease;
+      AttestedHeader attested = *answer->attested;
+      attested.endorsements.back() = service.keys.identity(1, Role::replica, {1}, granted)
+                                         .endorse(service.cluster(), digest_of(attested.header));
+      answer->attested = std::make_shared<const AttestedHeader>(std::move(attested));
+      return true;
+    };
+  }
+
+  const CourierCounts& counts() { return gateway()->courier().counts(); }
+};
+
+TEST_F(EndedLeases, ADoorIsNotShunnedForALeaseThatHasJustEnded) {
+  const Seat door = first_seat();
+  endorse_under_ended_lease(door, 1s);
+  EXPECT_LT(time_to_pay(), 20ms);
+  EXPECT_EQ(counts().expired_answers, 1U);
+  EXPECT_EQ(counts().false_answers, 0U);
+  service.manners[door] = {};
+  run_for(8s);
+  EXPECT_EQ(first_seat(), door);
+}
+
+TEST_F(EndedLeases, OneThatHadEndedBeforeTheRequestByEveryClockIsALie) {
+  const Seat door = first_seat();
+  endorse_under_ended_lease(door, 2 * limits::clock_skew + 100ms);
+  EXPECT_LT(time_to_pay(), 20ms);
+  EXPECT_EQ(counts().expired_answers, 0U);
+  EXPECT_EQ(counts().false_answers, 1U);
+  service.manners[door] = {};
+  run_for(8s);
+  EXPECT_NE(first_seat(), door);
+}
+
+TEST_F(EndedLeases, OneThatHasJustEndedExcusesNoOtherFlaw) {
+  Manners& manners = service.manners[first_seat()];
+  endorse_under_ended_lease(first_seat(), 1s);
+  manners.tamper = [expire = manners.tamper](FromDoor& message) {
+    if (auto* answer = std::get_if<Answer>(&message)) answer->result.operations[0].value += 1;
+    return expire(message);
+  };
+  EXPECT_EQ(read(0).value().balance, opening_balance);
+  EXPECT_EQ(counts().false_answers, 1U);
+}
+
+TEST_F(EndedLeases, NothingIsBelievedOnOneThatHasJustEnded) {
+  for (Seat seat = 0; seat < 4; ++seat) endorse_under_ended_lease(seat, 0s);
+  EXPECT_FALSE(read(0, 0, 3s));
+  EXPECT_GT(counts().expired_answers, 0U);
+  EXPECT_LT(counts().expired_answers, 50U) << "it must not make the gateway spin";
+}
+
+TEST_F(EndedLeases, ADoorThatKeepsShowingThemLosesItsGateway) {
+  endorse_under_ended_lease(first_seat(), 1s);
+  EXPECT_LT(longest_of_payments(300, 100ms), 20ms);
+  EXPECT_LE(counts().expired_answers, 3U);
+}
+
 TEST_F(OneGateway, ForgedEndorsementsOfACachedHeaderNeverReachTheApplication) {
   int forgeries = 0;
   for (Manners& manners : service.manners) {
