@@ -24,7 +24,8 @@ Courier::Courier(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicK
       make_sample_(std::move(make_sample)),
       doors_(trust, runtime, links, own_key),
       race_(runtime, doors_, patience_),
-      hedge_(runtime, doors_),
+      hedge_(runtime, doors_,
+             [this](DoorId door) { return make_sample_ ? std::optional(send_sample(door)) : std::nullopt; }),
       window_(runtime),
       queries_(runtime, links, doors_) {}
 
@@ -160,13 +161,18 @@ void Courier::on_standing(DoorId door, const DoorStanding& standing) {
   inquiry_->probe = 0;
   if (!standing.attested || !trust_.verify(*standing.attested, runtime_.now())) return;
   const auto finding = inquiry_->watch.on_standing(standing.attested->header.height, standing.wait);
-  if (finding == DoorWatch::Finding::door_is_to_blame) blame(*in_flight_.front().door);
-  if (finding == DoorWatch::Finding::witness_is_as_slow) pass_over(door);
+  if (finding == DoorWatch::Finding::witness_is_as_slow) inquiry_->passed_over = door;
+  if (finding != DoorWatch::Finding::door_is_to_blame) return;
+  if (inquiry_->passed_over && inquiry_->passed_over != door) doors_.step_aside(*inquiry_->passed_over);
+  blame(*in_flight_.front().door);
 }
 
-// It may collude with the late door. Another that is open already is asked next, and gets the request first.
-void Courier::pass_over(DoorId witness) {
-  if (doors_.warm_beside(*in_flight_.front().door).size() > 1) doors_.step_aside(witness);
+std::optional<DoorId> Courier::witness() const {
+  const DoorId late = *in_flight_.front().door;
+  for (const DoorId door : doors_.warm_beside(late)) {
+    if (door != inquiry_->passed_over) return door;
+  }
+  return doors_.other_than(late);
 }
 
 void Courier::blame(DoorId door) {
@@ -240,12 +246,17 @@ void Courier::send(const Errand& errand, DoorId door) {
 void Courier::start_race(const Errand& errand) {
   const auto second = race_.rival_of(*errand.door);
   if (!second) return;
+  race_.start(*errand.door, errand.digest, errand.operations, *second, send_sample(*second));
+}
+
+Digest Courier::send_sample(DoorId door) {
   Request sample = make_sample_();
-  race_.start(*errand.door, errand.digest, errand.operations, *second, request_digest(sample));
+  const Digest digest = request_digest(sample);
   ++counts_.requests;
   ++counts_.samples;
   ++counts_.operations_sent;
-  links_.send(*second, Submit{std::move(sample)});
+  links_.send(door, Submit{std::move(sample)});
+  return digest;
 }
 
 Duration Courier::hedge_bound(const Errand& errand) const {
@@ -290,22 +301,21 @@ void Courier::watch_oldest(WakeTime& wake) {
     doors_.replace_if_shunned(doors_.other_than(*oldest.door));
   }
   DoorWatch& watch = inquiry_->watch;
-  const auto next_step = [&] { return watch.next_step(doors_.other_than(*oldest.door)); };
+  const auto next_step = [&] { return watch.next_step(witness()); };
   for (auto step = next_step(); step != DoorWatch::Step::wait; step = next_step()) inquire(oldest, step);
   wake.offer(watch.next_step_at());
 }
 
 void Courier::inquire(const Errand& late, DoorWatch::Step step) {
-  const auto witness = doors_.other_than(*late.door);
+  const auto witness = this->witness();
   if (step == DoorWatch::Step::send_scout) {
     doors_.hurry();
     send(late, witness.value_or(*late.door));
   } else if (step == DoorWatch::Step::change_witness) {
     // Also finds out whether the door's connection has died without a word.
     doors_.probe(*late.door, 0);
-    if (!witness) return;
-    pass_over(*witness);
-    doors_.rotate(*witness);
+    if (witness) doors_.rotate(*witness);
+    inquiry_->passed_over = witness;
   } else if (witness) {
     ++counts_.probes;
     // An earlier probe's answer is as good, so a slow way to the witness cannot starve the inquiry.

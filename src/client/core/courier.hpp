@@ -75,6 +75,8 @@ class Courier final : public DoorLogic {
     Digest request{};
     DoorWatch watch;
     u64 probe = 0;
+    // The last witness that was of no help. It may collude with the late door.
+    std::optional<DoorId> passed_over;
   };
 
   void on_answer(DoorId door, Answer answer);
@@ -86,6 +88,7 @@ class Courier final : public DoorLogic {
   void send_waiting();
   void send(const Errand& errand, DoorId door);
   void start_race(const Errand& errand);
+  Digest send_sample(DoorId door);
   void take_back(Errands::iterator errand);
   void take_back_all(DoorId door);
   void take_back_lost();
@@ -94,7 +97,7 @@ class Courier final : public DoorLogic {
   void act_on(const Hedge::Verdict& verdict);
   void watch_oldest(WakeTime& wake);
   void inquire(const Errand& late, DoorWatch::Step step);
-  void pass_over(DoorId witness);
+  std::optional<DoorId> witness() const;
   void blame(DoorId door);
   Duration patience() const { return patience_.bound(doors_.quickest_greeting()); }
   Duration hedge_bound(const Errand& errand) const;

@@ -17,7 +17,6 @@ constexpr Duration good_while = 5s;
 // After a blackout every door is joining, and going round them would cost a handshake at each step.
 constexpr Duration joining_patience = 2s;
 constexpr Duration rotation_time = 30s;
-constexpr u32 doubt_per_free_ride = 25;
 
 }  // namespace
 
@@ -58,7 +57,8 @@ bool Doors::has_answered(DoorId id) const {
 
 std::optional<DoorId> Doors::unproven() const {
   const auto found = std::ranges::find_if(doors_, [&](const Door& door) {
-    return door.state == DoorState::open && (!door.has_answered || door.is_in_doubt()) && door.id != first_;
+    const bool is_in_doubt = ranking_.is_doubted(door.seat) && !door.passed_trial;
+    return door.state == DoorState::open && (!door.has_answered || is_in_doubt) && door.id != first_;
   });
   return found == doors_.end() ? std::nullopt : std::optional(found->id);
 }
@@ -84,7 +84,8 @@ std::size_t Doors::open_seats() const {
 const Doors::Door* Doors::best(Seats excluded) const {
   const Time now = runtime_.now();
   const auto faults = [&](const Door& door) {
-    const bool untried = door.is_in_doubt() || (ranking_.has_strikes(door.seat) && !door.passed_trial);
+    const bool untried =
+        (ranking_.has_strikes(door.seat) || ranking_.is_doubted(door.seat)) && !door.passed_trial;
     return std::tuple(ranking_.shunned_since(door.seat, now), std::max(door.aside_until, now), untried,
                       door.state == DoorState::leaving, std::max(door.new_until, now),
                       ranking_.rank(door.seat));
@@ -232,7 +233,6 @@ void Doors::credit(DoorId id) {
   Door* door = find(id);
   if (door == nullptr) return;
   door->passed_trial = true;
-  if (door->doubt > 0) --door->doubt;
   ranking_.credit(door->seat);
 }
 
@@ -268,7 +268,8 @@ void Doors::on_free_ride(DoorId id) {
   Door* door = find(id);
   if (door == nullptr) return;
   door->passed_trial = false;
-  if (std::exchange(door->doubt, doubt_per_free_ride) > 0) step_aside(id, rotation_time);
+  if (ranking_.is_doubted(door->seat)) step_aside(id, rotation_time);
+  ranking_.doubt(door->seat);
   choose_first();
 }
 

@@ -90,12 +90,10 @@ class Doors {
     Time new_until;
     Time successor_due;  // while joining: until when it stands in for its seat
     int awaited = 0;
-    u32 doubt = 0;  // the answers that it takes to forget a free ride
     bool has_answered = false;
     bool passed_trial = false;
     std::vector<PublicKey> members;
 
-    bool is_in_doubt() const { return doubt > 0 && !passed_trial; }
     bool serves() const { return state == DoorState::open || state == DoorState::leaving; }
   };
 

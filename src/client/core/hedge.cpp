@@ -40,31 +40,51 @@ std::optional<DoorId> Hedge::next_copy(const Oldest& oldest, WakeTime& wake) {
 }
 
 bool Hedge::awaits(DoorId door, const Digest& request) const {
-  const auto is_awaited = [door](const Asked& asked) { return asked.door == door && !asked.has_answered; };
-  return is_for(request) && std::ranges::any_of(copies_->asked, is_awaited);
-}
-
-// Doors that got it after the last one to have answered have had less time, and are not judged.
-std::span<const Hedge::Asked> Hedge::overtaken() const {
-  std::size_t last = copies_->asked.size() - 1;
-  while (last > 0 && !copies_->asked[last].has_answered) --last;
-  return std::span(copies_->asked).first(last);
+  return copies_ && std::ranges::any_of(copies_->asked, [&](const Asked& asked) {
+           if (asked.door != door) return false;
+           return is_for(request) ? !asked.has_answered
+                                  : asked.sample == request && !asked.has_carried_sample;
+         });
 }
 
 void Hedge::on_answered(DoorId door, const Digest& request) {
-  if (!is_for(request)) return;
+  if (is_for(request)) {
+    if (copies_->verdict_due == never) on_first_answer();
+    if (door == copies_->asked.front().door) {
+      last_needless_ = runtime_.now();
+      if (!copies_->was_prompt) return cancel();
+    }
+  }
+  if (!awaits(door, request)) return;
+  Asked& asked = *std::ranges::find(copies_->asked, door, &Asked::door);
+  (is_for(request) ? asked.has_answered : asked.has_carried_sample) = true;
+  const Verdict so_far = verdict();
+  const Duration grace = copies_->verdict_due - runtime_.now();
+  for (const DoorId silent : so_far.silent) doors_.step_aside(silent, grace);
+  for (const DoorId free_rider : so_far.free_riders) doors_.step_aside(free_rider, grace);
+}
+
+void Hedge::on_first_answer() {
   const Time now = runtime_.now();
-  if (copies_->verdict_due == never) {
-    copies_->was_prompt = now < copies_->prompt_until;
-    // The longer a stall was, the longer an honest door may need for its backlog.
-    copies_->verdict_due = now + (now - copies_->sent) / 2;
+  // The longer a stall was, the longer an honest door may need for its backlog.
+  copies_->verdict_due = now + (now - copies_->sent) / 2;
+  copies_->was_prompt = now < copies_->prompt_until;
+  if (!copies_->was_prompt) return;
+  for (Asked& asked : std::span(copies_->asked).subspan(1)) asked.sample = send_sample_(asked.door);
+}
+
+// A door is judged only against those that got the request later, and so have had less time.
+Hedge::Verdict Hedge::verdict() const {
+  Verdict verdict;
+  for (auto asked = copies_->asked.begin(); asked != copies_->asked.end(); ++asked) {
+    const std::span later(std::next(asked), copies_->asked.end());
+    if (!asked->has_answered && std::ranges::any_of(later, &Asked::has_answered)) {
+      verdict.silent.push_back(asked->door);
+    } else if (!asked->has_carried_sample && std::ranges::any_of(later, &Asked::has_carried_sample)) {
+      verdict.free_riders.push_back(asked->door);
+    }
   }
-  if (door == copies_->asked.front().door) {
-    last_needless_ = now;
-    if (!copies_->was_prompt) return cancel();
-  }
-  for (Asked& asked : copies_->asked) asked.has_answered = asked.has_answered || asked.door == door;
-  for (const Asked& asked : overtaken()) doors_.step_aside(asked.door, copies_->verdict_due - now);
+  return verdict;
 }
 
 void Hedge::on_answer_in_time() {
@@ -75,17 +95,10 @@ Hedge::Verdict Hedge::poll(WakeTime& wake) {
   if (!copies_) return {};
   wake.offer(copies_->verdict_due);
   if (runtime_.now() < copies_->verdict_due) return {};
-  Verdict verdict;
-  for (const Asked& asked : overtaken()) {
-    if (!asked.has_answered) {
-      verdict.silent.push_back(asked.door);
-    } else if (copies_->was_prompt) {
-      verdict.free_riders.push_back(asked.door);
-    }
-  }
-  if (!verdict.silent.empty()) savings_ = std::min(savings_ + answers_per_hedge, most_savings);
+  Verdict last = verdict();
+  if (!last.silent.empty()) savings_ = std::min(savings_ + answers_per_hedge, most_savings);
   copies_.reset();
-  return verdict;
+  return last;
 }
 
 }  // namespace keelhold

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/hash.hpp"
 #include "client/core/doors.hpp"
 
@@ -10,11 +12,18 @@ namespace keelhold {
 // hedged at a time, and hedges are paid for with answers that came in time.
 //
 // A door answers as soon as it sees the result, in whichever lane the request travelled. So after a stall all
-// doors answer together, and one that still has not, a while after another did, is to blame. One that answers
-// just after a copy went through another may have passed nothing on: that is a free ride.
+// doors answer together, and one that still has not, a while after another did, is to blame.
+//
+// So an answer does not show whose lane works. If it comes just after a copy, each door that had a copy gets
+// a sample, which no other has. The doors before one that answers that may have passed nothing on: a free
+// ride.
 class Hedge {
  public:
-  Hedge(Runtime& runtime, Doors& doors) : runtime_(runtime), doors_(doors) {}
+  // Returns the sample's digest, or nothing if the caller makes none.
+  using SendSample = std::function<std::optional<Digest>(DoorId)>;
+
+  Hedge(Runtime& runtime, Doors& doors, SendSample send_sample)
+      : runtime_(runtime), doors_(doors), send_sample_(std::move(send_sample)) {}
 
   struct Oldest {
     DoorId door = 0;
@@ -24,7 +33,6 @@ class Hedge {
     Duration bound{};  // beyond which it is late
   };
 
-  // On the doors that had the request before one that answered it.
   struct Verdict {
     std::vector<DoorId> silent;
     std::vector<DoorId> free_riders;
@@ -37,6 +45,7 @@ class Hedge {
     return is_for(request) || can_start(operations);
   }
   bool is_for(const Digest& request) const { return copies_ && copies_->request == request; }
+  // The request, or that door's sample.
   bool awaits(DoorId door, const Digest& request) const;
   Time first_sent() const { return copies_->sent; }
   // Its answer came so soon after a copy that the wait says nothing about the cluster.
@@ -54,6 +63,8 @@ class Hedge {
   struct Asked {
     DoorId door = 0;
     bool has_answered = false;
+    std::optional<Digest> sample;
+    bool has_carried_sample = false;
   };
 
   struct Copies {
@@ -67,11 +78,13 @@ class Hedge {
   };
 
   bool can_start(std::size_t operations) const;
-  std::span<const Asked> overtaken() const;
+  void on_first_answer();
+  Verdict verdict() const;
   void start_if_late(const Oldest& oldest, WakeTime& wake);
 
   Runtime& runtime_;
   Doors& doors_;
+  SendSample send_sample_;
   std::optional<Copies> copies_;
   u32 savings_ = most_savings;
   Time last_needless_;

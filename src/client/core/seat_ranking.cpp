@@ -10,6 +10,7 @@ constexpr Duration longest_shun = 20min;
 constexpr u32 most_strikes = 5;
 // A door that offends just rarely enough to be forgiven delays one request in this many.
 constexpr u32 credits_per_strike = 200;
+constexpr u32 credits_per_doubt = 25;
 
 }  // namespace
 
@@ -58,6 +59,10 @@ void SeatRanking::limit_shunning(Seat newest, Time now) {
   if (shunned > most_shunned_) *mildest = {.rank = mildest->rank, .strikes = mildest->strikes - 1};
 }
 
+void SeatRanking::doubt(Seat seat) {
+  seats_[seat].doubt = credits_per_doubt;
+}
+
 void SeatRanking::demote(Seat seat, Duration duration) {
   seats_[seat].demoted_until = std::max(seats_[seat].demoted_until, runtime_.now() + duration);
 }
@@ -68,6 +73,7 @@ void SeatRanking::demote_while_shunned(Seat seat) {
 
 void SeatRanking::credit(Seat seat) {
   Record& record = seats_[seat];
+  if (record.doubt > 0) --record.doubt;
   if (record.strikes == 0 || ++record.credits < credits_per_strike) return;
   record.credits = 0;
   record.shunned_until = {};

@@ -18,9 +18,12 @@ class SeatRanking {
   // When the seat last offended, if it is still shunned for that.
   std::optional<Time> shunned_since(Seat seat, Time now) const;
   bool has_strikes(Seat seat) const { return seats_[seat].strikes > 0; }
+  bool is_doubted(Seat seat) const { return seats_[seat].doubt > 0; }
 
   // The seat failed where another did not. It gets no requests, for longer each time.
   void shun(Seat seat);
+  // The seat may have failed. Answers in good time wear that off.
+  void doubt(Seat seat);
   // Puts the seat last in order for a while, without blame.
   void demote(Seat seat, Duration duration);
   void demote_while_shunned(Seat seat);
@@ -34,6 +37,7 @@ class SeatRanking {
     u64 rank = 0;
     u32 strikes = 0;
     u32 credits = 0;
+    u32 doubt = 0;  // the credits that it takes to forget it
     Time shunned_at;
     Time shunned_until;
     Time demoted_until;

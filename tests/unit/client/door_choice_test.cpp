@@ -81,6 +81,26 @@ TEST_F(OneGateway, AShortStallSendsNobodyToADoorThatIsPaused) {
   EXPECT_LT(time_to_pay(), 10ms);
 }
 
+TEST_F(OneGateway, AShortStallSendsNobodyToAFreeRider) {
+  service.manners[favourites()[1]].free_rides = true;
+  stall_for(40ms);
+  time_to_pay();
+  ASSERT_EQ(gateway()->courier().counts().hedges, 1U);
+  run_for(100ms);
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
+TEST_F(OneGateway, AFreeRiderCannotClearItsNameByHangingUp) {
+  const Seat door = first_seat();
+  run_for(10s);
+  service.manners[door].free_rides = true;
+  time_to_pay();
+  run_for(100ms);
+  service.start_door(door);
+  run_for(10s);
+  EXPECT_LT(time_to_pay(), 10ms);
+}
+
 TEST_F(OneGateway, OneLateRequestIsHedgedThoughNoBlockWouldShowItsDoorUp) {
   service.has_other_traffic = false;
   service.manners[first_seat()].withholds = true;
