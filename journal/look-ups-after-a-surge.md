@@ -17,11 +17,11 @@ the ordinary peak went on, and the longest wait was 30 s. A long outage left the
 
 **Chosen.**
 - Steps go by the time since the last turn: one for each 40 us, from 16 to 512. That gives queries about a tenth of a busy thread.
-- A search that has not started in 1 s is given up, at no cost, so the others have 2 s to finish. A query's later searches keep the place of its first.
+- A search that has not started in 1 s is given up, at no cost, so the others have 2 s to finish. A query's later searches keep the place of its first, until it has an entry to show.
 - A gateway asks again after 40 ms. A copy of a query that is still open is now ignored.
 
 **What went wrong on the way.** A query's place was at first that of its arrival. A caller may queue 1,024, so fifty callers who asked far in advance always went before
-a newcomer. Now the place is given when the caller's turn comes.
+a newcomer. Now the place is given when the caller's turn comes. A walk at first kept its place to the end, so 128 walks that got one entry from each search shut everybody else out.
 
 **Rejected on paper:** newest first. Retries are new too, so it would only reward those who retry most. Higher limits would have moved the collapse, not removed it.
 

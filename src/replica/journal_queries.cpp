@@ -225,6 +225,9 @@ JournalQueries::Next JournalQueries::search_entries(Id id, const Sought& sought)
 JournalQueries::Next JournalQueries::search(Id id, const HistorySearches::Target& target,
                                             std::function<void(Query&, HistorySearches::Found)> use) {
   Query& asking = queries_.at(id);
+  // One that has something to show loses nothing by waiting. Long walks would otherwise hold every place.
+  if (!asking.proved.empty() && std::holds_alternative<WalkAccount>(asking.question))
+    asking.place = ++last_place_;
   asking.search =
       searches_.start(target, *asking.place, [this, id, use = std::move(use)](HistorySearches::Found found) {
         Query& query = queries_.at(id);

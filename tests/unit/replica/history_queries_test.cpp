@@ -269,6 +269,31 @@ TEST_F(Queries, CallersGetNoEarlierPlaceByAskingMuchInAdvance) {
   EXPECT_EQ(verdicts_given(), door.replies.size());
 }
 
+TEST_F(Queries, LongWalksDoNotKeepANewcomerFromItsTurn) {
+  settle(30 * segment_entries + 3);
+  // As if each entry were in another shard.
+  for (const auto& vault : vaults) {
+    vault->tamper = [](HistoryMessage& message) {
+      auto* reply = std::get_if<LookedUp>(&message);
+      if (reply != nullptr && reply->entries.size() > 1) reply->entries.resize(1);
+      return 50ms;
+    };
+  }
+  ReplicaProcess& door = *replicas[0];
+  const Position newest = statement_of(1, entries.size()).front();
+  for (u64 number = 100; number < 228; ++number)
+    door.archive.on_query(100 + number % 8, WalkAccount{number, 0, 1, newest, 256, entries.size()});
+  door.runtime.wake();
+  scheduler.run_for(200ms);
+  const Time asked = scheduler.now();
+  ask_for_old_verdict(1);
+  door.runtime.wake();
+  ASSERT_TRUE(scheduler.run_until([&] { return !door.replies.empty(); }, 10s));
+  EXPECT_EQ(std::get<Entries>(door.replies.front()).query, 1U);
+  EXPECT_EQ(verdicts_given(), 1U);
+  EXPECT_LT(scheduler.now() - asked, 300ms);
+}
+
 TEST_F(Queries, ADoorThatSeldomGetsRoundToThemTakesMoreStepsEachTime) {
   settle(30 * segment_entries + 3);
   ReplicaProcess& door = *replicas[0];
