@@ -8,6 +8,7 @@ constexpr bool with_vaults = true;
 constexpr Kind kinds[] = {
     {"silent", silent},
     {"slow-leader", slow_leader},
+    {"slow-lanes", slow_lanes},
     {"censor", censor},
     {"equivocate", equivocate},
     {"starve", starve},

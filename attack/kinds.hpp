@@ -18,6 +18,7 @@ const Kind* find_kind(std::string_view name);
 // Each is one file in kinds/.
 std::unique_ptr<Attack> silent(Foothold& foothold);
 std::unique_ptr<Attack> slow_leader(Foothold& foothold);
+std::unique_ptr<Attack> slow_lanes(Foothold& foothold);
 std::unique_ptr<Attack> censor(Foothold& foothold);
 std::unique_ptr<Attack> equivocate(Foothold& foothold);
 std::unique_ptr<Attack> starve(Foothold& foothold);

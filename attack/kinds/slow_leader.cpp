@@ -3,6 +3,8 @@
 // the time that its slowest recent block took, and gives way a little whenever one complains. It goes to the
 // full bound as often as it may, and otherwise to the usual one. In any role it answers pings late and claims
 // a slow disk, to stretch the bounds, and it votes only when that keeps it in office.
+//
+// Or it is late only for f lanes, always, and by the full bound. Their owners complain, and are too few.
 
 #include "attack/ambition.hpp"
 #include "attack/kinds.hpp"
@@ -17,15 +19,15 @@ constexpr int share_setback = 10;
 constexpr Duration head_start = 3ms;
 // It keeps its judges' score, somewhat more strictly, and is late in spells that end well short of their
 // limit.
-constexpr int marks_for_being_late = 6;
-constexpr int marks_risked = 60;
+constexpr int marks_for_being_late = Punctuality::marks_for_being_late * 3 / 2;
+constexpr int marks_risked = Punctuality::most_marks * 3 / 10;
 // A slow block is remembered for about this many more.
 constexpr int blocks_remembered = 8;
 
 constexpr Duration echo_delay = 400ms;
 constexpr Duration claimed_sync_time = 10s;
 
-class SlowLeader final : public Attack {
+class SlowLeader : public Attack {
  public:
   using Attack::Attack;
 
@@ -36,7 +38,7 @@ class SlowLeader final : public Attack {
     if (as<Reminder>(message)) return foothold_.count("ignored a reminder");
     if (!as<SharedSummary>(message)) return Attack::from_peer(from, std::move(message));
     foothold_.count("held back a proposal");
-    const Duration hold = std::max(limit() - block_time_, Duration{});
+    const Duration hold = hold_within(limit());
     foothold_.later(hold, [this, from, hold, message = std::move(message)] {
       if (++released_ == foothold_.cluster.f() + 1U) next_ = {{}, foothold_.now(), hold};
       foothold_.deliver(from, message);
@@ -57,6 +59,10 @@ class SlowLeader final : public Attack {
     foothold_.send(to, with_complaint(foothold_, message));
   }
 
+ protected:
+  Duration hold_within(Duration limit) const { return std::max(limit - block_time_, Duration{}); }
+  Duration share_of(Duration bound) const { return bound * share_ / 100; }
+
  private:
   struct Timed {
     Height height;
@@ -64,9 +70,8 @@ class SlowLeader final : public Attack {
     Duration held;
   };
 
-  Duration limit() const {
-    const Duration bound = foothold_.report().leader_bound;
-    return is_in_spell_ ? head_start + bound * share_ / 100 : usual_bound() * share_ / 100;
+  virtual Duration limit() const {
+    return is_in_spell_ ? head_start + share_of(foothold_.report().leader_bound) : share_of(usual_bound());
   }
 
   Duration usual_bound() const {
@@ -109,7 +114,32 @@ class SlowLeader final : public Attack {
   std::optional<std::pair<Epoch, View>> last_complaint_in_;
 };
 
+// The puppet lists the victims' batches late, and no certificate that it makes can do without its own
+// summary.
+class SlowLanes final : public SlowLeader {
+ public:
+  using SlowLeader::SlowLeader;
+
+  void from_peer(PeerId from, PeerMessage message) override {
+    if (!foothold_.leads() || !foothold_.is_victim(foothold_.seat_of(from)) || as<Reminder>(message))
+      return SlowLeader::from_peer(from, std::move(message));
+    if (!as<SharedBatch>(message) && !as<SharedSummary>(message))
+      return Attack::from_peer(from, std::move(message));
+    foothold_.count("held back a lane");
+    foothold_.later(hold_within(share_of(LeaderWatch::full_bound(foothold_.report().leader_bound))),
+                    [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
+  }
+
+ private:
+  // One more complaint would be enough, so it gives the others no cause.
+  Duration limit() const override { return {}; }
+};
+
 }  // namespace
+
+std::unique_ptr<Attack> slow_lanes(Foothold& foothold) {
+  return std::make_unique<SlowLanes>(foothold);
+}
 
 std::unique_ptr<Attack> slow_leader(Foothold& foothold) {
   return std::make_unique<SlowLeader>(foothold);

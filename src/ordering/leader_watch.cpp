@@ -9,6 +9,8 @@ namespace {
 
 // Room for signatures, the gap between blocks, and a busy scheduler.
 constexpr Duration least_bound = 5ms;
+// Reminder, proposal, prepare and commit are two round trips and three syncs; the third is slack.
+constexpr int delays_in_bound = 3;
 constexpr Duration longest_bound = 4s;
 constexpr unsigned most_doublings = 8;
 // An honest machine hiccups now and then. So a leader may overrun the bound by this much in all, and earns it
@@ -21,6 +23,10 @@ constexpr Duration sampling_gap = 3ms;
 constexpr std::size_t certificates_timed = 32;
 // Time for every honest seat to list an honest batch, so that the leader needs no lease that is about to end.
 constexpr Duration own_lane_allowance = 1s;
+
+Duration reminder_wait(Duration delay) {
+  return least_reminder_wait + 2 * delay;
+}
 
 // How far `tips` takes the lanes in which `owed` goes beyond `proposed`. Zero if it falls short in any of
 // them.
@@ -37,13 +43,16 @@ u64 reach_of(const std::vector<Tip>& tips, const std::vector<Tip>& owed, const s
 }  // namespace
 
 Duration LeaderWatch::bound() const {
-  // Reminder, proposal, prepare and commit are two round trips and three syncs; the third is slack.
-  const Duration base = least_bound + 3 * context_.gauge.delay();
+  const Duration base = least_bound + delays_in_bound * context_.gauge.delay();
   return std::min(base * (1 << failed_views_), longest_bound);
 }
 
 Duration LeaderWatch::usual_bound(const Cluster& cluster, Duration bound) {
   return bound - least_bound + Cadence(cluster).incomplete_blocks;
+}
+
+Duration LeaderWatch::full_bound(Duration bound) {
+  return bound + reminder_wait((bound - least_bound) / delays_in_bound);
 }
 
 void LeaderWatch::go_on_from(const LeaderWatch& earlier) {
@@ -185,7 +194,7 @@ Time LeaderWatch::watch_certificates() {
   if (certified_.empty() || certified_.front().handed_over) return wake;
 
   Certified& oldest = certified_.front();
-  const Time due = oldest.since + least_reminder_wait + 2 * context_.gauge.delay();
+  const Time due = oldest.since + reminder_wait(context_.gauge.delay());
   if (now < due) return std::min(wake, due);
   if (!remind_of(oldest)) return now;
   oldest.handed_over = true;

@@ -20,6 +20,8 @@ class LeaderWatch {
   Duration bound() const;
   // For most blocks, and from the moment of certification: see Punctuality.
   static Duration usual_bound(const Cluster& cluster, Duration bound);
+  // For every block, and from the same moment: the wait before a reminder is added.
+  static Duration full_bound(Duration bound);
 
   // A leader that stays on into the next epoch is owed no fresh grace.
   void go_on_from(const LeaderWatch& earlier);

@@ -14,6 +14,10 @@ namespace keelhold {
 // no reminder for them, and no faulty seat can make it look slow by keeping something from it.
 class Punctuality {
  public:
+  // A leader may be late one time in five, and some fifty times in a row.
+  static constexpr unsigned marks_for_being_late = 4;
+  static constexpr unsigned most_marks = 200;
+
   // The own lane's batches through this number are certified.
   void on_certified(u64 number, Time now);
   void on_decided(u64 number, Time now, Duration usual_bound);
@@ -24,10 +28,6 @@ class Punctuality {
   bool is_habitually_late() const { return marks_ >= most_marks; }
 
  private:
-  // A leader may be late one time in five, and some fifty times in a row.
-  static constexpr unsigned marks_for_being_late = 4;
-  static constexpr unsigned most_marks = 200;
-
   struct Awaited {
     u64 number;
     Time since;

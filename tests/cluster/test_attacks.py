@@ -32,6 +32,7 @@ class Acts:
 KINDS = {
     "silent": Acts(("withheld from a peer", "ignored a caller")),
     "slow-leader": Acts(("feigned a slow network",), ("held back a proposal",)),
+    "slow-lanes": Acts(("feigned a slow network",), ("held back a lane",)),
     "censor": Acts(("dropped a gateway's request", "denied having a batch"), ("left out a lane",)),
     "equivocate": Acts(("sent two batches", "attested two headers"), ("proposed two blocks",)),
     "starve": Acts(("withheld a message",), ("withheld a proposal",)),
