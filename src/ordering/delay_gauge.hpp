@@ -12,10 +12,13 @@ class DelayGauge {
  public:
   DelayGauge(const Cluster& cluster, Seat own_seat);
 
+  // Every seat has been asked for a sample, as on each beat.
+  void on_ping();
   // A round trip to `seat`, through both replicas' logic, plus that seat's time to sync.
   void on_sample(Seat seat, Duration delay);
 
-  // The (2f + 1)th shortest among the seats. f liars cannot raise it above the slowest honest seat's.
+  // The (2f + 1)th shortest among the seats that answer. f liars cannot raise it above the slowest honest
+  // seat's.
   Duration delay() const { return delay_; }
 
  private:
@@ -23,12 +26,15 @@ class DelayGauge {
   static constexpr Duration unmeasured = 50ms;
   // A longer sample says that somebody was paused, not that the network is slow.
   static constexpr Duration longest_sample = 500ms;
+  // As many beats as that.
+  static constexpr u64 most_unanswered = 10;
 
   void rank();
 
   std::size_t quorum_;
   std::vector<std::deque<Duration>> samples_;
   std::vector<Duration> estimates_;
+  std::vector<u64> unanswered_;  // pings since the last sample, once there is one
   Duration delay_{};
 };
 
