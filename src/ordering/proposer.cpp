@@ -52,26 +52,41 @@ bool Proposer::draft_from_table(bool must_be_complete) {
     if (!lanes_.is_all_within(tips)) return false;
   }
   table_version_seen_ = summaries_.version();
-  return draft(summaries_.all());
+  auto summaries = worth_quoting(summaries_.all());
+  if (summaries) draft(std::move(*summaries));
+  return summaries.has_value();
 }
 
-// A faulty seat may have shown other replicas a summary that it hides from the leader.
+// A faulty seat may have shown other replicas a summary that it hides from the leader. It may also send
+// reminders without end, so signatures are checked last, and a forger rests.
 bool Proposer::draft_from_reminder() {
   for (std::size_t step = 0; step < reminders_.size(); ++step) {
     last_reminder_ = static_cast<Seat>((last_reminder_ + 1U) % reminders_.size());
-    Summaries certificate = std::exchange(reminders_[last_reminder_], {});
-    if (summaries_.is_presentable_certificate(certificate) && draft(std::move(certificate))) return true;
+    Reminded& from = reminders_[last_reminder_];
+    Summaries shown = std::exchange(from.summaries, {});
+    if (context_.now() < from.rests_until || !summaries_.could_be_certificate(shown)) continue;
+    auto certificate = worth_quoting(std::move(shown));
+    if (!certificate) continue;
+    if (summaries_.are_signed(*certificate)) {
+      draft(std::move(*certificate));
+      return true;
+    }
+    from.rests_until = context_.now() + beat;
   }
   return false;
 }
 
-bool Proposer::draft(Summaries summaries) {
+// Those that may be passed on, if they certify something new.
+std::optional<Summaries> Proposer::worth_quoting(Summaries summaries) const {
   summaries = summaries_.lasting(std::move(summaries), lease_margin, lanes_held_up_by_margin());
-  if (!advances(certified_tips(context_.cluster, summaries), proposed_)) return false;
+  if (!advances(certified_tips(context_.cluster, summaries), proposed_)) return std::nullopt;
+  return summaries;
+}
+
+void Proposer::draft(Summaries summaries) {
   std::vector<Precheck::Claim> claims;
   for (const SharedSummary& one : summaries) claims.push_back({one->endorsement, digest_of(one->summary)});
   draft_.emplace(Draft{std::move(summaries), Precheck(context_, std::move(claims))});
-  return true;
 }
 
 // Every honest seat lists an honest lane's batch before long, so such a lane needs no faulty seat's lease.

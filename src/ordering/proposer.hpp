@@ -19,7 +19,7 @@ class Proposer {
   // The block is the one that its certificate dictates, so a faulty leader chooses neither tips nor time.
   bool is_justified(const Proposal& proposal) const;
 
-  void on_reminder(Seat from, const Reminder& reminder) { reminders_[from] = reminder.summaries; }
+  void on_reminder(Seat from, const Reminder& reminder) { reminders_[from].summaries = reminder.summaries; }
 
   // Only while this replica leads `view`.
   Time poll(View view);
@@ -31,9 +31,15 @@ class Proposer {
     Precheck precheck;
   };
 
+  struct Reminded {
+    Summaries summaries;
+    Time rests_until;
+  };
+
   bool draft_from_table(bool must_be_complete);
   bool draft_from_reminder();
-  bool draft(Summaries summaries);
+  std::optional<Summaries> worth_quoting(Summaries summaries) const;
+  void draft(Summaries summaries);
   SeatSet lanes_held_up_by_margin() const;
   void propose(Height height, Summaries certificate);
   Seat deputy() const;
@@ -42,7 +48,7 @@ class Proposer {
   SummaryTable& summaries_;
   Lanes& lanes_;
   Agreement& agreement_;
-  std::vector<Summaries> reminders_;
+  std::vector<Reminded> reminders_;  // by seat
   Seat last_reminder_ = 0;
   View view_;
   std::vector<Tip> proposed_;  // in this view

@@ -56,15 +56,20 @@ Summaries SummaryTable::presentable(Summaries summaries) {
   return summaries;
 }
 
+bool SummaryTable::could_be_certificate(const Summaries& summaries) const {
+  return summaries.size() >= context_.cluster.quorum() &&
+         is_increasing(summaries, [](const auto& summary) { return summary->endorsement.seat(); }) &&
+         std::ranges::all_of(summaries, [&](const SharedSummary& one) {
+           return context_.terms.has_member(one->endorsement.lease) &&
+                  one->summary.epoch == context_.terms.epoch &&
+                  is_well_formed(context_.cluster, one->summary);
+         });
+}
+
 bool SummaryTable::is_certificate(const Summaries& summaries) const {
-  if (summaries.size() < context_.cluster.quorum()) return false;
-  if (!is_increasing(summaries, [](const auto& summary) { return summary->endorsement.seat(); }))
-    return false;
+  if (!could_be_certificate(summaries)) return false;
   for (const SharedSummary& summary : summaries) {
     const Endorsement& endorsement = summary->endorsement;
-    if (!context_.terms.has_member(endorsement.lease)) return false;
-    if (summary->summary.epoch != context_.terms.epoch) return false;
-    if (!is_well_formed(context_.cluster, summary->summary)) return false;
     const Digest digest = digest_of(summary->summary);
     const auto& heard = seats_[endorsement.seat()].heard;
     const bool heard_directly =
@@ -74,9 +79,8 @@ bool SummaryTable::is_certificate(const Summaries& summaries) const {
   return true;
 }
 
-bool SummaryTable::is_presentable_certificate(const Summaries& summaries) const {
-  return is_certificate(summaries) &&
-         std::ranges::all_of(summaries, [&](const SharedSummary& summary) { return is_signed(*summary); });
+bool SummaryTable::are_signed(const Summaries& summaries) const {
+  return std::ranges::all_of(summaries, [&](const SharedSummary& summary) { return is_signed(*summary); });
 }
 
 // Whether a lease is too long is for its holder's links to judge: two honest clocks may differ on that.

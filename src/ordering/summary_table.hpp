@@ -33,10 +33,12 @@ class SummaryTable {
   // Those of `summaries` that any replica would accept. A seat that signed badly is not listened to again.
   Summaries presentable(Summaries summaries);
 
-  // At least 2f + 1 summaries, by increasing seat, each truly from a live member of this epoch.
+  // At least 2f + 1 well-formed summaries of this epoch, by increasing seat, each in a member's name.
+  bool could_be_certificate(const Summaries& summaries) const;
+  // And each truly from that member, under a live lease.
   bool is_certificate(const Summaries& summaries) const;
-  // The same, with every signature checked.
-  bool is_presentable_certificate(const Summaries& summaries) const;
+  // Under live leases, so that any replica would accept them.
+  bool are_signed(const Summaries& summaries) const;
 
  private:
   static constexpr std::size_t digests_kept = 16;
