@@ -13,10 +13,7 @@ class StolenGateways : public Attacks {
   static constexpr GatewayId thieves = 10;
   static constexpr Seat door = 1;
 
-  void SetUp() override {
-    begin(4, 16min, 2 * (thieves + 1));
-    runtime_.emplace(stage().scheduler);
-  }
+  void SetUp() override { begin(4, 16min, 2 * (thieves + 1)); }
 
   // For two seconds, while one gateway of their institution and one of another go on as usual. Returns how
   // many of their messages the door has read.
@@ -27,14 +24,10 @@ class StolenGateways : public Attacks {
     for (Duration passed{}; passed < 2s; passed += gap) {
       for (GatewayId thief = 0; thief < thieves; ++thief) {
         const GatewayId gateway = other_gateway + 2 * (thief + 1);
-        std::optional<Caller>& caller = callers_[gateway];
-        if (!caller || redials) {
-          caller.emplace(stage(), *runtime_, first_outside_site,
-                         TestCluster::gateway_key(gateway).public_key(),
-                         [](const Address& /*door*/, const FromDoor& /*reply*/) {});
-          caller->send(address, FindVerdict{.gateway = gateway});
-        }
-        caller->send(address, message(gateway));
+        std::optional<Thief>& one = callers_[gateway];
+        if (!one || redials)
+          one.emplace(stage(), gateway).caller.send(address, FindVerdict{.gateway = gateway});
+        one->caller.send(address, message(gateway));
       }
       if (passed % 100ms == 0s) {
         for (const GatewayId gateway : {GatewayId{2}, other_gateway}) {
@@ -47,6 +40,7 @@ class StolenGateways : public Attacks {
     stage().run_for(100ms);
     replica(door).hooks = {};
     EXPECT_TRUE(std::ranges::all_of(usual_, [&](const Request& one) { return result_of(one).has_value(); }));
+    EXPECT_GT(read, usual_.size() + 100);
     callers_.clear();
     return read - usual_.size();
   }
@@ -57,8 +51,17 @@ class StolenGateways : public Attacks {
   }
 
  private:
-  std::optional<FakeRuntime> runtime_;
-  std::map<GatewayId, std::optional<Caller>> callers_;
+  struct Thief {
+    Thief(Stage& stage, GatewayId gateway)
+        : runtime(stage.scheduler),
+          caller(stage, runtime, first_outside_site, TestCluster::gateway_key(gateway).public_key(),
+                 [](const Address& /*door*/, const FromDoor& /*reply*/) {}) {}
+
+    FakeRuntime runtime;
+    Caller caller;
+  };
+
+  std::map<GatewayId, std::optional<Thief>> callers_;
   std::vector<Request> usual_;
   u64 files_ = 0;
 };
