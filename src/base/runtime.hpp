@@ -14,7 +14,8 @@ enum class Queue : u8 {
   votes,       // like compute, for the few signatures that every block waits for: never behind a flood
   log,         // one job at a time, in order; the caller is waiting, as for the vote log
   execute,     // one job at a time; the caller is waiting, as for a block
-  bulk_write,  // one job at a time, in order; in the background
+  supply,      // in parallel; a replica that is behind is waiting
+  bulk_write,  // one job at a time, in order; a caller may come to wait, as when checkpoints pile up
   bulk_read,   // in parallel; in the background
 };
 

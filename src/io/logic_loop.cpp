@@ -34,6 +34,7 @@ WorkerPool& LogicLoop::pool_of(Queue queue) {
   if (queue == Queue::votes) return vote_checkers_;
   if (queue == Queue::execute) return executor_;
   if (queue == Queue::log) return log_writer_;
+  if (queue == Queue::supply) return suppliers_;
   return queue == Queue::bulk_write ? bulk_writer_ : bulk_readers_;
 }
 

@@ -30,6 +30,7 @@ class LogicLoop final : public EventLoop, public Runtime {
   using Runtime::run;
 
  private:
+  static constexpr std::size_t supply_threads = 2;
   static constexpr std::size_t bulk_read_threads = 4;
 
   WorkerPool& pool_of(Queue queue);
@@ -41,7 +42,8 @@ class LogicLoop final : public EventLoop, public Runtime {
   WorkerPool vote_checkers_;
   WorkerPool log_writer_{"log", Priority::normal, 1};
   WorkerPool executor_{"execute", Priority::normal, 1};
-  WorkerPool bulk_writer_{"bulk-write", Priority::background, 1};
+  WorkerPool suppliers_{"supply", Priority::normal, supply_threads};
+  WorkerPool bulk_writer_{"bulk-write", Priority::normal, 1};
   WorkerPool bulk_readers_{"bulk-read", Priority::background, bulk_read_threads};
 };
 

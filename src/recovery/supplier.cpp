@@ -178,7 +178,7 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchPiece& fetch) {
 void Supplier::read_and_send(PeerId peer, Customer& customer,
                              std::function<std::vector<PeerMessage>()> read) {
   ++customer.reading;
-  process_.runtime.run(Queue::bulk_read, std::move(read),
+  process_.runtime.run(Queue::supply, std::move(read),
                        [this, peer, &customer](std::vector<PeerMessage> reply) {
                          --customer.reading;
                          const Time started = process_.now();

@@ -166,7 +166,7 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
   if (successor.offered) return;
   if (!must_reach_ && watch_.header()) must_reach_ = watch_.header()->height;
   if (!is_ready(report)) {
-    const Time since = std::max(rebuild.last_start, opened_);
+    const Time since = std::max({rebuild.last_start, opened_, rebuild.drain_ends.value_or(Time{})});
     if (runtime_.now() > since + ready_limit(rebuild)) abandon(rebuild, successor, "it never got ready");
     return;
   }

@@ -55,16 +55,30 @@ TEST_F(SlowRebuilds, SuccessorsThatGetNoBlocksAreLateAndTheirPredecessorsServe) 
   EXPECT_TRUE(settles());
 }
 
-TEST_F(SlowRebuilds, ASuccessorThatFallsBehindDuringTheDrainIsNotSeated) {
+// It was ready only just within its minute.
+TEST_F(SlowRebuilds, ASuccessorThatFallsBehindDuringTheDrainIsNeitherSeatedNorGivenUp) {
   begin_with_period(16min);
   Process& successor = start_successor(2);
+  successor.hooks.from_peer = [](PeerId, PeerMessage&) { return false; };
+  stage().run_for(58s);
+  successor.hooks = {};
   ASSERT_TRUE(eventually([&] { return machines(2).warden()->status().rebuild_step == "draining"; }));
   successor.hooks.from_peer = [](PeerId, PeerMessage& message) { return is<Standing>(message); };
   order_blocks_through(Height{50});
   stage().run_for(5s);
   ASSERT_EQ(seated(2), Incarnation{1});
+  ASSERT_EQ(machines(2).warden()->status().successor.value().incarnation, Incarnation{2});
   successor.hooks = {};
   EXPECT_TRUE(eventually([&] { return seated(2) == Incarnation{2}; }));
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(SlowRebuilds, ASuccessorIsSuppliedByPeersThatHaveNoTimeForBackgroundWork) {
+  begin_with_period(16min);
+  order_blocks_through(Height{100});
+  for (Seat seat = 0; seat < 4; ++seat) replica(seat).runtime().stall_bulk_read(1h);
+  rebuild(2);
+  EXPECT_TRUE(eventually([&] { return seated(2) == Incarnation{2} && machines(2).is_voting(); }));
   EXPECT_TRUE(settles());
 }
 

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <future>
 #include <numeric>
 
@@ -121,6 +123,17 @@ TEST(LogicLoops, VotesAreCheckedWhileEveryThreadForComputingIsBusy) {
   loop.submit(Queue::votes, [] {}, [&] { finished = true; });
   EXPECT_TRUE(run_until(loop, [&] { return finished; }));
   release.set_value();
+}
+
+// Among a replica's many threads, one in the background gets next to nothing of a busy machine.
+TEST(LogicLoops, WorkThatAReplicaMayWaitForHasItsFullShareOfTheProcessors) {
+  for (const Queue queue : {Queue::supply, Queue::bulk_write}) {
+    LogicLoop loop("test");
+    std::optional<int> niceness;
+    loop.run(queue, [] { return nice(0); }, [&](int found) { niceness = found; });
+    ASSERT_TRUE(run_until(loop, [&] { return niceness.has_value(); }));
+    EXPECT_EQ(niceness, nice(0));
+  }
 }
 
 TEST(LogicLoops, HaltSaysWhyAndExits) {

@@ -74,6 +74,28 @@ TEST_F(StateMachineTest, WithdrawnBatchesBringACheckpointNearer) {
   EXPECT_LT(state.height().value, keys.cluster().genesis().checkpoint_blocks);
 }
 
+TEST(Checkpoints, TimeBringsOneOnlyWhenReplayingWouldCostMore) {
+  // In a minute of ten blocks a second. Twelve reads count as much as one request.
+  const auto checkpoints = [](u64 accounts, std::size_t reads_per_block) {
+    fakes::TestCluster keys({.opening = {.accounts = accounts, .gateways = 1, .institutions = 1},
+                             .checkpoint_blocks = 4096,
+                             .checkpoint_operations = 300'000});
+    Ledger ledger = Ledger::open(keys.cluster(), keys.gateway_keys());
+    auto state = StateMachine::restore(keys.cluster(), StateMachine::first_snapshot(keys.cluster(), ledger));
+    const SharedBatch batch =
+        make_batch({}, {keys.request(0, std::vector<Operation>(reads_per_block, ReadNextId{}))});
+    int count = 0;
+    for (Duration at = 100ms; at <= 60s; at += 100ms) {
+      const Block block{{}, state->height() + 1, fakes::start_of_time + at};
+      count += state->execute(block, {batch}).is_checkpoint ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(checkpoints(100, 1000), 12);
+  EXPECT_EQ(checkpoints(100, 1), 0);
+  EXPECT_EQ(checkpoints(400'000, 1000), 0);
+}
+
 TEST_F(StateMachineTest, ACheckpointComesBackWholeOrNotAtAll) {
   hand_over(0, 1, 2, 0s);
   fakes::MemoryFiles files;
