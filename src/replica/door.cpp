@@ -14,6 +14,8 @@ constexpr Duration greeting_gap = 500us;
 constexpr int greeting_burst = 8;
 // As many as a busy gateway gathers while it is kept waiting. Charged for those, it would wait longer still.
 constexpr std::size_t operations_free_with_a_request = 16;
+// From arrival to execution, besides the round trips and syncs.
+constexpr Duration least_late_wait = 10ms;
 
 std::optional<GatewayId> gateway_named_in(const ToDoor& message) {
   if (const auto* walk = std::get_if<WalkAccount>(&message)) return walk->gateway;
@@ -202,6 +204,7 @@ void Door::drain(Duration within) {
 void Door::on_executed(Height height, Execution& execution) {
   const MerklePaths paths(execution.tree);
   const Time now = process_.now();
+  const Duration late_wait = least_late_wait + 3 * process_.gauge.delay();
   for (u32 index = 0; index < execution.results.size(); ++index) {
     Result& result = execution.results[index];
     const auto pending = pending_.find(result.request);
@@ -210,6 +213,9 @@ void Door::on_executed(Height height, Execution& execution) {
         unclaimed_.keep({height, {std::move(result), index, paths.of(index)}}, now);
       continue;
     }
+    // A file also waits for its own institution's other files, which harms nobody else.
+    if (result.operations.size() <= operations_free_with_a_request)
+      shares_.on_payment(now - pending->second.since > late_wait);
     if (result.request == timed_) {
       last_wait_ = now - timed_since_;
       last_wait_stale_at_ = now + last_wait_;

@@ -10,6 +10,10 @@ namespace {
 // By kind of work. An institution that keeps asking gets twice this: once in common, and once beyond.
 constexpr std::array<u64, 3> fixed_per_second{5000, 25'000, 1000};
 constexpr Duration review_period = 250ms;
+// By then the institution's window in the intake is the limit.
+constexpr u64 most_growth_percent = 1600;
+constexpr u64 prompt_payments_per_late_one = 10;
+constexpr u64 reviews_to_fade = 8;
 
 }  // namespace
 
@@ -22,12 +26,13 @@ Time InstitutionShares::charge(InstitutionId institution, const PublicKey& key, 
   // There is nobody whom it could hold up.
   if (shares_.size() == 1) return now;
 
-  const u64 per_second = fixed_per_second[kind] + second_busiest_[kind] * 3 / 2;
+  const u64 per_second = fixed_per_second[kind] * growth_percent_ / 100 + second_busiest_[kind] * 3 / 2;
   const Duration cost(amount * 1'000'000 / per_second);
   if (share.common.allows(now)) {
     share.common.spend(now, cost);
     return now;
   }
+  more_was_wanted_ = true;
   Allowance& own = share.beyond.try_emplace(key, most_saved).first->second;
   own.spend(now, cost * std::ssize(share.beyond));
   if (own.allows(now)) return now;
@@ -41,7 +46,20 @@ bool InstitutionShares::is_resting(const PublicKey& key, Time now) const {
   return rest != rests_.end() && now < rest->second;
 }
 
+void InstitutionShares::adjust_growth() {
+  if (late_ * prompt_payments_per_late_one > prompt_) {
+    growth_percent_ = 100;
+  } else if (more_was_wanted_) {
+    growth_percent_ = std::min(growth_percent_ * 2, most_growth_percent);
+  } else {
+    growth_percent_ -= (growth_percent_ - 100) / reviews_to_fade;
+  }
+  late_ = prompt_ = 0;
+  more_was_wanted_ = false;
+}
+
 void InstitutionShares::review(Time now) {
+  adjust_growth();
   const auto is_saved_up = [&](const Allowance& allowance) { return allowance.allows(now - most_saved); };
   const auto is_idle = [&](const Share& share) {
     return share.asked == 0 && share.beyond.empty() && is_saved_up(share.common);

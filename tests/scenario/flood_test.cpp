@@ -13,7 +13,14 @@ class StolenGateways : public Attacks {
   static constexpr GatewayId thieves = 10;
   static constexpr Seat door = 1;
 
-  void SetUp() override { begin(4, 16min, 2 * (thieves + 1)); }
+  void SetUp() override {
+    begin(4, 16min, 2 * (thieves + 1));
+    // Work takes no simulated time, so something else has to make payments late: each batch is lost once.
+    drop([sent = std::set<std::pair<Seat, u64>>()](Seat from, Seat to, const PeerMessage& message) mutable {
+      const auto* batch = as<SharedBatch>(message);
+      return from == door && batch != nullptr && sent.emplace(to, (*batch)->number).second;
+    });
+  }
 
   // For two seconds, while one gateway of their institution and one of another go on as usual. Returns how
   // many of their messages the door has read.
@@ -39,6 +46,8 @@ class StolenGateways : public Attacks {
     }
     stage().run_for(100ms);
     replica(door).hooks = {};
+    heal();
+    stage().run_for(300ms);
     EXPECT_TRUE(std::ranges::all_of(usual_, [&](const Request& one) { return result_of(one).has_value(); }));
     EXPECT_GT(read, usual_.size() + 100);
     callers_.clear();
@@ -68,6 +77,11 @@ class StolenGateways : public Attacks {
 
 TEST_F(StolenGateways, HaveFewOfAThousandFilesRead) {
   EXPECT_LT(flood(20ms, [&](GatewayId gateway) { return file_of(gateway); }), 200U);
+}
+
+TEST_F(StolenGateways, AreLikeAnyBusyMemberWhileNobodyIsKeptWaiting) {
+  heal();
+  EXPECT_GT(flood(40ms, [&](GatewayId gateway) { return file_of(gateway); }), 300U);
 }
 
 TEST_F(StolenGateways, GainLittleByCallingAgainForEachFile) {

@@ -24,9 +24,11 @@ constexpr u64 seconds = 20;
 constexpr Asker bystander{.institution = 0, .gap = 10ms};
 constexpr Asker thief{.institution = 1, .work = Work::operations, .amount = 1000};
 
-std::vector<Asker> play(std::vector<Asker> askers, Duration length = seconds * 1s) {
+// Payments at the door are prompt until `late_from`.
+std::vector<Asker> play(std::vector<Asker> askers, Duration length = seconds * 1s, Duration late_from = 0s) {
   InstitutionShares shares;
   for (Time now(1h); now < Time(1h + length); now += 1ms) {
+    shares.on_payment(now >= Time(1h + late_from));
     for (u64 index = 0; index < askers.size(); ++index) {
       Asker& asker = askers[index];
       if (now < asker.next_at) continue;
@@ -73,6 +75,15 @@ TEST(InstitutionShares, NobodyIsHeldUpForTheThievesBesideIt) {
 
 TEST(InstitutionShares, OneThatHasTheDoorToItselfIsNotHeldBack) {
   EXPECT_EQ(play({thief}).front().rests, 0U);
+}
+
+TEST(InstitutionShares, AShareGrowsOnlyWhileNobodyIsKeptWaiting) {
+  const Asker payroll{.institution = 1, .work = Work::operations, .amount = 1000, .gap = 4ms};
+  const auto served_in = [&](Duration length) {
+    return play({bystander, payroll}, length, 10s).back().served;
+  };
+  EXPECT_GT(served_in(10s), 2'300'000U);
+  EXPECT_LT(served_in(20s) - served_in(11s), 500'000U);
 }
 
 TEST(InstitutionShares, ThoseThatAreBusyTogetherAreSoonNotHeldBack) {
