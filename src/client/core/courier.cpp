@@ -157,7 +157,8 @@ void Courier::on_refusal(DoorId door, const Refusal& refusal) {
 
 void Courier::on_standing(DoorId door, const DoorStanding& standing) {
   doors_.on_standing(door, standing);
-  if (!inquiry_ || inquiry_->probe == 0 || standing.query != inquiry_->probe) return;
+  if (!inquiry_ || inquiry_->probe == 0 || standing.query != inquiry_->probe || door != inquiry_->probed)
+    return;
   inquiry_->probe = 0;
   if (!standing.attested || !trust_.verify(*standing.attested, runtime_.now())) return;
   const auto finding = inquiry_->watch.on_standing(standing.attested->header.height, standing.wait);
@@ -320,6 +321,7 @@ void Courier::inquire(const Errand& late, DoorWatch::Step step) {
     ++counts_.probes;
     // An earlier probe's answer is as good, so a slow way to the witness cannot starve the inquiry.
     if (inquiry_->probe == 0) inquiry_->probe = queries_.next_number();
+    inquiry_->probed = *witness;
     doors_.probe(*witness, inquiry_->probe);
   }
 }

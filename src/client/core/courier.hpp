@@ -75,6 +75,7 @@ class Courier final : public DoorLogic {
     Digest request{};
     DoorWatch watch;
     u64 probe = 0;
+    DoorId probed = 0;
     // The last witness that was of no help. It may collude with the late door.
     std::optional<DoorId> passed_over;
   };

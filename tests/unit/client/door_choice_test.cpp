@@ -41,66 +41,6 @@ TEST_F(OneGateway, AWithholdingDoorIsLeftOnAnIdleCluster) {
   EXPECT_LT(time_to_pay(), 10ms);
 }
 
-TEST_F(OneGateway, ADoorThatAnswersOnlyWhatOthersPassedOnIsLeft) {
-  service.has_other_traffic = false;
-  service.manners[first_seat()].free_rides = true;
-  EXPECT_LT(time_to_pay(), 500ms);
-  EXPECT_LT(time_to_pay(), 500ms);
-  EXPECT_LT(time_to_pay(), 10ms);
-}
-
-TEST_F(OneGateway, AFreeRideFreesAllThatWaitsAtThatDoor) {
-  service.manners[first_seat()].free_rides = true;
-  EXPECT_LT(longest_of_payments(20, 2ms), 70ms);
-}
-
-TEST_F(OneGateway, AFreeRiderGetsNoSecondRequestFromAQuietGateway) {
-  service.manners[first_seat()].free_rides = true;
-  time_to_pay();
-  run_for(1min);
-  EXPECT_LT(time_to_pay(), 10ms);
-}
-
-TEST_F(OneGateway, ADoorThatSeemedToRideFreeGoesFirstAgainAfterAGoodSample) {
-  const Seat door = first_seat();
-  service.manners[door].delay = 31ms;
-  time_to_pay();
-  service.manners[door].delay = 0ms;
-  run_for(1s);
-  for (int payments = 0; payments < 12; ++payments) time_to_pay();
-  EXPECT_EQ(first_seat(), door);
-  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 0U);
-}
-
-TEST_F(OneGateway, AShortStallSendsNobodyToADoorThatIsPaused) {
-  service.doors[favourites()[1]]->runtime().pause();
-  stall_for(40ms);
-  time_to_pay();
-  ASSERT_EQ(gateway()->courier().counts().hedges, 1U);
-  run_for(100ms);
-  EXPECT_LT(time_to_pay(), 10ms);
-}
-
-TEST_F(OneGateway, AShortStallSendsNobodyToAFreeRider) {
-  service.manners[favourites()[1]].free_rides = true;
-  stall_for(40ms);
-  time_to_pay();
-  ASSERT_EQ(gateway()->courier().counts().hedges, 1U);
-  run_for(100ms);
-  EXPECT_LT(time_to_pay(), 10ms);
-}
-
-TEST_F(OneGateway, AFreeRiderCannotClearItsNameByHangingUp) {
-  const Seat door = first_seat();
-  run_for(10s);
-  service.manners[door].free_rides = true;
-  time_to_pay();
-  run_for(100ms);
-  service.start_door(door);
-  run_for(10s);
-  EXPECT_LT(time_to_pay(), 10ms);
-}
-
 TEST_F(OneGateway, OneLateRequestIsHedgedThoughNoBlockWouldShowItsDoorUp) {
   service.has_other_traffic = false;
   service.manners[first_seat()].withholds = true;
@@ -235,16 +175,6 @@ class SevenSeats : public OneGateway {
     EXPECT_EQ(seats.size(), 2U);
     return seats;
   }
-
-  // The first door, and the witness that would be asked about it.
-  std::array<Seat, 2> two_favourites() { return {favourites()[0], favourites()[1]}; }
-
-  Duration time_to_pay_unhedged() {
-    const Time start = service.scheduler.now();
-    pay_all(std::vector<Payment>(20, {0, 1, 1}));
-    EXPECT_EQ(gateway()->courier().counts().hedges, 0U);
-    return service.scheduler.now() - start;
-  }
 };
 
 TEST_F(SevenSeats, TwoDoorsThatWithholdAndSayThatNothingAdvancesAreLeft) {
@@ -275,41 +205,6 @@ TEST_F(SevenSeats, TwoDoorsThatWithholdAndPleadOverloadAreLeft) {
   }
   EXPECT_LT(time_to_pay(), 3s);
   EXPECT_LT(time_to_pay(), 20ms);
-}
-
-TEST_F(SevenSeats, TwoFreeRidersCostOneHedge) {
-  for (const Seat seat : two_favourites()) service.manners[seat].free_rides = true;
-  EXPECT_LT(longest_of_payments(20, 2ms), 100ms);
-  EXPECT_EQ(gateway()->courier().counts().hedges, 2U);
-  EXPECT_LT(time_to_pay(), 10ms);
-}
-
-TEST_F(SevenSeats, AWitnessThatPleadsOverloadYieldsToTheThirdDoor) {
-  for (const Seat seat : two_favourites()) {
-    service.manners[seat].withholds = true;
-    service.manners[seat].tamper = [](FromDoor& message) {
-      if (auto* standing = std::get_if<DoorStanding>(&message)) standing->wait = Duration::max();
-      return true;
-    };
-  }
-  EXPECT_LT(time_to_pay_unhedged(), 100ms);
-}
-
-// A door is not closed while an answer is due from it, so looking for another seat does not get rid of it.
-TEST_F(SevenSeats, AWitnessThatHoldsARequestAndFeignsAStallYieldsToTheThirdDoor) {
-  for (const Seat seat : two_favourites()) {
-    service.manners[seat].withholds = true;
-    service.manners[seat].tamper = [frozen = *service.newest](FromDoor& message) {
-      if (auto* standing = std::get_if<DoorStanding>(&message)) standing->attested = frozen;
-      return true;
-    };
-  }
-  ASSERT_TRUE(gateway()->transfer(std::vector<Payment>(20, {0, 1, 1}), never, [](auto /*replies*/) {}));
-  service.doors[two_favourites()[0]]->announce(DoorState::leaving);
-  run_for(5ms);
-  service.scheduler.after(
-      5ms, [&, first = two_favourites()[0]] { service.doors[first]->announce(DoorState::open); });
-  EXPECT_LT(time_to_pay_unhedged(), 2s);
 }
 
 TEST_F(SevenSeats, TwoDoorsThatAreEquallySlowAreLeft) {

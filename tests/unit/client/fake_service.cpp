@@ -18,6 +18,10 @@ void FakeDoor::send(CallerId caller, FromDoor message) {
   if (!tamper || tamper(message)) node_.send(caller, std::move(message));
 }
 
+void FakeDoor::tell_all(const FromDoor& message) {
+  for (const CallerId caller : callers_) send(caller, message);
+}
+
 void FakeDoor::on_caller_up(CallerId caller, const PublicKey& /*key*/) {
   ++service_.connections;
   callers_.insert(caller);

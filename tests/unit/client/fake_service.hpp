@@ -34,6 +34,7 @@ class FakeDoor final : public CallerLogic, public std::enable_shared_from_this<F
   // Callers are told one by one, over `spread`.
   void announce(DoorState state, Duration spread = {});
   void send(CallerId caller, FromDoor message);
+  void tell_all(const FromDoor& message);
 
   const Identity& identity() const { return identity_; }
   FakeRuntime& runtime() { return runtime_; }
