@@ -29,7 +29,7 @@ are single runs on a busy machine, where p99 without an attack was about 29 ms. 
 - The first version hedged as soon as the patience ran out, through all warm doors at once. The load's own bursts are later than that, so at
   peak the budget was always spent: hedges were 4% of requests at four replicas. At one and a half patiences they were 0.8%. Copies now go one at a time.
 - A door may pass nothing on, and still tell the copy's result first. Blaming it for doing so twice also blamed honest doors in an overload, which a
-  test caught. It now only steps aside.
+  test caught. It now only steps aside ([more](free-rides.md)).
 - A second offence used to cost the seat its connection. Bursts gave honest doors offences, and the handshakes made the next burst worse. With
   f + 1 doors a shunned one can stay warm.
 
