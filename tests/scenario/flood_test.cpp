@@ -46,8 +46,6 @@ class StolenGateways : public Attacks {
     }
     stage().run_for(100ms);
     replica(door).hooks = {};
-    heal();
-    stage().run_for(300ms);
     EXPECT_TRUE(std::ranges::all_of(usual_, [&](const Request& one) { return result_of(one).has_value(); }));
     EXPECT_GT(read, usual_.size() + 100);
     callers_.clear();
