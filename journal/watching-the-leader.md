@@ -76,3 +76,43 @@ A sweep over networks and disks in the simulator, with nobody faulty, found two 
 - A write waits for the sync before it, which the gauge left out. In 6 s at 500 requests a second there were 3 changes with syncs of 7 ms, and 7
   with syncs of 31 ms. Counting every sync twice ended that, but raised the bound with syncs of 3 ms from 16 ms to 25. Counting twice only what
   exceeds 3 ms ended it too.
+
+## A lane that is kept from the leader
+A faulty seat sends its batches and summaries to all but the leader, who then learns of that lane by reminders alone. Each replica had one
+reminder out at a time, for its oldest certificate, while the clocks of the later ones ran. Certificates came every 3 ms, and a reminder takes two round
+trips. In the simulator the leader was deposed from 1 ms each way at 4 replicas, and from 0.5 ms at 7. The old test of this attack hid only the batches.
+On one machine at peak, `starve` aimed at the leader deposed it once in 10 s, at a p99 of 34 ms. Now it does not, at 24 (one run each).
+
+| Option | |
+|---|---|
+| Start each clock when its reminder goes | Rejected on paper: a slow leader could add up 32 bounds |
+| A reminder for each certificate | Rejected on paper: more signatures to check, and the leader keeps one reminder a seat |
+| **Send the certificate that takes the owed lanes furthest** | No change of leader, up to 15 ms each way, at 4 and 7 |
+
+The leader also checked every reminder's signatures, outside any budget: 3,000 checks for 1,000 stale reminders. It now asks first whether one would
+certify anything new, and ignores a forger's for a beat.
+
+## A near seat that has gone
+The gauge kept a dead seat's last samples. With three seats close together and one 15 ms away, a crash of a near one left a bound of 8 ms for
+blocks that needed the far one. The simulator changed leaders 11 times a second, for good. A seat that misses ten pings now leaves the ranking.
+At first a laggard also dropped a seat that had been handed over meanwhile, and a liar then set all its waits. It now measures any process that is ahead of it.
+
+A faulty seat that answers pings and does not vote still has that effect. Every request was answered, the slowest in 180 ms. Ranking only
+the seats that vote was rejected on paper: a faulty leader could starve f honest seats, and let the liars set the bound.
+
+## Late for f lanes
+A leader's own summary can keep any lane back in its certificates. The owners complain of the habit, and are too few. The others hold it to the full bound
+and the wait before a reminder: in the simulator, with a bound of 7.4 ms, a lane held for 12 ms kept the lead and one held for 14 lost it.
+That wins a little more than `slow-leader`, so it is now the attack `slow-lanes`. One run each, of 10 or 12 s, on 22 cores of a shared machine:
+
+| p50, p99 in ms | `slow-leader` | And f lanes late, first try | `slow-lanes` |
+|---|---|---|---|
+| 4 replicas, at peak | 13.7, 24.6; 11.8, 23.3 | 15.1, 27.1; 15.2, 27.4 | 14.3, 30.5 |
+| 7 replicas, 20,000 a second | 18.2, 33.8 | 23.8, 44.5 | 24.1, 52.2 |
+
+It is a kind of its own because it is a gamble: with f complaints standing, one false alarm costs it the lead. At 7 replicas it passed to the second hostile seat in both runs.
+
+## Bursts, with too few processors
+A burst of a tenth of a second is over before the gauge notices it, so the bound stays near 10 ms and the grace runs out. We asked what the false alarms
+cost. In 12 s of bursts on 22 cores there were 9 changes, a p99 of 170 ms and a longest gap of 41. With a grace of 5 s, the habit still made 5 changes,
+and those figures were 158 and 19 (one run each). The load generator itself ran 150 ms late in both. So nothing was changed.

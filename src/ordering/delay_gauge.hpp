@@ -17,8 +17,8 @@ class DelayGauge {
   // A round trip to `seat`, through both replicas' logic, plus that seat's time to sync.
   void on_sample(Seat seat, Duration delay);
 
-  // The (2f + 1)th shortest among the seats that answer. f liars cannot raise it above the slowest honest
-  // seat's.
+  // The (2f + 1)th shortest among the seats that answer. While every honest seat does, f liars cannot raise
+  // it above the slowest honest seat's.
   Duration delay() const { return delay_; }
 
  private:

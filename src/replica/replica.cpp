@@ -151,8 +151,7 @@ void Replica::on_beat() {
   beat_at_ = now + beat;
   peers_.send_to_all(standing());
   if (!state_) return;
-  // One that is catching up hears no seat that has been handed over since, and must not take it for gone.
-  if (epochs_.is_voting()) gauge_.on_ping();
+  gauge_.on_ping();
   if (memory_ == Memory::in_doubt) peers_.send_to_all(RecallVote{});
   // While nothing happens, the last header must stay attested under whatever leases are live.
   if (executed_at_ + 4 * beat <= now) {

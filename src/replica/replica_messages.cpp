@@ -112,8 +112,9 @@ void Replica::on_echo(const Peer& peer, const Echo& echo) {
   const Time now = process_.now();
   const Seat seat = peer.lease.terms.seat;
   if (echo.sent > now || echo.sent < now - longest_echo || seat == identity_.seat()) return;
-  // A successor that is busy catching up says nothing about how fast its seat votes.
-  if (state_ && !state_->chain().terms.has_member(peer.lease)) return;
+  // A successor that is busy catching up says nothing about how fast its seat votes. One that is ahead may
+  // have been seated since.
+  if (state_ && !state_->chain().terms.has_member(peer.lease) && peer.executed <= state_->height()) return;
   const Duration sync = std::clamp<Duration>(echo.sync_time, 0s, longest_echo);
   gauge_.on_sample(seat, now - echo.sent + sync + std::max(sync - quick_sync, Duration{}));
 }

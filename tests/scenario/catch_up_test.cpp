@@ -29,5 +29,25 @@ TEST_F(Laggards, OneCatchesUpThoughASourceThatNeverAnswersKeepsLinkingAnew) {
   EXPECT_GE(report(laggard).executed, far);
 }
 
+// Every wait of a laggard's follows the same measure as this bound.
+TEST_F(Laggards, OneThatMissedAHandoverLetsNoLiarStretchItsWaits) {
+  constexpr Seat laggard = 2;
+  begin();
+  Process& liar = take_over(3);
+  liar.hooks.send_to_peer = [&](PeerId peer, const PeerMessage& message) {
+    const auto* echo = as<Echo>(message);
+    liar.node().send_to(peer, echo != nullptr ? RecoveryMessage(Echo{echo->sent, 10s}) : message);
+  };
+  drop([](Seat, Seat to, const PeerMessage& message) {
+    return to == laggard && !is<Echo>(message) && !is<Standing>(message);
+  });
+  rebuild(1);
+  ASSERT_TRUE(eventually([&] { return seated(1) == Incarnation{2}; }));
+  order_blocks_through(report(0).executed + 2);
+  stage().run_for(3s);
+  ASSERT_EQ(report(laggard).epoch, Epoch{0});
+  EXPECT_LT(report(laggard).leader_bound, 100ms);
+}
+
 }  // namespace
 }  // namespace keelhold::sim
