@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A receipt expires](receipts-expire.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md)
 - [Hedging a late request](hedging.md)
+- [What a flooding member may cost](a-flooding-member.md)
 - [A door that answers for others](free-rides.md)
 - [Finding a door again after a blackout](finding-a-door-again.md)
 - [One door, or f+1 at once?](one-door-or-several.md)

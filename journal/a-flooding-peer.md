@@ -46,3 +46,40 @@ So the 487 ms had been mostly the contended host's. That is a lesson too: an att
 
 **The price** is a slower state transfer: 67 MB/s from each source instead of 200. With 20 million accounts, fetching and installing took
 3.9 s at 50 MB/s.
+
+## Two of seven
+There `flood` still gave a p99 of 291 ms. By tactic, fetches and huge messages were the worst. No thread was saturated, and a fifth of the cores were idle.
+But the thread that votes stood ready and waited for a core 40% of the time or more. The attackers' own processes took about one core more than they did
+at rest. Pinning them to four cores of their own changed little (266 ms against 340), so it was what the honest ones were made to spend.
+
+Allowances were for each seat, but f seats collude, against 2f+1 victims. That is ten streams at seven replicas, and three at four. So now:
+
+- A piece of a checkpoint, or a slice of history for another seat's replica, costs f times as much. An honest successor has that many more sources.
+- Bytes that nobody asked for are read at 60 MB/s among four, and 42 among seven. For a second after a replica asks a peer for blocks or pieces, it is 120.
+
+20,000 requests a second on 22 cores, of a machine whose other ten were busy. Every run is listed, in ms:
+
+| | Before | After |
+|---|---|---|
+| The median in the seconds of fetches | 51 to 291 | 42 to 73 |
+| p99 | 340, 258, 852 | 113, 328, 254 |
+| p99, if the attack fits its huge messages to the new pace | | 258, 299 |
+| The longest wait | 1,214, 2,076, 2,253 | 330 to 1,370 |
+| p99 with rebuilds | 844 | 211, 352 |
+
+**The target is still missed by far, and the gain in p99 is within the noise.** Most seconds now have a p99 of 50 to 120 ms, whatever the tactic. The rest
+comes from a few bad seconds, and the leader changed 3 to 12 times in the runs where we counted. We did not log why. Two `silent` seats, which cost no
+work at all, give 75 ms there, and 116 with rebuilds: their gateways must move, and every quorum waits for the slowest of the five.
+
+**Rejected on paper.** A penalty for a link that stays at its pace, or for huge replies that nobody asked for. It would beat this attack, and not one
+that sends batches just under the pace.
+
+**Cores or disk?** Seven replicas with no attacker, and then with their files in memory, one run each:
+
+| Requests a second | p50, p99 on the disk | In memory |
+|---|---|---|
+| 20,000 | 20, 71 | 10, 30 |
+| 20,000, later | 21, 43 | 17, 36 |
+| 30,000 | 32, 87 | 22, 56 |
+
+The shared disk, at some 5,000 flushes a second, is a fifth to a half of the wait. The rest is processors, and they alone miss 25 ms on these 22 cores.

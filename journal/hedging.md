@@ -66,4 +66,4 @@ With `silent` from the start, four replicas and 40 s at peak, that figure was 99
 | `flood`, with three sizes | 63 | 304 | 121 |
 
 A busy gateway that is kept waiting lets its calls share a request. That made it "large" at the door, behind the 150 largest requests of its member's
-thieves, which made its next request larger still. Doors now queue three sizes apart, and `flood` sends all three. It still misses the targets of 50 and 100 ms.
+thieves, which made its next request larger still. Doors now queue three sizes apart, and `flood` sends all three. That still missed the targets of 50 and 100 ms: see [what came next](a-flooding-member.md).
