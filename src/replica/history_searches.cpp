@@ -146,7 +146,12 @@ void HistorySearches::move_on(Id id) {
   peers_.send(sources, slice ? HistoryMessage{FetchSlice{id, slice->segment, slice->index}}
                              : HistoryMessage{LookUp{id, std::get<Sought>(search.target)}});
   search.last_wait = false;
-  wake_at(id, search, now + next_source_after);
+  wake_at(id, search, now + patience());
+}
+
+// Under a fixed limit, vaults that are all slow would each be asked everything, and so get slower still.
+Duration HistorySearches::patience() const {
+  return std::clamp(2 * reputations_.usual(runtime_.now()), next_source_after, last_source_patience);
 }
 
 void HistorySearches::wake_at(Id id, Search& search, Time when) {
@@ -243,7 +248,7 @@ void HistorySearches::conclude(Id id, std::optional<PeerId> peer, Found found, b
     }
   }
   if (success) return finish(id, std::move(found));
-  const auto still_due = [&](const auto& one) { return now < one.second.at + next_source_after; };
+  const auto still_due = [&](const auto& one) { return now < one.second.at + patience(); };
   if (std::ranges::none_of(search.asked, still_due)) move_on(id);
 }
 

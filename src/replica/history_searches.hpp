@@ -66,6 +66,7 @@ class HistorySearches {
   void search_here(Id id, Search& search);
   std::vector<PeerId> next_sources(const Search& search) const;
   void move_on(Id id);
+  Duration patience() const;
   void wake_at(Id id, Search& search, Time when);
   Search* take_answer(Id id, PeerId peer);
 

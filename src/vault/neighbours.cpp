@@ -1,5 +1,7 @@
 #include "vault/neighbours.hpp"
 
+#include "base/rank.hpp"
+
 namespace keelhold {
 
 void Neighbours::on_standing(PeerId peer, const VaultStanding& standing) {
@@ -36,7 +38,7 @@ SegmentNumber Neighbours::vouched_safe_below() const {
 }
 
 Reputations::Reputations(const Cluster& cluster, Seat own_seat, Duration untried)
-    : own_seat_(own_seat), untried_(untried), records_(2U * cluster.seats()) {}
+    : quorum_(cluster.quorum()), own_seat_(own_seat), untried_(untried), records_(2U * cluster.seats()) {}
 
 Duration Reputations::expected(const Neighbour& source, Time now) const {
   const Record& record = records_[slot(source)];
@@ -49,6 +51,14 @@ void Reputations::on_answered(const Neighbour& source, Duration took, Time now) 
 
 void Reputations::on_failed(const Neighbour& source, Duration cost, Time now) {
   records_[slot(source)] = {std::min(expected(source, now) + cost, cost_of_a_lie), now + memory};
+}
+
+Duration Reputations::usual(Time now) const {
+  std::vector<Duration> by_seat(records_.size() / 2);
+  for (std::size_t seat = 0; seat < by_seat.size(); ++seat) {
+    by_seat[seat] = expected({static_cast<Seat>(seat), Role::vault}, now);
+  }
+  return nth_highest(std::move(by_seat), quorum_);
 }
 
 Duration Reputations::cost(const Neighbour& source, Time now) const {

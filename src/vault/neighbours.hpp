@@ -67,6 +67,8 @@ class Reputations {
 
   // Favours this seat, which is near, and vaults, which have no votes to delay.
   Duration cost(const Neighbour& source, Time now) const;
+  // What the (f + 1)th quickest seat's vault takes. Faulty seats cannot raise it above an honest one's.
+  Duration usual(Time now) const;
 
  private:
   static constexpr Duration cost_of_a_lie = 1h;
@@ -82,6 +84,7 @@ class Reputations {
   static std::size_t slot(const Neighbour& source) { return 2U * source.seat + static_cast<u8>(source.role); }
   Duration expected(const Neighbour& source, Time now) const;
 
+  std::size_t quorum_;
   Seat own_seat_;
   Duration untried_;
   std::vector<Record> records_;

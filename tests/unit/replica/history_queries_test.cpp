@@ -205,6 +205,21 @@ TEST_F(Queries, ASilentVaultCostsOneShortWait) {
   EXPECT_LT(scheduler.now() - start, 400ms);
 }
 
+TEST_F(Queries, VaultsThatAreAllSlowAreNotEachAskedEverything) {
+  settle(30 * segment_entries + 3);
+  u64 look_ups = 0;
+  for (const auto& vault : vaults) {
+    vault->tamper = [&](HistoryMessage& message) {
+      if (!std::holds_alternative<LookedUp>(message)) return 0ms;
+      ++look_ups;
+      return 450ms;
+    };
+  }
+  constexpr u64 queries = 40;
+  for (Position position = 0; position < queries; ++position) expect_verdict(0, position, entries.size());
+  EXPECT_LE(look_ups, 2 * queries + seats);
+}
+
 TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {
   settle(30 * segment_entries + 3);
   damage(vault_disks[0], 2, 100);
