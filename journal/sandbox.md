@@ -21,7 +21,7 @@ dying. Init holds a lock for the bay, and a start or a wipe waits for that.
 allowed calls that misses a rare one would fail in every seat at once. The namespaces are the wall; the filter closes the doors
 in it that are best known.
 
-**Wiping** shrinks each file 8 MiB at a time, with pauses, on a background thread, since freeing gigabytes in one transaction
+**Wiping** shrinks each file 8 MiB at a time, with pauses, on a thread of its own, since freeing gigabytes in one transaction
 can hold up every sync on the file system. It follows no link, because the disk's last user was perhaps the attacker.
 
 A review then tried three more things from the disk's side, and all worked:
