@@ -124,7 +124,7 @@ class SlowLanes final : public SlowLeader {
     if (!foothold_.leads() || !foothold_.is_victim(foothold_.seat_of(from)) || as<Reminder>(message))
       return SlowLeader::from_peer(from, std::move(message));
     if (!as<SharedBatch>(message) && !as<SharedSummary>(message))
-      return Attack::from_peer(from, std::move(message));
+      return Attack::from_peer(from, std::move(message));  // NOLINT(bugprone-parent-virtual-call)
     foothold_.count("held back a lane");
     foothold_.later(hold_within(share_of(LeaderWatch::full_bound(foothold_.report().leader_bound))),
                     [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
