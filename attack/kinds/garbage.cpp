@@ -40,17 +40,28 @@ class Garbage final : public Attack {
   }
 
   void to_caller(CallerId to, FromDoor message) override {
+    // Gateways soon leave this door for good, so the first result is not left to chance.
+    while (!has_garbled_ && std::holds_alternative<Answer>(message)) {
+      auto mutant = decode<FromDoor>(mutated(encode(message)));
+      if (mutant && garbles_result(message, *mutant)) send_mutant(to, message, std::move(*mutant));
+    }
     if (foothold_.one_in(one_message_in)) {
-      if (auto mutant = decode<FromDoor>(mutated(encode(message)))) {
-        if (garbles_result(message, *mutant)) foothold_.count("garbled a result");
-        foothold_.answer(to, std::move(*mutant));
-        foothold_.count("sent a caller a mutant");
-      }
+      if (auto mutant = decode<FromDoor>(mutated(encode(message))))
+        send_mutant(to, message, std::move(*mutant));
     }
     Attack::to_caller(to, std::move(message));
   }
 
  private:
+  void send_mutant(CallerId to, const FromDoor& message, FromDoor mutant) {
+    if (garbles_result(message, mutant)) {
+      has_garbled_ = true;
+      foothold_.count("garbled a result");
+    }
+    foothold_.answer(to, std::move(mutant));
+    foothold_.count("sent a caller a mutant");
+  }
+
   // Counts and counters come first in most messages, so the front is hit more often.
   Bytes mutated(Bytes bytes) {
     do {
@@ -100,6 +111,7 @@ class Garbage final : public Attack {
   }
 
   Bytes specimen_;
+  bool has_garbled_ = false;
 };
 
 }  // namespace

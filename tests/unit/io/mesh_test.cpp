@@ -190,6 +190,8 @@ TEST_F(Meshes, AMessageThatIsCutIntoTinyRecordsIsReadAtAPace) {
   const Session session = knock(faulty.key, faulty.lease).value();
   Bytes stream;
   append_frame(stream, frame_of_a_piece(30'000));
+  // Or it is copied for each record, and under a sanitizer the link is closed for its silence meanwhile.
+  session.tls->output().reserve(64 * stream.size());
   for (const u8& byte : stream) ASSERT_TRUE(session.tls->encrypt({&byte, 1}));
   const Time began = loop.now();
   ASSERT_TRUE(send_output(session));
