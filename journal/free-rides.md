@@ -52,6 +52,8 @@ since dials are spread out. Hurrying them was not tried: a lost leader would the
 
 **The price.** With bursts that use up every hedge, 120 simulated gateways make 1.17 sends a request, against 1.15.
 
+The attack had to follow. Gateways now leave its door so soon that in one test it never garbled a result, and the test failed for want of that act. Now it always garbles the first.
+
 **Wrong guesses.**
 - We changed the witness by making it step aside. But an honest door that had stepped aside for longer then never got its turn.
 - We suspected that leaving a rescued request out of the patience caused more hedges. It did not: 701 against 707. Counting it cost 1.19 sends.
