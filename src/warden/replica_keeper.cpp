@@ -10,6 +10,8 @@ constexpr Duration restart_stagger = 2s;
 constexpr Duration least_ready_limit = 15s;
 // For a successor to find its predecessor's segments elsewhere.
 constexpr Duration segments_patience = 5s;
+// For any new block, before an abandoned successor is resumed.
+constexpr Duration standstill_patience = 10s;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ void ReplicaKeeper::decide() {
     begin_rebuild("the roster names an incarnation that this warden never made");
   }
   if (state_.rebuild) advance_rebuild(*state_.rebuild);
+  tend_abandoned();
   for (ReplicaDisk& replica : state_.replicas) {
     if (replica.disk.is_ordered_to<Wipe>()) {
       pool_.wipe(replica.disk);
@@ -191,6 +194,31 @@ void ReplicaKeeper::abandon(Rebuild& rebuild, ReplicaDisk& successor, std::strin
   rebuild.successor.reset();
   rebuild.drain_ends.reset();
   ++rebuild.failures;
+}
+
+bool ReplicaKeeper::is_abandoned(const ReplicaDisk& replica) const {
+  const Incarnation incarnation = replica.disk.incarnation;
+  return replica.offered && incarnation > state_.seated &&
+         !(state_.rebuild && state_.rebuild->successor == incarnation);
+}
+
+// One may have been seated, and have voted, before this warden heard of it. If the others then lost that
+// handover in a power cut, nothing can be decided or attested without its disk. They run in turn, because
+// peers keep only a few links for each seat.
+void ReplicaKeeper::tend_abandoned() {
+  Time since = watch_.advanced_at();
+  Disk* next = nullptr;
+  for (ReplicaDisk& replica : state_.replicas) {
+    if (!is_abandoned(replica)) continue;
+    Disk& disk = replica.disk;
+    since = std::max(since, disk.ordered);
+    if (is_lost(pool_.condition(disk)) && (next == nullptr || disk.ordered < next->ordered)) next = &disk;
+  }
+  if (next == nullptr || runtime_.now() <= since + standstill_patience) return;
+  for (ReplicaDisk& replica : state_.replicas) {
+    if (is_abandoned(replica) && &replica.disk != next) pool_.kill(replica.disk);
+  }
+  resume(*next);
 }
 
 // The predecessor is given time, and is never asked whether that was enough.

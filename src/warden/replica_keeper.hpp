@@ -35,6 +35,8 @@ class ReplicaKeeper : Keeper {
   void tend_successor(Rebuild& rebuild, ReplicaDisk& successor);
   bool is_ready(const ReplicaReport* successor) const;
   void abandon(Rebuild& rebuild, ReplicaDisk& successor, std::string_view why);
+  bool is_abandoned(const ReplicaDisk& replica) const;
+  void tend_abandoned();
   bool has_drained(Rebuild& rebuild);
 
   void retire(ReplicaDisk& passed);

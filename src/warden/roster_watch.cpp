@@ -63,7 +63,9 @@ void RosterWatch::learn_attested(const AttestedHeader& attested, Seat from) {
   if (header.roster.size() != cluster_.seats()) return;
   if (!verifier_.attests(attested.endorsements, digest_of(header), cluster_.weak_quorum(), now)) return;
   seats_[from].attested = now;
-  if (!header_ || header.height > header_->height) header_ = header;
+  if (header_ && header.height <= header_->height) return;
+  header_ = header;
+  advanced_at_ = now;
 }
 
 void RosterWatch::learn_synced(const AttestedHeader& synced) {

@@ -22,6 +22,8 @@ class RosterWatch {
 
   // The newest that f + 1 seats were seen to attest.
   const std::optional<BlockHeader>& header() const { return header_; }
+  // When that last changed, or else when the watch began.
+  Time advanced_at() const { return advanced_at_; }
   SegmentNumber sealed() const;
   // f + 1 seats have shown an attested header since `time`, so header() was not stale then.
   bool is_fresh_since(Time time) const;
@@ -70,6 +72,7 @@ class RosterWatch {
   std::map<Address, Door> doors_;
   std::vector<SeatNews> seats_;
   std::optional<BlockHeader> header_;
+  Time advanced_at_ = runtime_.now();
 };
 
 }  // namespace keelhold

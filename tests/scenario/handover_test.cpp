@@ -104,6 +104,30 @@ TEST_F(Handovers, OneHonestReplicaExecutesItAndThenTheOthersRestart) {
   EXPECT_TRUE(settles());
 }
 
+// Seat 1 has closed the old epoch for good, and only the successor can second its word.
+TEST_F(Handovers, TheSuccessorVotesUnknownToItsWardenAndThenThePowerIsCut) {
+  begin();
+  const auto tells_of_blocks = [](const PeerMessage& message) {
+    return is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message);
+  };
+  rebuild(2);
+  ASSERT_TRUE(eventually([&] { return machines(2).warden()->status().rebuild_step == "draining"; }));
+  for (const Seat laggard : {Seat{0}, Seat{2}}) {
+    replica(laggard).hooks.from_peer = [=](PeerId, PeerMessage& message) {
+      return !tells_of_blocks(message);
+    };
+  }
+  ASSERT_TRUE(next_from<Commit>(1));
+  machines(2).stop_warden();
+  ASSERT_TRUE(eventually([&] { return report(1).epoch == Epoch{1}; }));
+  order_blocks_through(report(1).executed + 1);
+  stage().run_for(100ms);
+  ASSERT_EQ(report(0).epoch, Epoch{0});
+  machines(faulty).cut_power();
+  restart({0, 1, 2});
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(Handovers, ItCommitsWhileOneIsCutOffAndThePredecessorsLeaseEnds) {
   begin(4, 60s);
   drop([](Seat from, Seat to, const PeerMessage&) { return from == 1 || to == 1; });
@@ -114,6 +138,24 @@ TEST_F(Handovers, ItCommitsWhileOneIsCutOffAndThePredecessorsLeaseEnds) {
   ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
   ASSERT_EQ(report(1).epoch, Epoch{0});
   heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(Handovers, InAStandstillAbandonedSuccessorsRunOneAtATimeAndEachInItsTurn) {
+  Plan plan =
+      calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}}, 16min);
+  plan.shape.replica_hosts = 4;  // one more for the next successor
+  begin(plan);
+  withhold_handovers();
+  rebuild(1);
+  const auto first = crash_offered_successor(1, Incarnation{2});
+  const auto second = crash_offered_successor(1, Incarnation{3});
+  for (const auto& [runs, rests] : {std::pair(first, second), {second, first}, {first, second}}) {
+    ASSERT_TRUE(eventually([room = runs] { return room.process() != nullptr; }));
+    stage().run_for(1s);
+    EXPECT_EQ(rests.process(), nullptr);
+  }
+  let_handovers_through();
   EXPECT_TRUE(settles());
 }
 
