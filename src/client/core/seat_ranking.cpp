@@ -47,16 +47,16 @@ void SeatRanking::shun(Seat seat) {
 
 // Only f seats are faulty. If more seem so, the trouble is the load or this gateway's own network, and
 // shunning them all would drive every gateway to the same last seat.
+// The f newest are never pardoned, or colluders would pass a request to and fro beside a shunned honest door.
 void SeatRanking::limit_shunning(Seat newest, Time now) {
-  std::size_t shunned = 0;
-  Record* mildest = nullptr;
+  std::vector<Record*> others;
   for (Record& record : seats_) {
-    if (now >= record.shunned_until) continue;
-    ++shunned;
-    if (&record == &seats_[newest]) continue;
-    if (mildest == nullptr || record.shunned_until < mildest->shunned_until) mildest = &record;
+    if (now < record.shunned_until && &record != &seats_[newest]) others.push_back(&record);
   }
-  if (shunned > most_shunned_) *mildest = {.rank = mildest->rank, .strikes = mildest->strikes - 1};
+  if (others.size() < most_shunned_) return;
+  std::ranges::sort(others, {}, &Record::shunned_at);
+  Record* mildest = others[1]->shunned_until < others[0]->shunned_until ? others[1] : others[0];
+  *mildest = {.rank = mildest->rank, .strikes = mildest->strikes - 1};
 }
 
 void SeatRanking::doubt(Seat seat) {

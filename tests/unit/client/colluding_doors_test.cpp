@@ -54,6 +54,21 @@ TEST_F(TwoColluders, AWitnessThatHoldsARequestAndFeignsAStallYieldsToTheThirdDoo
   EXPECT_LT(time_to_pay_unhedged(), 2s);
 }
 
+// Stalls can leave honest seats with long records, beside which two fresh offenders look mild.
+TEST_F(TwoColluders, TheyAreNotPardonedInTurnWhileHonestSeatsStayShunned) {
+  SeatRanking ranking(service.cluster(), gateway().runtime, PublicKey{});
+  const auto shun = [&](Seat seat) {
+    ranking.shun(seat);
+    run_for(100ms);
+  };
+  const auto is_shunned = [&](Seat seat) { return ranking.shunned_since(seat, in(0s)).has_value(); };
+  for (const Seat honest : std::array<Seat, 6>{3, 4, 3, 4, 3, 4}) shun(honest);
+  shun(1);
+  shun(2);
+  EXPECT_TRUE(is_shunned(1) && is_shunned(2));
+  EXPECT_FALSE(is_shunned(3) && is_shunned(4));
+}
+
 TEST_F(TwoColluders, NeitherCanAnswerAProbeThatWentToAnotherDoor) {
   for (const Seat seat : colluders()) service.manners[seat] = {.withholds = true, .tamper = plead_overload};
   // As they could by guessing: the numbers are consecutive.
