@@ -58,6 +58,14 @@ The attack had to follow. Gateways now leave its door so soon that in one test i
 - We changed the witness by making it step aside. But an honest door that had stepped aside for longer then never got its turn.
 - We suspected that leaving a rescued request out of the patience caused more hedges. It did not: 701 against 707. Counting it cost 1.19 sends.
 
+## Pardoned in turn
+On separate machines, with two of seven seats censoring, a few gateways waited up to 41 s after a pause of all seats, until a hostile replica was handed over.
+Their logs do not say why. We found this cause by reading, and showed it in a unit test.
+
+A gateway shuns at most f+1 seats, and pardoned the one whose term ended first. Stalls can leave honest seats with long terms. Two fresh offenders were then
+always the mildest: blaming one pardoned the other, and the honest door stayed last. Now the f newest are never pardoned (7a2fdcb). At four seats nothing changes.
+Always pardoning the oldest was rejected on paper: at four seats, two false alarms would clear a known offender.
+
 ## Too old is not false
 With nobody hostile, gateways had twice "refused answers as false": 542 when starved, and 57 among wrong clocks. A scenario in which a gateway is paused
 for a lease, with an answer on its way, does the same (`LateAnswers`). We did not play those two runs again. The honest seat was shunned for it.
