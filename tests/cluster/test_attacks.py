@@ -132,6 +132,8 @@ def test_honest_gateways_do_not_pay_for_a_stolen_institution(new_cluster, kind):
     shape, stolen = cluster.shape.without_spare_gateways(), 1
     rows = mixed_rows(shape, LIGHT_RATE, random.Random(0))
     load = cluster.start((row for row in rows if row.gateway % shape.institutions != stolen), shape)
+    # The load starts the robbed gateways too, which it cannot do once the thief floods with their keys.
+    cluster.wait_for_progress()
     with Attacker(cluster, "--institution", stolen, kind) as attacker:
         for act in MISCHIEF[kind]:
             attacker.wait_for(act)

@@ -25,6 +25,13 @@ def wait_until_history_is_complete(cluster):
     wait_until("every vault is whole", lambda: all(seat["history_complete"] for seat in cluster.seats()))
 
 
+def was_stopped_in_a_wipe(cluster, seat):
+    """Of the first shard's old copy. An agent empties files before it removes them."""
+    of_vaults = [line for line in cluster.log(seat).splitlines()
+                 if "wiping the old copy of shard 0" in line or ("-vault" in line and ": wiped" in line)]
+    return bool(of_vaults) and "wiping" in of_vaults[-1]
+
+
 def assert_statement_reaches_the_first_segment(cluster):
     """Asks for every account, since chance decides which of them the first segment touches."""
     accounts = range(cluster.shape.accounts)
@@ -56,8 +63,11 @@ def test_statements_and_old_verdicts_through_vault_rebuilds(new_cluster):
     assert_statement_reaches_the_first_segment(cluster)
     cluster.verify()
     cluster.down()
-    copies = [copy.read_bytes() for copy in cluster.dir.rglob(first_copies[0].name)]
-    assert len(copies) >= cluster.replicas and set(copies) == {original}
+    for seat in range(cluster.replicas):
+        copies = [copy.read_bytes() for copy in cluster.dir.glob(f"hosts/seat{seat}-*/**/{first_copies[0].name}")]
+        if b"" in copies and was_stopped_in_a_wipe(cluster, seat):
+            copies.remove(b"")
+        assert set(copies) == {original}
 
 
 def test_damage_in_all_seats_but_one_is_bypassed_and_repaired(new_cluster):
