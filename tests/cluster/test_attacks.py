@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from harness import Shape, check_records, keelhold, wait_until
+from harness import PATIENCE_S, Shape, check_records, keelhold, wait_until
 from harness.attacker import Attacker, record_thefts
 from harness.cluster import LIGHT_RATE
 from harness.programs import BUILD
@@ -137,6 +137,9 @@ def test_honest_gateways_do_not_pay_for_a_stolen_institution(new_cluster, kind):
     with Attacker(cluster, "--institution", stolen, kind) as attacker:
         for act in MISCHIEF[kind]:
             attacker.wait_for(act)
+        # An honest gateway of each other institution starts now.
+        for account in set(range(shape.institutions)) - {stolen}:
+            cluster.run("balance", account, "--gateway", cluster.shape.spare_gateway(account), "--timeout", PATIENCE_S)
         cluster.rebuild(2)
         cluster.wait_for_progress()
         load.finish()

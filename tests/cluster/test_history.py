@@ -3,10 +3,12 @@
 Segments of 64 entries make the load's deep statements and resends reach the vaults within seconds.
 """
 
+import json
+import subprocess
 import time
 from pathlib import Path
 
-from harness import Process, Row, wait_until
+from harness import KEELHOLD, Process, Row, wait_until
 from harness.disks import holds_nothing_from_before, is_empty
 
 SMALL_SEGMENTS = {"segment_bits": 6, "history": "200KB", "shard_size": "400KB"}
@@ -25,11 +27,15 @@ def wait_until_history_is_complete(cluster):
     wait_until("every vault is whole", lambda: all(seat["history_complete"] for seat in cluster.seats()))
 
 
-def was_stopped_in_a_wipe(cluster, seat):
-    """Of the first shard's old copy. An agent empties files before it removes them."""
+def disk_stopped_in_its_wipe(cluster, seat):
+    """That of the first shard's old copy, if `down` came just then. An agent empties files before it removes them."""
     of_vaults = [line for line in cluster.log(seat).splitlines()
                  if "wiping the old copy of shard 0" in line or ("-vault" in line and ": wiped" in line)]
-    return bool(of_vaults) and "wiping" in of_vaults[-1]
+    if not of_vaults or "wiping" not in of_vaults[-1]:
+        return None
+    # It says what the wardens have saved, oldest first, though it fails for a cluster that is down.
+    said = subprocess.run([KEELHOLD, "status", "--json", "--dir", cluster.dir], capture_output=True).stdout
+    return next(Path(one["data_dir"]) for one in json.loads(said)["seats"][seat]["shards"] if one["shard"] == 0)
 
 
 def assert_statement_reaches_the_first_segment(cluster):
@@ -64,10 +70,10 @@ def test_statements_and_old_verdicts_through_vault_rebuilds(new_cluster):
     cluster.verify()
     cluster.down()
     for seat in range(cluster.replicas):
-        copies = [copy.read_bytes() for copy in cluster.dir.glob(f"hosts/seat{seat}-*/**/{first_copies[0].name}")]
-        if b"" in copies and was_stopped_in_a_wipe(cluster, seat):
-            copies.remove(b"")
-        assert set(copies) == {original}
+        excused = (disk_stopped_in_its_wipe(cluster, seat), b"")
+        files = cluster.dir.glob(f"hosts/seat{seat}-*/**/{first_copies[0].name}")
+        copies = {(file.parent, file.read_bytes()) for file in files} - {excused}
+        assert {contents for _, contents in copies} == {original}
 
 
 def test_damage_in_all_seats_but_one_is_bypassed_and_repaired(new_cluster):
