@@ -66,6 +66,9 @@ A gateway shuns at most f+1 seats, and pardoned the one whose term ended first. 
 always the mildest: blaming one pardoned the other, and the honest door stayed last. Now the f newest are never pardoned (7a2fdcb). At four seats nothing changes.
 Always pardoning the oldest was rejected on paper: at four seats, two false alarms would clear a known offender.
 
+The same faults were then played once on each build. Outside the pauses, 15 gateways waited over 5 s before, and 3 after. The longest wait fell from 62 s to 8.4.
+That rest was not traced. A request that was late at one door after another gets up to 5 s at the next, which would fit.
+
 ## Too old is not false
 With nobody hostile, gateways had twice "refused answers as false": 542 when starved, and 57 among wrong clocks. A scenario in which a gateway is paused
 for a lease, with an answer on its way, does the same (`LateAnswers`). We did not play those two runs again. The honest seat was shunned for it.
