@@ -11,6 +11,8 @@ namespace keelhold {
 // One line that a person can act on.
 struct Error {
   std::string message;
+  // A read failed, which says nothing about what is stored. See is_unreadable() in base/files.hpp.
+  bool unreadable = false;
 };
 
 template <class T = void>

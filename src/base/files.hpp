@@ -5,6 +5,27 @@
 
 namespace keelhold {
 
+// Whatever reads a disk ends in one of three ways: with the data; with proof that the data is missing or
+// damaged; or unreadable, when the system would not list, open, measure or read it. Unreadable data may be
+// intact, so the caller tries again later, and meanwhile neither deletes it, overwrites it nor concludes that
+// it is lost.
+//
+// KEELHOLD_TRY and and_then() keep the distinction. To reword an error and keep it, use in_context().
+template <class T>
+bool is_unreadable(const Expected<T>& result) {
+  return !result && result.error().unreadable;
+}
+
+// For implementations of File and Files.
+inline tl::unexpected<Error> unreadable(tl::unexpected<Error> cause) {
+  cause.value().unreadable = true;
+  return cause;
+}
+
+inline tl::unexpected<Error> in_context(std::string_view context, const Error& cause) {
+  return tl::unexpected(Error{fmt::format("{}: {}", context, cause.message), cause.unreadable});
+}
+
 // An open file. It stays readable after its name is removed. Reads may overlap a write to other bytes.
 class File {
  public:

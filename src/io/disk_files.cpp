@@ -58,7 +58,7 @@ class DiskFile final : public File {
 
   Expected<u64> size() override {
     struct stat status{};
-    if (fstat(descriptor_.get(), &status) != 0) return system_failure("cannot measure", name_);
+    if (fstat(descriptor_.get(), &status) != 0) return unreadable(system_failure("cannot measure", name_));
     return static_cast<u64>(status.st_size);
   }
 
@@ -70,7 +70,7 @@ class DiskFile final : public File {
     for (std::size_t done = 0; done < count;) {
       const ssize_t got =
           pread(descriptor_.get(), bytes.data() + done, count - done, static_cast<off_t>(offset + done));
-      if (got < 0) return system_failure("cannot read", name_);
+      if (got < 0) return unreadable(system_failure("cannot read", name_));
       if (got == 0) return too_short(offset, count);
       done += static_cast<std::size_t>(got);
     }
@@ -150,10 +150,13 @@ class DiskFiles final : public Files {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
          entry.increment(error)) {
-      std::error_code vanished;
-      if (entry->is_regular_file(vanished)) names.push_back(entry->path().filename());
+      // A file that cannot be examined is listed: leaving it out would say that it is missing.
+      std::error_code ignored;
+      const std::filesystem::file_type type = entry->symlink_status(ignored).type();
+      if (type == std::filesystem::file_type::regular || type == std::filesystem::file_type::none)
+        names.push_back(entry->path().filename());
     }
-    if (error) return failure("cannot list {}: {}", path_.string(), error.message());
+    if (error) return unreadable(failure("cannot list {}: {}", path_.string(), error.message()));
     std::ranges::sort(names);
     return names;
   }
@@ -191,7 +194,12 @@ class DiskFiles final : public Files {
     Descriptor file(
         openat(directory_->get(), name.c_str(), flags | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, 0600));
     struct stat status{};
-    if (!file || fstat(file.get(), &status) != 0) return system_failure("cannot open", path);
+    if (!file || fstat(file.get(), &status) != 0) {
+      // Nothing has that name, or a link, a directory or a socket has.
+      const bool is_missing = errno == ENOENT || errno == ELOOP || errno == EISDIR || errno == ENXIO;
+      const auto error = system_failure("cannot open", path);
+      return is_missing ? error : unreadable(error);
+    }
     if (!S_ISREG(status.st_mode)) return failure("{} is not a regular file", path);
     return std::make_shared<DiskFile>(directory_, std::move(path), std::move(file));
   }

@@ -75,9 +75,15 @@ struct MemoryFiles::Fuse {
     return failure("input/output error");
   }
 
+  Expected<> look() const {
+    if (fails_now && fails_now()) return unreadable(failure("input/output error"));
+    return {};
+  }
+
   std::optional<u64> changes_left;
   std::function<void()> on_failure;
   std::function<bool(ByteView)> read_fails;
+  std::function<bool()> fails_now;
 };
 
 class MemoryFiles::OpenFile final : public File {
@@ -85,13 +91,17 @@ class MemoryFiles::OpenFile final : public File {
   OpenFile(std::shared_ptr<Inode> inode, std::shared_ptr<Fuse> fuse)
       : inode_(std::move(inode)), fuse_(std::move(fuse)) {}
 
-  Expected<u64> size() override { return inode_->current.size(); }
+  Expected<u64> size() override {
+    KEELHOLD_TRY(fuse_->look());
+    return inode_->current.size();
+  }
 
   Expected<Bytes> read(u64 offset, std::size_t size) override {
+    KEELHOLD_TRY(fuse_->look());
     const ByteView all = inode_->current;
     if (offset > all.size() || size > all.size() - offset) return failure("read beyond the end of a file");
     const ByteView wanted = all.subspan(offset, size);
-    if (fuse_->read_fails && fuse_->read_fails(wanted)) return failure("input/output error");
+    if (fuse_->read_fails && fuse_->read_fails(wanted)) return unreadable(failure("input/output error"));
     return Bytes(wanted.begin(), wanted.end());
   }
 
@@ -127,16 +137,18 @@ Expected<std::shared_ptr<File>> MemoryFiles::create(const std::string& name) {
   } else {
     change_names({.added = name, .inode = std::make_shared<Inode>()});
   }
-  return open(name);
+  return std::make_shared<OpenFile>(names_.at(name), fuse_);
 }
 
 Expected<std::shared_ptr<File>> MemoryFiles::open(const std::string& name) {
+  KEELHOLD_TRY(fuse_->look());
   const auto found = names_.find(name);
   if (found == names_.end()) return failure("{}: no such file", name);
   return std::make_shared<OpenFile>(found->second, fuse_);
 }
 
 Expected<std::vector<std::string>> MemoryFiles::list() {
+  KEELHOLD_TRY(fuse_->look());
   return names();
 }
 
@@ -178,7 +190,7 @@ void MemoryFiles::cut_power(Random& random) {
 }
 
 void MemoryFiles::fail_after(u64 changes, std::function<void()> on_failure) {
-  *fuse_ = {changes, std::move(on_failure)};
+  *fuse_ = {changes, std::move(on_failure), {}, fuse_->fails_now};
 }
 
 void MemoryFiles::fail_reads(std::function<bool(ByteView)> is_unlucky) {
@@ -186,7 +198,11 @@ void MemoryFiles::fail_reads(std::function<bool(ByteView)> is_unlucky) {
 }
 
 void MemoryFiles::repair() {
-  *fuse_ = {};
+  *fuse_ = {.fails_now = fuse_->fails_now};
+}
+
+void MemoryFiles::set_unreadable(std::function<bool()> fails_now) {
+  fuse_->fails_now = std::move(fails_now);
 }
 
 void MemoryFiles::wipe() {
@@ -205,6 +221,13 @@ void MemoryFiles::put(const std::string& name, Bytes bytes) {
   if (!inode) inode = std::make_shared<Inode>();
   *inode = {bytes, std::move(bytes), {}};
   synced_names_[name] = inode;
+}
+
+void MemoryFiles::flip_bit(const std::string& name, u64 bit) {
+  Inode& inode = *names_.at(name);
+  for (Bytes* contents : {&inode.current, &inode.synced}) {
+    if (bit / 8 < contents->size()) (*contents)[bit / 8] ^= static_cast<u8>(1U << bit % 8);
+  }
 }
 
 const Bytes* MemoryFiles::peek(const std::string& name) const {

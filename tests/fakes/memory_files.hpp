@@ -33,12 +33,17 @@ class MemoryFiles final : public Files {
   // Until repair(), a read fails if `is_unlucky` says so of the bytes that it would return.
   void fail_reads(std::function<bool(ByteView)> is_unlucky);
   void repair();
+  // Every list, open, size and read asks `fails_now`, and fails as unreadable if it says so. Only another
+  // call ends this, with an empty function.
+  void set_unreadable(std::function<bool()> fails_now);
 
   // The rest act from outside, and what they do is durable at once.
   void wipe();
   // Becomes what `other` holds now.
   void copy_from(const MemoryFiles& other);
   void put(const std::string& name, Bytes bytes);
+  // Also for whoever has the file open. What was not synced stays so.
+  void flip_bit(const std::string& name, u64 bit);
   // Null if there is no such file.
   const Bytes* peek(const std::string& name) const;
   // What would be left of it after cut_power().

@@ -89,6 +89,28 @@ TEST_F(OnDisk, PlantedLinksAndPipesLeadNowhere) {
   EXPECT_EQ(std::filesystem::file_size(temporary.path() / "secret"), 3U);
 }
 
+TEST_F(OnDisk, WhatIsMissingOrShortIsNotCalledUnreadable) {
+  ASSERT_TRUE(write_atomically(*files, "short", Bytes(3)));
+  std::filesystem::create_symlink("short", path / "link");
+  std::filesystem::create_directory(path / "folder");
+  for (const char* name : {"missing", "link", "folder"}) {
+    const auto opened = files->open(name);
+    EXPECT_TRUE(!opened && !is_unreadable(opened)) << name;
+  }
+  EXPECT_FALSE(is_unreadable(files->open("short").value()->read(0, 4)));
+  EXPECT_EQ(files->list(), std::vector<std::string>{"short"});
+}
+
+TEST_F(OnDisk, WhatTheSystemRefusesToReadIsUnreadable) {
+  ASSERT_TRUE(write_atomically(*files, "intact", Bytes(3)));
+  const auto read_without_descriptors = [&] {
+    const rlimit limit{0, 0};
+    setrlimit(RLIMIT_NOFILE, &limit);
+    std::_Exit(is_unreadable(read_whole(*files, "intact", 3)) && is_unreadable(files->list()) ? 7 : 0);
+  };
+  EXPECT_EXIT(read_without_descriptors(), testing::ExitedWithCode(7), "");
+}
+
 TEST_F(OnDisk, KeysAreStoredForTheirOwnerOnly) {
   const std::vector<KeySeed> seeds{{1}, {2}};
   ASSERT_TRUE(store_key_seeds(path / "keys" / "two", seeds));
