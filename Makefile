@@ -1,7 +1,8 @@
 # make         installs missing Debian packages; builds build/bin/keelhold and every variant
 # make demo    the same, then runs a cluster for you to watch
 # make test    the same, then runs the tests
-# make soak    runs the long tests: real processes, planted bugs, a larger model, a simulated day, many more seeds
+# make soak    runs the long tests: real processes, mutants, a larger model, a simulated day, many more seeds
+# make mutants plants each bug of tests/mutants, and sees a test fail; MUTANTS="NAME..." or MUTANTS="--part 3/8" for some
 # make fuzz    runs each fuzz target for FUZZ_SECONDS
 # make drills  plays three failures at peak, with and without their defence, and plots them
 # make bench   measures every target, beside PostgreSQL and etcd; BENCH=--quick runs only the most telling cases
@@ -21,7 +22,7 @@ VARIANTS := gcc-jemalloc clang-tcmalloc
 SANITIZERS := address thread
 SOURCES = $(shell find src tests bench attack clients cmake -name '*.[ch]pp')
 
-.PHONY: all demo test soak fuzz drills bench package lint format packages configure programs test-programs test-tools \
+.PHONY: all demo test soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools \
   $(VARIANTS) $(SANITIZERS)
 
 all: programs $(VARIANTS)
@@ -60,10 +61,13 @@ soak: all test-programs test-tools
 	@scripts/install-packages debootstrap iproute2 nftables systemd-container
 	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS) -k "not peak"
 	/usr/bin/python3 -m pytest tests/cluster -m soak -k peak
-	tests/planted/run $(JOBS)
+	$(MAKE) mutants
 	spec/check --deep
 	build/bin/keelhold-sim --day 1
 	build/bin/keelhold-sim --seeds $(SEEDS)
+
+mutants: test-tools
+	tests/mutants/run --jobs $(JOBS) $(MUTANTS)
 
 fuzz: address
 	scripts/fuzz build/fuzz $(FUZZ_SECONDS) $(CORES)

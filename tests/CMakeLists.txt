@@ -34,7 +34,6 @@ add_library(set_back SHARED cluster/harness/set_back.cpp)
 set_target_properties(set_back PROPERTIES LINK_OPTIONS "")  # without -pie
 
 add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)
-add_test(NAME planted_bugs_still_apply WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}
-  COMMAND sh -c "cat tests/planted/*.patch | patch --dry-run --force -p1")
+add_test(NAME mutants_still_apply COMMAND ${CMAKE_SOURCE_DIR}/tests/mutants/run --check)
 
 include(sanitizers.cmake)
