@@ -43,9 +43,9 @@ groups:
         annotations:
           summary: "No handover has committed for 10 minutes"
 
-      # The longest lease, and twice the clock skew.
+      # The longest lease, and a minute for a rebuild and the clock skew.
       - alert: KeelholdWindowOfVulnerability
-        expr: keelhold_window_of_vulnerability_seconds > 20 * 60 + 4
+        expr: keelhold_window_of_vulnerability_seconds > 21 * 60
         for: 1m
         labels: {severity: page}
         annotations:

@@ -85,10 +85,8 @@ bool SummaryTable::are_signed(const Summaries& summaries) const {
 
 // Whether a lease is too long is for its holder's links to judge: two honest clocks may differ on that.
 bool SummaryTable::is_signed(const SignedSummary& summary) const {
-  const Lease& lease = summary.endorsement.lease;
-  return context_.now() < lease.terms.expires &&
-         context_.verifier.is_genuine(summary.endorsement, digest_of(summary.summary)) &&
-         !context_.verifier.is_superseded(lease);
+  return context_.verifier.is_genuine(summary.endorsement, digest_of(summary.summary)) &&
+         !context_.verifier.has_ended(summary.endorsement.lease, context_.now());
 }
 
 }  // namespace keelhold

@@ -81,37 +81,68 @@ void Views::on_view_change(Seat from, const SignedViewChange& change) {
   const View view = change.change.view;
   auto& known = members_[from].change;
   if (change.endorsement.seat() != from || context_.terms.leader_of(view) != context_.seat()) return;
-  if (view < view_ || (view == view_ && in_view_) || (known && known->change.view >= view)) return;
+  if (view < view_ || (view == view_ && in_view_)) return;
+  // A member that has been resumed signs its view change again, under its new lease.
+  const auto rank = [](const SignedViewChange& one) {
+    return std::pair(one.change.view, one.endorsement.lease.terms.expires);
+  };
+  if (known && rank(*known) >= rank(change)) return;
   if (is_valid(context_, change)) known = change;
+}
+
+// The quorum whose leases last longest. Followers refuse a NewView if one of its leases has ended by their
+// own clocks, so a faulty warden could spoil every view with a lease that is about to. The leader therefore
+// uses such a lease only if more than f seats have one or are silent, when waiting would not bring a better
+// quorum.
+std::optional<NewView> Views::choose_view_changes() const {
+  const Time now = context_.now();
+  const auto end_of = [](const SignedViewChange* change) { return change->endorsement.lease.terms.expires; };
+  std::vector<const SignedViewChange*> live;
+  std::size_t may_yet_last = 0;
+  for (const Member& member : members_) {
+    const SignedViewChange* change = member.change ? &*member.change : nullptr;
+    if (change != nullptr && change->change.view == view_ &&
+        !context_.verifier.has_ended(change->endorsement.lease, now)) {
+      live.push_back(change);
+      may_yet_last += end_of(change) >= now + lease_margin ? 1 : 0;
+    } else {
+      may_yet_last += std::max(member.heard_at, began_) + silence >= now ? 1 : 0;
+    }
+  }
+  const std::size_t quorum = context_.cluster.quorum();
+  if (live.size() < quorum) return std::nullopt;
+  std::ranges::sort(live, std::greater{},
+                    [&](const auto* one) { return std::pair(end_of(one), one->endorsement.seat()); });
+  live.resize(quorum);
+  if (end_of(live.back()) < now + lease_margin && may_yet_last >= quorum) return std::nullopt;
+  NewView new_view{context_.terms.epoch, view_};
+  for (const SignedViewChange* change : live) new_view.changes.push_back(*change);
+  std::ranges::sort(new_view.changes, {}, [](const auto& change) { return change.endorsement.seat(); });
+  return new_view;
 }
 
 void Views::try_new_view() {
   if (leader() != context_.seat() || !own_change_) return;
-  const auto is_for_this_view = [&](const Member& member) {
-    return member.change && member.change->change.view == view_;
-  };
-  const std::size_t quorum = context_.cluster.quorum();
-  if (static_cast<std::size_t>(std::ranges::count_if(members_, is_for_this_view)) < quorum) return;
-  NewView new_view{context_.terms.epoch, view_};
-  for (const Member& member : members_) {
-    if (is_for_this_view(member) && new_view.changes.size() < quorum)
-      new_view.changes.push_back(*member.change);
-  }
-  context_.broadcast(new_view);
-  start(new_view);
+  auto new_view = choose_view_changes();
+  const auto blocks = new_view ? carried_over(*new_view, context_.terms.start) : std::nullopt;
+  if (!blocks) return;
+  context_.broadcast(*new_view);
+  start(*blocks);
   own_new_view_ = std::move(new_view);
 }
 
 void Views::on_new_view(Seat from, const NewView& new_view) {
   if (from != context_.terms.leader_of(new_view.view)) return;
   if (new_view.view < view_ || (new_view.view == view_ && in_view_) || !is_valid(context_, new_view)) return;
+  const auto blocks = carried_over(new_view, context_.terms.start);
+  if (!blocks) return;
   if (new_view.view > view_) enter(new_view.view);
-  start(new_view);
+  start(*blocks);
 }
 
-void Views::start(const NewView& new_view) {
+void Views::start(const std::vector<Block>& carried_over) {
   in_view_ = true;
-  agreement_.start_view(carried_over(new_view, context_.terms.start));
+  agreement_.start_view(carried_over);
 }
 
 Height Views::widely_decided() const {

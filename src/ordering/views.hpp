@@ -45,8 +45,9 @@ class Views {
   void follow_wishes();
   void enter(View view);
   void send_view_change();
+  std::optional<NewView> choose_view_changes() const;
   void try_new_view();
-  void start(const NewView& new_view);
+  void start(const std::vector<Block>& carried_over);
   void announce();
   void resend();
 

@@ -19,6 +19,10 @@ class Verifier {
   bool is_genuine(const Lease& lease);
   // Its warden is known to have been replaced, which ends it.
   bool is_superseded(const Lease& lease) const;
+  // It has run out, or is superseded. For a lease that has been found genuine before.
+  bool has_ended(const Lease& lease, Time now) const {
+    return now >= lease.terms.expires || is_superseded(lease);
+  }
   // Genuine, live, and not superseded.
   bool is_live(const Lease& lease, Time now);
 
@@ -29,7 +33,7 @@ class Verifier {
   const Appointment& warden(Seat seat) const { return latest_[seat]; }
 
   // A replica with a genuine lease signed `subject`. The lease may have ended, so this is enough only for
-  // view-change evidence and for proofs of misbehaviour.
+  // the prepare votes inside a lock, and for proofs of misbehaviour.
   bool is_genuine(const Endorsement& endorsement, const Digest& subject);
 
   bool is_live(const Endorsement& endorsement, const Digest& subject, Time now);

@@ -20,9 +20,10 @@ Height ReplicaPeers::executed() const {
   return nth_highest(std::move(by_seat), cluster_.weak_quorum());
 }
 
-std::optional<CheckpointName> ReplicaPeers::newest_checkpoint() const {
+std::optional<CheckpointName> ReplicaPeers::newest_checkpoint(const Verifier& verifier, Time now) const {
   std::map<CheckpointName, std::set<Seat>, std::greater<>> vouchers;
   for (const auto& [id, peer] : peers_) {
+    if (verifier.has_ended(peer.lease, now)) continue;
     for (const CheckpointName& name : peer.checkpoints) vouchers[name].insert(peer.lease.terms.seat);
   }
   for (const auto& [name, seats] : vouchers) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/links.hpp"
+#include "protocol/verifier.hpp"
 
 namespace keelhold {
 
@@ -24,8 +25,9 @@ class ReplicaPeers {
 
   // The highest block that f + 1 seats say they have executed. Some honest replica has.
   Height executed() const;
-  // The newest checkpoint that f + 1 seats vouch for.
-  std::optional<CheckpointName> newest_checkpoint() const;
+  // The newest checkpoint that f + 1 seats vouch for, under leases that are live now. A link can outlast its
+  // lease, as when this process has been paused.
+  std::optional<CheckpointName> newest_checkpoint(const Verifier& verifier, Time now) const;
 
   void send(PeerId id, const PeerMessage& message) const { links_.send_to(id, message); }
   void send_to_all(const PeerMessage& message) const {

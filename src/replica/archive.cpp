@@ -40,7 +40,7 @@ Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runt
       seat_(identity.seat()),
       runtime_(runtime),
       peers_(peers),
-      neighbours_(cluster),
+      neighbours_(cluster, runtime),
       store_(cluster, runtime, files, store_settings,
              [this](SegmentNumber number) { return root_of(number); }),
       fetcher_(cluster, seat_, runtime, peers, neighbours_, store_, parallel_downloads),

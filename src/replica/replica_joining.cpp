@@ -145,7 +145,7 @@ Time Replica::transfer_state() {
   if (transfer_ && state_ && (!needs_state || transfer_->target().height <= state_->height()))
     transfer_.reset();
   if (needs_state && (!transfer_ || transfer_->is_stalled())) {
-    const auto newest = peers_.newest_checkpoint();
+    const auto newest = peers_.newest_checkpoint(verifier_, process_.now());
     if (newest && (!state_ || newest->height > state_->height())) {
       process_.runtime.info("fetches checkpoint {}", newest->height);
       if (!transfer_) transfer_.emplace(process_, peers_);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/runtime.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold {
@@ -11,6 +12,7 @@ struct Neighbour {
   Seat seat = 0;
   Role role = Role::replica;
   Incarnation incarnation;
+  Time lease_ends;
   SegmentRange offered;
   SegmentRange range;                   // a vault's
   SegmentRange held;                    // a vault's
@@ -20,11 +22,11 @@ struct Neighbour {
 
 class Neighbours {
  public:
-  explicit Neighbours(const Cluster& cluster)
-      : seats_(cluster.seats()), weak_quorum_(cluster.weak_quorum()) {}
+  Neighbours(const Cluster& cluster, Runtime& runtime)
+      : runtime_(runtime), seats_(cluster.seats()), weak_quorum_(cluster.weak_quorum()) {}
 
   void on_up(PeerId peer, const Lease& lease) {
-    all_[peer] = {lease.terms.seat, lease.terms.role, lease.terms.incarnation};
+    all_[peer] = {lease.terms.seat, lease.terms.role, lease.terms.incarnation, lease.terms.expires};
   }
   void on_down(PeerId peer) { all_.erase(peer); }
   void on_standing(PeerId peer, const VaultStanding& standing);
@@ -34,6 +36,8 @@ class Neighbours {
   // Null once the link is down.
   const Neighbour* find(PeerId peer) const;
   std::vector<PeerId> ids() const;
+  // Only then does its word count. A link can outlast its lease, as when this process has been paused.
+  bool is_live(const Neighbour& neighbour) const { return runtime_.now() < neighbour.lease_ends; }
 
   // At least one honest replica has found every segment below this safe.
   SegmentNumber vouched_safe_below() const;
@@ -43,6 +47,7 @@ class Neighbours {
   std::optional<u64> reached_by(std::size_t count, Claim claim) const {
     std::vector<std::optional<u64>> by_seat(seats_);
     for (const auto& [peer, neighbour] : all_) {
+      if (!is_live(neighbour)) continue;
       by_seat[neighbour.seat] = std::max<std::optional<u64>>(by_seat[neighbour.seat], claim(neighbour));
     }
     std::ranges::sort(by_seat, std::greater{});
@@ -50,6 +55,7 @@ class Neighbours {
   }
 
  private:
+  Runtime& runtime_;
   Seat seats_;
   std::size_t weak_quorum_;
   std::map<PeerId, Neighbour> all_;

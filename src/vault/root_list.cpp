@@ -23,7 +23,7 @@ void RootList::poll(Time now) {
     if (neighbour.sealed <= from) continue;
     Witness& witness = witnesses_[peer];
     if (!witness.said.empty() || (witness.asked_from == from && now < witness.ask_again)) continue;
-    witness = {.seat = neighbour.seat, .asked_from = from, .ask_again = now + retry_gap};
+    witness = {.asked_from = from, .ask_again = now + retry_gap};
     peers_.send_to(peer, HistoryMessage{FetchRoots{{from, range_.end}}});
   }
 }
@@ -48,9 +48,10 @@ void RootList::on_roots(PeerId peer, const Roots& roots) {
 std::optional<Digest> RootList::next_agreed() const {
   std::map<Digest, std::set<Seat>> seats_by_root;
   for (const auto& [peer, witness] : witnesses_) {
-    if (witness.said.empty()) continue;
+    const Neighbour* neighbour = neighbours_.find(peer);
+    if (witness.said.empty() || neighbour == nullptr || !neighbours_.is_live(*neighbour)) continue;
     std::set<Seat>& seats = seats_by_root[witness.said.front()];
-    seats.insert(witness.seat);
+    seats.insert(neighbour->seat);
     if (seats.size() >= cluster_.weak_quorum()) return witness.said.front();
   }
   return std::nullopt;

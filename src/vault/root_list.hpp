@@ -7,7 +7,7 @@
 namespace keelhold {
 
 // The agreed roots of one shard's range, learned from replicas. Nothing is believed on the word of fewer than
-// f + 1 seats with live links, and nothing is read from disk.
+// f + 1 seats under live leases, and nothing is read from disk.
 class RootList {
  public:
   RootList(const Cluster& cluster, PeerLinks& peers, const Neighbours& neighbours, SegmentRange range)
@@ -29,7 +29,6 @@ class RootList {
   static constexpr Duration retry_gap = 300ms;
 
   struct Witness {
-    Seat seat = 0;
     std::deque<Digest> said;  // from known_below() on
     SegmentNumber asked_from = 0;
     Time ask_again;

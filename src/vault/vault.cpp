@@ -33,7 +33,7 @@ Vault::Vault(const Cluster& cluster, const Grant& grant, Runtime& runtime, Files
       terms_(grant.lease.terms),
       copy_bytes_per_second_(grant.copy_bytes_per_second),
       range_(grant.range),
-      neighbours_(cluster),
+      neighbours_(cluster, runtime),
       roots_(cluster, peers, neighbours_, range_),
       store_(cluster, runtime, files, store_settings(grant, runtime.now()),
              [this](SegmentNumber number) { return roots_.root(number); }),

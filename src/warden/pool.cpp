@@ -1,5 +1,7 @@
 #include "warden/pool.hpp"
 
+#include "warden/window.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -168,6 +170,8 @@ void Pool::kill(Disk& disk) {
 
 void Pool::wipe(Disk& disk) {
   const bool failed = condition(disk) == Condition::stopped && runtime_.now() > disk.ordered + stable_run;
+  if (!disk.is_ordered_to<Wipe>())
+    record_wipe(state_, disk, settings_.hosts[disk.place.host].role, schedule_, runtime_.now());
   if (!disk.is_ordered_to<Wipe>() || failed) order(disk, Wipe{});
 }
 
@@ -176,6 +180,7 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   const BayReport* report = bay(disk.place);
   if (report == nullptr || report->serial != disk.order.serial) return;
   if (!report->process || !report->process->key) return;
+  duties.first_start = !disk.leased;
   duties.lease = grant_lease(cluster_, key_,
                              {.seat = settings_.seat,
                               .role = role,
@@ -183,10 +188,8 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
                               .key = *report->process->key,
                               .image = report->process->image,
                               .addresses = settings_.hosts[disk.place.host].addresses_of(disk.place.bay),
-                              .expires = runtime_.now() + schedule_.lease(),
+                              .expires = record_lease(disk, role, schedule_, runtime_.now()),
                               .wardens = state_.wardens});
-  duties.first_start = !disk.leased;
-  disk.leased = true;
   disk.grant = duties;
   disk.pid = report->process->pid;
 }

@@ -31,6 +31,7 @@ void WardenState::forget_future(Time now) {
   const auto limit = [now](Time& time) { time = std::min(time, now); };
   for_each_disk(*this, [&](Disk& disk) {
     limit(disk.created);
+    limit(disk.first_leased);
     limit(disk.ordered);
   });
   for (ReplicaDisk& one : replicas) limit(one.passed_at);

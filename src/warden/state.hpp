@@ -15,6 +15,11 @@ struct Disk {
   bool leased = false;  // some process has been granted a lease on it
   std::string variant;
 
+  // Once it is leased: see window.hpp.
+  Time first_leased;
+  Time leased_until;       // the latest end of any lease on it
+  Duration leases_span{};  // the longest that its leases can outlast a break-in
+
   // The standing order, repeated until the agent has taken it. Serial 0 is none yet.
   BayOrder order{.action = Kill{}};
   Time ordered;
@@ -47,6 +52,12 @@ struct ShardDisk {
   Disk disk;
   u32 shard = 0;
   SegmentNumber claimed = 0;  // what it said it held when it was stopped for its replacement
+};
+
+// What is remembered of a disk from the order to wipe it until its last lease has ended.
+struct WipedDisk {
+  Duration exposure{};  // its term of the window of vulnerability
+  Time harmless_at;
 };
 
 struct Rebuild {
@@ -87,6 +98,8 @@ struct WardenState {
   u32 shard_count = 0;
   Incarnation last_shard_incarnation;
   u64 shard_rebuilds = 0;
+
+  std::vector<WipedDisk> wiped;
 
   ReplicaDisk* replica(Incarnation incarnation);
   const ReplicaDisk* replica(Incarnation incarnation) const;

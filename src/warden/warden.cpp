@@ -7,6 +7,7 @@
 #include "warden/inheritance.hpp"
 #include "warden/replica_keeper.hpp"
 #include "warden/vault_keeper.hpp"
+#include "warden/window.hpp"
 
 namespace keelhold {
 namespace {
@@ -118,18 +119,6 @@ struct Warden::Parts {
     next_submit = runtime.now() + submit_beat;
     watch.submit({*order, cluster.sign(key, digest_of(*order)), state.wardens});
   }
-
-  // A lease, unless some disk has already gone unwiped for longer.
-  Duration window_of_vulnerability() const {
-    Duration longest = Schedule(settings, cluster.seats()).lease();
-    const auto count = [&](const Disk& disk) {
-      if (disk.leased && !disk.is_ordered_to<Wipe>())
-        longest = std::max(longest, runtime.now() - disk.created);
-    };
-    WardenState::for_each_disk(state, count);
-    // The warden's clock may be ahead, and that of whoever checks a lease behind.
-    return longest + 2 * limits::clock_skew;
-  }
 };
 
 Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& files) {
@@ -230,6 +219,11 @@ Time Warden::poll() {
   return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), now + beat);
 }
 
+Duration Warden::window_of_vulnerability() const {
+  const Schedule schedule(parts_->settings, parts_->cluster.seats());
+  return keelhold::window_of_vulnerability(parts_->state, schedule, parts_->runtime.now());
+}
+
 WardenStatus Warden::status() const {
   const Parts& parts = *parts_;
   WardenStatus status =
@@ -252,7 +246,7 @@ WardenStatus Warden::status() const {
   parts.inheritance.describe(status);
   parts.pool.add_alarms(status.alarms);
   parts.add_alarms_about_wardens(status.alarms);
-  status.window_of_vulnerability = parts.window_of_vulnerability();
+  status.window_of_vulnerability = window_of_vulnerability();
   status.evidence = parts.watch.evidence();
   return status;
 }

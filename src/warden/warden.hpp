@@ -42,6 +42,8 @@ class Warden {
   // Called after every run of events and finished jobs, and no later than the time that it returns.
   Time poll();
 
+  // As it stands: a break-in that was longer ago than this no longer counts against the seat.
+  Duration window_of_vulnerability() const;
   WardenStatus status() const;
 
  private:

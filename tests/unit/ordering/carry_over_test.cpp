@@ -10,10 +10,16 @@ Lock lock(u64 view, u64 height, Seat mark) {
   return {View{view}, Block{.height = {height}, .leader = mark, .tips = {Tip{height}}}};
 }
 
-std::vector<Block> carry(const std::vector<std::vector<Lock>>& locks_by_seat, u64 epoch_start = 0) {
+using LocksBySeat = std::vector<std::vector<Lock>>;
+
+std::optional<std::vector<Block>> try_carry(const LocksBySeat& locks_by_seat, u64 epoch_start = 0) {
   NewView new_view;
   for (const auto& locks : locks_by_seat) new_view.changes.push_back({{.locks = locks}});
   return carried_over(new_view, Height{epoch_start});
+}
+
+std::vector<Block> carry(const LocksBySeat& locks_by_seat, u64 epoch_start = 0) {
+  return try_carry(locks_by_seat, epoch_start).value();
 }
 
 TEST(CarryOver, NothingWithoutLocks) {
@@ -24,6 +30,18 @@ TEST(CarryOver, TheLockOfTheLatestViewWins) {
   const auto blocks = carry({{lock(0, 1, 10)}, {lock(2, 1, 12)}, {lock(1, 1, 11)}});
   ASSERT_EQ(blocks.size(), 1U);
   EXPECT_EQ(blocks[0].leader, 12);
+}
+
+TEST(CarryOver, TwoBlocksLockedInTheLatestViewStartNoView) {
+  EXPECT_FALSE(try_carry({{lock(2, 1, 10)}, {lock(2, 1, 11)}, {}}));
+  EXPECT_FALSE(try_carry({{lock(2, 1, 10), lock(2, 1, 11)}, {}, {}}));
+  EXPECT_FALSE(try_carry({{lock(2, 1, 10)}, {lock(2, 1, 11)}, {lock(2, 1, 10), lock(3, 2, 12)}}));
+}
+
+TEST(CarryOver, ATieThatDecidesNothingIsPassedOver) {
+  EXPECT_EQ(carry({{lock(1, 1, 10)}, {lock(1, 1, 11)}, {lock(2, 1, 12)}}).at(0).leader, 12);
+  EXPECT_EQ(carry({{lock(1, 1, 10)}, {lock(1, 1, 11)}, {lock(1, 100, 12)}}).back().leader, 12);
+  EXPECT_EQ(carry({{lock(1, 1, 10)}, {lock(1, 1, 10)}, {}}).at(0).leader, 10);
 }
 
 TEST(CarryOver, AGapBecomesAnEmptyBlock) {

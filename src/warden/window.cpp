@@ -1,0 +1,52 @@
+#include "warden/window.hpp"
+
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// The warden's clock may be ahead, and that of whoever checks a lease behind.
+constexpr Duration skew_allowance = 2 * limits::clock_skew;
+
+// One disk's term of the formula. `leases_span` matters only if the schedule has been shortened since.
+Duration exposure_of(const Disk& disk, Role role, const Schedule& schedule, Time now) {
+  const Duration age = now - disk.first_leased;
+  return std::max(disk.leases_span, role == Role::replica ? age + schedule.slack() : age);
+}
+
+}  // namespace
+
+Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now) {
+  if (!disk.leased) disk.first_leased = now;
+  const bool is_resumed_replica = disk.leased && role == Role::replica;
+  Time expires = now + schedule.lease();
+  if (is_resumed_replica)
+    expires = std::min(expires, std::max(disk.leased_until + 1us, now + schedule.slack()));
+  disk.leases_span = std::max(disk.leases_span, expires - (is_resumed_replica ? disk.first_leased : now));
+  disk.leased_until = std::max(disk.leased_until, expires);
+  disk.leased = true;
+  return expires;
+}
+
+void record_wipe(WardenState& state, const Disk& disk, Role role, const Schedule& schedule, Time now) {
+  std::erase_if(state.wiped, [&](const WipedDisk& one) { return one.harmless_at <= now; });
+  const Time harmless_at = disk.leased_until + skew_allowance;
+  if (disk.leased && harmless_at > now)
+    state.wiped.push_back({exposure_of(disk, role, schedule, now), harmless_at});
+}
+
+Duration window_of_vulnerability(const WardenState& state, const Schedule& schedule, Time now) {
+  Duration longest = schedule.lease();
+  const auto count = [&](const Disk& disk, Role role) {
+    if (disk.leased && !disk.is_ordered_to<Wipe>())
+      longest = std::max(longest, exposure_of(disk, role, schedule, now));
+  };
+  for (const ReplicaDisk& replica : state.replicas) count(replica.disk, Role::replica);
+  for (const ShardDisk& copy : state.shards) count(copy.disk, Role::vault);
+  for (const WipedDisk& one : state.wiped) {
+    if (one.harmless_at > now) longest = std::max(longest, one.exposure);
+  }
+  return longest + skew_allowance;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,113 @@
+// The attacker leaves a forged checkpoint on its disk and crashes. The warden resumes a clean image there,
+// which signs the forged header. That signature must be dead by the time that the attacker may take a second
+// seat.
+
+#include "client/core/receipt.hpp"
+#include "recovery/checkpoint_file.hpp"
+#include "scenario/moving_attacker.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+const JournalEntry never_paid{.gateway = 1, .id = 7, .debit = 1, .credit = 2, .amount = 1'000'000'000};
+
+class MovingForgers : public MovingAttacker {
+ protected:
+  // Seat 0's door takes a payment and never passes it on. Returns the answer that the attacker wants
+  // believed.
+  Result swallow_payment() {
+    std::optional<Digest> request;
+    replica(0).hooks.from_caller = [&](const ToDoor& message) {
+      const auto* submit = std::get_if<Submit>(&message);
+      const auto* order = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
+      if (order == nullptr || !std::holds_alternative<Transfer>(order->order.operations[0])) return true;
+      request = request_digest(submit->request);
+      return false;
+    };
+    pay_all_of_account_zero(0, 1);
+    EXPECT_TRUE(until([&] { return request.has_value(); }, 2s));
+    replica(0).hooks = {};
+    return {request.value_or(Digest{}), {OperationResult{Outcome::ok, 0}}};
+  }
+
+  BlockHeader forge_checkpoint(Files& files, const Result& result) {
+    Ledger ledger = Ledger::open(stage().cluster(), stage().keys.gateway_keys());
+    Snapshot pages = StateMachine::first_snapshot(stage().cluster(), ledger);
+    Chain chain = decode<Chain>(*pages.front()).value();
+    chain.header.height = Height{1'000'000};
+    chain.header.time = stage().now();
+    chain.header.result_count = 1;
+    chain.header.results_root = digest_of(result);
+    chain.header.journal_size = 1;
+    chain.header.journal_root = digest_of(never_paid);
+    pages.front() = std::make_shared<const Bytes>(encode(chain));
+    EXPECT_TRUE(CheckpointFile::write(files, chain.header.height, pages));
+    return chain.header;
+  }
+
+  // Returns what the resumed process attests. The simulator's checks would hold that process to be honest,
+  // and end the run at its first word, so they do not see it.
+  std::optional<Endorsement> crash_and_overhear(const SeatMachines::Room& room, const BlockHeader& forged) {
+    auto overheard = std::make_shared<std::optional<Endorsement>>();
+    stage().network.on_peer_send = [watch = stage().network.on_peer_send, overheard, forged,
+                                    disk = room.process()->lease().terms](const FakeNode& from,
+                                                                          const PeerMessage& message) {
+      const LeaseTerms& terms = from.lease().terms;
+      if (terms.seat != disk.seat || terms.role != disk.role || terms.incarnation != disk.incarnation)
+        return watch(from, message);
+      if (const auto* said = as<Attestation>(message); said != nullptr && said->header == forged)
+        *overheard = Endorsement{from.lease(), said->signature};
+    };
+    // A successor needs a little over 2 s, as it does with two million accounts, so the warden resumes too.
+    delivers = [ready = stage().now() + 2200ms, this](const Lease& /*from*/, const Lease& /*to*/,
+                                                      const PeerMessage& message) {
+      return stage().now() > ready || !is<Piece>(message);
+    };
+    room.host->crash(room.bay, "it crashed");
+    EXPECT_TRUE(until([&] { return seated(0) == Incarnation{3}; }, 20s));
+    return *overheard;
+  }
+};
+
+TEST_P(MovingForgers, AResumedReplicaSignsNothingThatOutlastsTheWindow) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_fresh_seat_zero());
+  const SeatMachines::Room room = machines(0).incumbent().value();
+  break_into(0);
+  ASSERT_TRUE(until([&] { return seated(3) == Incarnation{2} && machines(3).is_voting(); }, period()));
+  u64 cut = confine(0, 0);
+  ASSERT_NO_FATAL_FAILURE(run_until_turn_is_near(5s));
+  const Result result = swallow_payment();
+  stage().remove_cut(cut);
+  cut = confine(0, [](Site /*site*/) { return false; });
+
+  const BlockHeader header = forge_checkpoint(room.disk().files, result);
+  const std::optional<Endorsement> by_clean_process = crash_and_overhear(room, header);
+  ASSERT_TRUE(by_clean_process) << "the script no longer gets the forgery signed, so it tests nothing";
+  ASSERT_NO_FATAL_FAILURE(wait_out_window());
+
+  const Cluster& cluster = stage().cluster();
+  const Identity second = break_into(3);
+  const AttestedHeader forged{header, {*by_clean_process, second.endorse(cluster, digest_of(header))}};
+  EXPECT_FALSE(verify_receipt(cluster, to_text({cluster.id(), {0, never_paid}, forged}), stage().now()))
+      << "a receipt for money that was never paid verifies";
+
+  Process& door = replica(3);
+  door.hooks.from_caller = [](const ToDoor& message) { return !std::holds_alternative<Submit>(message); };
+  door.hooks.send_to_caller = [&door, &result, &forged](CallerId caller, FromDoor message) {
+    door.node().send(caller, std::move(message));
+    door.node().send(caller, Answer{result, 0, {}, std::make_shared<const AttestedHeader>(forged)});
+  };
+  stage().remove_cut(cut);
+  cut = confine(0, 3);
+  EXPECT_FALSE(until([&] { return has_verdict(0); }, 5s))
+      << "the gateway accepts an answer that is in no ledger";
+  if (Process* alive = process_of(second)) alive->hooks = {};
+  stage().remove_cut(cut);
+  EXPECT_TRUE(settles());
+}
+
+INSTANTIATE_TEST_SUITE_P(PeriodInSeconds, MovingForgers, moving_attacker_periods,
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace keelhold::sim

@@ -1,0 +1,89 @@
+#include "warden/window.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/random.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration skew_allowance = 2 * limits::clock_skew;
+
+// One replica disk and one vault disk on the default schedule: 16 minutes, and 4 of slack.
+class Window : public testing::Test {
+ protected:
+  Disk& disk(Role role) { return role == Role::replica ? state.replicas[0].disk : state.shards[0].disk; }
+  Time lease(Role role, Duration at) { return record_lease(disk(role), role, schedule, start + at); }
+  Duration window(Duration at) const { return window_of_vulnerability(state, schedule, start + at); }
+  void wipe(Role role, Duration at) {
+    record_wipe(state, disk(role), role, schedule, start + at);
+    disk(role).order = {.serial = 1, .action = Wipe{}};
+  }
+
+  Time start = Time{} + 1000h;
+  Schedule schedule{WardenSettings(), 4};
+  WardenState state{.replicas = {{}}, .shards = {{}}};
+};
+
+TEST_F(Window, AResumedReplicasLeaseEndsWithTheFirstOrAfterTheSlack) {
+  EXPECT_EQ(lease(Role::replica, 0min), start + 20min);
+  EXPECT_LT(lease(Role::replica, 15min), start + 20min + 1ms);
+  EXPECT_EQ(lease(Role::replica, 18min), start + 22min);
+  EXPECT_EQ(lease(Role::replica, 3h), start + 3h + 4min);
+}
+
+TEST_F(Window, IsALeaseAndTheTimeOfARebuildWhileHandoversCommit) {
+  lease(Role::replica, 0min);
+  EXPECT_EQ(window(10min), 20min + skew_allowance);
+  wipe(Role::replica, 16min + 8s);
+  EXPECT_EQ(window(19min), 20min + 8s + skew_allowance);
+  EXPECT_EQ(window(21min), 20min + skew_allowance);
+}
+
+TEST_F(Window, StretchesWhileADiskIsKeptAndUntilItsLastLeaseEnds) {
+  lease(Role::replica, 0min);
+  lease(Role::replica, 59min);
+  EXPECT_EQ(window(60min), 64min + skew_allowance);
+  wipe(Role::replica, 60min);
+  EXPECT_EQ(window(63min), 64min + skew_allowance);
+  EXPECT_EQ(window(64min), 20min + skew_allowance);
+}
+
+TEST_F(Window, CountsAVaultsDiskByItsAge) {
+  lease(Role::vault, 0min);
+  EXPECT_EQ(lease(Role::vault, 15min), start + 35min);
+  EXPECT_EQ(window(19min), 20min + skew_allowance);
+  EXPECT_EQ(window(25min), 25min + skew_allowance);
+}
+
+TEST_F(Window, CountsLeasesOfAnEarlierLongerSchedule) {
+  lease(Role::replica, 0min);
+  schedule = Schedule({.period = 20s}, 4);
+  wipe(Role::replica, 1min);
+  EXPECT_EQ(window(19min), 20min + skew_allowance);
+  EXPECT_EQ(window(21min), 35s + skew_allowance);
+}
+
+// The claim itself: once the window has passed since the earliest possible break-in, the disk is gone, and no
+// clock within the skew takes any of its leases for live.
+TEST_F(Window, NeverClosesOnALiveLeaseOrADiskThatIsKept) {
+  fakes::Random random(1);
+  for (int history = 0; history < 2000; ++history) {
+    state = {.replicas = {{}}, .shards = {{}}};
+    Time last_end = lease(Role::replica, 0s);
+    bool is_wiped = false;
+    for (Duration at{}; at < 2h; at += random.between(1ms, random.one_of<Duration>({3s, 3min}))) {
+      if (!is_wiped && random.percent(10)) last_end = std::max(last_end, lease(Role::replica, at));
+      if (!is_wiped && random.percent(4)) {
+        wipe(Role::replica, at);
+        is_wiped = true;
+      }
+      const bool is_harmless = is_wiped && last_end + skew_allowance <= start + at;
+      ASSERT_TRUE(at <= window(at) || is_harmless) << "history " << history;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace keelhold
