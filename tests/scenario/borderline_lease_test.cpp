@@ -16,14 +16,15 @@ class BorderlineLeases : public Scenario {
 
   Duration barely_begun() { return lease() + 2 * limits::clock_skew; }
 
-  // The thief's summaries and attestations go only to `audience`, under ever new leases of this length.
+  // The thief's summaries, view changes and attestations go only to `audience`, under ever new leases of this
+  // length.
   void speak_under_leases_of(Duration length, std::vector<Seat> audience) {
     audience_ = std::move(audience);
     Process& process = take_over(thief);
     process.hooks.send_to_peer = [=, this, &process](PeerId peer, const PeerMessage& message) {
       const FakeNode* to = process.node().peer(peer);
       if (to == nullptr || to->lease().terms.role != Role::replica) return;
-      if (!is<SharedSummary>(message) && !is<Attestation>(message))
+      if (!is<SharedSummary>(message) && !is<SignedViewChange>(message) && !is<Attestation>(message))
         return process.node().send_to(peer, message);
       if (stage().now() >= renew_at_) renew(length);
       const Seat seat = to->lease().terms.seat;
@@ -70,6 +71,9 @@ class BorderlineLeases : public Scenario {
   PeerMessage signed_again(const PeerMessage& message) {
     if (const auto* summary = as<SharedSummary>(message))
       return OrderingMessage(signed_again((*summary)->summary));
+    if (const auto* old = as<SignedViewChange>(message))
+      return OrderingMessage(
+          SignedViewChange{old->change, identity_->endorse(stage().cluster(), digest_of(old->change))});
     Attestation attestation = *as<Attestation>(message);
     attestation.signature = stage().cluster().sign(identity_->key, digest_of(attestation.header));
     return RecoveryMessage(attestation);
@@ -133,7 +137,30 @@ TEST_F(BorderlineLeases, ASilentLeaderIsReplacedWhileAnHonestLeaseIsAboutToEnd) 
   EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 3s));
 }
 
-// The same, but the faulty seat is a follower, and too little is left of that lease for a leader to like it.
+TEST_F(BorderlineLeases, ANewViewWaitsForAnHonestViewChangeRatherThanUseOneThatIsEnding) {
+  run_clock_ahead({0, 2});
+  speak_under_leases_of(nearly_over, {1});
+  drop([](Seat from, Seat, const PeerMessage& message) { return from == 0 && is<Proposal>(message); });
+  drop([lost = 0](Seat from, Seat, const PeerMessage& message) mutable {
+    return from == 2 && is<SignedViewChange>(message) && ++lost == 1;
+  });
+  pay();
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }, 3s));
+  EXPECT_EQ(report(1).view, View{1});
+}
+
+// Seat 3 stands for an honest one again. No quorum of view changes can do without it.
+TEST_F(BorderlineLeases, ANewViewUsesAViewChangeThatIsEndingWhileASeatIsSilent) {
+  speak_under_leases_of(3s, {0, 1, 2});
+  stage().run_for(500ms);
+  silence(0);
+  pay();
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 3s));
+  EXPECT_EQ(report(1).view, View{1});
+}
+
+// An honest lease is ending, the faulty seat is a follower, and too little is left of that lease for a leader
+// to like it.
 class HonestLeasesThatEnd : public BorderlineLeases {
  protected:
   static constexpr Seat faulty = 2;
