@@ -1,1 +1,1 @@
-keelhold_layer(audit USES keelhold_client)
+keelhold_layer(audit USES keelhold_client_core)

@@ -17,7 +17,7 @@ class AuditSource {
 
   virtual ~AuditSource() = default;
 
-  // No older than any result that read_accounts() has returned.
+  // It covers every entry and every read that anybody had been told of when the call began.
   virtual Expected<BlockHeader> newest_header() = 0;
 
   // The slices of the journal as it was at `header`, in order, from the one that starts at `start`.

@@ -1,47 +1,45 @@
 #include "audit/door_source.hpp"
 
-#include "io/random.hpp"
-
 namespace keelhold {
 
 DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key,
                            std::function<Request()> make_sample)
     : key(own_key),
-      sockets(source.loop_, source.handshaker_, key),
-      courier(source.trust_, source.loop_, sockets, key.public_key(), std::move(make_sample)) {
-  sockets.attach(courier);
+      links(source.shell_.links_for(key)),
+      courier(source.trust_, source.shell_.runtime(), *links, key.public_key(), std::move(make_sample)) {
+  links->attach(courier);
 }
 
-DoorSource::DoorSource(const Cluster& cluster, const SigningKey& operator_key,
+DoorSource::DoorSource(const Cluster& cluster, ToolShell& shell, const SigningKey& operator_key,
                        std::vector<KeySeed> gateway_seeds, Duration patience)
     : cluster_(cluster),
+      shell_(shell),
       gateway_seeds_(std::move(gateway_seeds)),
       patience_(patience),
       trust_(cluster),
       operator_(*this, operator_key) {}
 
-Expected<AttestedHeader> DoorSource::fetch_header() {
-  std::optional<AttestedHeader> fetched;
-  operator_.courier.fetch_header([&](const AttestedHeader& attested) { fetched = attested; });
-  if (!run_until([&] { return fetched.has_value(); })) {
-    return failure("could not get an attested header: {}", operator_.courier.trouble());
+// A header that a door merely shows may be as old as a lease. That of a read which is ordered now is not.
+Expected<AttestedHeader> DoorSource::read_header() {
+  std::optional<AttestedHeader> read;
+  operator_.courier.submit(ledger_read(draw_nonce(shell_.runtime())),
+                           [&](const Answer& answer) { read = *answer.attested; });
+  if (!run_until([&] { return read.has_value(); })) {
+    return failure("could not learn where the journal ends: {}", operator_.courier.trouble());
   }
-  return std::move(*fetched);
+  return std::move(*read);
 }
 
 Expected<BlockHeader> DoorSource::newest_header() {
-  const auto attested = fetch_header();
-  KEELHOLD_TRY(attested);
-  note(attested->header);
-  return newest_;
+  return read_header().map(&AttestedHeader::header);
 }
 
 Expected<Receipt> DoorSource::receipt(Position position) {
-  const auto attested = fetch_header();
+  const auto attested = read_header();
   KEELHOLD_TRY(attested);
   const BlockHeader& header = attested->header;
   if (position >= header.journal_size) {
-    return failure("the newest journal that a door would show has only {} entries", header.journal_size);
+    return failure("the journal has only {} entries", header.journal_size);
   }
   std::optional<ProvenEntry> found;
   auto examine = [&](const FromDoor& reply) {
@@ -99,15 +97,14 @@ Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<
   std::vector<std::optional<Result>> answers(orders.size());
   for (std::size_t index = 0; index < orders.size(); ++index) {
     Caller& caller = reader(orders[index].gateway);
-    GatewayOrder order{
-        .gateway = orders[index].gateway, .key = caller.key.public_key(), .nonce = random_bytes<Nonce>()};
+    GatewayOrder order{.gateway = orders[index].gateway,
+                       .key = caller.key.public_key(),
+                       .nonce = draw_nonce(shell_.runtime())};
     for (const AccountId account : orders[index].accounts)
       order.operations.emplace_back(ReadAccount{account});
     const Signature signature = cluster_.sign(caller.key, digest_of(order));
-    caller.courier.submit(GatewayRequest{std::move(order), signature}, [&, index](const Answer& answer) {
-      note(answer.attested->header);
-      answers[index] = answer.result;
-    });
+    caller.courier.submit(GatewayRequest{std::move(order), signature},
+                          [&, index](const Answer& answer) { answers[index] = answer.result; });
   }
   for (std::size_t index = 0; index < orders.size(); ++index) {
     const GatewayId gateway = orders[index].gateway;
@@ -128,25 +125,19 @@ DoorSource::Caller& DoorSource::reader(GatewayId gateway) {
   const SigningKey key(gateway_seeds_.at(gateway));
   // Without samples, a slow door could stretch each of an audit's many reads to seconds.
   const auto make_sample = [this, gateway, key]() -> Request {
-    const GatewayOrder order{gateway, key.public_key(), random_bytes<Nonce>(), 0, {ReadNextId{}}};
+    const GatewayOrder order{gateway, key.public_key(), draw_nonce(shell_.runtime()), 0, {ReadNextId{}}};
     return GatewayRequest{order, cluster_.sign(key, digest_of(order))};
   };
   return readers_.try_emplace(gateway, *this, key, make_sample).first->second;
 }
 
-void DoorSource::note(const BlockHeader& header) {
-  if (header.height >= newest_.height) newest_ = header;
-}
-
 bool DoorSource::run_until(const std::function<bool()>& is_done) {
-  const Time deadline = loop_.now() + patience_;
-  loop_.run([&] {
-    Time wake = std::min(deadline, operator_.courier.poll());
+  const auto poll = [this] {
+    Time wake = operator_.courier.poll();
     for (auto& [gateway, caller] : readers_) wake = std::min(wake, caller.courier.poll());
-    if (is_done() || loop_.now() >= deadline) loop_.stop();
     return wake;
-  });
-  return is_done();
+  };
+  return shell_.run_until(poll, is_done, patience_);
 }
 
 }  // namespace keelhold

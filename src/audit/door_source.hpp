@@ -3,8 +3,7 @@
 #include "audit/audit.hpp"
 #include "client/core/courier.hpp"
 #include "client/core/receipt.hpp"
-#include "client/door_sockets.hpp"
-#include "io/logic_loop.hpp"
+#include "client/core/tool_shell.hpp"
 
 namespace keelhold {
 
@@ -12,8 +11,8 @@ namespace keelhold {
 class DoorSource final : public AuditSource {
  public:
   // Gateway g has gateway_seeds[g]. A call fails once nothing has arrived for `patience`.
-  DoorSource(const Cluster& cluster, const SigningKey& operator_key, std::vector<KeySeed> gateway_seeds,
-             Duration patience);
+  DoorSource(const Cluster& cluster, ToolShell& shell, const SigningKey& operator_key,
+             std::vector<KeySeed> gateway_seeds, Duration patience);
 
   Expected<BlockHeader> newest_header() override;
   Expected<> read_journal(Position start, const BlockHeader& header, const TakeSlice& take) override;
@@ -33,26 +32,23 @@ class DoorSource final : public AuditSource {
     Caller(DoorSource& source, const SigningKey& own_key, std::function<Request()> make_sample = {});
 
     SigningKey key;
-    DoorSockets sockets;
+    std::unique_ptr<ToolShell::Links> links;
     Courier courier;
   };
 
-  Expected<AttestedHeader> fetch_header();
+  Expected<AttestedHeader> read_header();
   Expected<> read_together(std::span<const Reads> orders, std::vector<OperationResult>& results);
   Caller& reader(GatewayId gateway);
-  void note(const BlockHeader& header);
   // False if patience ran out first.
   bool run_until(const std::function<bool()>& is_done);
 
   const Cluster& cluster_;
+  ToolShell& shell_;
   std::vector<KeySeed> gateway_seeds_;
   Duration patience_;
-  LogicLoop loop_{"audit"};
-  Handshaker handshaker_;
   Trust trust_;
   Caller operator_;
   std::map<GatewayId, Caller> readers_;
-  BlockHeader newest_;
 };
 
 }  // namespace keelhold

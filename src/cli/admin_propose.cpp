@@ -1,8 +1,9 @@
 #include "cli/admin_propose.hpp"
 
+#include "admin/operator_desk.hpp"
 #include "cli/admin_submit.hpp"
-#include "cli/operator_desk.hpp"
 #include "cli/options.hpp"
+#include "client/socket_shell.hpp"
 #include "cluster/plain_words.hpp"
 #include "io/cluster_files.hpp"
 #include "io/random.hpp"
@@ -24,9 +25,11 @@ using Draft = std::function<Expected<Matter>(const Cluster&, const Options&)>;
 std::string to_ask_again(const Matter& matter) {
   const auto* order = std::get_if<OperatorOrder>(&matter);
   if (order == nullptr) return "";
-  const auto* fund = std::get_if<FundAccount>(&order->action);
-  return fmt::format("adding --serial {}{}", order->serial,
-                     fund ? " --reference " + to_hex(fund->reference) : "");
+  const auto reference = [](const auto& action) -> std::string {
+    if constexpr (requires { action.reference; }) return " --reference " + to_hex(action.reference);
+    return "";
+  };
+  return fmt::format("adding --serial {}{}", order->serial, std::visit(reference, order->action));
 }
 
 Expected<> propose(const Cluster& cluster, const Draft& draft, const Options& options, Output& output) {
@@ -89,10 +92,20 @@ Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
         if (*serial != 0) return OperatorOrder{*serial, *action};
         const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
         KEELHOLD_TRY(key);
-        const auto next = OperatorDesk(cluster, *key, std::chrono::seconds(options.timeout_s)).next_serial();
+        SocketShell shell;
+        const auto next =
+            OperatorDesk(cluster, shell, *key, std::chrono::seconds(options.timeout_s)).next_serial();
         if (!next) return failure("the order was not sent: {}", next.error().message);
         return OperatorOrder{*next, *action};
       });
+}
+
+// It tells this order from an equal one that somebody else proposes under the same serial.
+void add_reference(CLI::App& command, Reference& reference) {
+  reference = random_bytes<Reference>();
+  command.get_option("--serial")
+      ->needs(
+          add_hex_option(command, "--reference", reference, "16 bytes for the journal; random by default"));
 }
 
 void describe_opening(CLI::App& command, OpenAccounts& open) {
@@ -100,6 +113,7 @@ void describe_opening(CLI::App& command, OpenAccounts& open) {
   add_number(command, "--count", open.count, "How many")
       ->required()
       ->check(CLI::Range(u64{1}, limits::accounts_per_order));
+  add_reference(command, open.reference);
 }
 
 void describe_funding(CLI::App& command, FundAccount& fund) {
@@ -107,11 +121,7 @@ void describe_funding(CLI::App& command, FundAccount& fund) {
   add_number(command, "--amount", fund.amount, "In minor units")
       ->required()
       ->check(CLI::Range(u64{1}, limits::money));
-  // It tells this order from an equal one that somebody else sends at the same moment.
-  fund.reference = random_bytes<Reference>();
-  command.get_option("--serial")
-      ->needs(add_hex_option(command, "--reference", fund.reference,
-                             "16 bytes for the journal; random by default"));
+  add_reference(command, fund.reference);
 }
 
 void describe_admission(CLI::App& command, AdmitGateway& admit) {
@@ -126,7 +136,8 @@ void describe_revocation(CLI::App& command, RevokeGateway& revoke) {
 
 // A warden that got a term for the second time could reuse its incarnations, so the cluster itself is asked.
 Expected<WardenList> present_wardens(const Cluster& cluster, const Options& options) {
-  OperatorDesk desk(cluster, fresh_key(), std::chrono::seconds(options.timeout_s));
+  SocketShell shell;
+  OperatorDesk desk(cluster, shell, fresh_key(), std::chrono::seconds(options.timeout_s));
   const auto roster = desk.roster();
   if (!roster) {
     return failure(

@@ -1,7 +1,9 @@
 #include "cli/admin_submit.hpp"
 
+#include "admin/operator_desk.hpp"
 #include "base/overloaded.hpp"
-#include "cli/operator_desk.hpp"
+#include "client/socket_shell.hpp"
+#include "client/text_forms.hpp"
 #include "io/cluster_files.hpp"
 #include "io/random.hpp"
 #include "protocol/limits.hpp"
@@ -46,40 +48,64 @@ std::string describe_invalid(const RevokeGateway& revoke) {
   return fmt::format("there is no gateway {}", revoke.gateway);
 }
 
-Expected<> report(const OperatorOrder& order, const OperationResult& result, Output& output) {
-  if (result.outcome == Outcome::decided_earlier) {
-    return failure("serial {} went to another order, so this one did nothing: propose it again",
-                   order.serial);
-  }
-  output.json["outcome"] = to_string(result.outcome);
+Expected<> report(const OperatorOrder& order, const order_outcome::Executed& executed, Output& output) {
+  const OperationResult& result = executed.verdict;
+  output.json["outcome"] = executed.undone_by ? "undone" : to_string(result.outcome);
   output.json["position"] = result.position;
   if (result.outcome != Outcome::ok) {
-    return failure("the order is invalid and did nothing: {}",
+    return failure("the order was invalid at journal position {}, and did nothing: {}", result.position,
                    std::visit([](const auto& action) { return describe_invalid(action); }, order.action));
+  }
+  if (const auto& later = executed.undone_by) {
+    return failure(
+        "this order is not in force: it spent serial {} earlier, and order {} has {} gateway {} since; "
+        "propose it again",
+        order.serial, later->id, later->kind == EntryKind::revocation ? "revoked" : "given a new key to",
+        later->gateway);
   }
   if (std::holds_alternative<OpenAccounts>(order.action)) output.json["first_account"] = result.value;
   output.say(
       "{} (serial {}, journal position {}).",
       std::visit([&](const auto& action) { return describe_done(action, result.value); }, order.action),
       order.serial, result.position);
+  if (executed.earlier)
+    output.say("An earlier copy of this order did that, at {}. It was not done twice.",
+               format_time(*executed.earlier));
   return {};
 }
 
 Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, const AdminOptions& options,
                         std::string_view to_ask_again, Output& output) {
+  using namespace order_outcome;
   const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
   KEELHOLD_TRY(key);
-  OperatorDesk desk(cluster, *key, std::chrono::seconds(options.timeout_s));
-  const auto next = desk.next_serial();
-  if (!next) return failure("the order was not sent: {}", next.error().message);
-  // Once signed, an order stays good until its serial is spent, and any door could send it in then.
-  if (request.order.serial > *next)
-    return failure("the order was not sent: the next serial is {}, so submit that one first", *next);
-  output.json["serial"] = request.order.serial;
-  const auto result = desk.execute(request);
-  if (result) return report(request.order, *result, output);
-  output.json["outcome"] = "unknown";
-  return failure("the outcome is unknown ({}): ask again by {}", result.error().message, to_ask_again);
+  const u64 serial = request.order.serial;
+  output.json["serial"] = serial;
+  // Said first, or an operator whose command was killed could only order the same thing a second time.
+  output.say("Submitting order {}. If this is interrupted, ask again by {}.", serial, to_ask_again);
+  SocketShell shell;
+  OperatorDesk desk(cluster, shell, *key, std::chrono::seconds(options.timeout_s));
+  return std::visit(
+      Overloaded{[&](const Unknown& unknown) -> Expected<> {
+                   output.json["outcome"] = "unknown";
+                   return failure("{} ({}): ask again by {}",
+                                  unknown.was_sent
+                                      ? "the outcome is unknown"
+                                      : "the order was not sent this time, and an earlier copy may have been",
+                                  unknown.trouble, to_ask_again);
+                 },
+                 [&](const NotDue& early) -> Expected<> {
+                   return failure(
+                       "the order was not sent: the next serial is {}, so submit that one first, and then "
+                       "this same order again",
+                       early.next_serial);
+                 },
+                 [&](const SerialTaken& /*taken*/) -> Expected<> {
+                   return failure(
+                       "serial {} went to another order, so this one did nothing: propose it again", serial);
+                 },
+                 [&](const Executed& executed) { return report(request.order, executed, output); }},
+      desk.execute(request));
 }
 
 Expected<> submit_images(const Cluster& cluster, const Approval& approval, const ClusterDirectory& directory,
@@ -98,7 +124,8 @@ Expected<> submit_images(const Cluster& cluster, const Approval& approval, const
 // A lease carries one list, so a list that forgot a replacement would let that seat's old key count again.
 // A silent cluster must not keep a thief in office, so then the directory's own list decides.
 Expected<> check_forgets_nothing(const Cluster& cluster, const WardenList& list) {
-  OperatorDesk desk(cluster, fresh_key(), longest_wait_for_roster);
+  SocketShell shell;
+  OperatorDesk desk(cluster, shell, fresh_key(), longest_wait_for_roster);
   const Roster roster = desk.roster().value_or(Roster(cluster.seats()));
   const WardenList heard = desk.wardens();
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {

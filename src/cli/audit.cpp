@@ -5,6 +5,7 @@
 #include "audit/door_source.hpp"
 #include "audit/net_positions.hpp"
 #include "cli/options.hpp"
+#include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
 #include "io/cluster_files.hpp"
@@ -141,7 +142,8 @@ Expected<> run_audit(const Options& options, Output& output) {
     positions.add(position, entry);
     if (rows) rows->add(position, entry);
   };
-  DoorSource source(*cluster, *key, std::move(*seeds), std::chrono::seconds(options.timeout_s));
+  SocketShell shell;
+  DoorSource source(*cluster, shell, *key, std::move(*seeds), std::chrono::seconds(options.timeout_s));
   std::ifstream copy(options.copy_file, std::ios::binary);
   if (!options.copy_file.empty() && !copy) return failure("cannot open {}", options.copy_file.string());
   const auto report = audit(*cluster, source, observer, copy ? &copy : nullptr);

@@ -1,5 +1,6 @@
 #include "audit/door_source.hpp"
 #include "cli/gateway_options.hpp"
+#include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
 #include "io/clock.hpp"
@@ -45,7 +46,8 @@ Expected<Receipt> fetch_by_position(const FetchOptions& options) {
   KEELHOLD_TRY(cluster);
   const auto key = load_clerk_key(*cluster, ClusterDirectory(options.directory), options.clerk_keys);
   KEELHOLD_TRY(key);
-  return DoorSource(*cluster, *key, {}, options.timeout()).receipt(*options.position);
+  SocketShell shell;
+  return DoorSource(*cluster, shell, *key, {}, options.timeout()).receipt(*options.position);
 }
 
 Expected<> fetch(const FetchOptions& options, Output& output) {

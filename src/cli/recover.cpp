@@ -2,8 +2,9 @@
 
 #include <charconv>
 
+#include "admin/operator_desk.hpp"
 #include "cli/command.hpp"
-#include "cli/operator_desk.hpp"
+#include "client/socket_shell.hpp"
 #include "cluster/local.hpp"
 #include "cluster/plain_words.hpp"
 #include "io/random.hpp"
@@ -83,7 +84,7 @@ Expected<> recover_elsewhere(const Options& options, const Cluster& cluster, con
   const auto plan = load_plan(options.plan);
   KEELHOLD_TRY(plan);
   // What it saved after its disks were copied would be lost, and it could pay out beside the new one.
-  if (OperatorDesk(cluster, fresh_key(), listening_time).roster()) {
+  if (SocketShell shell; OperatorDesk(cluster, shell, fresh_key(), listening_time).roster()) {
     return failure("the old cluster still answers: stop its wardens and agents, and copy the disks again");
   }
   const ClusterDirectory directory(options.into);

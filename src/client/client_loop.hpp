@@ -6,6 +6,10 @@
 
 namespace keelhold {
 
+// Runs the loop, and `poll` after its events. False if the deadline came before `is_done` held.
+bool poll_until(LogicLoop& loop, const std::function<Time()>& poll, const std::function<bool()>& is_done,
+                Time deadline);
+
 // All the I/O that one Gateway or Courier needs, on the thread that calls run_until().
 //
 //   ClientLoop client(cluster, key);

@@ -21,7 +21,8 @@ std::string words_for(const OperatorAction& action) {
   return std::visit(
       Overloaded{
           [](const OpenAccounts& open) {
-            return fmt::format("Open {} empty accounts for institution {}.", open.count, open.institution);
+            return fmt::format("Open {} empty accounts for institution {}, under reference {}.", open.count,
+                               open.institution, to_hex(open.reference));
           },
           [](const FundAccount& fund) {
             return fmt::format("CREATE {} minor units of money in account {}, under reference {}.",

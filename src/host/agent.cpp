@@ -93,7 +93,6 @@ void Agent::on_exit(Bay bay, std::string reason) {
     runtime_.warn("the process in bay {} ended: {}", bay, reason);
     state.trouble = std::move(reason);
   }
-  if (state.process) state.last_words = state.process->report.vault;
   state.process.reset();
   news_ = true;
 }
@@ -148,7 +147,6 @@ void Agent::carry_out(Bay bay, BayState& state) {
   if (state.wiping) return;
   const BayOrder order = *std::exchange(state.pending, std::nullopt);
   state.trouble.clear();
-  if (!std::holds_alternative<Kill>(order.action)) state.last_words.reset();
   news_ = true;
   if (const auto* start = std::get_if<Start>(&order.action)) {
     const auto image = machine_.start(bay, start->variant);
@@ -171,14 +169,8 @@ void Agent::carry_out(Bay bay, BayState& state) {
 AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}};
   for (const auto& [bay, state] : bays_) {
-    BayReport& entry = report.bays.emplace_back(BayReport{bay,
-                                                          state.serial,
-                                                          state.pending || state.wiping,
-                                                          state.empty,
-                                                          state.segment,
-                                                          {},
-                                                          state.trouble,
-                                                          state.last_words});
+    BayReport& entry = report.bays.emplace_back(BayReport{
+        bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});
     if (state.process && state.process->serial == state.serial) {
       entry.process = state.process->report;
       entry.process->silent_for = std::max(now - state.process->heard, Duration{0});

@@ -64,7 +64,6 @@ class Agent {
     bool empty = true;
     std::optional<SegmentNumber> segment;
     std::string trouble;
-    std::optional<VaultReport> last_words;
   };
 
   void look_into(Bay bay);

@@ -156,6 +156,7 @@ void Ledger::perform(const OpenAccounts& action, JournalEntry& entry) {
   entry.debit = action.institution;
   entry.credit = accounts_.size();
   entry.amount = action.count;
+  entry.reference = action.reference;
   entry.outcome = accounts_.open(action.institution, action.count);
 }
 

@@ -72,8 +72,7 @@ struct BayReport {
   // is.
   std::optional<SegmentNumber> segment;
   std::optional<ProcessReport> process;
-  std::string trouble;                    // why the last process ended, or the last order failed
-  std::optional<VaultReport> last_words;  // of a shard that has ended, until the bay is used again
+  std::string trouble;  // why the last process ended, or the last order failed
 };
 
 // Sent on a beat, and at once when anything but a process's routine report changes.

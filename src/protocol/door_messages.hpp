@@ -13,7 +13,7 @@ struct Submit {
   Request request;
 };
 
-// Asks for a DoorStanding.
+// Asks for a DoorStanding. A warden draws `query` at random, since it is the nonce of the SyncedHeader.
 struct Probe {
   u64 query = 0;
 };
@@ -75,15 +75,25 @@ struct Greeting {
   std::vector<PublicKey> members;
 };
 
+// The newest header on one replica's own disk, as it tells one warden. Epochs and incarnations only grow, so
+// a warden can count such headers from several seats even when their heights differ.
+struct SyncedHeader {
+  BlockHeader header;
+  Endorsement endorsement;  // of synced_digest()
+};
+
+// An attestation signs the same header before it is on disk, so this claim has a domain of its own. The
+// probe's number keeps a door from passing on what a replica said earlier, or to another warden.
+Digest synced_digest(const BlockHeader& header, u64 probe);
+
 struct DoorStanding {
   u64 query = 0;
   DoorState state = DoorState::joining;
   Seat leader = 0;
-  // The newest header that f + 1 seats attest: whether blocks advance.
+  // The newest header that f + 1 seats attest: whether blocks advance. A faulty door may show an older one.
   std::optional<AttestedHeader> attested;
-  // The newest header on this replica's own disk, with its endorsement alone. Epochs and incarnations only
-  // grow, so a warden can count such headers from several seats even when their heights differ.
-  std::optional<AttestedHeader> synced;
+  // Only for wardens.
+  std::optional<SyncedHeader> synced;
   // The replicas that this one is connected to.
   std::vector<Lease> replicas;
   // At most one for each seat. The accused will not tell its own warden, so every door does.

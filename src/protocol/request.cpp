@@ -1,10 +1,19 @@
 #include "protocol/request.hpp"
 
+#include <bit>
+
 #include "base/rank.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
+
+struct Submission {
+  static constexpr std::string_view domain = "keelhold/submission";
+
+  Digest order{};
+  Nonce nonce{};
+};
 
 bool is_signed(const Cluster& cluster, const GatewayRequest& request) {
   return is_within_limits(cluster, request) &&
@@ -41,7 +50,13 @@ bool is_within_limits(const Cluster& cluster, const GatewayRequest& request) {
   return count >= 1 && count <= limits::operations_per_request && request.tags.size() <= cluster.seats();
 }
 
+Nonce draw_nonce(Runtime& runtime) {
+  return std::bit_cast<Nonce>(std::array<u64, 2>{runtime.random(), runtime.random()});
+}
+
 Digest request_digest(const Request& request) {
+  if (const auto* from_operators = std::get_if<OperatorRequest>(&request))
+    return digest_of(Submission{digest_of(from_operators->order), from_operators->nonce});
   return std::visit([](const auto& kind) { return digest_of(kind.order); }, request);
 }
 

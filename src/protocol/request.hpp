@@ -2,6 +2,7 @@
 
 // What can be asked of the cluster. Everything here is ordered, reads too.
 
+#include "base/runtime.hpp"
 #include "protocol/genesis.hpp"
 
 namespace keelhold {
@@ -54,6 +55,7 @@ struct GatewayRequest {
 struct OpenAccounts {
   InstitutionId institution = 0;
   u32 count = 0;
+  Reference reference{};  // tells this order from another for as many accounts
 };
 
 // The only way to create money.
@@ -93,7 +95,18 @@ bool is_signed_by_operators(const Cluster& cluster, const Digest& subject,
 struct OperatorRequest {
   OperatorOrder order;
   std::vector<OperatorSignature> signatures;  // by increasing index
+  // Drawn by whoever submits the order, long after it was signed. The result names it, so the result of an
+  // earlier execution of the same order cannot pass for the answer to this request.
+  Nonce nonce{};
 };
+
+// A read of the ledger, for operators' tools and wardens. The result's value is the next serial. Its block
+// was decided after the nonce was drawn, so that block's header covers all that had been executed by then.
+inline OperatorRequest ledger_read(const Nonce& nonce) {
+  return {.order = {.serial = 0}, .nonce = nonce};
+}
+
+Nonce draw_nonce(Runtime& runtime);
 
 // Does nothing unless `from` fills the seat, and `to` is greater. But a new warden's first handover replaces
 // whatever an earlier warden has put there, so that a thief cannot dodge it by handing over again and again.
@@ -113,7 +126,7 @@ struct HandoverRequest {
 
 using Request = std::variant<GatewayRequest, OperatorRequest, HandoverRequest>;
 
-// The digest of the order: what is signed, and what a result names.
+// What a result names. It is also what is signed, except that operators sign their order without a nonce.
 Digest request_digest(const Request& request);
 
 bool is_within_limits(const Cluster& cluster, const GatewayRequest& request);

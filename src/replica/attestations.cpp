@@ -118,9 +118,12 @@ std::optional<AttestedHeader> Attestations::newest_attested() {
   return std::nullopt;
 }
 
-std::optional<AttestedHeader> Attestations::newest_synced(const std::function<bool(LogMark)>& is_synced) {
+std::optional<SyncedHeader> Attestations::newest_synced(const std::function<bool(LogMark)>& is_synced,
+                                                        u64 probe) const {
   for (auto own = own_.rbegin(); own != own_.rend(); ++own) {
-    if (own->mark == 0 || is_synced(own->mark)) return AttestedHeader{own->header, {endorsement_of(*own)}};
+    if (own->mark != 0 && !is_synced(own->mark)) continue;
+    const Digest claim = synced_digest(own->header, probe);
+    return SyncedHeader{own->header, process_.identity.endorse(process_.cluster, claim)};
   }
   return std::nullopt;
 }

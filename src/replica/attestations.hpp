@@ -4,6 +4,7 @@
 #include <map>
 
 #include "ordering/precheck.hpp"
+#include "protocol/door_messages.hpp"
 #include "protocol/recovery_messages.hpp"
 
 namespace keelhold {
@@ -32,7 +33,7 @@ class Attestations {
   // True once attested() is worth asking, and will not have to check signatures itself.
   bool precheck(Height height);
   std::optional<AttestedHeader> newest_attested();
-  std::optional<AttestedHeader> newest_synced(const std::function<bool(LogMark)>& is_synced);
+  std::optional<SyncedHeader> newest_synced(const std::function<bool(LogMark)>& is_synced, u64 probe) const;
 
   // f + 1 other seats agree on another header than this replica's: its state is wrong.
   bool has_diverged() const { return diverged_; }

@@ -12,6 +12,9 @@ constexpr Duration least_attestation_patience = 20ms;
 constexpr Duration longest_drain = 5min;
 constexpr Duration greeting_gap = 500us;
 constexpr int greeting_burst = 8;
+// Ten times the rate at which an honest warden probes.
+constexpr Duration signature_gap = 5ms;
+constexpr int signature_burst = 16;
 // As many as a busy gateway gathers while it is kept waiting. Charged for those, it would wait longer still.
 constexpr std::size_t operations_free_with_a_request = 16;
 // From arrival to execution, besides the round trips and syncs.
@@ -31,7 +34,8 @@ Door::Door(const Process& process, CallerLinks& links)
     : process_(process),
       links_(links),
       intake_(process, [this](const Digest& request) { on_forged(request); }),
-      greetings_(greeting_burst * greeting_gap) {}
+      greetings_(greeting_burst * greeting_gap),
+      signatures_(process.cluster.seats(), Allowance(signature_burst * signature_gap)) {}
 
 void Door::on_caller_up(CallerId caller, const PublicKey& key) {
   // Or a thief would end its rest by calling again.
@@ -85,6 +89,20 @@ bool Door::is_operator(CallerId caller) const {
                              [&](const PublicKey& key) { return has_key(caller, key); });
 }
 
+std::optional<Seat> Door::seat_of_warden(CallerId caller) const {
+  for (Seat seat = 0; seat < process_.cluster.seats(); ++seat) {
+    if (has_key(caller, process_.verifier.warden(seat).key)) return seat;
+  }
+  return std::nullopt;
+}
+
+bool Door::may_sign_for(CallerId caller) {
+  const auto seat = seat_of_warden(caller);
+  if (!seat || !signatures_[*seat].allows(process_.now())) return false;
+  signatures_[*seat].spend(process_.now(), signature_gap);
+  return true;
+}
+
 std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& request,
                                               const Executor& state) const {
   using Sender = std::optional<Intake::Sender>;
@@ -94,8 +112,10 @@ std::optional<Intake::Sender> Door::sender_of(CallerId caller, const Request& re
                           if (!institution || !has_key(caller, kind.order.key)) return Sender();
                           return Sender({*institution, kind.order.gateway});
                         },
-                        [&](const OperatorRequest& /*kind*/) {
-                          return is_operator(caller) ? Sender({staff, operators}) : Sender();
+                        [&](const OperatorRequest& kind) {
+                          if (is_operator(caller)) return Sender({staff, operators});
+                          const auto warden = kind.order.serial == 0 ? seat_of_warden(caller) : std::nullopt;
+                          return warden ? Sender({staff, *warden}) : Sender();
                         },
                         [&](const HandoverRequest& kind) {
                           const Seat seat = kind.order.seat;

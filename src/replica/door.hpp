@@ -27,6 +27,8 @@ class Door {
   std::optional<InstitutionId> institution_of(CallerId caller, GatewayId gateway,
                                               const Executor& state) const;
   bool is_operator(CallerId caller) const;
+  // Whether a reply to this caller's probe is worth a signature: it is a warden, and within its rate limit.
+  bool may_sign_for(CallerId caller);
 
   // `state` is null while the replica has no state. A caller that has had its share is made to rest.
   void charge(CallerId caller, const ToDoor& message, const Executor* state);
@@ -71,6 +73,7 @@ class Door {
   std::optional<Intake::Sender> sender_of(CallerId caller, const Request& request,
                                           const Executor& state) const;
   bool has_key(CallerId caller, const PublicKey& key) const;
+  std::optional<Seat> seat_of_warden(CallerId caller) const;
   void on_forged(const Digest& request);
   void greet(CallerId caller);
   void greet_if_members_changed(CallerId caller);
@@ -94,7 +97,8 @@ class Door {
   Time ask_for_attestations_at_ = never;
   std::vector<PublicKey> members_;
   u64 members_version_ = 0;
-  Allowance greetings_;  // that tell of new members
+  Allowance greetings_;                // that tell of new members
+  std::vector<Allowance> signatures_;  // for wardens' probes, by seat
   bool draining_ = false;
   std::vector<std::pair<Time, CallerId>> departures_;  // the next at the back
 };

@@ -183,7 +183,6 @@ void Replica::on_probe(CallerId caller, const Probe& probe) {
     DoorStanding standing{
         .leader = state_ ? epochs_.current().views().leader() : Seat{0},
         .attested = follows_blocks_ ? attestations_.newest_attested() : std::nullopt,
-        .synced = attestations_.newest_synced([this](LogMark mark) { return log_.is_synced(mark); }),
         .evidence = evidence_.all(),
     };
     for (const auto& [id, peer] : peers_.all()) standing.replicas.push_back(peer.lease);
@@ -191,6 +190,9 @@ void Replica::on_probe(CallerId caller, const Probe& probe) {
   }
   DoorStanding reply = door_standing_->second;
   reply.query = probe.query;
+  if (door_.may_sign_for(caller))
+    reply.synced =
+        attestations_.newest_synced([this](LogMark mark) { return log_.is_synced(mark); }, probe.query);
   reply.state = door_.state_for(caller);
   reply.wait = door_.wait();
   callers_.send(caller, std::move(reply));

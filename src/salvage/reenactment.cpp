@@ -32,7 +32,7 @@ void Reenactment::execute(const JournalEntry& entry) {
     case EntryKind::funding:
       return order(FundAccount{entry.credit, entry.amount, entry.reference});
     case EntryKind::opening:
-      return order(OpenAccounts{institution, static_cast<u32>(entry.amount)});
+      return order(OpenAccounts{institution, static_cast<u32>(entry.amount), entry.reference});
     case EntryKind::admission:
       return order(AdmitGateway{entry.gateway, institution, key_admitted_by(entry)});
     case EntryKind::revocation:

@@ -20,6 +20,14 @@ bool Inheritance::survey(HostId host) {
   if (report == nullptr || std::ranges::any_of(report->bays, &BayReport::busy)) return false;
   const PoolHost& machine = settings_.hosts[host];
   const u64 last_shard = watch_.sealed() / settings_.shard_segments;
+  // A copy that is beyond the journal is either junk or a sign that the header is old. A read tells which.
+  const auto is_beyond = [&](const BayReport& bay) {
+    return !bay.empty && bay.segment && *bay.segment / settings_.shard_segments > last_shard;
+  };
+  if (machine.role == Role::vault && std::ranges::any_of(report->bays, is_beyond)) {
+    if (!reads_.contains(host)) reads_[host] = watch_.read_ledger();
+    if (!watch_.has_read(reads_[host])) return false;
+  }
   std::set<Bay> seen;
   for (const BayReport& bay : report->bays) {
     if (bay.empty || bay.bay >= machine.bays || !seen.insert(bay.bay).second) continue;
@@ -27,7 +35,7 @@ bool Inheritance::survey(HostId host) {
     if (machine.role == Role::replica) {
       runtime_.info("keeping the last warden's disk on {}", machine.name);
       state_.inherited.push_back({.place = place, .created = runtime_.now()});
-    } else if (bay.segment && *bay.segment / settings_.shard_segments <= last_shard) {
+    } else if (bay.segment && !is_beyond(bay)) {
       const auto shard = static_cast<u32>(*bay.segment / settings_.shard_segments);
       runtime_.info("taking over a copy of shard {} on {}", shard, machine.name);
       state_.shards.push_back({{++state_.last_shard_incarnation, place}, shard});

@@ -18,6 +18,8 @@ class Inheritance : Keeper {
  private:
   bool survey(HostId host);
   bool is_whole_without_them() const;
+
+  std::map<HostId, u64> reads_;  // of the ledger, each begun after that host's processes had ended
 };
 
 }  // namespace keelhold

@@ -10,7 +10,7 @@ namespace keelhold {
 class Keeper {
  public:
   Keeper(const Cluster& cluster, const WardenSettings& settings, Runtime& runtime, WardenState& state,
-         Pool& pool, const RosterWatch& watch)
+         Pool& pool, RosterWatch& watch)
       : settings_(settings),
         runtime_(runtime),
         state_(state),
@@ -23,7 +23,7 @@ class Keeper {
   Runtime& runtime_;
   WardenState& state_;
   Pool& pool_;
-  const RosterWatch& watch_;
+  RosterWatch& watch_;
   const Schedule schedule_;
 };
 

@@ -76,11 +76,6 @@ Condition Pool::condition_after_start(const Disk& disk, const BayReport& bay) co
   return process.silent_for > process_silence_limit ? Condition::hung : Condition::running;
 }
 
-const VaultReport* Pool::last_words(const Disk& disk) const {
-  const BayReport* report = bay(disk.place);
-  return report != nullptr && report->last_words ? &*report->last_words : nullptr;
-}
-
 const ProcessReport* Pool::process(const Disk& disk) const {
   return disk.grant && condition(disk) == Condition::running ? &*bay(disk.place)->process : nullptr;
 }

@@ -44,8 +44,6 @@ class Pool {
   const ReplicaReport* replica_report(const Disk& disk) const;
   const VaultReport* vault_report(const Disk& disk) const;
   std::string trouble(const Disk& disk) const;
-  // What a shard that has ended reported last.
-  const VaultReport* last_words(const Disk& disk) const;
   bool lease_has_ended(const Disk& disk) const;
 
   // An empty bay that the state has no use for, on a host that answers and can start something.

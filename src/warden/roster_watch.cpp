@@ -11,6 +11,7 @@ constexpr Duration eager_beat = 50ms;
 constexpr Duration calm_beat = 250ms;
 // Most addresses are spare hosts, where nothing listens.
 constexpr int silent_door_slowdown = 4;
+constexpr Duration read_beat = 250ms;
 constexpr Duration lately = 750ms;
 constexpr std::size_t learned_doors_per_seat = 8;
 constexpr std::size_t leases_per_standing = 4 * limits::seats;
@@ -36,16 +37,35 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
   // One answer for each probe bounds the signatures that a door can have checked.
   if (found == doors_.end() || !std::exchange(found->second.owes_answer, false)) return;
   if (standing.replicas.size() > leases_per_standing || standing.evidence.size() > cluster_.seats()) return;
-  const Seat from = found->second.seat;
-  found->second.heard = runtime_.now();
+  Door& from = found->second;
+  from.heard = runtime_.now();
   if (standing.state == DoorState::open || standing.state == DoorState::leaving) {
-    seats_[from].serving = runtime_.now();
+    seats_[from.seat].serving = runtime_.now();
   }
-  if (standing.attested) learn_attested(*standing.attested, from);
+  const bool is_attested = standing.attested && learn_attested(*standing.attested);
   if (believes_replaced_warden(standing)) links_.send_to_door(door, ShowWardens{verifier_.wardens()});
-  if (standing.synced) learn_synced(*standing.synced);
+  if (from.nonce == standing.query) {
+    from.nonce.reset();
+    const auto& synced = standing.synced;
+    if (synced && verifier_.is_live(synced->endorsement, synced_digest(synced->header, standing.query),
+                                    runtime_.now())) {
+      // The signature says which seat speaks. The address that answered says nothing.
+      Time& heard = seats_[synced->endorsement.seat()].heard;
+      if (is_attested) heard = std::max(heard, from.nonce_drawn);
+      learn_synced(*synced);
+    }
+  }
   for (const Lease& lease : standing.replicas) learn_door(lease);
   for (const Equivocation& evidence : standing.evidence) learn_evidence(evidence);
+}
+
+void RosterWatch::on_answer(const Address& door, const Answer& answer) {
+  const auto found = doors_.find(door);
+  if (found == doors_.end() || !read_ || answer.result.request != request_digest(*read_)) return;
+  if (!std::exchange(found->second.owes_result, false)) return;
+  if (!answer.attested || !is_included(answer) || !learn_attested(*answer.attested)) return;
+  reads_answered_ = reads_begun_;
+  read_.reset();
 }
 
 bool RosterWatch::believes_replaced_warden(const DoorStanding& standing) const {
@@ -57,27 +77,25 @@ bool RosterWatch::believes_replaced_warden(const DoorStanding& standing) const {
           std::ranges::any_of(standing.attested->endorsements, is_superseded, &Endorsement::lease));
 }
 
-void RosterWatch::learn_attested(const AttestedHeader& attested, Seat from) {
+bool RosterWatch::learn_attested(const AttestedHeader& attested) {
   const BlockHeader& header = attested.header;
   const Time now = runtime_.now();
-  if (header.roster.size() != cluster_.seats()) return;
-  if (!verifier_.attests(attested.endorsements, digest_of(header), cluster_.weak_quorum(), now)) return;
-  seats_[from].attested = now;
-  if (header_ && header.height <= header_->height) return;
+  if (header.roster.size() != cluster_.seats()) return false;
+  if (!verifier_.attests(attested.endorsements, digest_of(header), cluster_.weak_quorum(), now)) return false;
+  if (header_ && header.height <= header_->height) return true;
   header_ = header;
   advanced_at_ = now;
+  return true;
 }
 
-void RosterWatch::learn_synced(const AttestedHeader& synced) {
+void RosterWatch::learn_synced(const SyncedHeader& synced) {
   const Roster& roster = synced.header.roster;
-  if (synced.endorsements.size() != 1 || roster.size() != cluster_.seats()) return;
-  const LeaseTerms& signer = synced.endorsements[0].lease.terms;
+  const LeaseTerms& signer = synced.endorsement.lease.terms;
   // The disk of a predecessor, or of a successor that may yet be abandoned, is no safe place for a handover.
-  if (signer.seat >= cluster_.seats() || roster[signer.seat] != signer.incarnation) return;
+  if (roster.size() != cluster_.seats() || roster[signer.seat] != signer.incarnation) return;
   SeatNews& news = seats_[signer.seat];
   if (roster[seat_] == news.synced && signer.expires <= news.synced_until) return;
   if (roster[seat_] < news.synced && runtime_.now() < news.synced_until) return;
-  if (!verifier_.is_live(synced.endorsements[0], digest_of(synced.header), runtime_.now())) return;
   news.synced = roster[seat_];
   news.synced_until = signer.expires;
 }
@@ -107,20 +125,39 @@ Time RosterWatch::poll(bool awaited) {
   const Time now = runtime_.now();
   std::erase_if(doors_, [&](const auto& door) { return door.second.forget_at.value_or(never) < now; });
   const Duration beat = awaited ? eager_beat : calm_beat;
-  Time wake = never;
+  Time wake = poll_read();
   for (auto& [address, door] : doors_) {
     const Duration gap = now - door.heard < lately ? beat : beat * silent_door_slowdown;
     if (now >= door.probed + gap) {
       door.probed = now;
       door.owes_answer = true;
-      links_.send_to_door(address, Probe{});
+      if (!door.nonce) {
+        door.nonce = runtime_.random();
+        door.nonce_drawn = now;
+      }
+      links_.send_to_door(address, Probe{*door.nonce});
     }
     wake = std::min(wake, door.probed + gap);
   }
   return wake;
 }
 
-void RosterWatch::submit(const HandoverRequest& request) {
+// A read is seen through before the next begins, or frequent wishes could keep any from being answered.
+Time RosterWatch::poll_read() {
+  const Time now = runtime_.now();
+  if (read_ && now < read_sent_ + read_beat) return read_sent_ + read_beat;
+  if (!read_) {
+    if (reads_wanted_ == reads_begun_) return never;
+    ++reads_begun_;
+    read_ = ledger_read(draw_nonce(runtime_));
+  }
+  read_sent_ = now;
+  for (auto& [address, door] : doors_) door.owes_result = true;
+  submit(*read_);
+  return now + read_beat;
+}
+
+void RosterWatch::submit(const Request& request) {
   for (const auto& [address, door] : doors_) {
     if (runtime_.now() - door.heard < lately * silent_door_slowdown)
       links_.send_to_door(address, Submit{request});
@@ -131,9 +168,8 @@ SegmentNumber RosterWatch::sealed() const {
   return header_ ? header_->journal_size / cluster_.segment_entries() : 0;
 }
 
-bool RosterWatch::is_fresh_since(Time time) const {
-  const auto count =
-      std::ranges::count_if(seats_, [&](const SeatNews& news) { return news.attested >= time; });
+bool RosterWatch::has_heard_since(Time time) const {
+  const auto count = std::ranges::count_if(seats_, [&](const SeatNews& news) { return news.heard >= time; });
   return std::cmp_greater_equal(count, cluster_.weak_quorum());
 }
 

@@ -14,19 +14,26 @@ class RosterWatch {
   RosterWatch(const Cluster& cluster, Seat seat, Runtime& runtime, WardenLinks& links);
 
   void on_standing(const Address& door, const DoorStanding& standing);
+  void on_answer(const Address& door, const Answer& answer);
 
   // Probes what is due, more often while a handover is `awaited`. Returns when more will be.
   Time poll(bool awaited);
   // To every door that has answered lately.
-  void submit(const HandoverRequest& request);
+  void submit(const Request& request);
 
-  // The newest that f + 1 seats were seen to attest.
+  // The newest that f + 1 seats were seen to attest. Doors may be withholding newer ones.
   const std::optional<BlockHeader>& header() const { return header_; }
   // When that last changed, or else when the watch began.
   Time advanced_at() const { return advanced_at_; }
   SegmentNumber sealed() const;
-  // f + 1 seats have shown an attested header since `time`, so header() was not stale then.
-  bool is_fresh_since(Time time) const;
+
+  // Has a read of the ledger ordered, under a nonce that is yet to be drawn. Once has_read() says so of the
+  // number that this returns, header() covers every block that any honest replica had executed at the call.
+  u64 read_ledger() { return reads_wanted_ = reads_begun_ + 1; }
+  bool has_read(u64 number) const { return number <= reads_answered_; }
+
+  // f + 1 seats have shown an attested header, in signed answer to a probe that was made since `time`.
+  bool has_heard_since(Time time) const;
 
   // 2f + 1 seats have on disk a roster that is past `incarnation`.
   bool is_outlived(Incarnation incarnation) const;
@@ -47,19 +54,24 @@ class RosterWatch {
     std::optional<Time> forget_at;  // for a door that the genesis file does not name
     Time probed;
     bool owes_answer = false;
+    bool owes_result = false;
+    // Probes repeat one nonce until it comes back, however long the round trip is.
+    std::optional<u64> nonce;
+    Time nonce_drawn;
     Time heard;  // from it, or of it
   };
 
   struct SeatNews {
     Time serving;
-    Time attested;
+    Time heard;
     Incarnation synced;  // who fills this warden's seat, on that seat's disk
     Time synced_until;
   };
 
   bool believes_replaced_warden(const DoorStanding& standing) const;
-  void learn_attested(const AttestedHeader& attested, Seat from);
-  void learn_synced(const AttestedHeader& synced);
+  bool learn_attested(const AttestedHeader& attested);
+  void learn_synced(const SyncedHeader& synced);
+  Time poll_read();
   void learn_door(const Lease& lease);
   void learn_evidence(const Equivocation& evidence);
 
@@ -73,6 +85,11 @@ class RosterWatch {
   std::vector<SeatNews> seats_;
   std::optional<BlockHeader> header_;
   Time advanced_at_ = runtime_.now();
+  u64 reads_wanted_ = 0;
+  u64 reads_begun_ = 0;
+  u64 reads_answered_ = 0;
+  std::optional<Request> read_;  // the last that was begun, until it is answered
+  Time read_sent_;
 };
 
 }  // namespace keelhold

@@ -51,7 +51,6 @@ struct ReplicaDisk {
 struct ShardDisk {
   Disk disk;
   u32 shard = 0;
-  SegmentNumber claimed = 0;  // what it said it held when it was stopped for its replacement
 };
 
 // What is remembered of a disk from the order to wipe it until its last lease has ended.

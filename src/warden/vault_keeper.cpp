@@ -3,18 +3,12 @@
 namespace keelhold {
 namespace {
 
-// For the attested journal to cover whatever a shard fetched just before it was stopped.
-constexpr Duration settling_time = 500ms;
 // An old copy that was stopped serves again if the new one has not caught up within this.
 constexpr Duration catch_up_limit = 5s;
 // A shard that fails this often in a row is moved, in case its disk or its host is the cause.
 constexpr u32 restarts_before_moving = 4;
 // The newest segments may still be on their way to a vault that is complete.
 constexpr SegmentNumber segments_in_flight = 2;
-
-SegmentNumber claim_in(const VaultReport& report) {
-  return std::max(report.held_below, report.stored_below);
-}
 
 }  // namespace
 
@@ -103,43 +97,33 @@ void VaultKeeper::keep_alive(ShardDisk& copy) {
   }
 }
 
-// The old copy is stopped first, so that it gains nothing more, and wiped once the new one has all of it.
+// The old copy is stopped first, so that it gains nothing more. All that it holds was sealed before then, so
+// a read of the ledger that is ordered afterwards covers it. The copy's own word on what it holds is not
+// needed.
 void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
-  const Time now = runtime_.now();
   Disk& disk = old.disk;
   const bool caught_up = watch_.header() && holds(newest, watch_.sealed());
   if (!disk.is_ordered_to<Kill>()) {
-    stopped_at_.erase(disk.incarnation);
-    // An attested header may be an old one, so the copy itself is asked what it has, if it can run at all.
-    const VaultReport* report = pool_.vault_report(old.disk);
-    const bool may_yet_report = report == nullptr && disk.quick_restarts < restarts_before_moving;
-    if (!caught_up || may_yet_report) return keep_alive(old);
-    old.claimed = report != nullptr ? claim_in(*report) : settings_.range_of(old.shard).end;
-    return pool_.kill(disk);
+    reads_.erase(disk.incarnation);
+    return caught_up ? pool_.kill(disk) : keep_alive(old);
   }
-  // The order may have taken long to arrive, and the copy went on filling until then.
-  if (const VaultReport* last = pool_.last_words(disk)) old.claimed = std::max(old.claimed, claim_in(*last));
-  // A claim that a block of a whole period later does not bear out was false.
-  const std::optional<Time> stopped = stopped_since(disk);
-  const bool is_disproved = caught_up && stopped && watch_.header()->time > *stopped + settings_.period;
-  if (caught_up && stopped && holds(newest, is_disproved ? 0 : old.claimed) &&
-      watch_.is_fresh_since(*stopped + settling_time)) {
+  if (gains_no_more(disk) && !reads_.contains(disk.incarnation))
+    reads_[disk.incarnation] = watch_.read_ledger();
+  const auto read = reads_.find(disk.incarnation);
+  if (caught_up && read != reads_.end() && watch_.has_read(read->second)) {
     runtime_.info("wiping the old copy of shard {}", old.shard);
     ++state_.shard_rebuilds;
-    stopped_at_.erase(disk.incarnation);
+    reads_.erase(read);
     pool_.wipe(disk);
-  } else if (!caught_up && now > disk.ordered + catch_up_limit) {
+  } else if (!caught_up && runtime_.now() > disk.ordered + catch_up_limit) {
     keep_alive(old);
   }
 }
 
-std::optional<Time> VaultKeeper::stopped_since(const Disk& disk) {
-  const Time now = runtime_.now();
+bool VaultKeeper::gains_no_more(const Disk& disk) const {
   const Condition condition = pool_.condition(disk);
-  const bool gains_no_more = condition == Condition::stopped ||
-                             (condition == Condition::unreachable && now > disk.ordered + schedule_.lease());
-  if (!gains_no_more) return std::nullopt;
-  return stopped_at_.try_emplace(disk.incarnation, now).first->second;
+  return condition == Condition::stopped ||
+         (condition == Condition::unreachable && runtime_.now() > disk.ordered + schedule_.lease());
 }
 
 bool VaultKeeper::holds(const ShardDisk& copy, SegmentNumber sealed) const {

@@ -24,7 +24,7 @@ class VaultKeeper : Keeper {
   std::optional<Place> fresh_place(u32 shard) const;
   void keep_alive(ShardDisk& copy);
   void retire(ShardDisk& old, const ShardDisk& newest);
-  std::optional<Time> stopped_since(const Disk& disk);
+  bool gains_no_more(const Disk& disk) const;
 
   // It has verified and synced its share of the first `sealed` segments.
   bool holds(const ShardDisk& copy, SegmentNumber sealed) const;
@@ -33,8 +33,8 @@ class VaultKeeper : Keeper {
   void describe_shard(u32 shard, WardenStatus& status) const;
 
   bool has_vault_hosts_ = std::ranges::count(settings_.hosts, Role::vault, &PoolHost::role) > 0;
-  // When an old copy was first known to gain no more. A restart of the warden only makes that later.
-  std::map<Incarnation, Time> stopped_at_;
+  // For each old copy that gains no more, a read of the ledger that began since.
+  std::map<Incarnation, u64> reads_;
 };
 
 }  // namespace keelhold

@@ -117,7 +117,7 @@ struct Warden::Parts {
     const std::optional<HandoverOrder> order = replicas.handover();
     if (!order || runtime.now() < next_submit) return;
     next_submit = runtime.now() + submit_beat;
-    watch.submit({*order, cluster.sign(key, digest_of(*order)), state.wardens});
+    watch.submit(HandoverRequest{*order, cluster.sign(key, digest_of(*order)), state.wardens});
   }
 };
 
@@ -182,6 +182,7 @@ void Warden::on_agent_report(HostId host, AgentReport report) {
 
 void Warden::on_door_message(const Address& door, const FromDoor& message) {
   if (const auto* standing = std::get_if<DoorStanding>(&message)) parts_->watch.on_standing(door, *standing);
+  if (const auto* answer = std::get_if<Answer>(&message)) parts_->watch.on_answer(door, *answer);
 }
 
 void Warden::learn(const SignedWardenList& wardens) {
@@ -238,7 +239,7 @@ WardenStatus Warden::status() const {
     status.hosts.push_back(parts.pool.status(host));
   }
   const Time quiet_since = parts.runtime.now() - cluster_silence_limit;
-  if (quiet_since > parts.opened && !parts.watch.is_fresh_since(quiet_since)) {
+  if (quiet_since > parts.opened && !parts.watch.has_heard_since(quiet_since)) {
     status.alarms.push_back({"cluster_silent", "fewer than f+1 seats show an attested header"});
   }
   parts.replicas.describe(status);

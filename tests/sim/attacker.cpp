@@ -191,8 +191,11 @@ void Attacker::resubmit(Process& process) {
   const auto* handover = std::get_if<HandoverRequest>(&request);
   // Another captured replica may have mutated it. Forgeries go in too, unless there is no warden to pose as.
   if (handover != nullptr && handover->order.seat >= stage_.cluster().seats()) return;
-  const PublicKey key = handover != nullptr ? stage_.cluster().genesis().seats[handover->order.seat].warden
-                                            : std::get<GatewayRequest>(request).order.key;
+  const Genesis& genesis = stage_.cluster().genesis();
+  const auto* from_gateway = std::get_if<GatewayRequest>(&request);
+  const PublicKey key = handover != nullptr       ? genesis.seats[handover->order.seat].warden
+                        : from_gateway != nullptr ? from_gateway->order.key
+                                                  : genesis.operators.front();
   const CallerId caller = ++last_caller_;
   process.replica()->on_caller_up(caller, key);
   process.replica()->on_caller_message(caller, Submit{request});

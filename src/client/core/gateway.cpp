@@ -325,8 +325,7 @@ std::vector<TransferId> Gateway::take_unsent(std::size_t most) {
 Request Gateway::sign(std::vector<Operation> operations) {
   GatewayOrder order{
       .gateway = id_, .key = key_.public_key(), .floor = floor(), .operations = std::move(operations)};
-  const std::array<u64, 2> random{runtime_.random(), runtime_.random()};
-  order.nonce = std::bit_cast<Nonce>(random);
+  order.nonce = draw_nonce(runtime_);
   const Digest digest = digest_of(order);
   return GatewayRequest{std::move(order), cluster_.sign(key_, digest), tagger_.tags(digest)};
 }

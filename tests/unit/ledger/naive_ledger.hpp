@@ -132,7 +132,8 @@ class NaiveLedger {
                              .outcome = ok_if(action.count > 0 && action.count <= limits::accounts_per_order),
                              .debit = action.institution,
                              .credit = owners_.size(),
-                             .amount = action.count};
+                             .amount = action.count,
+                             .reference = action.reference};
     if (entry.outcome == Outcome::ok) owners_.insert(owners_.end(), action.count, action.institution);
     return entry;
   }

@@ -24,6 +24,13 @@ TEST_F(Requests, OfEveryKindFailIfAnyByteChanges) {
       Bytes bytes = encode(request);
       bytes[place] ^= 1;
       const auto changed = decode<Request>(bytes);
+      // Operators cannot sign the nonce of each submission, which comes last. The result names it instead.
+      if (std::holds_alternative<OperatorRequest>(request) && place >= bytes.size() - sizeof(Nonce)) {
+        EXPECT_EQ(encode(std::get<OperatorRequest>(changed.value()).order),
+                  encode(std::get<OperatorRequest>(request).order));
+        EXPECT_NE(request_digest(*changed), request_digest(request)) << place;
+        continue;
+      }
       EXPECT_FALSE(changed && authentic(*changed)) << request.index() << " at " << place;
     }
   }

@@ -219,7 +219,8 @@ TEST(Rebuild, OneSeatsWordMovesNothing) {
     const Endorsement own = rig.cluster.identity(3).endorse(rig.cluster.cluster(), subject);
     const Identity stolen = rig.cluster.identity(2, Role::replica, {1}, fakes::start_of_time - 1h);
     standing.attested = AttestedHeader{lie, {own, stolen.endorse(rig.cluster.cluster(), subject)}};
-    standing.synced = AttestedHeader{lie, {own}};
+    standing.synced = {
+        lie, rig.cluster.identity(3).endorse(rig.cluster.cluster(), synced_digest(lie, standing.query))};
   };
   rig.run_for(10s);
   EXPECT_EQ(rig.warden->status().incumbent.incarnation, first);

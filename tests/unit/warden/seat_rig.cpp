@@ -150,11 +150,14 @@ void SeatRig::send_to_door(const Address& door, const ToDoor& message) {
       std::ranges::find(seats, door, [](const SeatCharter& one) { return one.replica_hosts[0].door; });
   if (!runtime_->running() || !doors_answer || owner == seats.begin() || owner == seats.end()) return;
   const auto* submit = std::get_if<Submit>(&message);
-  if (submit == nullptr) {
-    return to_warden([this, door, standing = standing_of(owner - seats.begin())] {
-      warden->on_door_message(door, standing);
-    });
-  }
+  const auto reply = [&](FromDoor said) {
+    to_warden([this, door, said = std::move(said)] { warden->on_door_message(door, said); });
+  };
+  if (const auto* probe = std::get_if<Probe>(&message))
+    return reply(standing_of(owner - seats.begin(), *probe));
+  if (submit == nullptr) return;
+  if (std::holds_alternative<OperatorRequest>(submit->request))
+    return reads_commit ? reply(answer_to(submit->request)) : void();
   const HandoverOrder order = std::get<HandoverRequest>(submit->request).order;
   if (handovers.empty() || encode(handovers.back()) != encode(order)) {
     EXPECT_TRUE(is_authentic(cluster.cluster(), submit->request));
@@ -172,11 +175,42 @@ void SeatRig::commit(const HandoverOrder& order) {
   ++epoch;
 }
 
-DoorStanding SeatRig::standing_of(Seat seat) {
-  const BlockHeader header{.height = height(),
-                           .journal_size = sealed * cluster.cluster().segment_entries(),
-                           .epoch = epoch,
-                           .roster = {seated, {1}, {1}, {1}}};
+BlockHeader SeatRig::header_with(SegmentNumber segments) const {
+  return {.height = {epoch.value + segments},
+          .journal_size = segments * cluster.cluster().segment_entries(),
+          .epoch = epoch,
+          .roster = {seated, {1}, {1}, {1}}};
+}
+
+// A segment that is on a vault's disk has been sealed, whatever doors show. An ordered read cannot miss it.
+Answer SeatRig::answer_to(const Request& read) {
+  SegmentNumber segments = sealed;
+  for (const auto& host : hosts) {
+    for (const auto& [bay, disk] : host->disks) {
+      if (disk.grant && disk.held_below > disk.grant->range.first)
+        segments = std::max(segments, disk.held_below);
+    }
+  }
+  const Result result{request_digest(read), {{}}};
+  AttestedHeader attested{header_with(segments)};
+  attested.header.result_count = 1;
+  attested.header.results_root = digest_of(result);
+  for (const Seat signer : {Seat{1}, Seat{2}})
+    attested.endorsements.push_back(
+        identity_of(signer).endorse(cluster.cluster(), digest_of(attested.header)));
+  return {.result = result, .attested = std::make_shared<const AttestedHeader>(std::move(attested))};
+}
+
+const Identity& SeatRig::identity_of(Seat seat) {
+  const auto known = identities_.find(seat);
+  if (known != identities_.end() && known->second.lease.terms.expires >= scheduler.now() + 1min)
+    return known->second;
+  return identities_.insert_or_assign(seat, cluster.identity(seat, Role::replica, {1}, scheduler.now()))
+      .first->second;
+}
+
+DoorStanding SeatRig::standing_of(Seat seat, const Probe& probe) {
+  const BlockHeader header = header_with(sealed);
   const auto endorsement = [&](Seat signer) {
     Endorsement& known = endorsements_[{signer, digest_of(header)}];
     if (known.lease.terms.expires < scheduler.now() + 1min) {
@@ -185,9 +219,12 @@ DoorStanding SeatRig::standing_of(Seat seat) {
     }
     return known;
   };
-  DoorStanding standing{.state = DoorState::open,
+  DoorStanding standing{.query = probe.query,
+                        .state = DoorState::open,
                         .attested = AttestedHeader{header, {endorsement(1), endorsement(2)}}};
-  if (seat <= seats_that_sync) standing.synced = AttestedHeader{header, {endorsement(seat)}};
+  if (seat <= seats_that_sync)
+    standing.synced = {header,
+                       identity_of(seat).endorse(cluster.cluster(), synced_digest(header, probe.query))};
   if (tamper) tamper(seat, standing);
   return standing;
 }

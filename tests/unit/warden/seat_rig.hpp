@@ -105,7 +105,8 @@ class SeatRig final : public WardenLinks {
   bool vaults_copy = true;
   bool kills_arrive = true;
   Seat seats_that_sync = 3;
-  SegmentNumber sealed = 0;
+  bool reads_commit = true;
+  SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
   std::function<void(Seat, DoorStanding&)> tamper;
   std::function<void()> on_warden_acts;  // after each order or handover that it sends
 
@@ -118,11 +119,15 @@ class SeatRig final : public WardenLinks {
 
  private:
   void tick();
-  DoorStanding standing_of(Seat seat);
+  DoorStanding standing_of(Seat seat, const Probe& probe);
+  Answer answer_to(const Request& read);
+  const Identity& identity_of(Seat seat);
+  BlockHeader header_with(SegmentNumber segments) const;
 
   SigningKey key_ = fakes::TestCluster::warden_key(0);
   std::unique_ptr<fakes::FakeRuntime> runtime_;
   std::map<std::pair<Seat, Digest>, Endorsement> endorsements_;
+  std::map<Seat, Identity> identities_;
 };
 
 }  // namespace keelhold

@@ -1,0 +1,1 @@
+keelhold_layer(admin USES keelhold_audit)
