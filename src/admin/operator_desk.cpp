@@ -23,6 +23,9 @@ bool records(const JournalEntry& entry, const OperatorAction& action) {
                  },
                  [&](const RevokeGateway& revoke) {
                    return entry.kind == EntryKind::revocation && entry.gateway == revoke.gateway;
+                 },
+                 [&](const SetTime& set) {
+                   return entry.kind == EntryKind::set_time && Time{Duration(entry.amount)} == set.not_before;
                  }},
       action);
 }

@@ -40,6 +40,13 @@ Expected<> decide(Replay::Gateway& gateway, TransferId id) {
   return {};
 }
 
+Expected<> follow_set_time(const JournalEntry& entry) {
+  const Time not_before{Duration(entry.amount)};
+  if (!is_date(not_before)) return expect(entry, Outcome::invalid);
+  if (entry.time < not_before) return failure("its time is earlier than the operators allowed");
+  return expect(entry, Outcome::ok);
+}
+
 }  // namespace
 
 Replay::Replay(const Opening& opening)
@@ -93,7 +100,7 @@ Expected<Amount> Replay::count_money() const {
 }
 
 Expected<> Replay::follow(const JournalEntry& entry) {
-  if (entry.time < time_) return failure("its time is earlier than the last entry's");
+  if (entry.time < time_ && !entry.begins_era()) return failure("its time is earlier than the last entry's");
   if (entry.kind == EntryKind::transfer) return follow_transfer(entry);
   if (entry.kind == EntryKind::void_ids) return follow_void(entry);
   if (entry.id != ++totals_.operator_orders) {
@@ -101,6 +108,7 @@ Expected<> Replay::follow(const JournalEntry& entry) {
   }
   if (entry.kind == EntryKind::funding) return follow_funding(entry);
   if (entry.kind == EntryKind::opening) return follow_opening(entry);
+  if (entry.kind == EntryKind::set_time) return follow_set_time(entry);
   return entry.kind == EntryKind::admission ? follow_admission(entry) : follow_revocation(entry);
 }
 

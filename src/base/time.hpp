@@ -13,6 +13,11 @@ inline constexpr Time never = Time::max();
 
 using namespace std::chrono_literals;
 
+// Since 1970, and far enough from the end of the range that no sum or difference of two overflows.
+constexpr bool is_date(Time time) {
+  return time >= Time{} && time < Time{Duration::max() / 2};
+}
+
 inline double in_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
 }

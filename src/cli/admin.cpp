@@ -114,6 +114,8 @@ Action admin_command(CLI::App& command) {
   add("fund", "Create money in an account", fund_command);
   add("admit-gateway", "Admit a gateway, or give one a new key", admit_gateway_command);
   add("revoke-gateway", "Shut a gateway's key out", revoke_gateway_command);
+  add("set-time", "Set the ledger's time right, after wrong clocks have dated it in the future",
+      set_time_command);
   add("approve-images", "Approve new images, which upgrades the cluster within one period",
       approve_images_command);
   add("replace-warden", "Give a seat a new warden, and shut the old one's key out", replace_warden_command);

@@ -4,7 +4,9 @@
 #include "cli/admin_submit.hpp"
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
+#include "client/text_forms.hpp"
 #include "cluster/plain_words.hpp"
+#include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 #include "io/random.hpp"
 #include "protocol/limits.hpp"
@@ -192,6 +194,25 @@ void show(const Motion& motion, Output& output) {
   output.json["signatures_missing"] = motion.missing();
   output.json["text"] = describe(motion);
   for (const std::string& line : describe(motion)) output.say("{}", line);
+}
+
+void describe_time(CLI::App& command, SetTime& set) {
+  set.not_before = std::chrono::floor<std::chrono::seconds>(Clock().now());
+  const auto parse = [&set](const std::string& text) {
+    const std::optional<Time> time = parse_time(text);
+    if (!time) throw CLI::ValidationError("--not-before", "needs a time such as 2030-01-31T12:00:00Z");
+    set.not_before = *time;
+  };
+  command.get_option("--serial")
+      ->needs(
+          command
+              .add_option_function<std::string>(
+                  "--not-before", parse, "The earliest time that the ledger may be set to; now by default")
+              ->type_name("TIME"));
+}
+
+Action set_time_command(CLI::App& command) {
+  return order_action(command, describe_time);
 }
 
 Action open_accounts_command(CLI::App& command) {

@@ -12,6 +12,7 @@ Action open_accounts_command(CLI::App& command);
 Action fund_command(CLI::App& command);
 Action admit_gateway_command(CLI::App& command);
 Action revoke_gateway_command(CLI::App& command);
+Action set_time_command(CLI::App& command);
 Action approve_images_command(CLI::App& command);
 Action replace_warden_command(CLI::App& command);
 

@@ -30,6 +30,14 @@ std::string describe_done(const RevokeGateway& revoke, u64 /*value*/) {
   return fmt::format("Revoked gateway {}", revoke.gateway);
 }
 
+std::string describe_done(const SetTime& /*set*/, u64 /*value*/) {
+  return "Set the ledger's time by the seats' clocks";
+}
+
+std::string describe_invalid(const SetTime& /*set*/) {
+  return "it names an impossible date";
+}
+
 std::string describe_invalid(const OpenAccounts& /*open*/) {
   return fmt::format("a cluster has at most {} accounts", limits::accounts);
 }

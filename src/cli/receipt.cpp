@@ -81,7 +81,7 @@ std::string_view advice(ReceiptFlaw flaw) {
 
 std::string_view to_string(EntryKind kind) {
   constexpr std::array<std::string_view, static_cast<std::size_t>(highest(EntryKind{})) + 1> names{
-      "transfer", "void_ids", "funding", "opening", "admission", "revocation"};
+      "transfer", "void_ids", "funding", "opening", "admission", "revocation", "set_time"};
   return names[static_cast<std::size_t>(kind)];
 }
 

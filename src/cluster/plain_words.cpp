@@ -1,5 +1,6 @@
 #include "cluster/plain_words.hpp"
 
+#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
 #include "base/overloaded.hpp"
@@ -15,6 +16,13 @@ void add(Lines& lines, fmt::format_string<Args...> format, Args&&... args) {
 
 void append(Lines& lines, const Lines& more) {
   lines.insert(lines.end(), more.begin(), more.end());
+}
+
+std::string words_for(Time time) {
+  const Duration since = time.time_since_epoch();
+  if (!is_date(time)) return fmt::format("the impossible date {}", since.count());
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", fmt::gmtime(std::time_t{since / 1s}),
+                     (since % 1s).count());
 }
 
 std::string words_for(const OperatorAction& action) {
@@ -33,7 +41,14 @@ std::string words_for(const OperatorAction& action) {
                 "Let the holder of key {} spend from every account of institution {}, as gateway {}.",
                 to_hex(admit.key), admit.institution, admit.gateway);
           },
-          [](const RevokeGateway& revoke) { return fmt::format("Shut gateway {} out.", revoke.gateway); }},
+          [](const RevokeGateway& revoke) { return fmt::format("Shut gateway {} out.", revoke.gateway); },
+          [](const SetTime& set) {
+            return fmt::format(
+                "SET THE LEDGER'S TIME, backwards if need be, to that of the seats' clocks, but no earlier "
+                "than {}. "
+                "Every deadline in the ledger then counts as passed.",
+                words_for(set.not_before));
+          }},
       action);
 }
 

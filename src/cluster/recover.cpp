@@ -1,7 +1,6 @@
 #include "cluster/recover.hpp"
 
 #include "cluster/provision.hpp"
-#include "io/clock.hpp"
 #include "io/disk_files.hpp"
 #include "salvage/salvage.hpp"
 #include "vault/segment_file.hpp"
@@ -64,7 +63,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   OpenDisks open;
   for (const auto& [seat, folder] : survivors.directories)
     KEELHOLD_TRY(open_disks_under(seat, folder, 0, open));
-  return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted, Clock().now()}, sink);
+  return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted}, sink);
 }
 
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {

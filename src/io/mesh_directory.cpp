@@ -10,11 +10,6 @@ Time link_end(const Lease& lease) {
   return lease.terms.expires - MeshDirectory::lease_margin;
 }
 
-bool is_older(const Lease& one, const Lease& other) {
-  return std::tie(one.terms.incarnation, one.terms.expires) <
-         std::tie(other.terms.incarnation, other.terms.expires);
-}
-
 }  // namespace
 
 MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own) : own_(own), churn_(cluster.seats()) {

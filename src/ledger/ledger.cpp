@@ -10,6 +10,7 @@ struct Contents {
   u64 journal_size = 0;
   Amount money = 0;
   u64 next_serial = 0;
+  u64 era = 0;
 };
 
 // How many operations ahead accounts are fetched from memory.
@@ -37,14 +38,16 @@ Expected<Ledger> Ledger::restore(const Cluster& cluster, const Snapshot& pages) 
   auto journal = Journal::restore(cluster.segment_entries(), contents->journal_size, unread);
   KEELHOLD_TRY(journal);
   if (!unread.empty()) return failure("the snapshot has too many pages");
-  return Ledger(std::move(*accounts), std::move(*gateways), std::move(*journal), contents->next_serial);
+  return Ledger(std::move(*accounts), std::move(*gateways), std::move(*journal), contents->next_serial,
+                contents->era);
 }
 
-Ledger::Ledger(Accounts accounts, Gateways gateways, Journal journal, u64 next_serial)
+Ledger::Ledger(Accounts accounts, Gateways gateways, Journal journal, u64 next_serial, u64 era)
     : accounts_(std::move(accounts)),
       gateways_(std::move(gateways)),
       journal_(std::move(journal)),
-      next_serial_(next_serial) {}
+      next_serial_(next_serial),
+      era_(era) {}
 
 void Ledger::prepare_snapshot(double share) {
   accounts_.copy_ahead(share);
@@ -58,7 +61,8 @@ Snapshot Ledger::snapshot() {
                                                                 .gateways = gateways_.size(),
                                                                 .journal_size = journal_.size(),
                                                                 .money = accounts_.money(),
-                                                                .next_serial = next_serial_})));
+                                                                .next_serial = next_serial_,
+                                                                .era = era_})));
   accounts_.share_into(pages);
   gateways_.share_into(pages);
   journal_.share_into(pages);
@@ -180,6 +184,19 @@ void Ledger::perform(const RevokeGateway& action, JournalEntry& entry) {
   entry.kind = EntryKind::revocation;
   entry.gateway = action.gateway;
   entry.outcome = gateways_.revoke(action.gateway);
+}
+
+void Ledger::perform(const SetTime& action, JournalEntry& entry) {
+  entry.kind = EntryKind::set_time;
+  entry.amount = static_cast<Amount>(action.not_before.time_since_epoch().count());
+  entry.outcome = is_date(action.not_before) ? Outcome::ok : Outcome::invalid;
+  if (entry.begins_era()) ++era_;
+}
+
+std::optional<Time> Ledger::time_set_by(const OperatorOrder& order, Time agreed) const {
+  const auto* action = std::get_if<SetTime>(&order.action);
+  if (action == nullptr || order.serial != next_serial_ || !is_date(action->not_before)) return std::nullopt;
+  return std::max(agreed, action->not_before);
 }
 
 }  // namespace keelhold

@@ -15,7 +15,7 @@ class Ledger {
   // The pages are untrusted input.
   static Expected<Ledger> restore(const Cluster& cluster, const Snapshot& pages);
   // Replaying `journal` must give the rest.
-  Ledger(Accounts accounts, Gateways gateways, Journal journal, u64 next_serial = 1);
+  Ledger(Accounts accounts, Gateways gateways, Journal journal, u64 next_serial = 1, u64 era = 0);
 
   // The order is authentic, and otherwise untrusted. One result for each operation.
   std::vector<OperationResult> execute(const GatewayOrder& order, Time time);
@@ -29,6 +29,11 @@ class Ledger {
   Snapshot snapshot();
   // Does this share, from 0 to 1, of the copying that would follow the next snapshot. It changes no result.
   void prepare_snapshot(double share);
+
+  // The time at which to execute the order, if it would set the ledger's time in a block that the seats'
+  // clocks date `agreed`.
+  std::optional<Time> time_set_by(const OperatorOrder& order, Time agreed) const;
+  u64 era() const { return era_; }
 
   u64 gateway_count() const { return gateways_.size(); }
   // Nothing if unknown or revoked.
@@ -57,6 +62,7 @@ class Ledger {
   void perform(const FundAccount& action, JournalEntry& entry);
   void perform(const AdmitGateway& action, JournalEntry& entry);
   void perform(const RevokeGateway& action, JournalEntry& entry);
+  void perform(const SetTime& action, JournalEntry& entry);
 
   // For whatever writes no entry.
   OperationResult reply(Outcome outcome, u64 value = 0) const { return {outcome, journal_.size(), value}; }
@@ -65,6 +71,7 @@ class Ledger {
   Gateways gateways_;
   Journal journal_;
   u64 next_serial_;
+  u64 era_;
 };
 
 }  // namespace keelhold

@@ -14,9 +14,10 @@ enum class EntryKind : u8 {
   admission,   // operators' order `id` gave `gateway`, of institution `debit`, a key that starts as
                // `reference`
   revocation,  // operators' order `id` revoked `gateway`
+  set_time,  // operators' order `id` set the time to this entry's, and to no less than `amount` microseconds
 };
 constexpr EntryKind highest(EntryKind /*kind*/) {
-  return EntryKind::revocation;
+  return EntryKind::set_time;
 }
 
 // One leaf of the journal's Merkle tree; its index there is its position.
@@ -43,6 +44,9 @@ struct JournalEntry {
   Position previous_of(AccountId account) const {
     return account == credit ? previous_of_credit : previous_of_debit;
   }
+
+  // Only such an entry may be dated before the one that it follows.
+  bool begins_era() const { return kind == EntryKind::set_time && outcome == Outcome::ok; }
 
   // This entry is the last word on that id.
   bool decides(GatewayId owner, TransferId wanted) const {

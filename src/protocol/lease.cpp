@@ -9,8 +9,15 @@ Lease grant_lease(const Cluster& cluster, const SigningKey& warden, const LeaseT
 }
 
 bool is_live(const Cluster& cluster, const Lease& lease, Time now) {
-  const Time latest = now + cluster.genesis().max_lease + 2 * limits::clock_skew;
-  return now < lease.terms.expires && lease.terms.expires <= latest;
+  const LeaseTerms& terms = lease.terms;
+  // In this order, no date that a hostile warden signs can overflow.
+  const bool has_started = terms.starts <= now + 2 * limits::clock_skew;
+  return has_started && now < terms.expires && terms.expires <= terms.starts + cluster.genesis().max_lease;
+}
+
+bool is_older(const Lease& one, const Lease& other) {
+  return std::tie(one.terms.incarnation, one.terms.number) <
+         std::tie(other.terms.incarnation, other.terms.number);
 }
 
 }  // namespace keelhold

@@ -15,9 +15,11 @@ struct LeaseTerms {
   Seat seat = 0;
   Role role = Role::replica;
   Incarnation incarnation;  // names the disk; a restart on the same disk keeps it
+  u64 number = 0;           // rises with each of the warden's grants, whatever its clock does
   PublicKey key{};          // made at this process's start and never stored
   Digest image{};
   HostAddresses addresses;
+  Time starts;  // when it was signed, by the warden's clock
   Time expires;
   SignedWardenList wardens;  // the newest that the warden knew; it names that warden too
 
@@ -36,6 +38,10 @@ Lease grant_lease(const Cluster& cluster, const SigningKey& warden, const LeaseT
 
 // Says nothing about the warden, or its signature: Verifier checks those.
 bool is_live(const Cluster& cluster, const Lease& lease, Time now);
+
+// Of two leases for one seat and role. Their dates cannot tell, because the warden's clock may have been
+// wrong.
+bool is_older(const Lease& one, const Lease& other);
 
 // A process's signature, with all that is needed to check it from the genesis file alone.
 struct Endorsement {

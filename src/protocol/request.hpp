@@ -77,7 +77,15 @@ struct RevokeGateway {
   GatewayId gateway = 0;
 };
 
-using OperatorAction = std::variant<OpenAccounts, FundAccount, AdmitGateway, RevokeGateway>;
+// The only way for the ledger's time to go back, after wrong clocks have dated a block in the future. It
+// takes the time that the seats' clocks agree on for the order's block, since no date that operators sign is
+// still the time when it executes. That begins a new era. A deadline is an era and a time, and those of every
+// earlier era have passed, so nothing that had expired comes back. Leases never depend on the ledger's time.
+struct SetTime {
+  Time not_before;  // when the order was drafted, so that clocks that are behind cannot go further back
+};
+
+using OperatorAction = std::variant<OpenAccounts, FundAccount, AdmitGateway, RevokeGateway, SetTime>;
 
 struct OperatorOrder {
   static constexpr std::string_view domain = "keelhold/operator-order";

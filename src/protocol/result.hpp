@@ -50,7 +50,8 @@ struct BlockHeader {
   Height height;
   Digest parent{};  // of the header before
   Digest block{};
-  Time time;  // agreed; never goes back
+  u64 era = 0;  // how often the operators have set the ledger's time: see SetTime
+  Time time;    // agreed; never goes back within an era
   u32 result_count = 0;
   Digest results_root{};
   u64 journal_size = 0;

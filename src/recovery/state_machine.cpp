@@ -21,7 +21,10 @@ constexpr u64 withdrawn_bytes_per_count = 512;
 constexpr Duration checkpoint_span = 5s;
 constexpr u64 accounts_written_per_count = 6;
 constexpr u64 least_count_for_checkpoint = 2000;
-// Far beyond any real count or date, and far enough from the end of the range that nothing overflows.
+// A seat may hand over again after this many blocks, even if their dates say that it is too early. The last
+// handover may have been dated in the future. In an idle cluster, the warden's own retries make the blocks.
+constexpr u64 handover_gap_blocks = 128;
+// Far beyond any real count, and far enough from the end of the range that nothing overflows.
 constexpr u64 largest_count = u64{1} << 62;
 
 bool is_sound(const Cluster& cluster, const EpochTerms& terms) {
@@ -29,8 +32,8 @@ bool is_sound(const Cluster& cluster, const EpochTerms& terms) {
 }
 
 bool is_sound(const Cluster& cluster, const Chain& chain) {
-  const auto is_date = [](Time time) {
-    return static_cast<u64>(time.time_since_epoch().count()) < largest_count;
+  const auto is_past = [&](const LastHandover& last) {
+    return is_date(last.time) && last.height <= chain.header.height;
   };
   return is_sound(cluster, chain.terms) &&
          (!chain.previous_terms || is_sound(cluster, *chain.previous_terms)) &&
@@ -39,8 +42,8 @@ bool is_sound(const Cluster& cluster, const Chain& chain) {
          chain.last_checkpoint <= chain.header.height && chain.tips.size() == cluster.seats() &&
          std::ranges::all_of(
              chain.tips, [](const Tip& tip) { return tip.number < largest_count; }) &&
-         chain.handed_over_at.size() == cluster.seats() &&
-         std::ranges::all_of(chain.handed_over_at, is_date) && is_date(chain.header.time);
+         chain.handovers.size() == cluster.seats() && std::ranges::all_of(chain.handovers, is_past) &&
+         is_date(chain.header.time);
 }
 
 std::vector<const Batch*> without_withdrawn(const std::vector<SharedBatch>& batches) {
@@ -84,13 +87,14 @@ Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
   const auto& descent = cluster.genesis().descent;
   const Chain chain{
       .header = {.parent = cluster.id(),
+                 .era = ledger.era(),
                  .time = descent ? descent->time : Time{},
                  .journal_size = ledger.journal().size(),
                  .journal_root = ledger.journal().root(),
                  .roster = roster},
       .terms = {.roster = roster},
       .tips = std::vector<Tip>(cluster.seats()),
-      .handed_over_at = std::vector<Time>(cluster.seats()),
+      .handovers = std::vector<LastHandover>(cluster.seats()),
   };
   return snapshot_of(chain, ledger);
 }
@@ -145,7 +149,8 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   header.parent = digest_of(header);
   header.height = block.height;
   header.block = digest_of(block);
-  const Time time_before = std::exchange(header.time, std::max(header.time, block.time));
+  block_time_ = is_date(block.time) ? block.time : header.time;
+  const Time time_before = std::exchange(header.time, std::max(header.time, block_time_));
 
   Execution execution;
   std::size_t requests = 0;
@@ -168,7 +173,10 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
 
   raise_tips(chain_.tips, block.tips);
   execution.tips = chain_.tips;
-  execution.ends_epoch = header.roster != chain_.terms.roster;
+  // Blocks in the pipeline, and summaries that a leader could quote, may still bear the wrong time. They
+  // count for nothing in the next epoch.
+  const bool begins_era = std::exchange(header.era, ledger_.era()) != ledger_.era();
+  execution.ends_epoch = begins_era || header.roster != chain_.terms.roster;
   if (execution.ends_epoch) begin_epoch(block);
 
   chain_.operations_since_checkpoint += execution.operations;
@@ -208,12 +216,18 @@ std::vector<OperationResult> StateMachine::execute(const Request& request) {
   return std::visit(
       Overloaded{
           [&](const GatewayRequest& kind) { return ledger_.execute(kind.order, time); },
-          [&](const OperatorRequest& kind) { return std::vector{ledger_.execute(kind.order, time)}; },
+          [&](const OperatorRequest& kind) { return std::vector{execute(kind.order)}; },
           [&](const HandoverRequest& kind) {
             return std::vector{OperationResult{hand_over(kind.order), ledger_.journal().size()}};
           },
       },
       request);
+}
+
+OperationResult StateMachine::execute(const OperatorOrder& order) {
+  Time& time = chain_.header.time;
+  time = ledger_.time_set_by(order, block_time_).value_or(time);
+  return ledger_.execute(order, time);
 }
 
 Outcome StateMachine::hand_over(const HandoverOrder& order) {
@@ -222,9 +236,11 @@ Outcome StateMachine::hand_over(const HandoverOrder& order) {
   const bool begins_term = term_of(order.to) > term_of(header.roster[order.seat]);
   if (!begins_term && header.roster[order.seat] != order.from) return Outcome::decided_earlier;
   // So that a faulty warden cannot end epochs without pause.
-  Time& last = chain_.handed_over_at[order.seat];
-  if (!begins_term && header.time < last + cluster_->genesis().min_handover_gap) return Outcome::too_early;
-  last = header.time;
+  LastHandover& last = chain_.handovers[order.seat];
+  const bool is_soon = block_time_ < last.time + cluster_->genesis().min_handover_gap &&
+                       header.height < last.height + handover_gap_blocks;
+  if (!begins_term && is_soon) return Outcome::too_early;
+  last = {block_time_, header.height};
   header.roster[order.seat] = order.to;
   return Outcome::ok;
 }

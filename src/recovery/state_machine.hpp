@@ -5,13 +5,19 @@
 
 namespace keelhold {
 
+// The block of a seat's latest handover.
+struct LastHandover {
+  Time time;  // the block's own, which the ledger's may be ahead of
+  Height height;
+};
+
 // The live state that is not the ledger's. It is the first page of every checkpoint.
 struct Chain {
   BlockHeader header;
   EpochTerms terms;
   std::optional<EpochTerms> previous_terms;
-  std::vector<Tip> tips;             // executed in this epoch
-  std::vector<Time> handed_over_at;  // by seat
+  std::vector<Tip> tips;                // executed in this epoch
+  std::vector<LastHandover> handovers;  // by seat
   Height last_checkpoint;
   u64 operations_since_checkpoint = 0;
 };
@@ -55,6 +61,7 @@ class StateMachine {
 
   void execute(const Batch& batch, Execution& execution);
   std::vector<OperationResult> execute(const Request& request);
+  OperationResult execute(const OperatorOrder& order);
   Outcome hand_over(const HandoverOrder& order);
   void begin_epoch(const Block& last);
   bool is_checkpoint_due(Time time_before) const;
@@ -62,6 +69,7 @@ class StateMachine {
   const Cluster* cluster_;
   Chain chain_;
   Ledger ledger_;
+  Time block_time_;  // while a block executes: what the seats' clocks agreed on for it
 };
 
 }  // namespace keelhold

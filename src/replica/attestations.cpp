@@ -21,7 +21,7 @@ void Attestations::on_attestation(const Lease& from, const Attestation& attestat
   auto& by_seat = seen_[height];
   by_seat.resize(process_.cluster.seats());
   auto& known = by_seat[from.terms.seat];
-  if (known && known->endorsement.lease.terms.expires > from.terms.expires) return;
+  if (known && is_older(from, known->endorsement.lease)) return;
   known = Seen{digest_of(attestation.header), {from, attestation.signature}};
   check_divergence(height);
 }

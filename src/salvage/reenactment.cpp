@@ -8,7 +8,8 @@ Expected<> Reenactment::apply(ByteView entries) {
   for (codec::Reader reader(entries); !reader.at_end();) {
     const Position position = ledger_.journal().size();
     JournalEntry entry;
-    if (reader.read(entry) && entry.time >= time_) execute(entry);
+    if (reader.read(entry) && is_date(entry.time) && (entry.time >= time_ || entry.begins_era()))
+      execute(entry);
     if (ledger_.journal().size() != position + 1)
       return failure("entry {} breaks the ledger's rules", position);
     time_ = entry.time;
@@ -37,6 +38,8 @@ void Reenactment::execute(const JournalEntry& entry) {
       return order(AdmitGateway{entry.gateway, institution, key_admitted_by(entry)});
     case EntryKind::revocation:
       return order(RevokeGateway{entry.gateway});
+    case EntryKind::set_time:
+      return order(SetTime{Time{Duration(entry.amount)}});
   }
 }
 

@@ -10,8 +10,6 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t entry_bytes = JournalEntry::encoded_bytes;
-// A time far ahead would stop the ledger's clock until then.
-constexpr Duration latest_after_now = 24h;
 
 tl::unexpected<Error> disputed(std::string_view what) {
   return failure(
@@ -51,8 +49,6 @@ class Salvager {
       if (!*taken) break;
     }
     if (journal().size() < proved_.size) return contradiction("it ends too soon");
-    if (reenactment_.time() > orders_.now + latest_after_now)
-      return contradiction("it is dated in the future, by this machine's clock");
     take_stragglers();
     for (const SealedSegment& segment : journal().take_sealed()) KEELHOLD_TRY(sink_(segment));
     return {};

@@ -18,7 +18,6 @@ struct SalvageOrders {
   std::vector<SurvivingDisk> disks;
   std::vector<PublicKey> opening_keys;  // of the gateways
   std::optional<Seat> trusted;          // settles what cannot be proved
-  Time now;                             // no entry may be much later
 };
 
 struct Salvaged {

@@ -175,15 +175,18 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   const BayReport* report = bay(disk.place);
   if (report == nullptr || report->serial != disk.order.serial) return;
   if (!report->process || !report->process->key) return;
+  const Time now = runtime_.now();
   duties.first_start = !disk.leased;
   duties.lease = grant_lease(cluster_, key_,
                              {.seat = settings_.seat,
                               .role = role,
                               .incarnation = disk.incarnation,
+                              .number = disk.order.serial,
                               .key = *report->process->key,
                               .image = report->process->image,
                               .addresses = settings_.hosts[disk.place.host].addresses_of(disk.place.bay),
-                              .expires = record_lease(disk, role, schedule_, runtime_.now()),
+                              .starts = now,
+                              .expires = record_lease(disk, role, schedule_, now),
                               .wardens = state_.wardens});
   disk.grant = duties;
   disk.pid = report->process->pid;

@@ -63,10 +63,12 @@ Identity TestCluster::identity(Seat seat, Role role, Incarnation incarnation, Ti
       .seat = seat,
       .role = role,
       .incarnation = incarnation,
+      .number = static_cast<u64>(now.time_since_epoch().count()),
       .key = key.public_key(),
       .addresses = role == Role::replica
                        ? charter.replica_hosts[turn % charter.replica_hosts.size()]
                        : HostAddresses{charter.vault_hosts[turn % charter.vault_hosts.size()]},
+      .starts = now,
       .expires = now + cluster_.genesis().max_lease};
   return {key, grant_lease(cluster_, warden_key(seat), terms)};
 }

@@ -194,7 +194,7 @@ bool salvages(ByteView input) {
   static const HonestSeat honest;
   MemoryFiles files;
   if (!write_disk(input, files)) return false;
-  SalvageOrders orders{{{1, &files}}, keys().gateway_keys(), {}, honest.world.stage.now()};
+  SalvageOrders orders{{{1, &files}}, keys().gateway_keys(), {}};
   for (const Seat seat : {Seat{2}, Seat{3}}) {
     for (const auto& room : honest.world.seats[seat]->rooms())
       orders.disks.push_back({seat, &room.disk().files});

@@ -40,7 +40,7 @@ class Salvages : public Scenario {
   Expected<Salvaged> salvage_from(const std::vector<SurvivingDisk>& disks, std::optional<Seat> trusted = {}) {
     entries.clear();
     const auto append = [&](ByteView more) { entries.insert(entries.end(), more.begin(), more.end()); };
-    auto salvaged = salvage(stage().cluster(), {disks, stage().keys.gateway_keys(), trusted, stage().now()},
+    auto salvaged = salvage(stage().cluster(), {disks, stage().keys.gateway_keys(), trusted},
                             [&](const SealedSegment& segment) {
                               append(*segment.entries);
                               return Expected<>{};

@@ -146,8 +146,8 @@ void AgreementWatch::on_view_change(const Lease& sender, const ViewChange& chang
 }
 
 void AgreementWatch::check_link(const BlockHeader& earlier, const BlockHeader& later) {
-  const bool grows = earlier.time <= later.time && earlier.journal_size <= later.journal_size &&
-                     earlier.epoch <= later.epoch;
+  const bool grows = std::pair(earlier.era, earlier.time) <= std::pair(later.era, later.time) &&
+                     earlier.journal_size <= later.journal_size && earlier.epoch <= later.epoch;
   if (!grows || (earlier.height + 1 == later.height && later.parent != digest_of(earlier))) {
     stage_.fail("the header at height {} does not follow from that at {}", later.height, earlier.height);
   }

@@ -63,7 +63,10 @@ export function verifyReceipt(
   const at = BigInt((options.heldSince ?? new Date()).getTime()) * 1000n;
   const ends = endorsements.map(({ lease }) => lease.expires);
   if (ends.some((end) => end <= at)) throw new ReceiptError("expired");
-  if (ends.some((end) => end > at + genesis.maxLease + 2n * CLOCK_SKEW_US)) throw new ReceiptError("premature");
+  for (const { lease } of endorsements) {
+    const isTooLong = lease.expires > lease.starts + genesis.maxLease;
+    if (isTooLong || lease.starts > at + 2n * CLOCK_SKEW_US) throw new ReceiptError("premature");
+  }
   return {
     entry: receipt.leaf.entry,
     position: receipt.position,

@@ -123,9 +123,11 @@ function readEndorsement(r: Reader) {
     seat: r.u16(),
     role: r.oneOf(["replica", "vault"] as const),
     incarnation: r.u64(),
+    number: r.u64(),
     key: r.key(),
     image: r.digest(),
     addresses: [r.address(), r.address()],
+    starts: r.microseconds(),
     expires: r.microseconds(),
     wardens: readWardens(r),
   }));
@@ -137,6 +139,7 @@ function readHeader(r: Reader) {
     height: r.u64(),
     parent: r.digest(),
     block: r.digest(),
+    era: r.u64(),
     time: r.microseconds(),
     resultCount: r.u32(),
     resultsRoot: r.digest(),
@@ -147,7 +150,7 @@ function readHeader(r: Reader) {
   }));
 }
 
-const KINDS = ["transfer", "void_ids", "funding", "opening", "admission", "revocation"] as const;
+const KINDS = ["transfer", "void_ids", "funding", "opening", "admission", "revocation", "set_time"] as const;
 const OUTCOMES = [
   "ok", "invalid", "forbidden", "insufficient_funds", "decided_earlier", "too_early", "not_admitted",
 ] as const;

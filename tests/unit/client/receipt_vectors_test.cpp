@@ -48,6 +48,7 @@ class Forge {
   Endorsement endorse(LeaseTerms terms, const SigningKey& warden) const {
     const SigningKey key = test_key("replica", terms.seat);
     terms.key = key.public_key();
+    if (terms.starts == Time()) terms.starts = granted;
     if (terms.expires == Time()) terms.expires = expires;
     return Identity{key, grant_lease(cluster_, warden, terms)}.endorse(cluster_, digest_of(header_));
   }
@@ -164,7 +165,7 @@ class VectorWriter {
     add("half a byte more", "malformed", text + "0");
     add("a byte more", "malformed", text + "00");
     add("another version", "malformed", "keelhold-receipt-2" + text.substr(text.find(':')));
-    add_changed("an unknown kind", "malformed", [](Receipt& r) { r.proven.entry.kind = EntryKind{6}; });
+    add_changed("an unknown kind", "malformed", [](Receipt& r) { r.proven.entry.kind = EntryKind{7}; });
     add("from before a recovery", "other_cluster", four_.good())["genesis"] = "recovered";
   }
 
@@ -206,6 +207,8 @@ class VectorWriter {
     add_signed_by("one retired key", "expired", four_.endorse({.expires = granted - 1h}));
     add("by a clock that is a little behind", "proved", four_.good())["at"] = format_time(granted - 4s);
     add("by a clock that is further behind", "premature", four_.good())["at"] = format_time(granted - 5s);
+    add_signed_by("a short lease that has not started", "premature",
+                  four_.endorse({.starts = expires - 1min}));
     add_signed_by("a lease without end", "premature", four_.endorse({.expires = never}));
   }
 

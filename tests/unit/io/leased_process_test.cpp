@@ -58,8 +58,12 @@ class LeasedProcesses : public testing::Test {
   }
 
   LeaseTerms terms(Duration life) {
-    return {
-        0, Role::vault, {1}, std::get<Born>(heard.front()).key, {}, {any_loopback_port}, loop.now() + life};
+    return {.role = Role::vault,
+            .incarnation = {1},
+            .key = std::get<Born>(heard.front()).key,
+            .addresses = {any_loopback_port},
+            .starts = loop.now(),
+            .expires = loop.now() + life};
   }
 
   void grant(const LeaseTerms& granted, Seat warden = 0) {

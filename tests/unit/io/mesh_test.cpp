@@ -58,7 +58,14 @@ class Meshes : public testing::Test {
 
   Identity identity(Seat seat, u16 port = listed_port, Role role = Role::replica, Duration life = 10min) {
     const SigningKey key = fresh_key();
-    const LeaseTerms terms{seat, role, {1}, key.public_key(), {}, {{ip + seat, port}}, loop.now() + life};
+    const LeaseTerms terms{.seat = seat,
+                           .role = role,
+                           .incarnation = {1},
+                           .number = static_cast<u64>(loop.now().time_since_epoch().count()),
+                           .key = key.public_key(),
+                           .addresses = {{ip + seat, port}},
+                           .starts = loop.now(),
+                           .expires = loop.now() + life};
     return {key, grant_lease(cluster, TestCluster::warden_key(seat), terms)};
   }
 

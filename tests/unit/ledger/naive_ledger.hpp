@@ -166,6 +166,12 @@ class NaiveLedger {
     return {EntryKind::revocation, ok_if(valid), action.gateway};
   }
 
+  static JournalEntry act(const SetTime& action) {
+    return {.kind = EntryKind::set_time,
+            .outcome = ok_if(is_date(action.not_before)),
+            .amount = static_cast<Amount>(action.not_before.time_since_epoch().count())};
+  }
+
   Opening opening_;
   std::vector<InstitutionId> owners_;
   std::vector<Gateway> gateways_;
