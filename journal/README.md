@@ -43,6 +43,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## History
 - [What a segment's file stores besides its entries](segment-file.md)
+- [Repairing a segment that no seat has whole](repairing-segments.md)
 - [Finding an id among 35,000 segments](finding-old-verdicts.md)
 - [Look-ups after a surge](look-ups-after-a-surge.md)
 - [How a vault shard fills itself](copying-history.md)

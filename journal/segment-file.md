@@ -16,6 +16,8 @@ The id index is a sorted list of two-byte offsets, with the key of every 128th k
 compares, which also catches a hostile index that a checksum would pass. Only entries travel, so a peer has no say in the
 rest; damage to the rest is repaired without a peer, and a change of format is just such a repair.
 
+Each entry has since been given a checksum after all, [for repairs](repairing-segments.md).
+
 **What it costs.** Deriving took 23.5 to 26.6 ms a segment, against 3.7 ms for one flat SHA-256 of it. Comparison sorting
 was 3 ms of that; a radix sort by gateway, after which ids are nearly always in order, gave 21.0 to 22.3 ms. Whoever sealed
 the segment passes its tree along and pays 4.2 to 4.8 ms. So a copy at 200 MB/s needs about one core for checking.

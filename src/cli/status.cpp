@@ -92,7 +92,10 @@ class Describer {
     Json all{{"shard", copy.shard}, {"first_segment", range.first}, {"end_segment", range.end}};
     all.update(disk(seat, copy));
     const VaultReport report = copy.vault.value_or(VaultReport{});
-    all.update({{"held_below", report.held_below}, {"bytes", report.bytes}, {"repaired", report.repaired}});
+    all.update({{"held_below", report.held_below},
+                {"bytes", report.bytes},
+                {"repaired", report.repaired},
+                {"damaged", report.damaged}});
     return all;
   }
 

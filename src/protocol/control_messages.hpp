@@ -83,6 +83,7 @@ struct VaultReport {
   u64 bytes = 0;
   u64 repaired = 0;
   SegmentNumber present_below = 0;  // all of the range below this has a file that is not known to be damaged
+  u64 damaged = 0;                  // files that are damaged, or stay unreadable, and await repair
 };
 
 // Reports come ten times a second, and at once when a replica's phase changes.

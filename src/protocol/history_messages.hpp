@@ -19,7 +19,9 @@ struct SegmentRange {
 struct VaultStanding {
   SegmentRange range;
   SegmentNumber held_below = 0;
-  SegmentRange offered;  // worth asking for; it may have gaps, and files not yet checked
+  SegmentRange offered;  // worth asking for; it may have gaps, and files that are unchecked or damaged
+  // Verified and synced too. With this, a gap in what is already safe does not keep later segments unsafe.
+  SegmentRange also_held;
 
   bool operator==(const VaultStanding&) const = default;
 };
@@ -49,6 +51,7 @@ struct FetchSlice {
   u64 query = 0;
   SegmentNumber segment = 0;
   u32 index = 0;
+  bool as_is = false;  // even from a damaged file, for a repair
 };
 
 struct Slice {
@@ -56,6 +59,7 @@ struct Slice {
   u32 index = 0;
   SharedBytes entries;  // empty means "not from here, not now"
   MerklePath path;      // from the root of these entries to the segment's
+  Bytes checksums;      // instead of the path, if asked for as it is: those stored for these entries
 };
 
 // The entry at `start`, then up to `count` - 1 older ones of the account's statement.

@@ -108,9 +108,12 @@ void Archive::on_message(PeerId peer, const HistoryMessage& message) {
 void Archive::count_holders() {
   const SegmentNumber vouched = neighbours_.vouched_safe_below();
   const auto reach = [&](const Neighbour& neighbour) -> std::optional<u64> {
-    const bool offers = neighbour.role == Role::vault && neighbour.offered.contains(safe_below_);
-    const SegmentNumber end = std::max(neighbour.held.contains(safe_below_) ? neighbour.held.end : 0,
-                                       offers ? std::min(neighbour.offered.end, vouched) : 0);
+    const auto end_of = [&](const SegmentRange& range) {
+      return range.contains(safe_below_) ? range.end : 0;
+    };
+    const bool has_files = neighbour.offered.first < neighbour.offered.end;
+    const SegmentNumber end = std::max({end_of(neighbour.held), end_of(neighbour.also_held),
+                                        has_files ? std::min(end_of(neighbour.range), vouched) : 0});
     return end > safe_below_ ? std::optional(end) : std::nullopt;
   };
   while (const auto end = neighbours_.reached_by(cluster_.quorum(), reach)) safe_below_ = *end;
@@ -153,9 +156,13 @@ Time Archive::poll() {
   if (has_state_) {
     store_.drop_below(std::min(safe_below_, back_from(sealed(), kept_at_hand)));
     store_.poll(safe_below_);
-    fetcher_.expire(now);
+    fetcher_.poll(now);
     fetch_unsafe();
-    wake = std::min(wake, announcer_.poll(now, {sealed(), store_.stored().bounds(), safe_below_}));
+    // What was found safe must be remembered even if all replicas restart, or one segment that the vaults
+    // have lost since would keep every old disk from being wiped. The disk's word counts only as this seat's,
+    // of f + 1.
+    const SegmentNumber found_safe = std::max(safe_below_, store_.dropped_below());
+    wake = std::min(wake, announcer_.poll(now, {sealed(), store_.present().bounds(), found_safe}));
   }
   return std::min(wake, server_.poll());
 }

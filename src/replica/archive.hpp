@@ -14,7 +14,7 @@ namespace keelhold {
 
 // A replica's dealings with history. It keeps each sealed segment on disk until 2f + 1 seats' vaults hold
 // it, fetches the ones that it should hold and lacks, tells vaults the agreed list, and proves old entries
-// to gateways. None of this ever delays a vote. Its files are named "segment-*".
+// to gateways. None of this ever delays a vote. Its files are named "segment-*" and "dropped-below-*".
 class Archive {
  public:
   Archive(const Cluster& cluster, const Identity& identity, Runtime& runtime, Files& files, PeerLinks& peers,

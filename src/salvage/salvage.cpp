@@ -4,7 +4,7 @@
 
 #include "salvage/reenactment.hpp"
 #include "salvage/trail.hpp"
-#include "vault/segment_file.hpp"
+#include "vault/damaged_copies.hpp"
 
 namespace keelhold {
 namespace {
@@ -103,6 +103,18 @@ class Salvager {
     return copies;
   }
 
+  std::optional<Bytes> pieced_together(SegmentNumber number, const Digest& root) const {
+    const auto found = remains_.segments.find(number);
+    if (found == remains_.segments.end()) return std::nullopt;
+    const SegmentLayout layout(cluster_);
+    std::vector<DamagedCopy> copies;
+    for (const SurvivingDisk& disk : found->second) {
+      if (const auto file = disk.files->open(segment_name(number)))
+        copies.push_back(read_as_is(layout, SegmentReader(layout, number, *file), disk.seat));
+    }
+    return piece_together(layout, root, copies, cluster_.f());
+  }
+
   Expected<> take_journal(const Journal& followed) {
     for (SegmentNumber number = 0; number < followed.segment_roots().size(); ++number) {
       const Digest root = followed.segment_roots().leaf(number);
@@ -110,6 +122,8 @@ class Salvager {
       auto copies = copies_of(number, root, adds_proof ? cluster_.weak_quorum() : 1);
       if (const auto fresh = trail_.sealed.find(number); fresh != trail_.sealed.end())
         copies[root].entries = *fresh->second;
+      if (auto entries = copies.empty() ? pieced_together(number, root) : std::nullopt)
+        copies[root].entries = std::move(*entries);
       if (copies.empty()) {
         return failure(
             "no survivor has {} intact, and a ledger cannot run without its history: add the disks of a "

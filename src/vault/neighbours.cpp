@@ -10,6 +10,7 @@ void Neighbours::on_standing(PeerId peer, const VaultStanding& standing) {
   found->second.offered = standing.offered;
   found->second.range = standing.range;
   found->second.held = {standing.range.first, std::min(standing.held_below, standing.range.end)};
+  found->second.also_held = standing.also_held;
 }
 
 void Neighbours::on_standing(PeerId peer, const ArchiveStanding& standing) {

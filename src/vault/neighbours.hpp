@@ -15,6 +15,7 @@ struct Neighbour {
   Time lease_ends;
   SegmentRange offered;
   SegmentRange range;                   // a vault's
+  SegmentRange also_held;               // a vault's
   SegmentRange held;                    // a vault's
   std::optional<SegmentNumber> sealed;  // a replica's, once it has live state
   SegmentNumber safe_below = 0;         // a replica's

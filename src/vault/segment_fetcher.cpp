@@ -9,7 +9,8 @@ SegmentFetcher::SegmentFetcher(const Cluster& cluster, Seat own_seat, Runtime& r
       neighbours_(neighbours),
       store_(store),
       parallel_(parallel),
-      reputations_(cluster, own_seat, untried_source) {}
+      reputations_(cluster, own_seat, untried_source),
+      repairer_(cluster, own_seat, runtime, peers, neighbours, store) {}
 
 void SegmentFetcher::fetch(SegmentRange wanted, Pace& pace) {
   const Time now = runtime_.now();
@@ -33,6 +34,7 @@ void SegmentFetcher::fetch(SegmentRange wanted, Pace& pace) {
 }
 
 SegmentNumber SegmentFetcher::next_offered(SegmentNumber from, SegmentNumber end) const {
+  end = std::min(end, store_.present().next_present(from).value_or(end));
   for (const auto& [peer, neighbour] : neighbours_.all()) {
     const SegmentNumber first = std::max(from, neighbour.offered.first);
     if (first < neighbour.offered.end) end = std::min(end, first);
@@ -58,8 +60,10 @@ std::optional<PeerId> SegmentFetcher::choose_source(SegmentNumber number, Time n
     best = peer;
     best_cost = cost;
   }
-  if (!best && setback) *setback = {.not_before = now + retry_gap};
-  return best;
+  if (best) return best;
+  if (setback && setback->all_failed_before) repairer_.request(number);
+  setbacks_[number] = {.not_before = now + retry_gap, .all_failed_before = true};
+  return std::nullopt;
 }
 
 void SegmentFetcher::ask(SegmentNumber number, Download& download) {
@@ -69,6 +73,7 @@ void SegmentFetcher::ask(SegmentNumber number, Download& download) {
 }
 
 void SegmentFetcher::on_slice(PeerId peer, const Slice& slice) {
+  repairer_.on_slice(peer, slice);
   const auto found = std::ranges::find_if(downloads_, [&](const auto& one) {
     return one.second.peer == peer && one.second.query == slice.query && !one.second.storing;
   });
@@ -119,7 +124,8 @@ void SegmentFetcher::on_peer_down(PeerId peer) {
   }
 }
 
-void SegmentFetcher::expire(Time now) {
+void SegmentFetcher::poll(Time now) {
+  repairer_.poll(now);
   for (auto one = downloads_.begin(); one != downloads_.end();) {
     const Download& download = one->second;
     if (download.storing || now < download.started + download.patience) {

@@ -2,13 +2,13 @@
 
 #include <set>
 
-#include "vault/neighbours.hpp"
-#include "vault/segment_store.hpp"
+#include "vault/segment_repairer.hpp"
 
 namespace keelhold {
 
 // Fills a store's gaps, several segments at a time. Each comes whole from one source, so that a wrong root
-// or a missed deadline has one culprit, and a restart loses only the segments under way.
+// or a missed deadline has one culprit, and a restart loses only the segments under way. A segment that
+// every source fails to supply goes to the repairer as well.
 class SegmentFetcher {
  public:
   SegmentFetcher(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
@@ -20,7 +20,7 @@ class SegmentFetcher {
 
   void on_slice(PeerId peer, const Slice& slice);
   void on_peer_down(PeerId peer);
-  void expire(Time now);
+  void poll(Time now);
 
  private:
   static constexpr u32 slices_in_flight = 2;  // of each download
@@ -47,6 +47,7 @@ class SegmentFetcher {
   struct Setback {
     std::set<PeerId> tried;
     Time not_before;
+    bool all_failed_before = false;
   };
 
   SegmentNumber next_offered(SegmentNumber from, SegmentNumber end) const;
@@ -61,6 +62,7 @@ class SegmentFetcher {
   SegmentStore& store_;
   std::size_t parallel_;
   Reputations reputations_;
+  SegmentRepairer repairer_;
   Downloads downloads_;
   std::map<SegmentNumber, Setback> setbacks_;
   // For a whole segment, so that trickling gains nothing. It follows what downloads take on this network.

@@ -14,6 +14,7 @@ constexpr std::string_view name_prefix = "segment-";
 constexpr u64 entry_size = JournalEntry::encoded_bytes;
 constexpr u64 fan_out = 32;
 constexpr u64 fence_gap = 128;
+constexpr u64 disk_block_bytes = 4 * kib;
 constexpr u64 fence_size = sizeof(GatewayId) + sizeof(TransferId);
 // Sorts the entries that decide no gateway's id after all others.
 constexpr GatewayId no_gateway = std::numeric_limits<GatewayId>::max();
@@ -34,12 +35,10 @@ Expected<JournalEntry> entry_at(ByteView entries, u64 offset) {
   return decode<JournalEntry>(entries.subspan(offset * entry_size, entry_size));
 }
 
-std::vector<Digest> leaves_of(ByteView entries) {
-  std::vector<Digest> leaves(entries.size() / entry_size);
-  for (std::size_t index = 0; index < leaves.size(); ++index) {
-    leaves[index] = leaf_of(entries.subspan(index * entry_size, entry_size));
-  }
-  return leaves;
+void derive_checksums(const std::vector<Digest>& leaves, SegmentImage& image) {
+  image.derived.resize(leaves.size() * entry_checksum_bytes);
+  for (std::size_t index = 0; index < leaves.size(); ++index)
+    std::memcpy(&image.derived[index * entry_checksum_bytes], leaves[index].data(), entry_checksum_bytes);
 }
 
 // Replaces one level of a full tree by the level above it.
@@ -59,6 +58,7 @@ void extend_path(MerklePath& path, std::vector<Digest> nodes, u64 index) {
 
 void derive_tiers(const SegmentLayout& layout, SegmentImage& image) {
   std::vector<Digest> nodes = leaves_of(*image.entries);
+  derive_checksums(nodes, image);
   for (const auto& tier : layout.tiers) {
     while (nodes.size() > tier.nodes) climb(nodes);
     for (const Digest& node : nodes) append_encoded(image.derived, node);
@@ -151,7 +151,7 @@ SegmentLayout::SegmentLayout(const Cluster& cluster)
     : entries(cluster.segment_entries()),
       slice_entries(std::min(entries, limits::entries_per_slice)),
       offset_bytes((cluster.genesis().segment_bits + 7U) / 8),
-      order_at(entry_bytes()) {
+      order_at(entry_bytes() + entries * entry_checksum_bytes) {
   for (u64 nodes = entries / fan_out; nodes > 1; nodes /= fan_out) {
     tiers.push_back({order_at, nodes});
     order_at += nodes * sizeof(Digest);
@@ -171,6 +171,7 @@ SegmentImage derive_segment(const SegmentLayout& layout, SharedBytes entries) {
 SegmentImage derive_segment(const SegmentLayout& layout, const SealedSegment& segment) {
   if (!segment.tree) return derive_segment(layout, segment.entries);
   SegmentImage image{.entries = segment.entries, .root = segment.tree->root()};
+  derive_checksums(segment.tree->level(0), image);
   for (const auto& tier : layout.tiers) {
     const auto height = static_cast<std::size_t>(std::countr_zero(layout.entries / tier.nodes));
     for (const Digest& node : segment.tree->level(height)) append_encoded(image.derived, node);
@@ -210,6 +211,14 @@ Expected<> write_segment(const Cluster& cluster, Files& files, const SealedSegme
   return write_segment(files, segment.number, image);
 }
 
+std::vector<Digest> leaves_of(ByteView entries) {
+  std::vector<Digest> leaves(entries.size() / entry_size);
+  for (std::size_t index = 0; index < leaves.size(); ++index) {
+    leaves[index] = leaf_of(entries.subspan(index * entry_size, entry_size));
+  }
+  return leaves;
+}
+
 Digest root_of_entries(ByteView entries) {
   std::vector<Digest> nodes = leaves_of(entries);
   KEELHOLD_ASSERT(std::has_single_bit(nodes.size()));
@@ -230,6 +239,19 @@ Expected<Bytes> SegmentReader::read(u64 at, u64 size) const {
                              ? ByteView(*image_->entries).subspan(at, size)
                              : ByteView(image_->derived).subspan(at - layout_.entry_bytes(), size);
   return Bytes(bytes.begin(), bytes.end());
+}
+
+// One bad sector fails a whole read, so what lies around it is read a block at a time.
+Bytes SegmentReader::read_what_is_left(u64 at, u64 size) const {
+  if (auto whole = read(at, size)) return std::move(*whole);
+  Bytes bytes(size);
+  const u64 end = std::min(at + size, file_->size().value_or(at + size));
+  for (u64 next = at; next < end;) {
+    const u64 length = std::min(end - next, disk_block_bytes - next % disk_block_bytes);
+    if (const auto block = read(next, length)) std::ranges::copy(*block, &bytes[next - at]);
+    next += length;
+  }
+  return bytes;
 }
 
 Expected<JournalEntry> SegmentReader::entry(u64 offset) const {
@@ -301,6 +323,15 @@ Expected<Slice> SegmentReader::slice(u32 index) const {
   return Slice{.index = index,
                .entries = std::make_shared<const Bytes>(std::move(*entries)),
                .path = {first->path.begin() + std::countr_zero(layout_.slice_entries), first->path.end()}};
+}
+
+Slice SegmentReader::slice_as_is(u32 index) const {
+  KEELHOLD_ASSERT(index < layout_.slices());
+  const u64 checksum_bytes = layout_.slice_entries * entry_checksum_bytes;
+  return {.index = index,
+          .entries = std::make_shared<const Bytes>(
+              read_what_is_left(index * layout_.slice_bytes(), layout_.slice_bytes())),
+          .checksums = read_what_is_left(layout_.entry_bytes() + index * checksum_bytes, checksum_bytes)};
 }
 
 }  // namespace keelhold

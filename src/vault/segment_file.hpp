@@ -1,9 +1,10 @@
 #pragma once
 
 // A sealed segment on disk. The file starts with the entries, exactly as they were hashed. All the rest is
-// derived from them, so it needs no checksum or version and never travels: a check derives it again.
+// derived from them, so it needs no version: a check derives it again.
 //
 //   entries   2^segment_bits encodings, back to back
+//   checksums the first bytes of each entry's hash, which show a repair what is intact in a damaged file
 //   tiers     the root of every 32 entries, then of every 32 of those roots, and so on
 //   order     the entries' offsets, sorted by (gateway, id)
 //   fences    the (gateway, id) of every 128th in that order
@@ -13,6 +14,8 @@
 #include "protocol/history_messages.hpp"
 
 namespace keelhold {
+
+inline constexpr u64 entry_checksum_bytes = 4;
 
 std::string segment_name(SegmentNumber number);
 std::optional<SegmentNumber> segment_number(std::string_view name);
@@ -69,6 +72,7 @@ Expected<> write_segment(Files& files, SegmentNumber number, const SegmentImage&
 // different segments. To write one segment to many directories, derive it once and use the form above.
 Expected<> write_segment(const Cluster& cluster, Files& files, const SealedSegment& segment);
 
+std::vector<Digest> leaves_of(ByteView entries);
 // The root of the tree over a power-of-two run of encoded entries.
 Digest root_of_entries(ByteView entries);
 
@@ -84,9 +88,12 @@ class SegmentReader {
   // The offset of the entry that decides the id, if this segment has it.
   Expected<std::optional<u64>> find(const VerdictOn& wanted) const;
   Expected<Slice> slice(u32 index) const;
+  // With its checksums, and with zeros for whatever cannot be read.
+  Slice slice_as_is(u32 index) const;
 
  private:
   Expected<Bytes> read(u64 at, u64 size) const;
+  Bytes read_what_is_left(u64 at, u64 size) const;
   Expected<JournalEntry> entry(u64 offset) const;
 
   const SegmentLayout& layout_;

@@ -23,7 +23,8 @@ SegmentServer::SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime
 }
 
 void SegmentServer::on_request(PeerId peer, const FetchSlice& request) {
-  const bool have = store_.stored().contains(request.segment) && request.index < store_.layout().slices();
+  const NumberSet& served = request.as_is ? store_.present() : store_.stored();
+  const bool have = served.contains(request.segment) && request.index < store_.layout().slices();
   if (have && enqueue(copying_, {peer, request})) return;
   peers_.send_to(peer, HistoryMessage{Slice{request.query, request.index, std::make_shared<const Bytes>()}});
 }
@@ -69,11 +70,13 @@ void SegmentServer::serve(Share& share, PeerId peer, const FetchSlice& request) 
   const Neighbour& asker = *neighbours_.find(peer);
   const u64 price = asker.role == Role::replica && asker.seat != seat_ ? price_for_replicas_ : 1;
   share.pace.spend(runtime_.now(), price * store_.layout().slice_bytes());
-  store_.read_slice(request.segment, request.index, [this, &share, peer, request](Slice slice) {
+  const auto reply = [this, &share, peer, request](Slice slice) {
     --share.jobs;
     slice.query = request.query;
     peers_.send_to(peer, HistoryMessage{std::move(slice)});
-  });
+  };
+  if (request.as_is) return store_.read_slice_as_is(request.segment, request.index, reply);
+  store_.read_slice(request.segment, request.index, reply);
 }
 
 void SegmentServer::serve(Share& share, PeerId peer, const LookUp& request) {

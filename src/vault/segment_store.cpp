@@ -1,6 +1,13 @@
 #include "vault/segment_store.hpp"
 
 namespace keelhold {
+namespace {
+
+Slice empty_slice(u32 index) {
+  return {.index = index, .entries = std::make_shared<const Bytes>()};
+}
+
+}  // namespace
 
 SegmentStore::SegmentStore(const Cluster& cluster, Runtime& runtime, Files& files, const Settings& settings,
                            RootOf root_of)
@@ -25,9 +32,11 @@ Expected<> SegmentStore::read_directory(Files& files) {
         segment_number(name.substr(0, name.size() - partial_suffix.size()))) {
       std::ignore = files.remove(name);
     }
+    dropped_below_ = std::max(dropped_below_, Shelf::dropped_below(name).value_or(0));
     const auto number = segment_number(name);
     if (!number || !settings_.range.contains(*number)) continue;
     stored_.insert(*number);
+    present_.insert(*number);
     unchecked_.insert(*number);
     unskimmed_.push_back(*number);
   }
@@ -38,6 +47,7 @@ Expected<> SegmentStore::read_directory(Files& files) {
 void SegmentStore::keep(SealedSegment segment) {
   const SegmentNumber number = segment.number;
   stored_.insert(number);
+  present_.insert(number);
   unchecked_.erase(number);
   shelf_->stage(std::move(segment));
   runtime_.run(
@@ -51,31 +61,59 @@ void SegmentStore::adopt(SegmentNumber number, std::vector<SharedBytes> slices,
                 slices = std::move(slices)]() mutable {
     return shelf->check(number, root, std::exchange(slices, {}));
   };
-  check_then_write(number, std::move(check), std::move(done));
+  check_then_write(number, std::move(check),
+                   [done = std::move(done)](const Shelf::Checked& checked) { done(checked.entries_good); });
+}
+
+void SegmentStore::repair(SegmentNumber number, std::vector<DamagedCopy> copies, std::size_t liars,
+                          std::function<void(bool)> done) {
+  auto check = [shelf = shelf_, number, root = root_of_(number).value(), copies = std::move(copies),
+                liars]() mutable { return shelf->check(number, root, std::exchange(copies, {}), liars); };
+  check_then_write(number, std::move(check),
+                   [done = std::move(done)](const Shelf::Checked& checked) { done(checked.entries_good); });
 }
 
 void SegmentStore::check_file(SegmentNumber number, const Digest& root) {
   ++file_checks_;
   auto check = [shelf = shelf_, number, root] { return shelf->check(number, root); };
-  check_then_write(number, check, [this, number](bool good) {
+  check_then_write(number, check, [this, number](const Shelf::Checked& checked) {
     --file_checks_;
-    if (good || !stored_.contains(number)) return;
-    runtime_.warn("segment {} is damaged or missing", number);
+    if (checked.entries_good || !may_be_intact(number)) return;
     held_.erase(number);
+    if (checked.unreadable) return on_unreadable(number);
+    runtime_.warn("segment {} is damaged or missing", number);
     stored_.erase(number);
     unchecked_.erase(number);
+    unreadable_.erase(number);
     damaged_.insert(number);
   });
 }
 
+// One failure may be a passing fault. After a second it may be a bad sector, so the segment is fetched as
+// well.
+void SegmentStore::on_unreadable(SegmentNumber number) {
+  if (unreadable_.contains(number)) return stored_.erase(number);
+  runtime_.warn("segment {} cannot be read, and will be tried again", number);
+  unreadable_.insert(number);
+  next_reread_ = runtime_.now() + reread_interval;
+}
+
+void SegmentStore::reread(Time now) {
+  if (now < next_reread_) return;
+  next_reread_ = now + reread_interval;
+  for (auto number = unreadable_.next_present(0); number; number = unreadable_.next_present(*number + 1))
+    unchecked_.insert(*number);
+}
+
 // Every change to the directory goes through Queue::bulk_write, so that two never meet on one name.
-void SegmentStore::check_then_write(SegmentNumber number, Check check, std::function<void(bool)> done) {
+void SegmentStore::check_then_write(SegmentNumber number, Check check,
+                                    std::function<void(const Shelf::Checked&)> done) {
   auto on_checked = [this, number, done = std::move(done)](Shelf::Checked checked) {
     --hashing_;
     start_hashing();
     if (!checked.to_write) {
-      if (checked.entries_good && stored_.contains(number)) hold(number);
-      return done(checked.entries_good);
+      if (checked.entries_good && may_be_intact(number)) hold(number);
+      return done(checked);
     }
     if (stored_.contains(number)) damaged_.insert(number);
     held_.erase(number);
@@ -86,7 +124,7 @@ void SegmentStore::check_then_write(SegmentNumber number, Check check, std::func
         },
         [this, number, done](const Expected<>& written) {
           on_written(number, written);
-          done(true);
+          done({.entries_good = true});
         });
   };
   awaiting_hashing_.emplace_back([this, check = std::move(check), on_checked]() mutable {
@@ -110,6 +148,8 @@ void SegmentStore::on_written(SegmentNumber number, const Expected<>& written) {
 void SegmentStore::hold(SegmentNumber number) {
   held_.insert(number);
   stored_.insert(number);
+  present_.insert(number);
+  unreadable_.erase(number);
   if (!damaged_.contains(number)) return;
   damaged_.erase(number);
   ++repaired_;
@@ -117,12 +157,14 @@ void SegmentStore::hold(SegmentNumber number) {
 }
 
 void SegmentStore::drop_below(SegmentNumber end) {
-  std::vector<SegmentRange> ranges = stored_.take_below(end);
-  for (const SegmentRange& range : damaged_.take_below(end)) ranges.push_back(range);
-  if (ranges.empty()) return;
-  held_.take_below(end);
-  unchecked_.take_below(end);
-  runtime_.submit(Queue::bulk_write, [shelf = shelf_, ranges, end] { shelf->remove(ranges, end); }, [] {});
+  const std::vector<SegmentRange> ranges = present_.take_below(end);
+  if (ranges.empty() && end <= dropped_below_) return;
+  for (NumberSet* set : {&held_, &stored_, &unchecked_, &damaged_, &unreadable_}) set->take_below(end);
+  runtime_.submit(
+      Queue::bulk_write,
+      [shelf = shelf_, ranges, end, recorded = dropped_below_] { shelf->remove(ranges, end, recorded); },
+      [] {});
+  dropped_below_ = std::max(dropped_below_, end);
 }
 
 void SegmentStore::suspect(SegmentNumber number) {
@@ -152,8 +194,17 @@ void SegmentStore::read_slice(SegmentNumber number, u32 index, std::function<voi
       Queue::bulk_read, [shelf = shelf_, number, index] { return shelf->slice(number, index); },
       [this, number, index, done = std::move(done)](Expected<Slice> slice) {
         if (!slice) suspect(number);
-        done(slice ? std::move(*slice) : Slice{.index = index, .entries = std::make_shared<const Bytes>()});
+        done(std::move(slice).value_or(empty_slice(index)));
       });
+}
+
+void SegmentStore::read_slice_as_is(SegmentNumber number, u32 index, std::function<void(Slice)> done) {
+  runtime_.run(
+      Queue::bulk_read,
+      [shelf = shelf_, number, index] {
+        return shelf->slice_as_is(number, index).value_or(empty_slice(index));
+      },
+      std::move(done));
 }
 
 // Newest first, since most resends are recent.
@@ -183,6 +234,7 @@ void SegmentStore::poll(SegmentNumber scrub_from) {
     check_file(*number, *root);
   }
   if (file_checks_ > 0) return;
+  if (pace.allows(now)) reread(now);
   if (has_skimmed_ && unchecked_.size() == 0) {
     has_skimmed_ = false;
     runtime_.submit(Queue::bulk_read, [shelf = shelf_] { shelf->forget_skimmed(); }, [] {});

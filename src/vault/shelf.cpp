@@ -1,8 +1,21 @@
 #include "vault/shelf.hpp"
 
+#include <charconv>
+
 #include "protocol/limits.hpp"
 
 namespace keelhold {
+namespace {
+
+constexpr std::string_view dropped_prefix = "dropped-below-";
+
+// A name needs no write or sync of its own, and is never torn. It ends in a checksum.
+std::string dropped_name(SegmentNumber end) {
+  const Digest checksum = sha256({encode(end)});
+  return fmt::format("{}{}-{}", dropped_prefix, end, to_hex(ByteView(checksum).first(4)));
+}
+
+}  // namespace
 
 Finding finding_of(const SegmentLayout& layout, ProvenEntry proven) {
   const auto root = merkle_root_from(digest_of(proven.entry), proven.position % layout.entries,
@@ -63,9 +76,9 @@ void Shelf::forget_skimmed() {
 
 Shelf::Checked Shelf::check(SegmentNumber number, const Digest& root) {
   const auto file = files_.open(segment_name(number));
-  if (!file) return {};
+  if (!file) return {.unreadable = is_unreadable(file)};
   auto entries = (*file)->read(0, layout_.entry_bytes());
-  if (!entries) return {};
+  if (!entries) return {.unreadable = is_unreadable(entries)};
   SegmentImage image = derive_segment(layout_, std::make_shared<const Bytes>(std::move(*entries)));
   if (image.root != root) return {};
   directory_.add(number, image.spans);
@@ -77,10 +90,20 @@ Shelf::Checked Shelf::check(SegmentNumber number, const Digest& root) {
 
 Shelf::Checked Shelf::check(SegmentNumber number, const Digest& root,
                             const std::vector<SharedBytes>& slices) {
-  auto entries = std::make_shared<Bytes>();
-  entries->reserve(layout_.entry_bytes());
-  for (const SharedBytes& part : slices) entries->insert(entries->end(), part->begin(), part->end());
-  SegmentImage image = derive_segment(layout_, std::move(entries));
+  Bytes entries;
+  entries.reserve(layout_.entry_bytes());
+  for (const SharedBytes& part : slices) entries.insert(entries.end(), part->begin(), part->end());
+  return check_entries(number, root, std::move(entries));
+}
+
+Shelf::Checked Shelf::check(SegmentNumber number, const Digest& root, std::span<const DamagedCopy> copies,
+                            std::size_t liars) {
+  auto entries = piece_together(layout_, root, copies, liars);
+  return entries ? check_entries(number, root, std::move(*entries)) : Checked{};
+}
+
+Shelf::Checked Shelf::check_entries(SegmentNumber number, const Digest& root, Bytes entries) {
+  SegmentImage image = derive_segment(layout_, std::make_shared<const Bytes>(std::move(entries)));
   if (image.root != root) return {};
   directory_.add(number, image.spans);
   return {true, std::make_shared<const SegmentImage>(std::move(image))};
@@ -90,7 +113,9 @@ Expected<> Shelf::write(SegmentNumber number, const SegmentImage& image) {
   return write_segment(files_, number, image);
 }
 
-void Shelf::remove(const std::vector<SegmentRange>& ranges, SegmentNumber all_below) {
+void Shelf::remove(const std::vector<SegmentRange>& ranges, SegmentNumber all_below, SegmentNumber recorded) {
+  if (all_below > recorded && files_.create(dropped_name(all_below)))
+    std::ignore = files_.remove(dropped_name(recorded));
   directory_.forget_below(all_below);
   for (const SegmentRange& range : ranges) {
     // A file that stays, or comes back after a power cut, is found and removed after the next start.
@@ -98,6 +123,13 @@ void Shelf::remove(const std::vector<SegmentRange>& ranges, SegmentNumber all_be
       std::ignore = files_.remove(segment_name(number));
     }
   }
+}
+
+std::optional<SegmentNumber> Shelf::dropped_below(std::string_view name) {
+  if (!name.starts_with(dropped_prefix)) return std::nullopt;
+  SegmentNumber end = 0;
+  std::from_chars(name.data() + dropped_prefix.size(), name.data() + name.size(), end);
+  return name == dropped_name(end) ? std::optional(end) : std::nullopt;
 }
 
 Expected<SegmentReader> Shelf::open(SegmentNumber number) {
@@ -109,6 +141,10 @@ Expected<SegmentReader> Shelf::open(SegmentNumber number) {
 
 Expected<Slice> Shelf::slice(SegmentNumber number, u32 index) {
   return open(number).and_then([&](const SegmentReader& reader) { return reader.slice(index); });
+}
+
+Expected<Slice> Shelf::slice_as_is(SegmentNumber number, u32 index) {
+  return open(number).map([&](const SegmentReader& reader) { return reader.slice_as_is(index); });
 }
 
 Shelf::Findings Shelf::look_up(const Sought& sought) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "vault/damaged_copies.hpp"
 #include "vault/id_directory.hpp"
 
 namespace keelhold {
@@ -24,6 +25,7 @@ class Shelf {
   struct Checked {
     bool entries_good = false;
     std::shared_ptr<const SegmentImage> to_write;  // if the entries are good and the file is not
+    bool unreadable = false;                       // so nothing is known about the file
   };
 
   Shelf(const Cluster& cluster, Files& files) : layout_(cluster), files_(files) {}
@@ -41,11 +43,17 @@ class Shelf {
   // Compares the whole file with what the root implies, and syncs it.
   Checked check(SegmentNumber number, const Digest& root);
   Checked check(SegmentNumber number, const Digest& root, const std::vector<SharedBytes>& slices);
+  Checked check(SegmentNumber number, const Digest& root, std::span<const DamagedCopy> copies,
+                std::size_t liars);
   Expected<> write(SegmentNumber number, const SegmentImage& image);
-  void remove(const std::vector<SegmentRange>& ranges, SegmentNumber all_below);
+  // Also records `all_below` on the disk, in the name of an empty file. `recorded` is the previous value.
+  void remove(const std::vector<SegmentRange>& ranges, SegmentNumber all_below, SegmentNumber recorded);
+  // What remove() recorded, if this is the name of that file.
+  static std::optional<SegmentNumber> dropped_below(std::string_view name);
 
   Findings look_up(const Sought& sought);
   Expected<Slice> slice(SegmentNumber number, u32 index);
+  Expected<Slice> slice_as_is(SegmentNumber number, u32 index);
 
  private:
   // A search waits for no more of the staged segments than this, however far the disk has fallen behind.
@@ -62,6 +70,7 @@ class Shelf {
   // Derived by whichever job needs it first. Null if the segment is not staged.
   std::shared_ptr<const SegmentImage> staged_image(SegmentNumber number);
   std::vector<SegmentNumber> newest_staged();
+  Checked check_entries(SegmentNumber number, const Digest& root, Bytes entries);
   Expected<SegmentReader> open(SegmentNumber number);
   bool prove_into(Findings& findings, Position position);
   Findings seek(const ChainFrom& chain);

@@ -77,11 +77,17 @@ Time Vault::poll() {
   roots_.poll(now);
   store_.set_at_leisure(can_leave_checking_to_successor() || !can_fill_within_lease(now));
   store_.poll(range_.first);
-  fetcher_.expire(now);
+  fetcher_.poll(now);
   fill();
   return std::min({now + tick, server_.poll(),
-                   announcer_.poll(now, {range_, held_below(), store_.stored().bounds()}),
+                   announcer_.poll(now, {range_, held_below(), store_.present().bounds(), held_beyond_gap()}),
                    backfill_pace_.allows(now) ? never : backfill_pace_.free_at()});
+}
+
+SegmentRange Vault::held_beyond_gap() const {
+  const SegmentNumber safe_below = neighbours_.vouched_safe_below();
+  if (held_below() >= safe_below || !store_.held().contains(safe_below)) return {};
+  return {safe_below, store_.held().next_absent(safe_below)};
 }
 
 void Vault::fill() {
@@ -120,7 +126,8 @@ VaultReport Vault::report() const {
           .stored_below = store_.stored().bounds().end,
           .bytes = store_.stored().size() * store_.layout().file_bytes,
           .repaired = store_.repaired(),
-          .present_below = store_.stored().next_absent(range_.first)};
+          .present_below = store_.stored().next_absent(range_.first),
+          .damaged = store_.present().size() - store_.stored().size()};
 }
 
 }  // namespace keelhold

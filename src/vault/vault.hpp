@@ -25,6 +25,7 @@ class Vault final : public PeerLogic {
 
  private:
   SegmentNumber held_below() const { return store_.held().next_absent(range_.first); }
+  SegmentRange held_beyond_gap() const;
   void fill();
   bool can_leave_checking_to_successor() const;
   bool can_fill_within_lease(Time now) const;

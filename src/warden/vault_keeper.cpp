@@ -3,7 +3,7 @@
 namespace keelhold {
 namespace {
 
-// An old copy that was stopped serves again if the new one has not caught up within this.
+// An old copy that was stopped serves again if the new one stays behind for this long.
 constexpr Duration catch_up_limit = 5s;
 // A shard that fails this often in a row is moved, in case its disk or its host is the cause.
 constexpr u32 restarts_before_moving = 4;
@@ -13,8 +13,10 @@ constexpr SegmentNumber segments_in_flight = 2;
 }  // namespace
 
 void VaultKeeper::decide() {
-  std::erase_if(state_.shards,
-                [&](const ShardDisk& one) { return pool_.condition(one.disk) == Condition::wiped; });
+  std::erase_if(state_.shards, [&](const ShardDisk& one) {
+    if (one.disk.is_ordered_to<Wipe>()) retirements_.erase(one.disk.incarnation);
+    return pool_.condition(one.disk) == Condition::wiped;
+  });
   while (state_.shard_count < shards_needed() &&
          (!copies_of(state_.shard_count).empty() || add_copy(state_.shard_count)))
     ++state_.shard_count;
@@ -44,7 +46,11 @@ VaultKeeper::Copies VaultKeeper::copies_of(u32 shard) const {
 
 void VaultKeeper::tend(u32 shard) {
   if (wants_new_copy(copies_of(shard))) add_copy(shard);
-  const Copies copies = copies_of(shard);
+  Copies copies = copies_of(shard);
+  // With no host to move to, a new copy that cannot run on its disk gives way to the old one, and is wiped.
+  if (copies.size() > 1 && keeps_failing(*copies.back()) && !keeps_failing(*copies[copies.size() - 2]))
+    std::swap(copies.back(), copies[copies.size() - 2]);
+  retirements_.erase(copies.back()->disk.incarnation);
   keep_alive(*copies.back());
   for (ShardDisk* old : std::span(copies).first(copies.size() - 1)) retire(*old, *copies.back());
 }
@@ -52,9 +58,7 @@ void VaultKeeper::tend(u32 shard) {
 bool VaultKeeper::wants_new_copy(const Copies& copies) const {
   const ShardDisk& newest = *copies.back();
   const Disk& disk = newest.disk;
-  if (pool_.condition(disk) == Condition::unreachable) return true;
-  if (disk.quick_restarts >= restarts_before_moving && pool_.vault_report(newest.disk) == nullptr)
-    return true;
+  if (pool_.condition(disk) == Condition::unreachable || keeps_failing(newest)) return true;
   // A copy that takes longer than a period is finished, not begun again.
   return copies.size() == 1 && disk.order.serial != 0 &&
          runtime_.now() >= schedule_.shard_turn_after(newest.shard, disk.created);
@@ -102,20 +106,20 @@ void VaultKeeper::keep_alive(ShardDisk& copy) {
 // needed.
 void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   Disk& disk = old.disk;
+  Retirement& retirement = retirements_[disk.incarnation];
   const bool caught_up = watch_.header() && holds(newest, watch_.sealed());
+  if (caught_up) retirement.caught_up_at = runtime_.now();
   if (!disk.is_ordered_to<Kill>()) {
-    reads_.erase(disk.incarnation);
-    return caught_up ? pool_.kill(disk) : keep_alive(old);
+    retirement.read.reset();
+    // A disk on which nothing was ever started has no process to stop.
+    return caught_up && disk.order.serial != 0 ? pool_.kill(disk) : keep_alive(old);
   }
-  if (gains_no_more(disk) && !reads_.contains(disk.incarnation))
-    reads_[disk.incarnation] = watch_.read_ledger();
-  const auto read = reads_.find(disk.incarnation);
-  if (caught_up && read != reads_.end() && watch_.has_read(read->second)) {
+  if (gains_no_more(disk) && !retirement.read) retirement.read = watch_.read_ledger();
+  if (caught_up && retirement.read && watch_.has_read(*retirement.read)) {
     runtime_.info("wiping the old copy of shard {}", old.shard);
-    ++state_.shard_rebuilds;
-    reads_.erase(read);
+    if (disk.incarnation < newest.disk.incarnation) ++state_.shard_rebuilds;
     pool_.wipe(disk);
-  } else if (!caught_up && runtime_.now() > disk.ordered + catch_up_limit) {
+  } else if (runtime_.now() > std::max(disk.ordered, retirement.caught_up_at) + catch_up_limit) {
     keep_alive(old);
   }
 }
@@ -124,6 +128,10 @@ bool VaultKeeper::gains_no_more(const Disk& disk) const {
   const Condition condition = pool_.condition(disk);
   return condition == Condition::stopped ||
          (condition == Condition::unreachable && runtime_.now() > disk.ordered + schedule_.lease());
+}
+
+bool VaultKeeper::keeps_failing(const ShardDisk& copy) const {
+  return copy.disk.quick_restarts >= restarts_before_moving && pool_.vault_report(copy.disk) == nullptr;
 }
 
 bool VaultKeeper::holds(const ShardDisk& copy, SegmentNumber sealed) const {
@@ -152,10 +160,14 @@ void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
   const Copies copies = copies_of(shard);
   const SegmentNumber expected = watch_.sealed() - std::min(watch_.sealed(), segments_in_flight);
   u64 bytes = 0;
+  u64 damaged = 0;
   bool complete = false;
   bool runs = false;
   for (const ShardDisk* copy : copies) {
-    if (const VaultReport* report = pool_.vault_report(copy->disk)) bytes = std::max(bytes, report->bytes);
+    if (const VaultReport* report = pool_.vault_report(copy->disk)) {
+      bytes = std::max(bytes, report->bytes);
+      damaged = std::max(damaged, report->damaged);
+    }
     complete = complete || holds(*copy, expected) || (copy != copies.back() && has_files(*copy, expected));
     runs = runs || pool_.vault_report(copy->disk) != nullptr ||
            pool_.condition(copy->disk) == Condition::changing;
@@ -168,6 +180,7 @@ void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
     status.alarms.push_back({name, fmt::format("shard {}: {}", shard, detail)});
   };
   if (!runs) alarm("shard_down", pool_.trouble(newest));
+  if (damaged > 0) alarm("segment_damaged", fmt::format("{} segments are damaged or unreadable", damaged));
   // After a slow copy the next is due at once, and waits only for the old one's bay to be emptied.
   const bool frees_a_bay = std::ranges::any_of(state_.shards, [&](const ShardDisk& copy) {
     return copy.shard == shard && copy.disk.is_ordered_to<Wipe>() &&

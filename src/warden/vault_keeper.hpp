@@ -16,6 +16,12 @@ class VaultKeeper : Keeper {
   // A shard's disks that are not being wiped, oldest first.
   using Copies = std::vector<ShardDisk*>;
 
+  // Of a copy that is being replaced.
+  struct Retirement {
+    Time caught_up_at;        // when its replacement last was
+    std::optional<u64> read;  // of the ledger, begun since it gains no more
+  };
+
   Copies copies_of(u32 shard) const;
   u32 shards_needed() const;
   void tend(u32 shard);
@@ -25,6 +31,7 @@ class VaultKeeper : Keeper {
   void keep_alive(ShardDisk& copy);
   void retire(ShardDisk& old, const ShardDisk& newest);
   bool gains_no_more(const Disk& disk) const;
+  bool keeps_failing(const ShardDisk& copy) const;
 
   // It has verified and synced its share of the first `sealed` segments.
   bool holds(const ShardDisk& copy, SegmentNumber sealed) const;
@@ -33,8 +40,7 @@ class VaultKeeper : Keeper {
   void describe_shard(u32 shard, WardenStatus& status) const;
 
   bool has_vault_hosts_ = std::ranges::count(settings_.hosts, Role::vault, &PoolHost::role) > 0;
-  // For each old copy that gains no more, a read of the ledger that began since.
-  std::map<Incarnation, u64> reads_;
+  std::map<Incarnation, Retirement> retirements_;
 };
 
 }  // namespace keelhold

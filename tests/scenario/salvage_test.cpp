@@ -209,6 +209,20 @@ TEST_F(Salvages, DamagedHistoryComesFromAnotherSeatOrIsMissed) {
               HasSubstr("no survivor has " + segment_name(0)));
 }
 
+TEST_F(Salvages, ASegmentDamagedAtADifferentEntryInEachSeatIsPiecedTogether) {
+  begin();
+  pay_for(600ms);
+  stage().run_for(2s);
+  cut_all_power();
+  for (const Seat seat : {1, 2}) {
+    for (const SeatMachines::Room& room : machines(seat).rooms()) {
+      if (room.disk().files.peek(segment_name(0)) != nullptr)
+        room.disk().files.flip_bit(segment_name(0), 8 * JournalEntry::encoded_bytes * seat);
+    }
+  }
+  EXPECT_TRUE(keeps_everything(salvage_from(disks_of({1, 2}))));
+}
+
 TEST_F(Salvages, GatewaysKeepTheKeysThatTheOperatorsGaveThem) {
   begin();
   const PublicKey key = test_key("later").public_key();

@@ -62,6 +62,7 @@ Plan draw_plan(u64 seed) {
     plan.wardens.kill_first = false;
     plan.faults = {Fault::attack, Fault::attack, Fault::attack, Fault::force_handover};
   }
+  plan.has_segment_faults = !plan.is_siege && random.percent(20);
   // Long enough for a stolen lease to end, and the attacker to move on.
   if (random.percent(plan.is_siege ? 40 : 3)) plan.storm += plan.shape.max_lease;
   return plan;

@@ -51,6 +51,7 @@ struct Plan {
   bool is_siege = false;
   // The attacker stays in this seat, takes each successor, and changes its tactics at every fault.
   std::optional<Seat> held_seat;
+  bool has_segment_faults = false;
 };
 
 Plan draw_plan(u64 seed);

@@ -2,6 +2,7 @@
 
 #include "sim/audit.hpp"
 #include "sim/nemesis.hpp"
+#include "sim/segment_faults.hpp"
 #include "sim/workload.hpp"
 
 namespace keelhold::sim {
@@ -101,15 +102,18 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   Workload workload(world);
   Nemesis nemesis(world);
   SegmentWatch segments(world);
+  SegmentFaults segment_faults(world);
   weather_storm(world);
 
   nemesis.calm();
+  segment_faults.calm();
   Roster before;
   for (Seat seat = 0; seat < world.seats.size(); ++seat) before.push_back(stage.watch.seated(seat));
   workload.ease_off();
   await_answers(world);
   nemesis.end_attacks();
   await_rebuilds(world, before);
+  expect(world, "a shard is not rebuilt whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
 
   workload.finish();
   await_answers(world);

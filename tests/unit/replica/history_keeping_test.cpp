@@ -5,6 +5,11 @@
 namespace keelhold::history_test {
 namespace {
 
+std::size_t segments_on(const fakes::MemoryFiles& disk) {
+  return std::ranges::count_if(disk.names(),
+                               [](const std::string& name) { return name.starts_with("segment-"); });
+}
+
 class Keeping : public HistoryWorld {
  protected:
   using HistoryWorld::HistoryWorld;
@@ -36,7 +41,7 @@ TEST_F(Keeping, AReplicaKeepsASegmentUntilAQuorumOfSeatsHoldsIt) {
   start_vault(2);
   scheduler.run_for(2s);
   EXPECT_EQ(archive(0).safe_below, 20U);
-  EXPECT_EQ(replica_disks[0].names().size(), 4U);
+  EXPECT_EQ(segments_on(replica_disks[0]), 4U);
   expect_whole(replica_disks[0], {16, 20});
 }
 
@@ -74,11 +79,11 @@ TEST_F(Keeping, ASuccessorDoesNotCopyAllHistoryBecauseVaultsAreDown) {
   replace_replica(0);
   scheduler.run_for(10s);
   EXPECT_FALSE(archive(0).holds_the_rest);
-  EXPECT_EQ(replica_disks[0].names().size(), 16U);
+  EXPECT_EQ(segments_on(replica_disks[0]), 16U);
   start_vault(2);
   scheduler.run_for(2s);
   EXPECT_TRUE(archive(0).holds_the_rest);
-  EXPECT_EQ(replica_disks[0].names().size(), 4U);
+  EXPECT_EQ(segments_on(replica_disks[0]), 4U);
 }
 
 TEST_F(Keeping, ASuccessorTakesTheWordOfEnoughReplicasForWhatVaultsHaveNotCheckedAgain) {

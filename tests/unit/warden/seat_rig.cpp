@@ -82,10 +82,13 @@ ReplicaReport RigHost::replica_report(const Process& process) const {
 }
 
 void RigHost::tick() {
+  for (const auto& [bay, disk] : disks) {
+    if (disk.crashes) kill(bay);
+  }
   for (auto& [bay, process] : processes) {
     if (!process.grant) continue;
     EXPECT_LE(runtime_->now(), process.grant->lease.terms.expires + latency) << "it outlived its lease";
-    if (process.hung) continue;
+    if (process.hung || disks.at(bay).hangs) continue;
     if (process.grant->lease.terms.role == Role::replica) {
       agent_->on_process_message(bay, replica_report(process));
     } else {
@@ -93,7 +96,7 @@ void RigHost::tick() {
       SegmentNumber& held = disks.at(bay).held_below;
       held = std::max(held, range.first);
       if (rig_.vaults_copy && held < std::min(rig_.sealed, range.end)) ++held;
-      agent_->on_process_message(bay, VaultReport{range, rig_.sealed, held});
+      agent_->on_process_message(bay, VaultReport{range, rig_.sealed, held, disks.at(bay).stored_below});
     }
     runtime_->wake();
   }

@@ -108,6 +108,41 @@ TEST(Shards, WhatAnOldCopyGainsWhileTheOrderToStopIsOnItsWayIsNotWipedWithIt) {
   EXPECT_EQ(rig.disks_in_use(Role::vault), 1U);
 }
 
+// The journal grows so fast that a new copy is often a segment behind it.
+class HostileShard : public testing::Test {
+ protected:
+  HostileShard() { rig.run_for(2s); }
+
+  bool grows_until(const std::function<bool()>& done, Duration limit) {
+    for (const Time end = rig.scheduler.now() + limit; rig.scheduler.now() < end;) {
+      rig.sealed += 20;
+      if (rig.run_until(done, 4s)) return true;
+    }
+    return false;
+  }
+
+  SeatRig rig{[](WardenSettings& settings) { settings.shard_segments = 100'000; }};
+  RigHost& first = *rig.hosts[rig.settings.first_shard_place(0).host];
+};
+
+TEST_F(HostileShard, AFalseClaimDoesNotDelayTheWipe) {
+  first.disks.at(0).stored_below = 100'000;
+  EXPECT_TRUE(grows_until([&] { return first.disks.empty(); }, 20s));
+}
+
+TEST_F(HostileShard, ADiskThatHangsEveryProcessIsWiped) {
+  first.disks.at(0).hangs = true;
+  EXPECT_TRUE(grows_until([&] { return first.disks.empty(); }, 40s));
+}
+
+TEST_F(HostileShard, ANewCopyThatCannotRunIsWipedThoughNoThirdHostIsFree) {
+  rig.sealed = 50;
+  RigHost& second = *rig.hosts[rig.settings.first_shard_place(0).host + 1];
+  ASSERT_TRUE(rig.run_until([&] { return !second.disks.empty(); }, 20s));
+  second.disks.at(0).crashes = true;
+  EXPECT_TRUE(rig.run_until([&] { return rig.warden->status().shard_rebuilds > 0; }, 60s));
+}
+
 TEST(Shards, OneWhoseHostIsLostIsFilledElsewhere) {
   SeatRig rig([](WardenSettings& settings) { settings.period = 16min; });
   rig.sealed = 5;
