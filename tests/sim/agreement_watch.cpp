@@ -61,16 +61,25 @@ Incarnation AgreementWatch::seated(Seat seat) const {
 
 void AgreementWatch::tally(const Lease& sender, const PeerMessage& message) {
   if (const auto ballot = ballot_prepared_in(message)) {
-    tallies_[ballot->block][ballot->view].prepares.set(sender.terms.seat);
+    count_vote(sender, *ballot, &Tally::prepares);
   } else if (const auto* commit = as<Commit>(message)) {
-    tallies_[commit->ballot.block][commit->ballot.view].commits.set(sender.terms.seat);
+    count_vote(sender, commit->ballot, &Tally::commits);
   }
 }
 
 void AgreementWatch::note_intercepted(const Lease& sender, const PeerMessage& message) {
   if (const auto* commit = as<Commit>(message)) {
-    tallies_[commit->ballot.block][commit->ballot.view].intercepted_commits.set(sender.terms.seat);
+    count_vote(sender, commit->ballot, &Tally::intercepted_commits);
   }
+}
+
+void AgreementWatch::count_vote(const Lease& sender, const Ballot& ballot, Seats Tally::* kind) {
+  const auto roster = rosters_.find(ballot.epoch);
+  if (roster != rosters_.end() && roster->second[sender.terms.seat] != sender.terms.incarnation) return;
+  Tally& votes = tallies_[ballot.block][ballot.view];
+  // A faulty replica may name the wrong epoch or height for a block.
+  if (!is_stolen(sender)) votes.ballot = ballot;
+  (votes.*kind).set(sender.terms.seat);
 }
 
 bool AgreementWatch::is_quorum(Seats seats) const {
@@ -84,6 +93,7 @@ void AgreementWatch::on_attestation(const Lease& sender, const BlockHeader& head
     return stage_.fail("{} attests another header at height {}", name_of(sender), header.height);
   }
   stage_.count("blocks");
+  rosters_.try_emplace(header.epoch, header.roster);
   if (header.height > Height{}) check_decided(sender, header);
   if (found != headers_.begin()) check_link(std::prev(found)->second, header);
   if (std::next(found) != headers_.end()) check_link(header, std::next(found)->second);
@@ -96,8 +106,13 @@ void AgreementWatch::check_decided(const Lease& sender, const BlockHeader& heade
   const auto was_committed = [&](const auto& view) {
     return is_quorum(view.second.commits | (view.second.intercepted_commits & own));
   };
-  if (std::ranges::any_of(tallies_[header.block], was_committed)) return;
-  stage_.fail("{} executed block {} without a quorum of commits", name_of(sender), header.height);
+  const std::map<View, Tally>& views = tallies_[header.block];
+  const auto first = std::ranges::find_if(views, was_committed);
+  if (first == views.end())
+    return stage_.fail("{} executed block {} without a quorum of commits", name_of(sender), header.height);
+  // on_commit() has missed it if the vote that completed the quorum was a faulty replica's.
+  const Ballot& ballot = first->second.ballot;
+  decided_.try_emplace({ballot.epoch, ballot.height}, ballot);
 }
 
 void AgreementWatch::on_commit(const Lease& sender, const Ballot& ballot) {

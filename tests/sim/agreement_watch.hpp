@@ -25,6 +25,7 @@ class AgreementWatch {
 
   // Nothing that is signed with this process's key is held against anyone.
   void note_stolen(const Lease& lease);
+  bool is_stolen(const Lease& lease) const { return stolen_.contains(lease.terms.key); }
   // The incarnation may have forgotten votes. What it attests must still be right.
   void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
   // Rule 3: from now on the incarnation must never fill its seat.
@@ -41,13 +42,15 @@ class AgreementWatch {
 
   using Seats = std::bitset<limits::seats>;
 
-  // The votes for one block in one view, faulty seats' too.
+  // The votes for one block in one view, from the roster of its epoch. Faulty seats' count too.
   struct Tally {
+    Ballot ballot;
     Seats prepares;
     Seats commits;
     Seats intercepted_commits;
   };
 
+  void count_vote(const Lease& sender, const Ballot& ballot, Seats Tally::* kind);
   bool is_quorum(Seats seats) const;
   void on_attestation(const Lease& sender, const BlockHeader& header);
   void check_decided(const Lease& sender, const BlockHeader& header);
@@ -62,6 +65,7 @@ class AgreementWatch {
   std::set<Voter> forgetful_;
   std::set<Voter> wiped_;
   std::map<Height, BlockHeader> headers_;
+  std::map<Epoch, Roster> rosters_;
   std::map<Place, Digest> prepared_;
   std::map<Digest, std::map<View, Tally>> tallies_;  // by block
   std::map<std::pair<Epoch, Height>, Ballot> decided_;

@@ -14,15 +14,14 @@ bool has_bit(u64 bits, std::size_t index) {
 
 }  // namespace
 
-bool Attacker::take(Seat seat) {
+bool Attacker::take(Seat seat, bool lies_low) {
   SeatMachines& machines = *world_.seats[seat];
   if (!machines.is_voting()) return false;
   const SeatMachines::Room incumbent = *machines.incumbent();
-  const Time lease_over = incumbent.process()->lease().terms.expires + limits::clock_skew;
-  if (!world_.admit_fault(seat, lease_over)) return false;
+  if (!world_.admit_break_in(incumbent.process()->lease())) return false;
 
-  Tactics tactics = draw_tactics();
-  const bool twinned = stage_.random().percent(35);
+  Tactics tactics = lies_low ? Tactics{} : draw_tactics();
+  const bool twinned = !lies_low && stage_.random().percent(35);
   if (twinned) tactics.shunned_seats = stage_.random().next();
   stage_.note("the attacker takes {}{}", name_of(incumbent.process()->lease()),
               twinned ? ", and twins it" : "");
@@ -42,7 +41,7 @@ bool Attacker::take(Seat seat) {
     if (room.host->role() != Role::vault || room.process() == nullptr || stage_.random().percent(50))
       continue;
     room.disk().spoiled = true;
-    seize(*room.process(), draw_tactics());
+    seize(*room.process(), lies_low ? Tactics{} : draw_tactics());
   }
   return true;
 }

@@ -11,8 +11,9 @@ class Attacker {
  public:
   explicit Attacker(World& world) : world_(world), stage_(world.stage) {}
 
-  // False if the seat has no voting replica, or if f others are faulty.
-  bool take(Seat seat);
+  // False if the seat has no voting replica, or if f others are faulty. If it `lies_low`, the processes that
+  // it takes go on as if they were honest.
+  bool take(Seat seat, bool lies_low = false);
   // The attacker's own processes end. Those that it took go on as they are, until they are rebuilt.
   void withdraw();
 

@@ -7,10 +7,14 @@
 #include <cstdio>
 #include <cstring>
 
+#include "sim/moving_attacker.hpp"
+
 namespace keelhold::sim {
 namespace {
 
 constexpr rlim_t cpu_seconds_per_seed = 300;
+// Only one seed in ten has one.
+constexpr u64 seeds_for_moving_attacker = 300;
 
 // A child's last words. They fit in a pipe, so it can exit before they are read.
 struct Report {
@@ -66,7 +70,11 @@ CampaignResult run_campaign(const Campaign& campaign) {
   std::map<pid_t, Child> children;
   for (u64 seed = campaign.first_seed; seed <= campaign.last_seed || !children.empty();) {
     if (seed <= campaign.last_seed && children.size() < campaign.jobs) {
-      children.insert(start_child(seed++));
+      if (!campaign.only_moving || draw_plan(seed).break_ins > 0) {
+        children.insert(start_child(seed));
+        ++result.seeds;
+      }
+      ++seed;
       continue;
     }
     int status = 0;
@@ -82,7 +90,7 @@ CampaignResult run_campaign(const Campaign& campaign) {
   return result;
 }
 
-std::vector<std::string_view> never_exercised(const Counts& counts) {
+std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds) {
   std::vector<std::string_view> missing{"view changes",
                                         "handovers",
                                         "pieces of state served",
@@ -116,6 +124,8 @@ std::vector<std::string_view> never_exercised(const Counts& counts) {
                                         "lies to callers",
                                         "handovers held back",
                                         "requests resubmitted"};
+  if (seeds >= seeds_for_moving_attacker)
+    missing.insert(missing.end(), moving_attacker_events.begin(), moving_attacker_events.end());
   std::erase_if(missing, [&](std::string_view what) {
     const auto found = counts.find(what);
     return found != counts.end() && found->second > 0;

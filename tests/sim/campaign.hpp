@@ -8,9 +8,11 @@ struct Campaign {
   u64 first_seed = 0;
   u64 last_seed = 0;
   unsigned jobs = 1;
+  bool only_moving = false;  // skips the seeds without a MovingAttacker
 };
 
 struct CampaignResult {
+  u64 seeds = 0;                        // that were run
   std::map<u64, std::string> failures;  // by seed
   Counts counts;
 };
@@ -19,6 +21,6 @@ struct CampaignResult {
 CampaignResult run_campaign(const Campaign& campaign);
 
 // What a campaign of a few hundred seeds must have brought about, and this one has not.
-std::vector<std::string_view> never_exercised(const Counts& counts);
+std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds);
 
 }  // namespace keelhold::sim

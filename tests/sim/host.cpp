@@ -108,7 +108,7 @@ void Host::wipe(Bay bay) {
     if (wiped.last_lease) stage_.count(role_ == Role::replica ? "replica disks wiped" : "vault disks wiped");
     wiped.files.wipe();
     wiped.last_lease.reset();
-    wiped.spoiled = false;
+    wiped.spoiled = wiped.forged = false;
     agent_->on_wiped(bay, {});
   });
 }
@@ -124,6 +124,10 @@ void Host::launch(Bay bay, const Grant& grant) {
   Slot& slot = slots_[bay];
   if (slot.disk.last_lease && role_ == Role::replica) stage_.count("replicas resumed");
   slot.disk.last_lease = grant.lease;
+  if (slot.disk.forged) {
+    stage_.watch.note_stolen(grant.lease);
+    stage_.count("replicas resumed on forged disks");
+  }
   const auto on_report = [this, bay](const FromProcess& report) {
     while_alive(bay, pipe_delay, [this, bay, report] { agent_->on_process_message(bay, report); });
   };

@@ -11,6 +11,7 @@ struct BayDisk {
   MemoryFiles files;
   std::optional<Lease> last_lease;  // since it was wiped
   bool spoiled = false;             // damaged or in an attacker's hands, since it was wiped
+  bool forged = false;              // an attacker wrote it, so a clean process on it may sign anything
   bool failing = false;             // a process on it has reason to halt
 };
 

@@ -22,15 +22,15 @@ int tell(u64 seed, const RunResult& result) {
 
 int run_many(const Campaign& campaign) {
   const CampaignResult result = run_campaign(campaign);
-  const u64 seeds = campaign.last_seed - campaign.first_seed + 1;
+  const u64 seeds = result.seeds;
   print_counts(result.counts);
   fmt::print("{} of {} seeds passed\n", seeds - result.failures.size(), seeds);
   if (!result.failures.empty()) {
     fmt::print("replay the first failure with: keelhold-sim --seed {}\n", result.failures.begin()->first);
     return 1;
   }
-  if (seeds < seeds_for_coverage) return 0;
-  const std::vector<std::string_view> missing = never_exercised(result.counts);
+  if (seeds < seeds_for_coverage || campaign.only_moving) return 0;
+  const std::vector<std::string_view> missing = never_exercised(result.counts, seeds);
   for (const std::string_view what : missing) fmt::print("failed: these seeds brought about no {}\n", what);
   return missing.empty() ? 0 : 1;
 }
@@ -57,6 +57,7 @@ int run(int argc, char** argv) {
   what->add_option("--seeds", range, "Run every seed of A..B");
   CLI::Option* day = what->add_option("--day", seed, "An attacker holds one seat for a day; from this seed");
   app.add_flag("--messages", messages, "Log every message too")->needs(one);
+  app.add_flag("--only-moving", campaign.only_moving, "Skip the seeds that have no moving attacker");
   app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);

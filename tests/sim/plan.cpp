@@ -1,6 +1,7 @@
 #include "sim/plan.hpp"
 
 #include "protocol/limits.hpp"
+#include "sim/moving_attacker.hpp"
 #include "warden/schedule.hpp"
 
 namespace keelhold::sim {
@@ -65,6 +66,7 @@ Plan draw_plan(u64 seed) {
   plan.has_segment_faults = !plan.is_siege && random.percent(20);
   // Long enough for a stolen lease to end, and the attacker to move on.
   if (random.percent(plan.is_siege ? 40 : 3)) plan.storm += plan.shape.max_lease;
+  draw_moving_attacker(seed, plan);
   return plan;
 }
 

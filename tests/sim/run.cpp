@@ -1,6 +1,7 @@
 #include "sim/run.hpp"
 
 #include "sim/audit.hpp"
+#include "sim/moving_attacker.hpp"
 #include "sim/nemesis.hpp"
 #include "sim/segment_faults.hpp"
 #include "sim/workload.hpp"
@@ -101,12 +102,14 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   stage.note("seed {}: {}", seed, describe(world.plan));
   Workload workload(world);
   Nemesis nemesis(world);
+  MovingAttacker mover(world);
   SegmentWatch segments(world);
   SegmentFaults segment_faults(world);
   weather_storm(world);
 
   nemesis.calm();
   segment_faults.calm();
+  mover.withdraw();
   Roster before;
   for (Seat seat = 0; seat < world.seats.size(); ++seat) before.push_back(stage.watch.seated(seat));
   workload.ease_off();

@@ -63,6 +63,39 @@ TEST(Simulator, ABlockNeedsAQuorumOfCommitsThatWereCastWhetherOrNotTheyWereSent)
   EXPECT_FALSE(passes_after_commits({1, 2})) << "the attester is not presumed to have committed";
 }
 
+// Hands the watch the votes of chosen replicas, in an epoch whose roster is all first incarnations.
+class Watch : public testing::Test {
+ protected:
+  Watch() { attest({.roster = Roster(4, Incarnation{1})}); }
+
+  Lease lease(Seat seat, u64 incarnation = 1) const {
+    return stage.keys.identity(seat, Role::replica, Incarnation{incarnation}).lease;
+  }
+  void send(const Lease& sender, const OrderingMessage& vote) { stage.watch.on_send(sender, vote); }
+  void attest(const BlockHeader& header) {
+    stage.watch.on_send(lease(0), RecoveryMessage(Attestation{header}));
+  }
+
+  Stage stage{1, {}, Verbosity::quiet};
+  const Ballot ballot{{}, {}, Height{2}, Digest{1}};
+};
+
+TEST_F(Watch, CountsNoVoteFromOutsideTheRoster) {
+  for (const Lease& voter : {lease(0), lease(1), lease(2, 2)}) send(voter, Prepare{ballot});
+  send(lease(0), Commit{ballot});
+  EXPECT_NE(stage.failure().value_or("").find("without a quorum of prepares"), std::string::npos);
+}
+
+TEST_F(Watch, NoticesARivalOfABlockThatAFaultyReplicasCommitDecided) {
+  stage.watch.note_stolen(lease(2));
+  for (Seat seat = 0; seat < 3; ++seat) send(lease(seat), Prepare{ballot});
+  for (Seat seat = 0; seat < 3; ++seat) send(lease(seat), Commit{ballot});
+  attest({.height = ballot.height, .block = ballot.block, .roster = Roster(4, Incarnation{1})});
+  ASSERT_EQ(stage.failure(), std::nullopt);
+  send(lease(3), Prepare{{{}, View{1}, ballot.height, Digest{2}}});
+  EXPECT_NE(stage.failure().value_or("").find("prepares a rival"), std::string::npos);
+}
+
 // Two payments from account 0, the second declined, and then a statement. Each test spoils one thing.
 class RecordCheck : public testing::Test {
  protected:

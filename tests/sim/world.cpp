@@ -13,7 +13,7 @@ World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
     settings.seat = seat;
     seats.emplace_back(std::make_unique<SeatMachines>(stage, settings, plan.skew))->boot();
   }
-  for (GatewayId gateway = 0; gateway < plan.shape.opening.gateways; ++gateway) {
+  for (GatewayId gateway = 0; gateway < plan.shape.opening.gateways - plan.faulty_gateways; ++gateway) {
     members.emplace_back(std::make_unique<Member>(stage, record, gateway, stage.draw_skew(plan.skew)))
         ->boot();
   }
@@ -22,6 +22,12 @@ World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
 bool World::is_faulty(Seat seat) {
   if (!faulty_.contains(seat)) return false;
   if (is_harmed_since(seat, stage.now()) || !seats[seat]->is_voting()) return true;
+  if (const auto broken_into = broken_into_.find(seat); broken_into != broken_into_.end()) {
+    const Warden* warden = seats[seat]->warden();
+    if (warden == nullptr || stage.now() <= broken_into->second + warden->window_of_vulnerability())
+      return true;
+    broken_into_.erase(broken_into);
+  }
   faulty_.erase(seat);
   stage.count("faulty seats made whole");
   return false;
@@ -33,6 +39,12 @@ bool World::admit_fault(Seat seat, Time until) {
   if (others >= stage.cluster().f()) return false;
   faulty_.insert(seat);
   faulty_until_[seat] = std::max(faulty_until_[seat], until);
+  return true;
+}
+
+bool World::admit_break_in(const Lease& stolen) {
+  if (!admit_fault(stolen.terms.seat, stolen.terms.expires + limits::clock_skew)) return false;
+  broken_into_[stolen.terms.seat] = stage.now();
   return true;
 }
 

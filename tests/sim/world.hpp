@@ -19,10 +19,12 @@ class World {
   Time storm_ends = start_of_time + plan.storm;
 
   // Rule 5. A seat is faulty from the moment a disk of its is spoiled or a key stolen, until that disk has
-  // been wiped, that lease has ended on every clock, and a successor votes.
+  // been wiped, that lease has ended on every clock, and a successor votes. After a break-in, the window of
+  // vulnerability that the seat's warden reports must have passed too.
   bool is_faulty(Seat seat);
   // Counts the seat as faulty until `until` at least. False if that would make more than f.
   bool admit_fault(Seat seat, Time until);
+  bool admit_break_in(const Lease& stolen);
 
   // A disk of the seat is spoiled now, or a fault of its lasted until `moment` at least.
   bool is_harmed_since(Seat seat, Time moment) const;
@@ -33,6 +35,7 @@ class World {
 
  private:
   std::set<Seat> faulty_;
+  std::map<Seat, Time> broken_into_;   // last
   std::map<Seat, Time> faulty_until_;  // at least; kept once the seat is whole again
 };
 
