@@ -39,6 +39,15 @@ TEST(Lane, TakesADecidedRivalFromAnyoneTopDown) {
   EXPECT_NE(lane.find(tip_of(lower)), nullptr);
 }
 
+TEST(Lane, FindsAnExecutedBatchOnlyByItsDigest) {
+  Lane lane({});
+  const SharedBatch batch = batch_after({}, 1);
+  lane.offer(batch, true, {});
+  lane.on_executed(tip_of(batch));
+  EXPECT_EQ(lane.find(tip_of(batch)), batch);
+  EXPECT_EQ(lane.find(tip_of(batch_after({}, 2))), nullptr);
+}
+
 TEST(Lane, HoldsABoundedAmountFromAnOwnerThatNeverStops) {
   Lane lane({});
   Tip end;

@@ -1,0 +1,126 @@
+#pragma once
+
+// For tests that hand one part of a replica its inputs directly. It needs the ordering library.
+
+#include "fakes/fake_runtime.hpp"
+#include "fakes/test_cluster.hpp"
+#include "ordering/view_change.hpp"
+#include "protocol/links.hpp"
+
+namespace keelhold::fakes {
+
+// The keys of a cluster of seven seats. With four, f + 1 and 2f are one number, and a mix-up would not show.
+struct SevenSeats {
+  static constexpr Seat seats = 7;
+  static constexpr Seat f = 2;
+  static constexpr Seat quorum = 2 * f + 1;
+  static constexpr Duration short_lease = 1s;
+
+  explicit SevenSeats(Incarnation members) : incarnation(members) {}
+
+  Identity member(Seat seat) const { return keys.identity(seat, Role::replica, incarnation); }
+  Identity successor(Seat seat) const { return keys.identity(seat, Role::replica, incarnation + 1); }
+  Identity predecessor(Seat seat) const { return keys.identity(seat, Role::replica, incarnation - 1); }
+  Identity vault(Seat seat) const { return keys.identity(seat, Role::vault, incarnation); }
+  // Another process of the member, whose lease ends `short_lease` after the start of time.
+  Identity expiring(Seat seat) const {
+    return keys.identity(seat, Role::replica, incarnation,
+                         start_of_time + short_lease - cluster.genesis().max_lease);
+  }
+
+  template <class T>
+  Endorsement endorse(const Identity& signer, const T& subject) const {
+    return signer.endorse(cluster, digest_of(subject));
+  }
+
+  // A payment of 1 by gateway 0, in a batch that follows `parent`.
+  SharedBatch batch_after(Epoch epoch, Seat lane, const Tip& parent, TransferId id = 1) {
+    return make_batch({epoch, lane, parent.number + 1, parent.digest}, {keys.request(0, {Transfer{id, 0, 1, 1}})});
+  }
+
+  TestCluster keys{{.seats = seats}};
+  const Cluster& cluster = keys.cluster();
+  Incarnation incarnation;
+};
+
+inline Tip tip_of(const SharedBatch& batch) {
+  return {batch->number, batch->digest()};
+}
+
+// A replica process in seat 1, without the replica.
+struct FakeProcess : SevenSeats {
+  static constexpr Seat own_seat = 1;
+
+  FakeProcess() : SevenSeats(Incarnation{2}) {}
+
+  // Lets jobs finish, and whatever `runtime` drives act on them.
+  void settle(Duration duration = 20ms) {
+    runtime.wake();
+    scheduler.run_for(duration);
+  }
+
+  Scheduler scheduler;
+  FakeRuntime runtime{scheduler};
+  Identity identity = member(own_seat);
+  Verifier verifier{cluster};
+  DelayGauge gauge{cluster, own_seat};
+  TagKeys tag_keys{cluster, identity, runtime};
+  Process process{cluster, identity, runtime, verifier, gauge, tag_keys};
+};
+
+// Keeps what is sent to peers, once however many it goes to.
+struct FakePeerLinks final : PeerLinks {
+  void send(std::span<const PeerId> /*peers*/, const PeerMessage& message) override { messages.push_back(message); }
+
+  template <class Family, class Message>
+  std::vector<Message> sent() const {
+    std::vector<Message> found;
+    for (const PeerMessage& message : messages) {
+      if (const auto* one = std::get_if<Message>(std::get_if<Family>(&message))) found.push_back(*one);
+    }
+    return found;
+  }
+
+  std::vector<PeerMessage> messages;
+};
+
+// Keeps all that ordering does. Records count as synced at once, except between hold_syncs() and sync().
+class FakeOutlet final : public Outlet {
+ public:
+  void send(const EpochTerms& /*terms*/, Seat /*member*/, OrderingMessage message) override {
+    messages.push_back(std::move(message));
+  }
+  void send_to_members(const EpochTerms& /*terms*/, OrderingMessage message) override {
+    messages.push_back(std::move(message));
+  }
+  void send_to_all(OrderingMessage message) override { messages.push_back(std::move(message)); }
+  LogMark persist(OrderingRecord record) override {
+    records.push_back(std::move(record));
+    return records.size();
+  }
+  bool is_synced(LogMark mark) const override { return mark != 0 && mark <= held_at_.value_or(records.size()); }
+  void on_decided(const Block& block) override { decided.push_back(block); }
+  void on_equivocation(const Equivocation& proof) override { equivocations.push_back(proof); }
+
+  void hold_syncs() { held_at_ = records.size(); }
+  void sync() { held_at_.reset(); }
+
+  template <class Message>
+  std::vector<Message> sent() const {
+    std::vector<Message> found;
+    for (const OrderingMessage& message : messages) {
+      if (const auto* one = std::get_if<Message>(&message)) found.push_back(*one);
+    }
+    return found;
+  }
+
+  std::vector<OrderingMessage> messages;
+  std::vector<OrderingRecord> records;
+  std::vector<Block> decided;
+  std::vector<Equivocation> equivocations;
+
+ private:
+  std::optional<LogMark> held_at_;
+};
+
+}  // namespace keelhold::fakes

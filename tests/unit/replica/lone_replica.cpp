@@ -1,0 +1,79 @@
+#include "unit/replica/lone_replica.hpp"
+
+#include "recovery/first_disk.hpp"
+
+namespace keelhold {
+
+LoneReplica::LoneReplica() : SevenSeats(first_incarnation) {
+  Ledger ledger = Ledger::open(cluster, keys.gateway_keys());
+  KEELHOLD_ASSERT(format_first_disk(cluster, own_seat, ledger, files).has_value());
+  restart(std::nullopt, /*first_start=*/true);
+}
+
+void LoneReplica::restart(const std::optional<Identity>& as, bool first_start) {
+  runtime.reset();
+  replica.reset();
+  files.cut_power();
+  links.clear();
+  peers.messages.clear();
+  runtime.emplace(scheduler);
+  replica.emplace(cluster, as.value_or(member(own_seat)), first_start, *runtime, files, peers, *this);
+  runtime->drive([this] { return replica->poll(); });
+  settle();
+}
+
+void LoneReplica::resume(const std::optional<Identity>& as) {
+  restart(as);
+  for (const Seat seat : others) deliver(member(seat), RecalledVote{});
+}
+
+void LoneReplica::settle(Duration duration) {
+  runtime->wake();
+  scheduler.run_for(duration);
+}
+
+void LoneReplica::deliver(const Identity& from, const PeerMessage& message) {
+  const auto [link, is_new] = links.try_emplace(from.key.public_key(), links.size() + 1);
+  if (is_new) replica->on_peer_up(link->second, from.lease);
+  replica->on_peer_message(link->second, message);
+  settle();
+}
+
+CallerId LoneReplica::call(const SigningKey& key) {
+  replica->on_caller_up(++last_caller, key.public_key());
+  return last_caller;
+}
+
+void LoneReplica::ask(CallerId caller, ToDoor message) {
+  replica->on_caller_message(caller, std::move(message));
+  settle();
+}
+
+Ballot LoneReplica::propose(Height height, Seat variety) {
+  Proposal proposal{{}, {{}, height, fakes::start_of_time, 0, variety, std::vector<Tip>(seats)}};
+  const Summary summary{{}, 1, fakes::start_of_time, std::vector<Holding>(seats)};
+  for (const Seat seat : others) {
+    proposal.summaries.push_back(
+        std::make_shared<const SignedSummary>(SignedSummary{summary, endorse(member(seat), summary)}));
+  }
+  const Ballot ballot = ballot_of({}, proposal.block);
+  proposal.signature = endorse(member(0), ballot).signature;
+  deliver(member(0), proposal);
+  return ballot;
+}
+
+Block LoneReplica::next_block(const std::vector<Request>& requests) {
+  const SharedBatch batch = make_batch({{}, 0, lane_end.number + 1, lane_end.digest}, requests);
+  deliver(member(0), batch);
+  Block block{{}, replica->report().executed + 1, fakes::start_of_time, 0, 1, std::vector<Tip>(seats)};
+  block.tips[0] = lane_end = fakes::tip_of(batch);
+  return block;
+}
+
+void LoneReplica::execute(const std::vector<Request>& requests) {
+  const Block block = next_block(requests);
+  for (const Seat seat : std::span(others).first(f + 1)) deliver(member(seat), Blocks{{block}});
+  KEELHOLD_ASSERT(replica->report().executed == block.height);
+}
+
+}  // namespace keelhold

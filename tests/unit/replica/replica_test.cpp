@@ -1,0 +1,255 @@
+// The checks that lie between a replica's parts: its links, its log, its start and its door.
+
+#include <gtest/gtest.h>
+
+#include "unit/replica/lone_replica.hpp"
+
+namespace keelhold {
+namespace {
+
+struct OneReplica : testing::Test, LoneReplica {
+  bool has_prepared(const Ballot& ballot) const {
+    return std::ranges::count(peers.sent<OrderingMessage, Prepare>(), ballot, &Prepare::ballot) > 0;
+  }
+  bool is_silent() const { return peers.sent<OrderingMessage, Progress>().empty(); }
+
+  Ballot lock(Height height) {
+    const Ballot ballot = propose(height);
+    for (const Seat seat : others) deliver(member(seat), Prepare{ballot, endorse(member(seat), ballot).signature});
+    return ballot;
+  }
+
+  RecalledVote recalled(const Identity& voter, Height height) const {
+    const Ballot ballot{{}, {}, height};
+    return {SignedBallot{ballot, endorse(voter, ballot)}};
+  }
+
+  Request payment(TransferId id = 1) { return keys.request(0, {Transfer{id, 0, 1, 5}}); }
+
+  bool is_in_own_lane(const Request& request) const {
+    return std::ranges::any_of(peers.sent<OrderingMessage, SharedBatch>(), [&](const SharedBatch& batch) {
+      return std::ranges::count(batch->requests(), request_digest(request), request_digest) > 0;
+    });
+  }
+};
+
+TEST_F(OneReplica, CommitsOnlyOnceItsLockIsOnTheDisk) {
+  runtime->stall_log(1s);
+  lock(Height{1});
+  settle(500ms);
+  EXPECT_TRUE((peers.sent<OrderingMessage, Commit>().empty()));
+  settle(1s);
+  EXPECT_FALSE((peers.sent<OrderingMessage, Commit>().empty()));
+}
+
+TEST_F(OneReplica, KeepsItsVotesThroughCheckpointsAndPowerCuts) {
+  const Height checkpoint{cluster.genesis().checkpoint_blocks};
+  while (replica->report().executed + 1 < checkpoint) execute({payment()});
+  const Ballot locked = lock(checkpoint + 1);
+  ASSERT_TRUE(has_prepared(locked));
+  execute({payment()});
+  settle(1s);
+  resume();
+  resume();
+  ASSERT_EQ(replica->phase(), ReplicaPhase::voting);
+  EXPECT_EQ(replica->report().executed, checkpoint);
+  EXPECT_FALSE(has_prepared(propose(checkpoint + 1, 2)));
+  for (const Seat seat : others) deliver(member(seat), Progress{{}, {}, true, View{2}});
+  const Lock shown = peers.sent<OrderingMessage, SignedViewChange>().at(0).change.locks.at(0);
+  EXPECT_EQ(ballot_of(shown.view, shown.block), locked);
+}
+
+TEST_F(OneReplica, VotesAfterARestartOnlyOnceTwoFOtherSeatsHaveRecalledItsVotes) {
+  restart();
+  for (const Identity& peer : {member(0), member(2), member(3), successor(3), successor(own_seat), vault(4)})
+    deliver(peer, RecalledVote{});
+  EXPECT_TRUE(is_silent());
+  deliver(member(4), RecalledVote{});
+  EXPECT_FALSE(is_silent());
+}
+
+TEST_F(OneReplica, NeverVotesAgainOnceAPeerShowsAVoteThatItsLogLacks) {
+  const Height beyond{100};
+  RecalledVote forged = recalled(member(own_seat), beyond);
+  forged.vote->endorsement.signature[0] ^= 1;
+  restart();
+  for (const RecalledVote& harmless : {forged, recalled(member(2), beyond), recalled(successor(own_seat), beyond),
+                                       recalled(member(own_seat), Height{1})}) {
+    deliver(member(0), harmless);
+  }
+  EXPECT_NE(replica->phase(), ReplicaPhase::unfit);
+  deliver(member(0), recalled(member(own_seat), beyond));
+  for (const Seat seat : others) deliver(member(seat), RecalledVote{});
+  EXPECT_EQ(replica->phase(), ReplicaPhase::unfit);
+  EXPECT_TRUE(is_silent());
+  resume();
+  EXPECT_EQ(replica->phase(), ReplicaPhase::unfit);
+  EXPECT_TRUE(is_silent());
+}
+
+TEST_F(OneReplica, RecallsAPeersNewestVote) {
+  const Ballot ballot = lock(Height{1});
+  deliver(member(2), RecallVote{});
+  const SignedBallot vote = peers.sent<RecoveryMessage, RecalledVote>().at(0).vote.value();
+  EXPECT_EQ(vote.ballot, ballot);
+  EXPECT_EQ(vote.endorsement.seat(), 2);
+}
+
+TEST(OneReplicaOnAWrongDisk, NeverVotes) {
+  const auto phase_after = [](const std::function<void(LoneReplica&)>& resume) {
+    LoneReplica lone;
+    resume(lone);
+    return lone.replica->phase();
+  };
+  const auto with_log_of_another_cluster = [](LoneReplica& lone) {
+    FrameBuilder frame(1, 0);
+    frame.add(LogStart{Digest{1}, LoneReplica::own_seat, lone.incarnation});
+    const ByteView bytes = frame.finish();
+    lone.files.put(lone.files.names().back(), Bytes(bytes.begin(), bytes.end()));
+    lone.resume();
+  };
+  const auto without_log = [](LoneReplica& lone) {
+    for (const std::string& name : lone.files.names())
+      ASSERT_TRUE(!name.starts_with(log_prefix) || (lone.files.remove(name) && lone.files.sync_names()));
+    lone.resume();
+  };
+  EXPECT_EQ(phase_after([](LoneReplica& lone) { lone.resume(); }), ReplicaPhase::voting);
+  EXPECT_EQ(phase_after([](LoneReplica& lone) { lone.resume(lone.member(6)); }), ReplicaPhase::unfit);
+  EXPECT_EQ(phase_after([](LoneReplica& lone) { lone.resume(lone.successor(1)); }), ReplicaPhase::unfit);
+  EXPECT_EQ(phase_after(with_log_of_another_cluster), ReplicaPhase::unfit);
+  EXPECT_EQ(phase_after(without_log), ReplicaPhase::unfit);
+}
+
+TEST_F(OneReplica, DoesNotVoteFromAStateBeforeTheOneThatItsVotesReferTo) {
+  execute({payment()});
+  settle(1s);
+  resume();
+  ASSERT_EQ(replica->report().executed, Height{1});
+  const std::vector<std::string> names = files.names();
+  for (const std::string& name : std::span(names).first(names.size() - 1))
+    ASSERT_TRUE(!name.starts_with(log_prefix) || (files.remove(name) && files.sync_names()));
+  resume();
+  EXPECT_EQ(replica->report().executed, Height{0});
+  EXPECT_TRUE(is_silent());
+}
+
+TEST_F(OneReplica, ReplaysNoBatchThatHasChangedInAnOlderLogFile) {
+  const Request request = payment();
+  execute({request});
+  settle(1s);
+  resume();
+  const Bytes order = encode(std::get<GatewayRequest>(request).order);
+  for (const std::string& name : files.names()) {
+    Bytes bytes = *files.peek(name);
+    if (const auto found = std::ranges::search(bytes, order)) found.back() ^= 1;
+    files.put(name, bytes);
+  }
+  resume();
+  EXPECT_EQ(replica->report().executed, Height{0});
+}
+
+TEST_F(OneReplica, HearsOnlyReplicasUnderLiveLeases) {
+  const Block block = next_block({payment()});
+  for (const Identity& peer : {expiring(4), member(5)}) deliver(peer, Standing{});
+  settle(short_lease);
+  Identity informed = member(2);
+  informed.lease.terms.wardens = keys.replace_warden(5);
+  informed.lease = grant_lease(cluster, keys.warden_key(2), informed.lease.terms);
+  for (const Identity& peer : {informed, member(0), vault(3), expiring(4), member(5), successor(5)})
+    deliver(peer, Blocks{{block}});
+  EXPECT_EQ(replica->report().executed, Height{0});
+  deliver(member(6), Blocks{{block}});
+  EXPECT_EQ(replica->report().executed, block.height);
+}
+
+TEST_F(OneReplica, ExecutesAnAttestedBlockOnlyOnTheWordOfFPlusOneSeats) {
+  const Block block = next_block({payment()});
+  for (const Seat seat : std::span(others).first(f + 1)) {
+    EXPECT_EQ(replica->report().executed, Height{0});
+    deliver(member(seat), Attestation{{.height = {5}}, block});
+  }
+  EXPECT_EQ(replica->report().executed, block.height);
+}
+
+TEST_F(OneReplica, AnswersNothingOnALinkThatOutlivesItsLease) {
+  deliver(expiring(4), RecallVote{});
+  settle(short_lease);
+  deliver(expiring(4), RecallVote{});
+  EXPECT_EQ((peers.sent<RecoveryMessage, RecalledVote>().size()), 1U);
+}
+
+TEST_F(OneReplica, HaltsOnceFPlusOneSeatsAttestAnotherState) {
+  const BlockHeader other{.journal_size = 99};
+  for (const Seat seat : std::span(others).first(f + 1)) {
+    EXPECT_FALSE(runtime->halted());
+    deliver(member(seat), Attestation{other, {}, endorse(member(seat), other).signature});
+  }
+  EXPECT_TRUE(runtime->halted());
+}
+
+// It vouches for its own lane without checking it again.
+TEST_F(OneReplica, PutsNoForgeryInItsOwnLane) {
+  GatewayRequest unsigned_payment = keys.request(0, {Transfer{1, 0, 1, 5}});
+  unsigned_payment.signature[0] ^= 1;
+  unsigned_payment.tags.resize(seats);
+  const OperatorRequest unsigned_funding{{1, FundAccount{0, 5}}};
+  const Request good = payment();
+  ask(call(keys.gateway_key(0)), Submit{unsigned_payment});
+  ask(call(keys.operator_key(0)), Submit{unsigned_funding});
+  ask(call(keys.gateway_key(0)), Submit{good});
+  EXPECT_FALSE(is_in_own_lane(unsigned_payment));
+  EXPECT_FALSE(is_in_own_lane(unsigned_funding));
+  EXPECT_TRUE(is_in_own_lane(good));
+}
+
+TEST_F(OneReplica, TakesARequestOnlyFromAConnectionThatMaySendIt) {
+  const auto is_taken_from = [&](const SigningKey& key, const Request& request) {
+    ask(call(key), Submit{request});
+    return is_in_own_lane(request);
+  };
+  const std::vector<std::pair<SigningKey, Request>> senders{
+      {keys.gateway_key(0), payment()},
+      {keys.operator_key(0), keys.request(OperatorOrder{1, FundAccount{0, 5}})},
+      {keys.warden_key(3), keys.request(HandoverOrder{3, {1}, {2}})}};
+  for (const auto& [key, request] : senders) {
+    EXPECT_FALSE(is_taken_from(keys.gateway_key(1), request));
+    EXPECT_FALSE(is_taken_from(keys.warden_key(2), request));
+    EXPECT_TRUE(is_taken_from(key, request));
+  }
+}
+
+TEST_F(OneReplica, ShowsHistoryOnlyToThoseWhoseItIs) {
+  execute({payment()});
+  const auto shows_entries = [&](GatewayId key, const ToDoor& query) {
+    ask(call(keys.gateway_key(key)), query);
+    return !told_callers<Entries>().back().entries.empty();
+  };
+  const auto walk_by = [](GatewayId gateway) { return WalkAccount{1, gateway, 0, 0, 1, 1}; };
+  EXPECT_TRUE(shows_entries(0, walk_by(0)));
+  EXPECT_FALSE(shows_entries(1, walk_by(0)));
+  EXPECT_FALSE(shows_entries(1, walk_by(1)));
+  EXPECT_TRUE(shows_entries(0, FindVerdict{1, 0, 1, 1}));
+  EXPECT_FALSE(shows_entries(1, FindVerdict{1, 0, 1, 1}));
+  const auto shows_journal = [&](const SigningKey& key) {
+    ask(call(key), ReadJournal{1, 0, 1});
+    return !told_callers<JournalRun>().back().entries.empty();
+  };
+  EXPECT_TRUE(shows_journal(keys.operator_key(0)));
+  EXPECT_FALSE(shows_journal(keys.gateway_key(0)));
+}
+
+// Wardens wipe disks on this word.
+TEST_F(OneReplica, CallsABlockSyncedOnlyOnceItIs) {
+  const auto synced = [&] {
+    ask(call(keys.warden_key(0)), Probe{});
+    return told_callers<DoorStanding>().back().synced.value().header.height;
+  };
+  runtime->stall_log(1s);
+  execute({payment()});
+  EXPECT_EQ(synced(), Height{0});
+  settle(1s);
+  EXPECT_EQ(synced(), Height{1});
+}
+
+}  // namespace
+}  // namespace keelhold
