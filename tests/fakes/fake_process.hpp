@@ -35,7 +35,8 @@ struct SevenSeats {
 
   // A payment of 1 by gateway 0, in a batch that follows `parent`.
   SharedBatch batch_after(Epoch epoch, Seat lane, const Tip& parent, TransferId id = 1) {
-    return make_batch({epoch, lane, parent.number + 1, parent.digest}, {keys.request(0, {Transfer{id, 0, 1, 1}})});
+    return make_batch({epoch, lane, parent.number + 1, parent.digest},
+                      {keys.request(0, {Transfer{id, 0, 1, 1}})});
   }
 
   TestCluster keys{{.seats = seats}};
@@ -70,7 +71,9 @@ struct FakeProcess : SevenSeats {
 
 // Keeps what is sent to peers, once however many it goes to.
 struct FakePeerLinks final : PeerLinks {
-  void send(std::span<const PeerId> /*peers*/, const PeerMessage& message) override { messages.push_back(message); }
+  void send(std::span<const PeerId> /*peers*/, const PeerMessage& message) override {
+    messages.push_back(message);
+  }
 
   template <class Family, class Message>
   std::vector<Message> sent() const {
@@ -98,7 +101,9 @@ class FakeOutlet final : public Outlet {
     records.push_back(std::move(record));
     return records.size();
   }
-  bool is_synced(LogMark mark) const override { return mark != 0 && mark <= held_at_.value_or(records.size()); }
+  bool is_synced(LogMark mark) const override {
+    return mark != 0 && mark <= held_at_.value_or(records.size());
+  }
   void on_decided(const Block& block) override { decided.push_back(block); }
   void on_equivocation(const Equivocation& proof) override { equivocations.push_back(proof); }
 

@@ -47,6 +47,16 @@ TEST(MerkleTrees, ALastLeafCountsAsIfAppended) {
   }
 }
 
+TEST(MerkleTrees, NothingIsProvedBeyondTheLastLeaf) {
+  const MerkleTree tree = tree_of(0, 4);
+  EXPECT_FALSE(merkle_root_from(leaf(0), 4, 4, tree.path(0)));
+}
+
+// A leaf's hash begins with its domain, so it can never be taken for an inner node.
+TEST(MerkleTrees, AnInnerNodeIsHashedUnderItsOwnTag) {
+  EXPECT_EQ(merkle_parent(leaf(0), leaf(1)), sha256({Bytes{1}, leaf(0), leaf(1)}));
+}
+
 TEST(MerkleTrees, APathProvesOneLeafInOnePlace) {
   const MerkleTree tree = tree_of(0, most_leaves);
   for (u64 index = 0; index < most_leaves; ++index) {

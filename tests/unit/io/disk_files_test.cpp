@@ -13,6 +13,13 @@
 
 namespace {
 std::atomic<bool> fail_next_sync = false;
+std::atomic<bool> fail_next_full_sync = false;
+}  // namespace
+
+extern "C" int fsync(int descriptor) {
+  if (!fail_next_full_sync.exchange(false)) return static_cast<int>(syscall(SYS_fsync, descriptor));
+  errno = EIO;
+  return -1;
 }
 
 // Stands in for the C library's. Like the kernel, it reports a lost write once and then succeeds again.
@@ -68,6 +75,14 @@ TEST_F(OnDisk, AFailedSyncIsNeverForgotten) {
   fail_next_sync = true;
   EXPECT_FALSE(file->sync());
   EXPECT_FALSE(file->sync());
+}
+
+TEST_F(OnDisk, NamesAndNewDirectoriesAreReallySynced) {
+  fail_next_full_sync = true;
+  EXPECT_FALSE(files->sync_names());
+  fail_next_full_sync = true;
+  EXPECT_FALSE(open_disk_files(path / "new"));
+  fail_next_full_sync = false;
 }
 
 TEST_F(OnDisk, AWriteThatOnlyPartlyFitsFails) {

@@ -109,6 +109,13 @@ TEST_F(LeasedProcesses, RefuseALeaseForAnotherKey) {
   EXPECT_EQ(exit_status(), 1);
 }
 
+TEST_F(LeasedProcesses, RefuseALeaseForAnotherRole) {
+  LeaseTerms other = terms(10min);
+  other.role = other.role == Role::replica ? Role::vault : Role::replica;
+  grant(other);
+  EXPECT_EQ(exit_status(), 1);
+}
+
 TEST_F(LeasedProcesses, RefuseALeaseFromAnotherSeatsWarden) {
   grant(terms(10min), 1);
   EXPECT_EQ(exit_status(), 1);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/ledger.hpp"
+#include "protocol/limits.hpp"
 #include "unit/ledger/random_orders.hpp"
 
 namespace keelhold {
@@ -81,6 +82,35 @@ TEST_F(Snapshots, AreRefusedIfMoneyWasMintedInThem) {
   auto accounts = std::make_shared<Bytes>(*pages[1]);
   ++accounts->front();
   pages[1] = accounts;
+  EXPECT_FALSE(restore(pages));
+}
+
+TEST_F(Snapshots, AreRefusedUnlessTheBalancesAddUpToTheMoneyWithinItsLimit) {
+  const auto restores = [](const std::vector<Amount>& balances, Amount money) {
+    Bytes page;
+    for (const Amount balance : balances) append_encoded(page, Account{balance});
+    const Snapshot pages{std::make_shared<const Bytes>(page)};
+    UnreadPages unread(pages);
+    return Accounts::restore(balances.size(), money, 0, unread).has_value();
+  };
+  EXPECT_TRUE(restores({limits::money - 1, 1}, limits::money));
+  EXPECT_FALSE(restores({limits::money, 1}, limits::money + 1));
+  EXPECT_FALSE(restores({4, 5}, 10));
+  EXPECT_FALSE(restores({11, ~Amount{0}}, 10));
+}
+
+// An order of serial 0 needs no signature, so it must never be due.
+TEST_F(Snapshots, AreRefusedIfSerialZeroIsNext) {
+  Ledger forged(Accounts(opening_), Gateways(opening_, world_.gateway_keys()), Journal(128),
+                /*next_serial=*/0);
+  EXPECT_FALSE(restore(forged.snapshot()));
+}
+
+TEST_F(Snapshots, AreRefusedIfAnIdThatWasNeverUsedIsMarked) {
+  Snapshot pages = ledger_.snapshot();
+  auto marks = std::make_shared<Bytes>(*pages.back());
+  marks->back() = 1;
+  pages.back() = marks;
   EXPECT_FALSE(restore(pages));
 }
 

@@ -23,7 +23,8 @@ struct Proposals : testing::Test, Voter {
     return is_prepared(changed);
   }
 
-  bool is_prepared_with_last_summary_by(const Identity& author, const std::function<void(Summary&)>& change = {}) {
+  bool is_prepared_with_last_summary_by(const Identity& author,
+                                        const std::function<void(Summary&)>& change = {}) {
     return is_prepared_with([&](Proposal& changed) {
       Summary summary = changed.summaries.back()->summary;
       if (change) change(summary);
@@ -70,7 +71,8 @@ TEST_F(Proposals, NeedSummariesFromAQuorumOfMembers) {
   EXPECT_FALSE(is_prepared_with_last_summary_by(successor(last)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(predecessor(last)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(member(last), [](Summary& bad) { bad.epoch = epoch - 1; }));
-  EXPECT_FALSE(is_prepared_with_last_summary_by(member(last), [](Summary& bad) { bad.lanes.emplace_back(); }));
+  EXPECT_FALSE(
+      is_prepared_with_last_summary_by(member(last), [](Summary& bad) { bad.lanes.emplace_back(); }));
   EXPECT_FALSE(is_prepared_with_last_summary_by(member(last), [](Summary& bad) { bad.lanes[2].first = 0; }));
   EXPECT_FALSE(is_prepared_with_last_summary_by(
       member(last), [](Summary& bad) { bad.lanes[2].digests.resize(limits::lane_batches + 1); }));

@@ -144,7 +144,8 @@ TEST_F(Summarising, TakesTheWordOfFPlusOneSeatsForABatch) {
     rival.serial = listing.serial;
     deliver(member(5), sign(member(5), rival));
     deliver(member(4), sign(member(2), listing));
-    for (const Seat seat : std::span(others).first(witnesses)) deliver(member(seat), sign(member(seat), listing));
+    for (const Seat seat : std::span(others).first(witnesses))
+      deliver(member(seat), sign(member(seat), listing));
     return is_listed(batch);
   };
   EXPECT_FALSE(is_listed_on_the_word_of(0, f));

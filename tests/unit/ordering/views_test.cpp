@@ -146,7 +146,9 @@ struct NewViews : testing::Test, Voter {
   }
 
   // The doubtful lock comes after a good one.
-  bool starts_with(const Lock& lock) { return starts(new_view(next_view, {lock_of({}, proposal().block), lock})); }
+  bool starts_with(const Lock& lock) {
+    return starts(new_view(next_view, {lock_of({}, proposal().block), lock}));
+  }
 
   bool starts_with_last_prepare(const Endorsement& prepare) {
     Lock lock = lock_of({}, block);
@@ -274,7 +276,8 @@ TEST_F(NewLeaders, WaitForAQuorumOfValidViewChangesFromTheirAuthors) {
 
 TEST_F(NewLeaders, ProposeOnlyAboveWhatIsCarriedOver) {
   const Block locked = proposal().block;
-  for (const SharedSummary& summary : proposal().summaries) deliver(member(summary->endorsement.seat()), summary);
+  for (const SharedSummary& summary : proposal().summaries)
+    deliver(member(summary->endorsement.seat()), summary);
   EXPECT_TRUE(outlet.sent<Proposal>().empty());
   ASSERT_TRUE(leads_after(member(4), sign(member(4), {epoch, own_view, {lock_of({}, locked)}})));
   EXPECT_TRUE(has_prepared(ballot_of(own_view, locked)));

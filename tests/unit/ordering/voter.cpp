@@ -47,7 +47,8 @@ SharedSummary Voter::sign(const Identity& author, const Summary& summary) const 
 
 Proposal Voter::proposal(Height height, View view) {
   const SharedBatch batch = batch_after(epoch, 0, {});
-  Proposal proposal{view, {epoch, height, fakes::start_of_time, terms.leader_of(view), terms.leader_of(view + 1)}};
+  Proposal proposal{view,
+                    {epoch, height, fakes::start_of_time, terms.leader_of(view), terms.leader_of(view + 1)}};
   proposal.block.tips.resize(seats);
   proposal.block.tips[0] = tip_of(batch);
   for (const Seat seat : others) proposal.summaries.push_back(sign(member(seat), summary({batch})));
@@ -91,7 +92,8 @@ NewView Voter::new_view(View view, const std::vector<Lock>& locks) const {
 }
 
 void Voter::wish_for(View view, std::size_t count) {
-  for (const Seat seat : std::span(others).first(count)) deliver(member(seat), Progress{epoch, {}, true, view, start});
+  for (const Seat seat : std::span(others).first(count))
+    deliver(member(seat), Progress{epoch, {}, true, view, start});
 }
 
 bool Voter::has_prepared(const Ballot& ballot) const {

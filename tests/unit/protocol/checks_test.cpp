@@ -56,15 +56,17 @@ TEST_F(Checks, AGenesisThatWouldVoidAPromiseIsRefused) {
   EXPECT_FALSE(is_accepted([](Genesis& bad) { bad.operator_threshold = 0; }));
   EXPECT_FALSE(is_accepted([](Genesis& bad) { bad.operator_threshold = 4; }));
   EXPECT_FALSE(is_accepted([](Genesis& bad) { bad.max_lease = 20min + 1us; }));
-  EXPECT_FALSE(is_accepted([](Genesis& bad) { bad.opening.balance = limits::money / bad.opening.accounts + 1; }));
-  EXPECT_TRUE(is_accepted([](Genesis& good) { good.opening.balance = limits::money / good.opening.accounts; }));
+  EXPECT_FALSE(
+      is_accepted([](Genesis& bad) { bad.opening.balance = limits::money / bad.opening.accounts + 1; }));
+  EXPECT_TRUE(
+      is_accepted([](Genesis& good) { good.opening.balance = limits::money / good.opening.accounts; }));
 }
 
 TEST_F(Checks, NoTwoKindsOfSignedValueShareADomain) {
-  const std::vector domains{Genesis::domain,       WardenList::domain,    LeaseTerms::domain, Manifest::domain,
-                            Summary::domain,       Block::domain,         Ballot::domain,     ViewChange::domain,
-                            GatewayOrder::domain,  OperatorOrder::domain, Batch::domain,      Result::domain,
-                            HandoverOrder::domain, JournalEntry::domain,  BlockHeader::domain};
+  const std::vector domains{
+      Genesis::domain, WardenList::domain, LeaseTerms::domain,    Manifest::domain,     Summary::domain,
+      Block::domain,   Ballot::domain,     ViewChange::domain,    GatewayOrder::domain, OperatorOrder::domain,
+      Batch::domain,   Result::domain,     HandoverOrder::domain, JournalEntry::domain, BlockHeader::domain};
   EXPECT_EQ(std::set(domains.begin(), domains.end()).size(), domains.size());
 }
 
@@ -129,7 +131,8 @@ TEST_F(Checks, OnlyTheOperatorsOrderOfSerialZeroNeedsNoSignature) {
 TEST_F(Checks, AHandoverCannotAppointItsOwnSigner) {
   const SigningKey thief = fakes::test_key("thief");
   const HandoverOrder order{1, {1}, start_of_term(1) + 1};
-  HandoverRequest request{order, cluster.sign(thief, digest_of(order)), signed_list({{1, 1, thief.public_key()}})};
+  HandoverRequest request{order, cluster.sign(thief, digest_of(order)),
+                          signed_list({{1, 1, thief.public_key()}})};
   EXPECT_TRUE(is_authentic(cluster, request));
   request.wardens.signatures.pop_back();
   EXPECT_FALSE(is_authentic(cluster, request));
@@ -144,8 +147,8 @@ TEST_F(Checks, ATagKeyIsASecretOfTwoKeysInOneCluster) {
   EXPECT_EQ(derive_tag_key(cluster, gateway, PublicKey{}), std::nullopt);
   // No behaviour shows whether the shared secret goes in, so this states the derivation again.
   const auto [lower, higher] = std::minmax(gateway.public_key(), replica.public_key());
-  const Digest expected =
-      sha256({bytes_of("keelhold/tag-key"), cluster.id(), lower, higher, *gateway.agree(replica.public_key())});
+  const Digest expected = sha256(
+      {bytes_of("keelhold/tag-key"), cluster.id(), lower, higher, *gateway.agree(replica.public_key())});
   EXPECT_TRUE(std::equal(key.begin(), key.end(), expected.begin()));
 }
 
@@ -185,9 +188,9 @@ TEST_F(Checks, OnlyTwoSignedVotesOfOneIncarnationForOnePlaceAreEvidence) {
     return Evidence().add(verifier, {first, second});
   };
   for (const SignedBallot& other :
-       {one, unsigned_rival, vote(voter, {{2}, {1}, {1}, rival.block}), vote(voter, {{1}, {2}, {1}, rival.block}),
-        vote(voter, {{1}, {1}, {2}, rival.block}), vote(keys.identity(2), rival),
-        vote(keys.identity(1, Role::replica, {2}), rival)}) {
+       {one, unsigned_rival, vote(voter, {{2}, {1}, {1}, rival.block}),
+        vote(voter, {{1}, {2}, {1}, rival.block}), vote(voter, {{1}, {1}, {2}, rival.block}),
+        vote(keys.identity(2), rival), vote(keys.identity(1, Role::replica, {2}), rival)}) {
     EXPECT_FALSE(accuses(one, other));
     EXPECT_FALSE(accuses(other, one));
   }

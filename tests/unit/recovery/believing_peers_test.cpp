@@ -95,7 +95,9 @@ struct OnePage {
 };
 
 struct StateTransfers : Laggards {
-  StateTransfers() { runtime.drive([this] { return transfer.poll(); }); }
+  StateTransfers() {
+    runtime.drive([this] { return transfer.poll(); });
+  }
 
   // The source answers the request for the target with these.
   bool is_complete_with(const Manifest& manifest, const Snapshot& pages) {

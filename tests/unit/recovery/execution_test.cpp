@@ -20,7 +20,8 @@ struct Executions : testing::Test, fakes::FakeProcess {
   // The next block, which ends lane 0 with `batch`.
   Block block_with(const SharedBatch& batch) {
     batches[batch->digest()] = batch;
-    Block block{state.chain().terms.epoch, state.height() + 1, fakes::start_of_time, 0, 1, std::vector<Tip>(seats)};
+    Block block{state.chain().terms.epoch, state.height() + 1, fakes::start_of_time, 0, 1,
+                std::vector<Tip>(seats)};
     block.tips[0] = tip_of(batch);
     return block;
   }
@@ -125,7 +126,8 @@ TEST_F(Executions, RefuseACheckpointWhoseRosterOrEpochIsNotItsHeaders) {
 TEST_F(Executions, ShowTheDoorARevocationOrANewKeyAtOnce) {
   Executor executor(runtime, first_state());
   const auto order = [&](u64 serial, const OperatorAction& action) {
-    executor.execute_here({{}, Height{serial}}, {make_batch({}, {keys.request(OperatorOrder{serial, action})})});
+    executor.execute_here({{}, Height{serial}},
+                          {make_batch({}, {keys.request(OperatorOrder{serial, action})})});
   };
   order(1, RevokeGateway{0});
   EXPECT_FALSE(executor.gateway(0));

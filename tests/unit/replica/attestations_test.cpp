@@ -28,8 +28,8 @@ TEST_F(Attesting, TakesFOtherSeatsThatSignedTheSameHeader) {
   attestations.on_attestation(member(3).lease, {header, {}, endorse(member(3), rival).signature});
   EXPECT_FALSE(attestations.attested(header.height));
   ASSERT_TRUE(is_attested_after(member(4), header));
-  EXPECT_TRUE(
-      verifier.attests(attestations.attested(header.height)->endorsements, digest_of(header), f + 1, runtime.now()));
+  EXPECT_TRUE(verifier.attests(attestations.attested(header.height)->endorsements, digest_of(header), f + 1,
+                               runtime.now()));
 }
 
 TEST_F(Attesting, ShowsNoEndorsementUnderAnEndedLease) {
@@ -75,13 +75,18 @@ struct EpochChanges : testing::Test, fakes::FakeProcess {
     epochs.follow(chain, chain.tips);
   }
 
-  void prepare(const Identity& from, Epoch epoch) { epochs.on_message(from.lease, Prepare{{epoch, {}, Height{12}}}); }
-  bool has_vote(Seat seat, Epoch epoch) const { return epochs.find(epoch)->agreement().newest_vote_of(seat).has_value(); }
+  void prepare(const Identity& from, Epoch epoch) {
+    epochs.on_message(from.lease, Prepare{{epoch, {}, Height{12}}});
+  }
+  bool has_vote(Seat seat, Epoch epoch) const {
+    return epochs.find(epoch)->agreement().newest_vote_of(seat).has_value();
+  }
   bool speaks_in(Epoch epoch) {
     outlet.messages.clear();
     settle(2 * beat);
     epochs.poll();
-    return std::ranges::any_of(outlet.messages, [&](const auto& message) { return epoch_of(message) == epoch; });
+    return std::ranges::any_of(outlet.messages,
+                               [&](const auto& message) { return epoch_of(message) == epoch; });
   }
 
   fakes::FakeOutlet outlet;

@@ -15,7 +15,8 @@ struct OneReplica : testing::Test, LoneReplica {
 
   Ballot lock(Height height) {
     const Ballot ballot = propose(height);
-    for (const Seat seat : others) deliver(member(seat), Prepare{ballot, endorse(member(seat), ballot).signature});
+    for (const Seat seat : others)
+      deliver(member(seat), Prepare{ballot, endorse(member(seat), ballot).signature});
     return ballot;
   }
 
@@ -73,8 +74,9 @@ TEST_F(OneReplica, NeverVotesAgainOnceAPeerShowsAVoteThatItsLogLacks) {
   RecalledVote forged = recalled(member(own_seat), beyond);
   forged.vote->endorsement.signature[0] ^= 1;
   restart();
-  for (const RecalledVote& harmless : {forged, recalled(member(2), beyond), recalled(successor(own_seat), beyond),
-                                       recalled(member(own_seat), Height{1})}) {
+  for (const RecalledVote& harmless :
+       {forged, recalled(member(2), beyond), recalled(successor(own_seat), beyond),
+        recalled(member(own_seat), Height{1})}) {
     deliver(member(0), harmless);
   }
   EXPECT_NE(replica->phase(), ReplicaPhase::unfit);

@@ -1,0 +1,113 @@
+#include "host/agent.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/fake_runtime.hpp"
+
+namespace keelhold {
+namespace {
+
+// An agent with one bay, on a machine that only notes what it is told to do.
+struct Agents : testing::Test, Machine {
+  using Acts = std::vector<std::string>;
+
+  std::vector<std::string> approved_variants() override { return {}; }
+  bool has_sandbox() override { return true; }
+  bool is_empty(Bay /*bay*/) override { return true; }
+  std::optional<SegmentNumber> any_segment(Bay /*bay*/) override { return std::nullopt; }
+  Expected<Digest> start(Bay /*bay*/, const std::string& /*variant*/) override {
+    acts.emplace_back("start");
+    return Digest{};
+  }
+  u32 pid(Bay /*bay*/) override { return 1; }
+  void tell(Bay /*bay*/, const ToProcess& /*message*/) override { acts.emplace_back("tell"); }
+  void kill(Bay /*bay*/) override { acts.emplace_back("kill"); }
+  void wipe(Bay /*bay*/) override { acts.emplace_back("wipe"); }
+  void report_to_warden(const AgentReport& report) override {
+    if (!report.bays.empty()) bay = report.bays.front();
+  }
+
+  Agents() {
+    runtime.drive([this] { return agent.poll(); });
+  }
+
+  Acts after(Duration duration = 1s) {
+    runtime.wake();
+    scheduler.run_for(duration);
+    return std::exchange(acts, {});
+  }
+  Acts after(const ToAgent& message) {
+    agent.on_warden_message(message);
+    return after();
+  }
+
+  void start_process() {
+    ASSERT_EQ(after(BayOrder{0, 5, Start{}}), Acts{"start"});
+    agent.on_process_message(0, Born{key});
+  }
+  Relay grant(const PublicKey& to, Duration length = 1min) {
+    return {0, 5, Grant{{{.key = to, .expires = scheduler.now() + length}}}};
+  }
+
+  const PublicKey key{1};
+  Acts acts;
+  BayReport bay;
+  fakes::Scheduler scheduler;
+  fakes::FakeRuntime runtime{scheduler};
+  Agent agent{1, runtime, *this};
+};
+
+TEST_F(Agents, GiveAProcessOneLeaseForItsFirstKeyAndKillItWhenThatEnds) {
+  start_process();
+  agent.on_process_message(0, Born{PublicKey{2}});
+  EXPECT_EQ(after(grant(PublicKey{2})), Acts{});
+  Relay for_an_earlier_process = grant(key);
+  --for_an_earlier_process.serial;
+  EXPECT_EQ(after(for_an_earlier_process), Acts{});
+  const Time end = scheduler.now() + 1min;
+  EXPECT_EQ(after(grant(key)), Acts{"tell"});
+  EXPECT_EQ(after(grant(key, 10min)), Acts{});
+  EXPECT_EQ(after(end - 1ms - scheduler.now()), Acts{});
+  agent.on_process_message(0, ReplicaReport{});
+  EXPECT_EQ(after(2ms), Acts{"kill"});
+}
+
+TEST_F(Agents, KillAProcessThatGetsNoLease) {
+  start_process();
+  EXPECT_EQ(after(1min), Acts{"kill"});
+}
+
+TEST_F(Agents, IgnoreAnOrderThatIsRepeatedOrLate) {
+  start_process();
+  EXPECT_EQ(after(BayOrder{0, 4, Wipe{}}), Acts{});
+  EXPECT_EQ(after(BayOrder{0, 5, Start{}}), Acts{});
+}
+
+TEST_F(Agents, WipeOnlyOnceTheProcessIsGoneAndStartOnlyOnceTheWipeIsDone) {
+  start_process();
+  EXPECT_EQ(after(BayOrder{0, 6, Wipe{}}), Acts{"kill"});
+  EXPECT_TRUE(bay.busy);
+  agent.on_exit(0, "killed");
+  EXPECT_EQ(after(), Acts{"wipe"});
+  EXPECT_TRUE(bay.busy);
+  EXPECT_FALSE(bay.empty);
+  EXPECT_EQ(after(BayOrder{0, 7, Start{}}), Acts{});
+  agent.on_wiped(0, {});
+  EXPECT_EQ(after(), Acts{"start"});
+}
+
+TEST_F(Agents, NeverCallADiskEmptyWhoseWipeFailed) {
+  EXPECT_EQ(after(BayOrder{0, 1, Wipe{}}), Acts{"wipe"});
+  agent.on_wiped(0, failure("the disk is read-only"));
+  after();
+  EXPECT_FALSE(bay.empty);
+}
+
+TEST_F(Agents, EndWhatAReplacedWardenStarted) {
+  start_process();
+  agent.on_new_warden();
+  EXPECT_EQ(after(), Acts{"kill"});
+}
+
+}  // namespace
+}  // namespace keelhold
