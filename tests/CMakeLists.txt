@@ -34,6 +34,7 @@ add_library(set_back SHARED cluster/harness/set_back.cpp)
 set_target_properties(set_back PROPERTIES LINK_OPTIONS "")  # without -pie
 
 add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)
+add_test(NAME domains COMMAND ${CMAKE_SOURCE_DIR}/tests/check-domains)
 add_test(NAME mutants_still_apply COMMAND ${CMAKE_SOURCE_DIR}/tests/mutants/run --check)
 
 include(sanitizers.cmake)

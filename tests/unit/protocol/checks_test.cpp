@@ -1,12 +1,8 @@
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include "fakes/test_cluster.hpp"
 #include "protocol/evidence.hpp"
-#include "protocol/journal_entry.hpp"
 #include "protocol/limits.hpp"
-#include "protocol/recovery_messages.hpp"
 #include "protocol/tags.hpp"
 
 namespace keelhold {
@@ -62,14 +58,6 @@ TEST_F(Checks, AGenesisThatWouldVoidAPromiseIsRefused) {
       is_accepted([](Genesis& good) { good.opening.balance = limits::money / good.opening.accounts; }));
 }
 
-TEST_F(Checks, NoTwoKindsOfSignedValueShareADomain) {
-  const std::vector domains{
-      Genesis::domain, WardenList::domain, LeaseTerms::domain,    Manifest::domain,     Summary::domain,
-      Block::domain,   Ballot::domain,     ViewChange::domain,    GatewayOrder::domain, OperatorOrder::domain,
-      Batch::domain,   Result::domain,     HandoverOrder::domain, JournalEntry::domain, BlockHeader::domain};
-  EXPECT_EQ(std::set(domains.begin(), domains.end()).size(), domains.size());
-}
-
 TEST_F(Checks, ARememberedSignatureHoldsOnlyForItsOwnKeySubjectAndBytes) {
   const Endorsement good = keys.identity(0).endorse(cluster, subject);
   Endorsement changed = good;
@@ -89,6 +77,12 @@ TEST_F(Checks, AProcessCannotSignItsOwnLease) {
   identity.lease = grant_lease(cluster, identity.key, identity.lease.terms);
   EXPECT_FALSE(verifier.is_live(identity.lease, now));
   EXPECT_FALSE(verifier.is_genuine(identity.endorse(cluster, subject), subject));
+}
+
+TEST_F(Checks, ALeaseThatIsTooLongIsNeverLive) {
+  Lease lease = keys.identity(0).lease;
+  lease.terms.expires += 1us;
+  EXPECT_FALSE(is_live(cluster, lease, now));
 }
 
 TEST_F(Checks, ALeaseEndsWithItsTimeOrItsWarden) {

@@ -63,7 +63,9 @@ void RigHost::wipe(Bay bay) {
 }
 
 void RigHost::report_to_warden(const AgentReport& report) {
-  rig_.to_warden([this, report] { rig_.warden->on_agent_report(id_, report); });
+  AgentReport sent = report;
+  if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);
+  rig_.to_warden([this, sent] { rig_.warden->on_agent_report(id_, sent); });
 }
 
 ReplicaReport RigHost::replica_report(const Process& process) const {
@@ -78,6 +80,7 @@ ReplicaReport RigHost::replica_report(const Process& process) const {
   } else if (rig_.successors_get_ready && runtime_->now() >= process.granted + time_to_get_ready) {
     report.phase = ReplicaPhase::ready;
   }
+  if (rig_.tamper_report) rig_.tamper_report(own, report);
   return report;
 }
 

@@ -112,6 +112,8 @@ class SeatRig final : public WardenLinks {
   bool reads_commit = true;
   SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
   std::function<void(Seat, DoorStanding&)> tamper;
+  std::function<void(Incarnation, ReplicaReport&)> tamper_report;
+  std::function<void(BayReport&)> tamper_bay;
   std::function<void()> on_warden_acts;  // after each order or handover that it sends
 
   // What has happened.

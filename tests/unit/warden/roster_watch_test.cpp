@@ -1,0 +1,82 @@
+// Disks are wiped on what the watch believes.
+
+#include "warden/roster_watch.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/fake_process.hpp"
+
+namespace keelhold {
+namespace {
+
+// The watch of seat 0, whose second incarnation has been handed over to its third.
+struct RosterWatches : testing::Test, fakes::SevenSeats, WardenLinks {
+  RosterWatches() : SevenSeats(Incarnation{2}) { ++header.roster[0]; }
+
+  void send_to_agent(HostId /*host*/, const ToAgent& /*message*/) override {}
+  void send_to_door(const Address& to, const ToDoor& message) override {
+    if (const auto* probe = std::get_if<Probe>(&message); probe != nullptr && to == door)
+      nonce = probe->query;
+  }
+
+  // One door, which may relay what any seat has signed, answers the next probe.
+  void answer(const std::function<DoorStanding()>& make) {
+    scheduler.run_for(1s);
+    watch.poll(true);
+    DoorStanding standing = make();
+    standing.query = nonce;
+    watch.on_standing(door, standing);
+  }
+
+  bool believes(const AttestedHeader& attested) {
+    answer([&] { return DoorStanding{.attested = attested}; });
+    return watch.header() == attested.header;
+  }
+
+  bool is_outlived_after(const Identity& signer, const BlockHeader& synced,
+                         const BlockHeader& signed_header) {
+    answer([&] {
+      return DoorStanding{.synced = {{synced, signer.endorse(cluster, synced_digest(signed_header, nonce))}}};
+    });
+    return watch.is_outlived(incarnation);
+  }
+  bool is_outlived_after(const Identity& signer) { return is_outlived_after(signer, header, header); }
+
+  const Address door = cluster.genesis().seats[1].replica_hosts[0].door;
+  BlockHeader header{.height = {10}, .roster = Roster(seats, incarnation)};
+  u64 nonce = 0;
+  fakes::Scheduler scheduler;
+  fakes::FakeRuntime runtime{scheduler};
+  RosterWatch watch{cluster, 0, runtime, *this};
+};
+
+TEST_F(RosterWatches, BelieveAHeaderOnFPlusOneSeatsAndNeverAnOlderOne) {
+  AttestedHeader one_short = keys.attest(header);
+  one_short.endorsements.pop_back();
+  EXPECT_FALSE(believes(one_short));
+  EXPECT_TRUE(believes(keys.attest(header)));
+  header.height = {9};
+  EXPECT_FALSE(believes(keys.attest(header)));
+}
+
+TEST_F(RosterWatches, CallAnIncarnationOutlivedOnceAQuorumOfMembersHasItsHandoverOnDisk) {
+  for (const Seat seat : {1, 2, 3, 4, 4}) EXPECT_FALSE(is_outlived_after(member(seat)));
+  for (const Identity& stranger : {successor(5), predecessor(5), member(0), vault(5), expiring(5)})
+    EXPECT_FALSE(is_outlived_after(stranger));
+  BlockHeader before = header;
+  before.roster[0] = incarnation;
+  EXPECT_FALSE(is_outlived_after(member(5), before, before));
+  EXPECT_FALSE(is_outlived_after(member(5), header, before));
+  EXPECT_TRUE(is_outlived_after(member(5)));
+  EXPECT_FALSE(watch.is_outlived(incarnation + 1));
+}
+
+TEST_F(RosterWatches, CountASeatsDiskOnlyWhileItsLeaseIsLive) {
+  for (const Seat seat : {1, 2, 3, 4}) is_outlived_after(member(seat));
+  ASSERT_TRUE(is_outlived_after(member(5)));
+  scheduler.run_for(cluster.genesis().max_lease);
+  EXPECT_FALSE(watch.is_outlived(incarnation));
+}
+
+}  // namespace
+}  // namespace keelhold
