@@ -109,6 +109,10 @@ void FakeNode::send(std::span<const PeerId> peers, const PeerMessage& message) {
 void FakeNode::send(CallerId caller, FromDoor message) {
   if (!runtime_.running()) return;
   if (network_.on_door_send) network_.on_door_send(*this, message);
+  if (network_.tamper) {
+    if (const FakeNode* to = reachable(caller); to != nullptr && !network_.tamper(*this, *to, message))
+      return;
+  }
   const SharedBytes bytes = encode_within(message, limits::from_door_bytes);
   network_.record(*bytes);
   if (FakeNode* to = reachable(caller)) transmit(caller, *to, bytes);

@@ -51,6 +51,8 @@ class FakeNetwork {
   std::function<void(const FakeNode& from, const PeerMessage&)> on_peer_send;
   std::function<void(const FakeNode& door, const FromDoor&)> on_door_send;
   std::function<void(const FakeNode& caller, const FakeNode& door, const ToDoor&)> on_caller_send;
+  // May change what a door has sent, after on_door_send. False loses it.
+  std::function<bool(const FakeNode& door, const FakeNode& caller, FromDoor&)> tamper;
 
   // Breaks the chosen links and connections. Links of the mesh come back by themselves.
   void reset_links(const std::function<bool(const FakeNode&, const FakeNode&)>& chosen);

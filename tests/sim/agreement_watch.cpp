@@ -46,6 +46,7 @@ void AgreementWatch::note_stolen(const Lease& lease) {
 }
 
 void AgreementWatch::note_wiped(Seat seat, Incarnation incarnation) {
+  if (on_wiped) on_wiped(seat, incarnation);
   wiped_.insert({seat, incarnation});
   check_roster();
 }

@@ -30,6 +30,7 @@ class AgreementWatch {
   void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
   // Rule 3: from now on the incarnation must never fill its seat.
   void note_wiped(Seat seat, Incarnation incarnation);
+  std::function<void(Seat, Incarnation)> on_wiped;
 
   // The highest that an honest replica has attested.
   const BlockHeader* newest() const { return headers_.empty() ? nullptr : &headers_.rbegin()->second; }

@@ -123,6 +123,14 @@ std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds) {
                                         "messages withheld",
                                         "lies to callers",
                                         "handovers held back",
+                                        "orders executed",
+                                        "orders whose serial was taken",
+                                        "orders found undone",
+                                        "orders sent in by doors",
+                                        "clean audits",
+                                        "old answers replayed",
+                                        "old headers shown",
+                                        "signatures relayed as on disk",
                                         "requests resubmitted"};
   if (seeds >= seeds_for_moving_attacker)
     missing.insert(missing.end(), moving_attacker_events.begin(), moving_attacker_events.end());

@@ -67,6 +67,7 @@ Plan draw_plan(u64 seed) {
   // Long enough for a stolen lease to end, and the attacker to move on.
   if (random.percent(plan.is_siege ? 40 : 3)) plan.storm += plan.shape.max_lease;
   draw_moving_attacker(seed, plan);
+  plan.has_operators = plan.break_ins == 0 && random.percent(33);
   return plan;
 }
 

@@ -20,19 +20,19 @@ std::optional<Time> first_sent(const Record& record, const JournalEntry& entry) 
 // One copy of the ledger, executing one thing at a time.
 class Model {
  public:
-  Model(const Opening& opening, std::span<const JournalEntry> journal)
+  Model(const Opening& opening, const Record& record, std::span<const JournalEntry> journal)
       : opening_(opening),
+        record_(record),
         journal_(journal),
         balances_(opening.accounts, opening.balance),
         statements_(opening.accounts) {}
 
   Expected<> execute(Position position) {
     const JournalEntry& entry = journal_[position];
+    if (entry.kind != EntryKind::transfer && entry.kind != EntryKind::void_ids) return obey(position);
     const u64 ids = entry.kind == EntryKind::void_ids ? entry.amount : 1;
     KEELHOLD_TRY(use_ids(entry.gateway, entry.id, entry.id + ids));
     if (entry.kind == EntryKind::void_ids) return {};
-    if (entry.kind != EntryKind::transfer)
-      return failure("entry {} is an order that no operator gave", position);
     if (entry.outcome != verdict(entry)) return failure("entry {} has the wrong verdict", position);
     if (entry.outcome != Outcome::ok) return {};
     balances_[entry.debit] -= entry.amount;
@@ -43,7 +43,7 @@ class Model {
   }
 
   Expected<> check(const SeenRead& read) const {
-    const Outcome outcome = read.account >= opening_.accounts   ? Outcome::invalid
+    const Outcome outcome = read.account >= balances_.size()    ? Outcome::invalid
                             : !owns(read.gateway, read.account) ? Outcome::forbidden
                                                                 : Outcome::ok;
     if (read.outcome != outcome || (outcome == Outcome::ok && read.balance != balances_[read.account])) {
@@ -62,12 +62,34 @@ class Model {
   }
 
  private:
+  Expected<> obey(Position position) {
+    const JournalEntry& entry = journal_[position];
+    if (entry.id != ++last_serial_ || !record_.signed_serials.contains(entry.id))
+      return failure("entry {} is an order that no operator gave", position);
+    const bool funds = entry.kind == EntryKind::funding;
+    if (!funds && entry.kind != EntryKind::opening) return {};
+    const bool is_valid =
+        entry.amount > 0 && (funds ? entry.credit < balances_.size() : entry.credit == balances_.size());
+    if (is_valid != (entry.outcome == Outcome::ok))
+      return failure("entry {} has the wrong verdict", position);
+    if (is_valid && funds) {
+      balances_[entry.credit] += entry.amount;
+    } else if (is_valid) {
+      later_owners_.insert(later_owners_.end(), entry.amount, static_cast<InstitutionId>(entry.debit));
+      balances_.resize(balances_.size() + entry.amount);
+      statements_.resize(balances_.size());
+    }
+    return {};
+  }
+
   bool owns(GatewayId gateway, AccountId account) const {
+    if (account >= opening_.accounts)
+      return gateway % opening_.institutions == later_owners_[account - opening_.accounts];
     return gateway % opening_.institutions == account % opening_.institutions;
   }
 
   Outcome verdict(const JournalEntry& entry) const {
-    if (entry.debit >= opening_.accounts || entry.credit >= opening_.accounts) return Outcome::invalid;
+    if (entry.debit >= balances_.size() || entry.credit >= balances_.size()) return Outcome::invalid;
     if (entry.amount == 0 || entry.debit == entry.credit) return Outcome::invalid;
     if (!owns(entry.gateway, entry.debit)) return Outcome::forbidden;
     return balances_[entry.debit] < entry.amount ? Outcome::insufficient_funds : Outcome::ok;
@@ -84,6 +106,9 @@ class Model {
   }
 
   const Opening& opening_;
+  const Record& record_;
+  u64 last_serial_ = 0;
+  std::vector<InstitutionId> later_owners_;  // of the accounts that operators opened
   std::span<const JournalEntry> journal_;
   std::vector<Amount> balances_;
   std::vector<std::vector<Position>> statements_;
@@ -93,7 +118,7 @@ class Model {
 Expected<> check_replay(const Opening& opening, const Record& record, std::span<const JournalEntry> journal) {
   std::multimap<Position, const SeenRead*> reads;
   for (const SeenRead& read : record.reads) reads.emplace(read.position, &read);
-  Model model(opening, journal);
+  Model model(opening, record, journal);
   auto read = reads.begin();
   for (Position position = 0; position <= journal.size(); ++position) {
     for (; read != reads.end() && read->first == position; ++read) KEELHOLD_TRY(model.check(*read->second));

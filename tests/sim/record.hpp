@@ -4,6 +4,7 @@
 // model here shares no code with src/ledger.
 
 #include <map>
+#include <set>
 
 #include "protocol/journal_entry.hpp"
 
@@ -50,6 +51,7 @@ struct Record {
   std::vector<SeenVerdict> verdicts;
   std::vector<SeenConflict> conflicts;
   std::vector<SeenRead> reads;
+  std::set<u64> signed_serials;  // of operators' orders; operator_record.hpp has the rest
 };
 
 // `journal` is the order that the cluster claims. It is believed in nothing else.

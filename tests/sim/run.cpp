@@ -3,7 +3,9 @@
 #include "sim/audit.hpp"
 #include "sim/moving_attacker.hpp"
 #include "sim/nemesis.hpp"
+#include "sim/operators.hpp"
 #include "sim/segment_faults.hpp"
+#include "sim/wipe_watch.hpp"
 #include "sim/workload.hpp"
 
 namespace keelhold::sim {
@@ -79,12 +81,15 @@ void await_rebuilds(World& world, const Roster& before) {
   });
 }
 
-void audit(World& world) {
+void audit(World& world, const Operators& operators) {
   Stage& stage = world.stage;
   if (stage.failure()) return;
   const auto journal = read_journal(stage, history_limit);
   if (!journal) return stage.fail("{}{}", journal.error().message, world.describe_seats());
   if (const auto checked = check_record(world.plan.shape.opening, world.record, *journal); !checked) {
+    return stage.fail("{}", checked.error().message);
+  }
+  if (const auto checked = check_operator_record(operators.record(), *journal); !checked) {
     return stage.fail("{}", checked.error().message);
   }
   expect(world, "a vault lacks a sealed segment", history_limit, [&] {
@@ -105,11 +110,15 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   MovingAttacker mover(world);
   SegmentWatch segments(world);
   SegmentFaults segment_faults(world);
+  const WipeWatch wipes(world);
+  Operators operators(world);
+  if (plan.has_operators) operators.begin();
   weather_storm(world);
 
   nemesis.calm();
   segment_faults.calm();
   mover.withdraw();
+  operators.calm();
   Roster before;
   for (Seat seat = 0; seat < world.seats.size(); ++seat) before.push_back(stage.watch.seated(seat));
   workload.ease_off();
@@ -118,9 +127,10 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   await_rebuilds(world, before);
   expect(world, "a shard is not rebuilt whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
 
+  operators.finish();
   workload.finish();
   await_answers(world);
-  audit(world);
+  audit(world, operators);
 
   stage.count("simulated seconds", static_cast<u64>(in_seconds(stage.scheduler.elapsed())));
   stage.count("messages", stage.network.messages_sent());

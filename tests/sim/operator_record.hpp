@@ -1,0 +1,29 @@
+#pragma once
+
+// What operators and auditors were told, and the check of that against the journal.
+
+#include "admin/operator_desk.hpp"
+
+namespace keelhold::sim {
+
+struct SeenOrder {
+  OperatorOrder order;
+  u64 size_before = 0;  // of the journal that honest replicas had attested when the command began
+  OrderOutcome outcome;
+};
+
+// An audit that was clean.
+struct SeenAudit {
+  u64 size_before = 0;
+  std::vector<JournalEntry> entries;
+};
+
+struct OperatorRecord {
+  std::vector<OperatorOrder> signed_orders;
+  std::vector<SeenOrder> orders;
+  std::vector<SeenAudit> audits;
+};
+
+Expected<> check_operator_record(const OperatorRecord& record, std::span<const JournalEntry> journal);
+
+}  // namespace keelhold::sim
