@@ -46,6 +46,15 @@ def test_an_order_that_is_asked_about_again_executes_once(cluster):
     assert cluster.json("audit")["funded"] == 51
 
 
+def test_an_order_under_a_spent_serial_is_not_reported_as_in_force_once_it_is_undone(cluster):
+    revoked = admin(cluster, "revoke-gateway", "--gateway", 0)
+    again = ["--gateway", 0, "--serial", revoked["serial"]]
+    assert admin(cluster, "revoke-gateway", *again) == revoked
+    admin(cluster, "admit-gateway", "--gateway", 0, "--institution", 0, "--public-key", PUBLIC_KEY)
+    undone = admin(cluster, "revoke-gateway", *again, check=False)
+    assert undone["outcome"] == "undone" and "not in force" in undone["error"]
+
+
 def test_operators_who_race_are_each_told_the_truth(cluster):
     def fund(_):
         return admin(cluster, "fund", "--account", 0, "--amount", 1, check=False)

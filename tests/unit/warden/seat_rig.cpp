@@ -162,8 +162,7 @@ void SeatRig::send_to_door(const Address& door, const ToDoor& message) {
   if (const auto* probe = std::get_if<Probe>(&message))
     return reply(standing_of(owner - seats.begin(), *probe));
   if (submit == nullptr) return;
-  if (std::holds_alternative<OperatorRequest>(submit->request))
-    return reads_commit ? reply(answer_to(submit->request)) : void();
+  if (std::holds_alternative<OperatorRequest>(submit->request)) return reply(answer_to(submit->request));
   const HandoverOrder order = std::get<HandoverRequest>(submit->request).order;
   if (handovers.empty() || encode(handovers.back()) != encode(order)) {
     EXPECT_TRUE(is_authentic(cluster.cluster(), submit->request));
@@ -204,7 +203,9 @@ Answer SeatRig::answer_to(const Request& read) {
   for (const Seat signer : {Seat{1}, Seat{2}})
     attested.endorsements.push_back(
         identity_of(signer).endorse(cluster.cluster(), digest_of(attested.header)));
-  return {.result = result, .attested = std::make_shared<const AttestedHeader>(std::move(attested))};
+  Answer answer{.result = result, .attested = std::make_shared<const AttestedHeader>(std::move(attested))};
+  if (tamper_with_answer) tamper_with_answer(answer);
+  return answer;
 }
 
 const Identity& SeatRig::identity_of(Seat seat) {

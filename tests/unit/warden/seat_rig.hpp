@@ -109,11 +109,11 @@ class SeatRig final : public WardenLinks {
   bool vaults_copy = true;
   bool kills_arrive = true;
   Seat seats_that_sync = 3;
-  bool reads_commit = true;
   SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
   std::function<void(Seat, DoorStanding&)> tamper;
   std::function<void(Incarnation, ReplicaReport&)> tamper_report;
   std::function<void(BayReport&)> tamper_bay;
+  std::function<void(Answer&)> tamper_with_answer;
   std::function<void()> on_warden_acts;  // after each order or handover that it sends
 
   // What has happened.

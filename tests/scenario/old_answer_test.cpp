@@ -1,0 +1,208 @@
+// Doors show operators, auditors and wardens what honest replicas once signed, in place of what is true now.
+
+#include "scenario/scenario.hpp"
+#include "sim/audit.hpp"
+#include "sim/operators.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+using namespace order_outcome;
+
+class OldAnswers : public Scenario {
+ protected:
+  void SetUp() override {
+    begin();
+    operators.emplace(world());
+  }
+
+  // Whatever else a test expects, all that was reported must agree with the journal.
+  void TearDown() override {
+    const auto checked = read_journal(stage(), 60s).and_then([&](const std::vector<JournalEntry>& journal) {
+      return check_operator_record(operators->record(), journal);
+    });
+    EXPECT_TRUE(checked) << checked.error().message;
+    operators.reset();
+    Scenario::TearDown();
+  }
+
+  template <class Kind>
+  std::optional<Kind> outcome_of(const OperatorOrder& order) {
+    operators->submit(operators->sign(order), 30s);
+    if (!eventually([&] { return operators->are_idle(); })) return std::nullopt;
+    const auto* outcome = std::get_if<Kind>(&operators->record().orders.back().outcome);
+    return outcome != nullptr ? std::optional(*outcome) : std::nullopt;
+  }
+
+  std::size_t entries_audited() {
+    const std::size_t before = operators->record().audits.size();
+    operators->audit(30s);
+    EXPECT_TRUE(eventually([&] { return operators->are_idle(); }));
+    return operators->record().audits.at(before).entries.size();
+  }
+
+  static OperatorOrder funding(u64 serial) {
+    return {serial, FundAccount{0, 250, {static_cast<u8>(serial)}}};
+  }
+  static OperatorOrder admission(u64 serial, u64 key) {
+    return {serial, AdmitGateway{1, 1, test_key("new", key).public_key()}};
+  }
+  static OperatorOrder revocation(u64 serial) { return {serial, RevokeGateway{1}}; }
+
+  std::optional<Operators> operators;
+};
+
+// The tools choose their own door, so each seat takes a turn at being the hostile one.
+TEST_F(OldAnswers, AFundingThatADoorHadExecutedTooEarlyIsStillReportedAsDone) {
+  for (Seat seat = 0; seat < 4; ++seat) {
+    HostileDoors doors(stage(), {seat}, {.old_answer = 100});
+    const u64 first = 2U * seat + 1;
+    doors.execute(operators->sign(funding(first + 1)));
+    stage().run_for(1s);
+    ASSERT_TRUE(outcome_of<Executed>(funding(first)));
+    const auto second = outcome_of<Executed>(funding(first + 1));
+    ASSERT_TRUE(second) << "seat " << seat;
+    EXPECT_EQ(second->verdict.outcome, Outcome::ok);
+  }
+  EXPECT_TRUE(stage().counts().contains("old answers replayed"));
+}
+
+TEST_F(OldAnswers, ARevocationIsReportedAsInForceOnlyWhileItIs) {
+  ASSERT_TRUE(outcome_of<Executed>(revocation(1)));
+  const Executed again = outcome_of<Executed>(revocation(1)).value();
+  EXPECT_TRUE(again.earlier);
+  EXPECT_FALSE(again.undone_by);
+
+  ASSERT_TRUE(outcome_of<Executed>(admission(2, 1)));
+  EXPECT_EQ(outcome_of<Executed>(revocation(1)).value().undone_by.value().id, 2U);
+  ASSERT_TRUE(outcome_of<Executed>(revocation(3)));
+  EXPECT_FALSE(outcome_of<Executed>(revocation(1)).value().undone_by);
+}
+
+TEST_F(OldAnswers, AnAdmissionIsUndoneByAnotherKeyButNotByAnInvalidOrder) {
+  ASSERT_TRUE(outcome_of<Executed>(admission(1, 1)));
+  const OperatorOrder for_another_institution{2, AdmitGateway{1, 0, test_key("new", 2).public_key()}};
+  ASSERT_EQ(outcome_of<Executed>(for_another_institution).value().verdict.outcome, Outcome::invalid);
+  EXPECT_FALSE(outcome_of<Executed>(admission(1, 1)).value().undone_by);
+  ASSERT_TRUE(outcome_of<Executed>(admission(3, 2)));
+  EXPECT_TRUE(outcome_of<Executed>(admission(1, 1)).value().undone_by);
+}
+
+TEST_F(OldAnswers, ADoorCannotPassOffTheFirstVerdictOfARevocationThatWasUndone) {
+  for (Seat seat = 0; seat < 4; ++seat) {
+    const HostileDoors doors(stage(), {seat}, {.old_answer = 100});
+    const u64 first = 2U * seat + 1;
+    ASSERT_TRUE(outcome_of<Executed>(revocation(first)));
+    ASSERT_TRUE(outcome_of<Executed>(admission(first + 1, seat)));
+    EXPECT_TRUE(outcome_of<Executed>(revocation(first)).value().undone_by);
+  }
+  EXPECT_TRUE(stage().counts().contains("old answers replayed"));
+}
+
+TEST_F(OldAnswers, OfTwoMotionsWithOneSerialOnlyOneIsReportedAsDone) {
+  ASSERT_TRUE(outcome_of<Executed>({1, OpenAccounts{1, 3, {1}}}));
+  EXPECT_TRUE(outcome_of<SerialTaken>({1, OpenAccounts{1, 3, {2}}}));
+  EXPECT_EQ(outcome_of<Executed>({1, OpenAccounts{1, 3, {1}}}).value().verdict.value, 4U);
+  EXPECT_EQ(outcome_of<NotDue>(funding(3)).value().next_serial, 2U);
+}
+
+TEST_F(OldAnswers, AnAuditCoversEveryTransferThatWasSavedBeforeItBegan) {
+  for (Seat seat = 0; seat < 4; ++seat) {
+    const HostileDoors doors(stage(), {seat}, {.old_answer = 100, .old_header = 100});
+    for (int round = 0; round < 3; ++round) {
+      stage().run_for(1s);
+      pay();
+      ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+      EXPECT_EQ(entries_audited(), member().transfers().size());
+    }
+  }
+  EXPECT_TRUE(stage().counts().contains("old answers replayed"));
+}
+
+class BorrowedAnswers : public Scenario {};
+
+// An attestation is sent before its block is on disk. If a warden took it for a word on the disk, it would
+// wipe the only honest copy of a handover, and one power cut would then stop the cluster for good.
+TEST_F(BorrowedAnswers, NoDiskIsWipedBeforeItsHandoverIsOnOthers) {
+  constexpr Seat slow = 0, laggard = 1, rebuilt = 2, faulty = 3;
+  begin();
+  const SeatMachines::Room old = machines(rebuilt).incumbent().value();
+
+  // The faulty door uses only what it is sent: every other probe gets seat 0's ordinary attestation.
+  Process& thief = take_over(faulty);
+  const Lease slow_lease = replica(slow).lease();
+  std::optional<SyncedHeader> overheard;
+  std::map<CallerId, int> probes;
+  thief.hooks.from_peer = [&](PeerId /*peer*/, PeerMessage& message) {
+    const auto* said = as<Attestation>(message);
+    if (said && stage().cluster().verify(slow_lease.terms.key, digest_of(said->header), said->signature))
+      overheard = SyncedHeader{said->header, {slow_lease, said->signature}};
+    return true;
+  };
+  thief.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
+    auto* standing = std::get_if<DoorStanding>(&message);
+    if (standing && ++probes[caller] % 2 == 0) standing->synced = overheard;
+    thief.node().send(caller, std::move(message));
+  };
+
+  // The network keeps the handover's block from seat 1, and one sync of seat 0 takes half a second.
+  rebuild(rebuilt);
+  ASSERT_TRUE(eventually([&] { return machines(rebuilt).warden()->status().rebuild_step == "draining"; }));
+  drop([](Seat /*from*/, Seat to, const PeerMessage& message) {
+    return to == laggard && (is<Commit>(message) || is<Attestation>(message) || is<Blocks>(message));
+  });
+  bool stalled = false;
+  Process& slow_process = replica(slow);
+  stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
+    const auto* said = as<Attestation>(message);
+    if (said && from.lease() == slow_lease && said->header.epoch == Epoch{1} && !std::exchange(stalled, true))
+      slow_process.runtime().stall_log(500ms);
+  };
+  ASSERT_TRUE(eventually([&] { return stalled; }));
+  stage().on_send = nullptr;
+  stage().run_for(450ms);
+  ASSERT_EQ(overheard.value().header.epoch, Epoch{1});
+  EXPECT_FALSE(old.disk().files.names().empty()) << "the predecessor's disk was wiped";
+
+  // Seat 0 loses power for 100 ms. The attacker empties its own disk and leaves. No fault follows.
+  const SeatMachines::Room stolen = machines(faulty).incumbent().value();
+  stolen.disk().spoiled = true;
+  stolen.host->crash(stolen.bay, "the attacker left");
+  stolen.disk().files.wipe();
+  restart({slow});
+  heal();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(BorrowedAnswers, ANewWardenThatIsShownAnOldHeaderStillTakesOverEveryShard) {
+  Plan plan = calm_plan(
+      {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}, .segment_bits = 4});
+  plan.wardens.shard_segments = 2;
+  begin(plan);
+  std::optional<AttestedHeader> old;
+  bool shows_old = false;
+  stage().network.tamper = [&](const FakeNode& /*door*/, const FakeNode& caller, FromDoor& message) {
+    auto* standing = std::get_if<DoorStanding>(&message);
+    if (standing != nullptr && !old) old = standing->attested;
+    if (standing != nullptr && shows_old && caller.site() == warden_site(1)) standing->attested = old;
+    return true;
+  };
+  ASSERT_TRUE(eventually([&] { return old.has_value(); }));
+  member().pay(std::vector(80, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  stage().run_for(5s);
+  std::vector<Place> filled;
+  for (const DiskStatus& copy : machines(1).warden()->status().shards) {
+    if (copy.vault && copy.vault->held_below > copy.vault->range.first) filled.push_back(copy.place);
+  }
+  ASSERT_EQ(filled.size(), 3U);
+
+  shows_old = true;
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
+  stage().run_for(3s);
+  stage().network.tamper = nullptr;
+  const std::vector<DiskStatus> shards = machines(1).warden()->status().shards;
+  for (const Place& place : filled) EXPECT_EQ(std::ranges::count(shards, place, &DiskStatus::place), 1);
+}
+
+}  // namespace
+}  // namespace keelhold::sim
