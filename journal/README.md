@@ -29,6 +29,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)
 
 ## Rebuilds
+- [Sharing a listener among strangers](sharing-a-listener.md)
 - [Start the successor first, or kill first?](successor-first.md)
 - [The warden decides, saves, and only then acts](warden-decides-saves-acts.md)
 - [Running exactly the approved bytes, and leaving nothing behind](sandbox.md)

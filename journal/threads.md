@@ -22,7 +22,7 @@ the scheduler's.
 **Asio, then epoll.** `EventLoop` first sat on Asio, and a hop took 15 system calls, among them an `epoll_ctl` for every read. It now uses
 level-triggered epoll directly, and another thread rings its bell only while it sleeps. In the same commit (7e5b4fa) OpenSSL stopped
 handling records after the handshake: its 15 KB for each connection were never in the cache. `io/tls_records` keeps a key and a count,
-calls OpenSSL's AES-GCM, and is tested against RFC 8448. At peak on a busy machine, one run each, the two together took the doors' threads from 1.47 cores to
+calls OpenSSL's AES-GCM, and is tested against RFC 8448 ([since removed](sharing-a-listener.md#tls-is-openssls-again)). At peak on a busy machine, one run each, the two together took the doors' threads from 1.47 cores to
 1.08, the gateways' from 3.42 to 2.85, and a replica from about 140 MB to 105.
 
 **No gain.** Huge pages and jemalloc in the load generator (2.68 cores against 2.85, within the noise), and a larger thread cache for glibc's

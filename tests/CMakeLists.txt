@@ -33,6 +33,11 @@ add_dependencies(unit_host intruder)
 add_library(set_back SHARED cluster/harness/set_back.cpp)
 set_target_properties(set_back PROPERTIES LINK_OPTIONS "")  # without -pie
 
+# For tests/cluster/test_connection_floods.py.
+add_executable(keelhold-flood cluster/harness/flood.cpp)
+target_link_libraries(keelhold-flood PRIVATE keelhold_io)
+add_executable(keelhold-delay cluster/harness/delay.cpp)
+
 add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)
 add_test(NAME domains COMMAND ${CMAKE_SOURCE_DIR}/tests/check-domains)
 add_test(NAME mutants_still_apply COMMAND ${CMAKE_SOURCE_DIR}/tests/mutants/run --check)

@@ -5,6 +5,7 @@
 #include "http/server.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
+#include "io/floods.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -44,7 +45,10 @@ Expected<> run_until_stopped(ClientLoop& client, Gateway& gateway) {
   HeldSignals signals({SIGINT, SIGTERM});
   bool is_stopped = false;
   const Watch watch(client.loop(), signals.descriptor(), [&] { is_stopped |= signals.take().has_value(); });
+  std::optional<u32> flooder;
   while (!client.run_until(gateway, [&] { return is_stopped; }, client.now() + clock_check_interval)) {
+    if (const auto before = std::exchange(flooder, flood_source(client.now())); flooder && !before)
+      client.loop().warn("{} floods this gateway with connections", ip_to_string(*flooder));
     KEELHOLD_TRY(check_not_set_back(client.now()));
   }
   return {};

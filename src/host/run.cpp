@@ -10,6 +10,7 @@
 #include "host/sandbox.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
+#include "io/floods.hpp"
 #include "io/link.hpp"
 #include "io/logic_loop.hpp"
 #include "io/pipe_channel.hpp"
@@ -41,11 +42,12 @@ class Host final : public Machine {
     }
   }
 
-  void accept(Session session) {
+  // False unless it is the warden.
+  bool accept(Session session) {
     const Term before = master_.warden().term;
     const auto admitted = master_.admits(session.peer_key, session.peer_hello);
-    if (!admitted) return loop_.halt(admitted.error());
-    if (!*admitted) return;
+    if (!admitted) loop_.halt(admitted.error());
+    if (!admitted.value_or(false)) return false;
     if (master_.warden().term != before) {
       loop_.warn("obeying the warden of term {} from now on", master_.warden().term);
       agent_.on_new_warden();
@@ -55,6 +57,7 @@ class Host final : public Machine {
         WardenLink::Handlers{.on_message = [this](const ToAgent& order) { agent_.on_warden_message(order); },
                              .on_down = [this](const Error& /*reason*/) { warden_.reset(); }});
     agent_.on_warden_up();
+    return true;
   }
 
   Time poll() {
@@ -156,8 +159,10 @@ class Host final : public Machine {
     next_measuring_ = loop_.now() + measuring_beat;
     std::error_code error;
     const std::filesystem::space_info space = std::filesystem::space(home_, error);
-    host_report_ = {
-        .disk_bytes = space.capacity, .free_disk_bytes = space.available, .agent = usage_of(::getpid())};
+    host_report_ = {.disk_bytes = space.capacity,
+                    .free_disk_bytes = space.available,
+                    .agent = usage_of(::getpid()),
+                    .flooded_from = flood_source(loop_.now())};
     for (auto& [bay, process] : processes_) process.usage = usage_of(process.pid);
   }
 
@@ -225,8 +230,11 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   LogicLoop loop(LogSource{"agent", {{"seat", config->seat}, {"host", config->name}}}, 1);
   Handshaker handshaker;
   Host host(*config, home, *cluster, std::move(*master), loop);
-  const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
-                                       [&](Session session) { host.accept(std::move(session)); });
+  const Expected<std::unique_ptr<Listener>> listener =
+      Listener::open(loop, handshaker, config->listen, {*key}, [&](Session session) {
+        const u32 source = session.peer_address.ip;
+        if (host.accept(std::move(session))) (*listener)->reserve_room_for(source);
+      });
   if (!listener)
     return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
                    config_file.string());

@@ -8,10 +8,12 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
-#include <set>
+#include <map>
 
 #include "http/problem.hpp"
+#include "io/floods.hpp"
 #include "io/sockets.hpp"
+#include "io/source_queue.hpp"
 
 namespace keelhold {
 namespace {
@@ -26,6 +28,8 @@ using Parser = http::request_parser<http::string_body>;
 
 constexpr auto without_throwing = asio::as_tuple(use_awaitable);
 constexpr Duration accept_pause = 20ms;
+constexpr std::size_t accepts_per_turn = 256;
+constexpr std::size_t starts_per_turn = 4;
 constexpr Duration longest_linger = 2s;
 // A body passes through it. Trailers must fit in it whole, which is their only limit: Beast throws from a
 // handler, and so ends the process, at one of 64 KiB.
@@ -126,34 +130,100 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
   using Instant = std::chrono::steady_clock::time_point;
 
   struct Visit {
-    explicit Visit(Socket socket) : plain(std::move(socket)) {}
+    Visit(u64 arrival, u32 source, Socket socket) : id(arrival), ip(source), plain(std::move(socket)) {}
 
+    u64 id;
+    u32 ip;
     beast::tcp_stream plain;
-    Instant idle_since = std::chrono::steady_clock::now();  // the end of time while the loop has its request
+    Instant idle_since;
   };
 
+  // Accepting must keep up with any flood, since the kernel's queue is not fair. A connection then costs only
+  // its descriptor until its turn comes.
   awaitable<void> accept_for_ever() {
+    asio::steady_timer pause(context);
     while (true) {
-      auto accepted = co_await acceptor.async_accept(without_throwing);
-      if (std::get<0>(accepted)) {
-        co_await make_room();  // most likely out of descriptors
-        continue;
-      }
-      while (visits.size() >= most_connections) co_await make_room();
-      const auto visit = std::make_shared<Visit>(std::move(std::get<1>(accepted)));
-      visits.insert(visit.get());
-      co_spawn(context, serve(*visit),
-               [this, visit](const std::exception_ptr& /*failure*/) { visits.erase(visit.get()); });
+      co_await acceptor.async_wait(Socket::wait_read, without_throwing);
+      if (accept_some()) continue;
+      pause.expires_after(accept_pause);  // most likely out of descriptors
+      co_await pause.async_wait(without_throwing);
     }
   }
 
-  awaitable<void> make_room() {
-    const Instant long_ago = std::chrono::steady_clock::now() - patience_when_full;
-    for (Visit* visit : visits) {
-      if (visit->idle_since < long_ago) visit->plain.close();
+  bool accept_some() {
+    for (std::size_t count = 0; count < accepts_per_turn; ++count) {
+      asio::ip::tcp::endpoint peer;
+      Socket socket(context);
+      beast::error_code error;
+      if (acceptor.accept(socket, peer, error)) return error == asio::error::would_block;
+      if (waiting.size() >= most_waiting_connections) displace(waiting.oldest_of_heaviest());
+      const u32 ip = peer.address().to_v4().to_uint();
+      const u64 id = ++last_id;
+      visits[id] = std::make_shared<Visit>(id, ip, std::move(socket));
+      waiting.insert(ip, id);
+      next_start.cancel();
     }
-    asio::steady_timer pause(context, accept_pause);
-    co_await pause.async_wait(use_awaitable);
+    return true;
+  }
+
+  // A few at a time, since each may begin with a TLS handshake.
+  awaitable<void> start_for_ever() {
+    while (true) {
+      bool has_started = false;
+      for (std::size_t count = 0; count < starts_per_turn && !waiting.empty(); ++count) {
+        const u64 id = waiting.next_in_turn();
+        if (!make_room_for(visits.at(id)->ip)) continue;
+        start(id);
+        has_started = true;
+      }
+      next_start.expires_after(waiting.empty() ? patience : has_started ? Duration{} : accept_pause);
+      co_await next_start.async_wait(without_throwing);
+    }
+  }
+
+  bool make_room_for(u32 ip) {
+    if (!is_full() || idle.empty()) return !is_full();
+    const u64 victim = idle.oldest_of_heaviest();
+    const bool is_stale =
+        visits.at(victim)->idle_since + patience_when_full < std::chrono::steady_clock::now();
+    if (is_stale || idle.is_outweighed(ip)) displace(victim);
+    return !is_full();
+  }
+
+  bool is_full() const { return served >= most_connections; }
+
+  void start(u64 id) {
+    const std::shared_ptr<Visit> visit = visits.at(id);
+    waiting.erase(visit->ip, id);
+    ++served;
+    become_idle(*visit);
+    co_spawn(context, serve(*visit),
+             [this, visit](const std::exception_ptr& /*failure*/) { remove(visit->id); });
+  }
+
+  // A visit that was displaced may still have had a whole request in its buffer.
+  void become_idle(Visit& visit) {
+    if (!visits.contains(visit.id)) return;
+    auto entry = visits.extract(visit.id);
+    idle.erase(visit.ip, visit.id);
+    entry.key() = visit.id = ++last_id;
+    visits.insert(std::move(entry));
+    visit.idle_since = std::chrono::steady_clock::now();
+    idle.insert(visit.ip, visit.id);
+  }
+
+  void displace(u64 id) {
+    note_displaced_connection(visits.at(id)->ip, loop.now());
+    remove(id);
+  }
+
+  void remove(u64 id) {
+    const auto entry = visits.extract(id);
+    if (entry.empty()) return;
+    Visit& visit = *entry.mapped();
+    if (!waiting.erase(visit.ip, id)) --served;
+    idle.erase(visit.ip, id);
+    visit.plain.close();
   }
 
   awaitable<void> serve(Visit& visit) {
@@ -184,9 +254,9 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       keep_alive = parser.get().keep_alive() && parser.get().version() >= 11;
       const bool has_body = parser.get().method() != http::verb::head;
       request.body = std::move(parser.get().body());
-      visit.idle_since = Instant::max();
+      idle.erase(visit.ip, visit.id);
       HttpResponse response = co_await ask_loop(std::move(request));
-      visit.idle_since = std::chrono::steady_clock::now();
+      become_idle(visit);
       // Or a stranger could keep its place by asking.
       if (response.status == static_cast<unsigned>(http::status::unauthorized)) keep_alive = false;
       co_await send(stream, std::move(response), keep_alive, has_body);
@@ -212,9 +282,15 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   Handler handler;
   std::optional<asio::ssl::context> tls;
-  std::set<Visit*> visits;
   asio::io_context context{1};
+  std::map<u64, std::shared_ptr<Visit>>
+      visits;  // an id is renewed whenever its visit becomes idle, so ids tell age
+  u64 last_id = 0;
+  std::size_t served = 0;
+  SourceQueue waiting;  // not served yet
+  SourceQueue idle;     // served, and with no request in the loop's hands
   asio::ip::tcp::acceptor acceptor{context};
+  asio::steady_timer next_start{context};
 };
 
 Expected<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop, const Address& address,
@@ -226,18 +302,21 @@ Expected<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop, const Ad
     KEELHOLD_TRY(tls);
     state->tls.emplace(std::move(*tls));
   }
+  raise_open_file_limit();
   auto listener = listen_on(address);
   KEELHOLD_TRY(listener);
   const Address bound = local_address(*listener);
   const int for_asio = ::fcntl(listener->get(), F_DUPFD_CLOEXEC, 0);
   if (for_asio < 0) return system_failure("cannot listen on", to_string(bound));
   state->acceptor.assign(asio::ip::tcp::v4(), for_asio);
+  state->acceptor.non_blocking(true);
   return std::unique_ptr<HttpServer>(new HttpServer(std::move(state), bound));
 }
 
 HttpServer::HttpServer(std::shared_ptr<State> state, Address address)
     : state_(std::move(state)), address_(address) {
   co_spawn(state_->context, state_->accept_for_ever(), asio::detached);
+  co_spawn(state_->context, state_->start_for_ever(), asio::detached);
   thread_ = start_thread("http", Priority::normal, [this] { state_->context.run(); });
 }
 

@@ -17,8 +17,11 @@ struct HttpsFiles {
 // HTTP/1.1 on a thread of its own, so that no client's pace or handshakes hold up the loop that answers.
 class HttpServer {
  public:
-  static constexpr std::size_t most_connections = 512;  // further ones wait in the kernel's queue
-  // While one waits there, connections that have gone this long without a whole request are closed.
+  // When this many are being served, a new one displaces an idle one of a source address that holds more than
+  // its own. Otherwise it waits its turn.
+  static constexpr std::size_t most_connections = 512;
+  static constexpr std::size_t most_waiting_connections = 4096;
+  // While one waits, connections that have gone this long without a whole request are closed.
   static constexpr Duration patience_when_full = 1s;
   static constexpr std::size_t most_header_bytes = 8 * kib;
   static constexpr std::size_t most_body_bytes = 512 * kib;

@@ -55,6 +55,7 @@ struct DoorServer::State {
   void admit(Session session) {
     const PublicKey key = session.peer_key;
     if (logic == nullptr || !make_room_for(key)) return;
+    if (is_known(key)) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
     callers[caller] = {key};
     by_key.emplace(key, caller);

@@ -1,6 +1,8 @@
 #include "io/handshake_thread.hpp"
 
+#include "io/floods.hpp"
 #include "io/sockets.hpp"
+#include "io/source_queue.hpp"
 
 namespace keelhold {
 
@@ -64,7 +66,7 @@ class HandshakeThread::Attempt {
   }
 
   void advance(ByteView input) {
-    // Made this late so that an empty host, or a connection that stays silent, costs no TLS at all.
+    // Made this late so that dialling an empty host costs no TLS at all.
     if (!handshake_) handshake_.emplace(owner_.context_, side_, credentials_);
     const auto proved = handshake_->advance(input);
     if (!proved) return finish(tl::unexpected(proved.error()));
@@ -95,55 +97,131 @@ class HandshakeThread::Attempt {
   std::optional<Handshake> handshake_;
 };
 
+// One listening socket's connections, from their arrival until they have proved a key.
+//
+// A connection first waits, which costs only its descriptor. Once it has sent something it is given a
+// handshake, each source in turn. Both stages are bounded, and make room at the cost of the source that holds
+// the most, so a flood displaces only itself. Known sources have stages of their own.
 class HandshakeThread::Acceptor {
  public:
-  Acceptor(HandshakeThread& owner, std::shared_ptr<const Descriptor> socket, std::size_t max_unproved,
-           std::shared_ptr<const Credentials> credentials, OnDone on_done)
+  Acceptor(HandshakeThread& owner, Listening listening, OnDone on_done)
       : owner_(owner),
-        socket_(std::move(socket)),
-        max_unproved_(max_unproved),
-        credentials_(std::move(credentials)),
+        listening_(std::move(listening)),
         on_done_(std::move(on_done)),
-        watch_(owner.thread_.loop(), socket_->get(), [this] { accept_some(); }),
-        retry_(owner.thread_.loop(), [this] { watch_.set_reading(true); }) {}
+        watch_(loop(), listening_.socket->get(), [this] { accept_some(); }),
+        retry_(loop(), [this] { watch_.set_reading(true); }),
+        next_start_(loop(), [this] { start_some(); }) {}
 
  private:
-  // Few, so that handshakes under way finish before a crowd of newcomers can push them out.
-  static constexpr std::size_t accepts_per_turn = 16;
+  // Accepting is much cheaper than a handshake and must keep up, or the kernel drops honest callers too.
+  static constexpr std::size_t accepts_per_turn = 64;
+  static constexpr std::size_t starts_per_turn = 2;
+  // No handshake is displaced sooner. That bounds the CPU which a source can use up by starting handshakes
+  // and leaving them open.
+  static constexpr Duration least_handshake_time = 250ms;
   static constexpr Duration pause_after_failure = 20ms;
+
+  struct Stages {
+    SourceQueue waiting;
+    SourceQueue ready;  // those of `waiting` that have sent something
+    SourceQueue proving;
+  };
+
+  struct Arrival {
+    Stages& stages;
+    Address peer;
+    Descriptor socket;
+    std::optional<Watch> silence;
+    std::optional<Timer> deadline;
+    std::optional<Attempt> handshake;
+    Time handshake_began;
+  };
+
+  EventLoop& loop() { return owner_.thread_.loop(); }
 
   void accept_some() {
     for (std::size_t count = 0; count < accepts_per_turn; ++count) {
       Address peer;
-      auto socket = accept_from(*socket_, peer);
+      auto socket = accept_from(*listening_.socket, peer);
       if (!socket) return pause();
       if (!*socket) return;
-      if (unproved_.size() >= max_unproved_) unproved_.erase(unproved_.begin());
-      const u64 arrival = arrivals_++;
-      auto on_done = [this, arrival](Expected<Session> result) {
-        unproved_.erase(arrival);
-        on_done_(std::move(result));
-      };
-      unproved_.try_emplace(arrival, owner_, Side::listener, peer, credentials_, on_done)
-          .first->second.adopt(std::move(**socket));
+      Stages& stages = listening_.known->contains(peer.ip) ? known_ : strangers_;
+      if (stages.waiting.size() >= listening_.places) displace(stages.waiting.oldest_of_heaviest());
+      const u64 id = ++last_arrival_;
+      Arrival& arrival = *(arrivals_[id] = std::make_unique<Arrival>(stages, peer, std::move(**socket)));
+      stages.waiting.insert(peer.ip, id);
+      arrival.silence.emplace(loop(), arrival.socket.get(), [this, id] { on_first_bytes(id); });
+      arrival.deadline.emplace(loop(), [this, id] { remove(id); }).set(loop().now() + Handshaker::deadline);
     }
+  }
+
+  void on_first_bytes(u64 id) {
+    Arrival& arrival = *arrivals_.at(id);
+    if (has_hung_up(arrival.socket)) return remove(id);
+    arrival.silence.reset();
+    arrival.stages.ready.insert(arrival.peer.ip, id);
+    next_start_.set(loop().now());
+  }
+
+  void start_some() { next_start_.set(std::min(start_some(known_), start_some(strangers_))); }
+
+  // Returns when to go on.
+  Time start_some(Stages& stages) {
+    for (std::size_t count = 0; count < starts_per_turn && !stages.ready.empty(); ++count) {
+      if (stages.proving.size() >= listening_.places) {
+        const u64 victim = stages.proving.oldest_of_heaviest();
+        const Time has_had_its_time = arrivals_.at(victim)->handshake_began + least_handshake_time;
+        if (loop().now() < has_had_its_time) return has_had_its_time;
+        displace(victim);
+      }
+      start(stages.ready.next_in_turn());
+    }
+    return stages.ready.empty() ? never : loop().now();
+  }
+
+  void start(u64 id) {
+    Arrival& arrival = *arrivals_.at(id);
+    arrival.stages.waiting.erase(arrival.peer.ip, id);
+    arrival.stages.ready.erase(arrival.peer.ip, id);
+    arrival.stages.proving.insert(arrival.peer.ip, id);
+    arrival.deadline.reset();
+    arrival.handshake_began = loop().now();
+    auto on_done = [this, id](Expected<Session> result) {
+      remove(id);
+      next_start_.set(loop().now());
+      on_done_(std::move(result));
+    };
+    arrival.handshake.emplace(owner_, Side::listener, arrival.peer, listening_.credentials, on_done)
+        .adopt(std::move(arrival.socket));
+  }
+
+  void displace(u64 id) {
+    note_displaced_connection(arrivals_.at(id)->peer.ip, loop().now());
+    remove(id);
+  }
+
+  void remove(u64 id) {
+    const auto arrival = std::move(arrivals_.extract(id).mapped());
+    for (SourceQueue* stage : {&arrival->stages.waiting, &arrival->stages.ready, &arrival->stages.proving})
+      stage->erase(arrival->peer.ip, id);
   }
 
   // Out of descriptors, most likely. The socket stays readable, so going on would spin.
   void pause() {
     watch_.set_reading(false);
-    retry_.set(owner_.thread_.loop().now() + pause_after_failure);
+    retry_.set(loop().now() + pause_after_failure);
   }
 
   HandshakeThread& owner_;
-  std::shared_ptr<const Descriptor> socket_;
-  std::size_t max_unproved_;
-  std::shared_ptr<const Credentials> credentials_;
+  Listening listening_;
   OnDone on_done_;
   Watch watch_;
   Timer retry_;
-  std::map<u64, Attempt> unproved_;  // by arrival
-  u64 arrivals_ = 0;
+  Timer next_start_;
+  Stages known_;
+  Stages strangers_;
+  std::map<u64, std::unique_ptr<Arrival>> arrivals_;
+  u64 last_arrival_ = 0;
 };
 
 HandshakeThread::HandshakeThread(std::shared_ptr<const TlsContext> context, Priority priority)
@@ -168,11 +246,9 @@ void HandshakeThread::dial(Id id, Address address, Urgency urgency,
       });
 }
 
-void HandshakeThread::listen(Id id, std::shared_ptr<const Descriptor> socket, std::size_t max_unproved,
-                             std::shared_ptr<const Credentials> credentials, OnDone on_done) {
-  thread_.loop().post([this, id, socket = std::move(socket), max_unproved,
-                       credentials = std::move(credentials), on_done = std::move(on_done)] {
-    acceptors_[id] = std::make_unique<Acceptor>(*this, socket, max_unproved, credentials, on_done);
+void HandshakeThread::listen(Id id, Listening listening, OnDone on_done) {
+  thread_.loop().post([this, id, listening = std::move(listening), on_done = std::move(on_done)] {
+    acceptors_[id] = std::make_unique<Acceptor>(*this, listening, on_done);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "io/event_loop.hpp"
+#include "io/floods.hpp"
 #include "io/handshake.hpp"
 #include "io/handshaker.hpp"
 
@@ -14,14 +15,20 @@ class HandshakeThread {
   using Id = u64;  // of a dial or a listener, chosen by the caller
   using OnDone = std::function<void(Expected<Session>)>;
 
+  // Several threads may listen on one socket.
+  struct Listening {
+    std::shared_ptr<const Descriptor> socket;
+    std::shared_ptr<const Credentials> credentials;
+    std::shared_ptr<const KnownSources> known;
+    std::size_t places = 0;  // for this thread's connections, in each stage before a key is proved
+  };
+
   HandshakeThread(std::shared_ptr<const TlsContext> context, Priority priority);
   ~HandshakeThread();
 
   void dial(Id id, Address address, Urgency urgency, std::shared_ptr<const Credentials> credentials,
             OnDone on_done);
-  // Several threads may listen on one socket. Each keeps at most `max_unproved` connections of it.
-  void listen(Id id, std::shared_ptr<const Descriptor> socket, std::size_t max_unproved,
-              std::shared_ptr<const Credentials> credentials, OnDone on_done);
+  void listen(Id id, Listening listening, OnDone on_done);
   void cancel(Id id);
 
  private:

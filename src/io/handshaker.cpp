@@ -10,7 +10,8 @@
 namespace keelhold {
 namespace {
 
-constexpr std::size_t max_unproved_connections = 512;
+// In each stage before a key is proved.
+constexpr std::size_t unproved_connections_max = 512;
 // If a loop falls this far behind, sessions are dropped before they use up the process's descriptors.
 constexpr std::size_t max_undelivered_sessions = 512;
 
@@ -90,11 +91,13 @@ struct Listener::State {
   Address address;
   std::shared_ptr<const Descriptor> socket;
   std::shared_ptr<Delivery> delivery;
+  std::shared_ptr<KnownSources> known = std::make_shared<KnownSources>();
 };
 
 Expected<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, Handshaker& handshaker,
                                                    const Address& address, const Credentials& credentials,
                                                    std::function<void(Session)> on_session) {
+  raise_open_file_limit();
   auto socket = listen_on(address);
   KEELHOLD_TRY(socket);
   auto state = std::make_shared<State>(
@@ -103,13 +106,13 @@ Expected<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, Handshaker& 
   state->delivery = std::make_shared<Delivery>(
       loop,
       [on_session = std::move(on_session)](Expected<Session> session) { on_session(std::move(*session)); });
-  const auto shown = std::make_shared<const Credentials>(credentials);
   const auto& threads = state->handshaker.threads;
+  const HandshakeThread::Listening listening{state->socket, std::make_shared<const Credentials>(credentials),
+                                             state->known, unproved_connections_max / threads.size() + 1};
   for (const auto& thread : threads) {
-    thread->listen(state->id, state->socket, max_unproved_connections / threads.size() + 1, shown,
-                   [delivery = state->delivery](Expected<Session> result) {
-                     if (result) delivery->send(std::move(result));
-                   });
+    thread->listen(state->id, listening, [delivery = state->delivery](Expected<Session> result) {
+      if (result) delivery->send(std::move(result));
+    });
   }
   return std::unique_ptr<Listener>(new Listener(std::move(state)));
 }
@@ -119,6 +122,10 @@ Listener::~Listener() {
   // Frees the port now. The descriptor closes when the last thread has let go of it.
   shutdown(state_->socket->get(), SHUT_RDWR);
   for (const auto& thread : state_->handshaker.threads) thread->cancel(state_->id);
+}
+
+void Listener::reserve_room_for(u32 ip) {
+  state_->known->add(ip);
 }
 
 const Address& Listener::address() const {

@@ -39,7 +39,7 @@ class Dial {
 };
 
 // Accepts connections, and calls `on_session` on `loop` for each whose key is proved. Of those that have
-// proved nothing yet it keeps a bounded number, and drops the oldest to make room.
+// proved nothing yet it keeps a bounded number, shared fairly among their source addresses.
 class Listener {
  public:
   // Port 0 picks a free one.
@@ -50,6 +50,8 @@ class Listener {
   ~Listener();
 
   const Address& address() const;
+  // An expected caller lives at that address, so no flood from strangers may delay connections from there.
+  void reserve_room_for(u32 ip);
 
  private:
   struct State;

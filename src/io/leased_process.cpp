@@ -8,6 +8,7 @@
 #include "base/overloaded.hpp"
 #include "io/cluster_files.hpp"
 #include "io/disk_files.hpp"
+#include "io/floods.hpp"
 #include "io/pipe_channel.hpp"
 #include "io/random.hpp"
 #include "protocol/verifier.hpp"
@@ -166,6 +167,9 @@ Mesh& LeasedProcess::mesh() {
 }
 
 void LeasedProcess::report(FromProcess report) {
+  std::visit(Overloaded{[](Born& /*first message*/) {},
+                        [&](auto& routine) { routine.flooded_from = flood_source(state_->loop.now()); }},
+             report);
   state_->guard.loop().post([this, report = std::move(report)] { state_->channel->send(report); });
 }
 

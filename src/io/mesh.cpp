@@ -128,6 +128,7 @@ struct Mesh::State {
     if (logic == nullptr) return;
     const Lease lease = lease_of(session);
     if (!verifier.learn(lease.terms.wardens) || verifier.is_superseded(lease)) return;
+    listener->reserve_room_for(session.peer_address.ip);
     drop_superseded();
     const auto [admitted, displaced] = directory.consider(lease, dialled_here, loop.now());
     if (!admitted) return;
@@ -205,6 +206,10 @@ Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& clust
                      [mesh = state.get()](Session session) { mesh->admit(std::move(session), false); });
   KEELHOLD_TRY(listener);
   state->listener = std::move(*listener);
+  for (const SeatCharter& seat : cluster.genesis().seats) {
+    for (const HostAddresses& host : seat.replica_hosts) state->listener->reserve_room_for(host.peers.ip);
+    for (const Address& host : seat.vault_hosts) state->listener->reserve_room_for(host.ip);
+  }
   return std::unique_ptr<Mesh>(new Mesh(std::move(state)));
 }
 

@@ -102,6 +102,12 @@ void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes) {
   set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(bytes));
 }
 
+bool has_hung_up(const Descriptor& socket) {
+  u8 first = 0;
+  const ssize_t got = recv(socket.get(), &first, 1, MSG_PEEK);
+  return got == 0 || (got < 0 && !should_wait());
+}
+
 Expected<std::size_t> receive_some(const Descriptor& socket, std::span<u8> buffer) {
   const ssize_t got = recv(socket.get(), buffer.data(), buffer.size(), 0);
   if (got > 0) return static_cast<std::size_t>(got);

@@ -22,6 +22,9 @@ Expected<std::optional<Descriptor>> accept_from(const Descriptor& listener, Addr
 // Keeps the kernel from growing the socket's buffers to megabytes.
 void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes);
 
+// Without taking any of its input.
+bool has_hung_up(const Descriptor& socket);
+
 // One system call each. Zero bytes means "not now"; the end of the stream is an error.
 Expected<std::size_t> receive_some(const Descriptor& socket, std::span<u8> buffer);
 Expected<std::size_t> send_some(const Descriptor& socket, ByteView bytes);

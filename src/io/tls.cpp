@@ -12,6 +12,10 @@ constexpr std::string_view shared_key_name = "keelhold/1";
 constexpr std::array<u8, 32> shared_key{};
 constexpr std::array<u8, 2> aes_128_gcm_sha256{0x13, 0x01};
 
+constexpr std::size_t record_bytes = SSL3_RT_MAX_PLAIN_LENGTH;
+// Its content's type, and the cipher's tag.
+constexpr std::size_t record_overhead = 1 + EVP_GCM_TLS_TAG_LEN;
+
 constexpr std::string_view binding_label = "EXPORTER-keelhold-binding";
 
 SSL_SESSION* shared_key_session(SSL* ssl) {
@@ -66,7 +70,6 @@ TlsContext::TlsContext() {
   SSL_CTX_set_session_cache_mode(context_, SSL_SESS_CACHE_OFF);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_mode(context_, SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_keylog_callback(context_, Tls::on_secret);
   BIO_meth_set_read_ex(memory_io_, Tls::read_input);
   BIO_meth_set_write_ex(memory_io_, Tls::write_output);
   BIO_meth_set_ctrl(memory_io_, control_memory_io);
@@ -77,8 +80,8 @@ TlsContext::~TlsContext() {
   BIO_meth_free(memory_io_);
 }
 
-Tls::Tls(std::shared_ptr<const TlsContext> context, Side side)
-    : context_(std::move(context)), ssl_(SSL_new(context_->context_)) {
+Tls::Tls(std::shared_ptr<const TlsContext> context, Side side, u64 key_lifetime)
+    : key_lifetime_(key_lifetime), context_(std::move(context)), ssl_(SSL_new(context_->context_)) {
   BIO* io = BIO_new(context_->memory_io_);
   KEELHOLD_ASSERT(ssl_ != nullptr && io != nullptr);
   BIO_set_data(io, this);
@@ -92,61 +95,66 @@ Tls::~Tls() {
 }
 
 Expected<bool> Tls::handshake() {
-  if (ssl_ == nullptr) return true;
   const int status = SSL_do_handshake(ssl_);
-  if (status == 1) return take_over().map([] { return true; });
-  if (SSL_get_error(ssl_, status) != SSL_ERROR_WANT_READ) return tls_failure();
-  return false;
-}
-
-// OpenSSL has read no further than the handshake, and has sent nothing under the traffic keys.
-Expected<> Tls::take_over() {
-  if (!sending_ || !receiving_ || SSL_has_pending(ssl_) != 0 ||
-      SSL_export_keying_material(ssl_, binding_.data(), binding_.size(), binding_label.data(),
-                                 binding_label.size(), nullptr, 0, 0) != 1) {
+  if (status != 1 && SSL_get_error(ssl_, status) == SSL_ERROR_WANT_READ) return false;
+  if (status != 1 || SSL_export_keying_material(ssl_, binding_.data(), binding_.size(), binding_label.data(),
+                                                binding_label.size(), nullptr, 0, 0) != 1) {
     return tls_failure();
   }
-  SSL_free(std::exchange(ssl_, nullptr));
+  SSL_set_msg_callback(ssl_, observe);
+  SSL_set_msg_callback_arg(ssl_, this);
+  return true;
+}
+
+// OpenSSL reads no further than the record that it returns, so there is nothing more once the input is used
+// up.
+Expected<ByteView> Tls::decrypt(Bytes& scratch) {
+  if (input_.empty()) return ByteView();
+  scratch.resize(record_bytes);
+  std::size_t size = 0;
+  const int status = SSL_read_ex(ssl_, scratch.data(), scratch.size(), &size);
+  if (status != 1 && SSL_get_error(ssl_, status) != SSL_ERROR_WANT_READ) return tls_failure();
+  if (has_seen_abuse_) return failure("TLS failed: a needless handshake message");
+  holds_part_of_record_ = status != 1;
+  return ByteView(scratch).first(size);
+}
+
+Expected<> Tls::encrypt(ByteView plaintext) {
+  if (plaintext.empty()) return {};
+  if (records_sent_ >= key_lifetime_) {
+    records_sent_ = 0;
+    if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return tls_failure();
+  }
+  const std::size_t records = (plaintext.size() + record_bytes - 1) / record_bytes;
+  records_sent_ += records;
+  output_.reserve(output_.size() + plaintext.size() + records * (SSL3_RT_HEADER_LENGTH + record_overhead));
+  std::size_t written = 0;
+  if (SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written) != 1) return tls_failure();
   return {};
 }
 
-// OpenSSL 3.0 tells its secrets in no other way. A line is a label, the client's random, and the secret.
-void Tls::on_secret(const SSL* ssl, const char* line) {
-  const std::string_view text = line;
-  const bool is_clients = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (!is_clients && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
-  Digest secret{};
-  if (!from_hex(text.substr(text.rfind(' ') + 1), secret)) return;
-  Tls& tls = *static_cast<Tls*>(BIO_get_data(SSL_get_rbio(ssl)));
-  (is_clients == (SSL_is_server(ssl) == 0) ? tls.sending_ : tls.receiving_).emplace(secret);
+std::size_t Tls::buffered_bytes() const {
+  return output_.capacity() + (holds_part_of_record_ ? record_bytes : 0);
 }
 
-Expected<ByteView> Tls::decrypt(Bytes& scratch) {
-  while (true) {
-    auto record = next_record();
-    if (!record || record->empty()) return record;
-    auto plaintext = receiving_->open(*record, scratch);
-    partial_ = Bytes();
-    if (plaintext && plaintext->size() < TlsRecords::plaintext_bytes) ++short_records_;
-    if (!plaintext || !plaintext->empty()) return plaintext;
+void Tls::observe(int is_sent, int /*version*/, int type, const void* bytes, std::size_t size, SSL* /*ssl*/,
+                  void* tls) {
+  if (is_sent == 0) static_cast<Tls*>(tls)->observe_received(type, {static_cast<const u8*>(bytes), size});
+}
+
+// A handshake message costs the receiver far more than its few bytes cost the sender. The only one that an
+// honest peer sends from now on is a key update, and only once it has made real use of the last key.
+void Tls::observe_received(int type, ByteView bytes) {
+  if (type == SSL3_RT_HEADER && bytes.size() == SSL3_RT_HEADER_LENGTH) {
+    ++records_received_;
+    const std::size_t length = std::size_t{bytes[3]} << 8U | bytes[4];
+    if (length < record_bytes + record_overhead) ++short_records_;
+  } else if (type == SSL3_RT_HANDSHAKE) {
+    const bool is_key_update = !bytes.empty() && bytes[0] == SSL3_MT_KEY_UPDATE;
+    if (is_key_update && std::exchange(records_received_, 0) >= key_lifetime_ / 2) return;
+    has_seen_abuse_ = true;
+    input_ = {};
   }
-}
-
-// Empty if it has not all arrived. Only then is it copied.
-Expected<ByteView> Tls::next_record() {
-  const bool in_place = partial_.empty() && input_.size() >= TlsRecords::header_bytes;
-  if (!in_place && !gather(TlsRecords::header_bytes)) return ByteView();
-  const auto size = TlsRecords::size_of(in_place ? input_ : ByteView(partial_));
-  KEELHOLD_TRY(size);
-  if (in_place && input_.size() >= *size) return std::exchange(input_, input_.subspan(*size)).first(*size);
-  return gather(*size) ? ByteView(partial_) : ByteView();
-}
-
-bool Tls::gather(std::size_t size) {
-  const ByteView taken = input_.first(std::min(input_.size(), size - std::min(size, partial_.size())));
-  partial_.insert(partial_.end(), taken.begin(), taken.end());
-  input_ = input_.subspan(taken.size());
-  return partial_.size() >= size;
 }
 
 int Tls::read_input(BIO* io, char* buffer, std::size_t size, std::size_t* done) {

@@ -7,7 +7,8 @@
 #include <memory>
 #include <utility>
 
-#include "io/tls_records.hpp"
+#include "base/error.hpp"
+#include "base/hash.hpp"
 
 struct ssl_st;
 struct ssl_ctx_st;
@@ -33,7 +34,10 @@ class TlsContext {
 
 class Tls {
  public:
-  Tls(std::shared_ptr<const TlsContext> context, Side side);
+  // RFC 8446, 5.5, allows one key 2^24.5 records. OpenSSL 3.0 leaves it to its caller to ask for a new one.
+  static constexpr u64 records_per_key = u64{1} << 24;
+
+  Tls(std::shared_ptr<const TlsContext> context, Side side, u64 key_lifetime = records_per_key);
   Tls(const Tls&) = delete;
   ~Tls();
 
@@ -49,32 +53,32 @@ class Tls {
   Expected<ByteView> decrypt(Bytes& scratch);
   // How many records that were not full, empty ones too, it has opened since the last call.
   std::size_t take_short_records() { return std::exchange(short_records_, 0); }
-  Expected<> encrypt(ByteView plaintext) { return sending_->seal(plaintext, output_); }
+  Expected<> encrypt(ByteView plaintext);
 
   // Ciphertext for the other end, which the caller takes from here.
   Bytes& output() { return output_; }
-  std::size_t buffered_bytes() const { return partial_.capacity() + output_.capacity(); }
+  std::size_t buffered_bytes() const;
 
  private:
   friend class TlsContext;
   static int read_input(bio_st* io, char* buffer, std::size_t size, std::size_t* done);
   static int write_output(bio_st* io, const char* bytes, std::size_t size, std::size_t* done);
 
-  static void on_secret(const ssl_st* ssl, const char* line);
-
-  Expected<> take_over();
-  Expected<ByteView> next_record();
-  bool gather(std::size_t size);
+  static void observe(int is_sent, int version, int type, const void* bytes, std::size_t size, ssl_st* ssl,
+                      void* tls);
+  void observe_received(int type, ByteView bytes);
 
   ByteView input_;
-  Bytes partial_;  // of a record that has not all arrived
   Bytes output_;
+  bool holds_part_of_record_ = false;
   std::size_t short_records_ = 0;
-  std::optional<TlsRecords> sending_;
-  std::optional<TlsRecords> receiving_;
+  u64 key_lifetime_;      // in records
+  u64 records_sent_ = 0;  // under the present key, as is the next
+  u64 records_received_ = 0;
+  bool has_seen_abuse_ = false;
   Digest binding_{};
   std::shared_ptr<const TlsContext> context_;
-  ssl_st* ssl_;  // until the handshake is complete
+  ssl_st* ssl_;
 };
 
 }  // namespace keelhold

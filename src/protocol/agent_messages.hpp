@@ -48,6 +48,7 @@ struct HostReport {
   u64 disk_bytes = 0;  // of the file system that holds the bays
   u64 free_disk_bytes = 0;
   Usage agent;
+  std::optional<u32> flooded_from;  // an IPv4 address that floods the agent with connections
 };
 
 struct ProcessReport {

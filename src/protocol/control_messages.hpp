@@ -72,6 +72,7 @@ struct ReplicaReport {
   ArchiveReport archive;
   std::vector<Equivocation> evidence;  // at most one for each seat
   DoorReport door;
+  std::optional<u32> flooded_from;  // an IPv4 address that floods its listeners with connections
 };
 
 struct VaultReport {
@@ -84,6 +85,7 @@ struct VaultReport {
   u64 repaired = 0;
   SegmentNumber present_below = 0;  // all of the range below this has a file that is not known to be damaged
   u64 damaged = 0;                  // files that are damaged, or stay unreadable, and await repair
+  std::optional<u32> flooded_from;  // as for a replica
 };
 
 // Reports come ten times a second, and at once when a replica's phase changes.

@@ -6,9 +6,12 @@
 
 namespace keelhold {
 
+std::string ip_to_string(u32 ip) {
+  return fmt::format("{}.{}.{}.{}", ip >> 24, (ip >> 16) & 255, (ip >> 8) & 255, ip & 255);
+}
+
 std::string to_string(const Address& address) {
-  const u32 ip = address.ip;
-  return fmt::format("{}.{}.{}.{}:{}", ip >> 24, (ip >> 16) & 255, (ip >> 8) & 255, ip & 255, address.port);
+  return fmt::format("{}:{}", ip_to_string(address.ip), address.port);
 }
 
 Expected<Cluster> Cluster::from(Genesis genesis, SignedWardenList wardens) {

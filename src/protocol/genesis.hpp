@@ -15,6 +15,7 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+std::string ip_to_string(u32 ip);
 std::string to_string(const Address& address);
 
 // Where a replica or a vault shard listens when it runs on one host.

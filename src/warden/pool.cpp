@@ -13,6 +13,15 @@ constexpr Duration resend_beat = 200ms;
 // A process that lasted this long did not fail because of how it started.
 constexpr Duration stable_run = 10s;
 
+std::optional<u32> flood_source_in(const AgentReport& report) {
+  for (const BayReport& bay : report.bays) {
+    const auto& process = bay.process;
+    if (process && process->replica && process->replica->flooded_from) return process->replica->flooded_from;
+    if (process && process->vault && process->vault->flooded_from) return process->vault->flooded_from;
+  }
+  return report.host.flooded_from;
+}
+
 }  // namespace
 
 Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
@@ -233,6 +242,10 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
       return !is_silent(host) && hosts_[host].report && applies(host, *hosts_[host].report);
     });
   };
+  for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {
+    if (const auto source = report(host) != nullptr ? flood_source_in(*report(host)) : std::nullopt)
+      alarms.push_back(flood_alarm(*source, settings_.hosts[host].name));
+  }
   raise_for_hosts("host_silent", "the agent does not answer", [&](HostId host) { return is_silent(host); });
   raise_for_reports("no_sandbox", "images run WITHOUT A SANDBOX",
                     [](HostId /*host*/, const AgentReport& report) { return !report.sandboxed; });

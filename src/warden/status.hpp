@@ -30,6 +30,10 @@ struct Alarm {
   std::string detail;
 };
 
+inline Alarm flood_alarm(u32 source, std::string_view victim) {
+  return {"connection_flood", fmt::format("{} floods {} with connections", ip_to_string(source), victim)};
+}
+
 struct WardenStatus {
   Seat seat = 0;
   Epoch epoch;  // attested, as are the next two

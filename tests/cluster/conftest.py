@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
 from harness.gateway import HttpGateway  # noqa: E402
+from storm.network import own_network  # noqa: E402
 
 # Even a light load then seals a segment every few seconds, so that the vaults have work.
 SMALL_SEGMENT_BITS = 8
@@ -29,6 +31,17 @@ def scratch(request):
     yield directory
     if not request.node.has_failed:
         shutil.rmtree(directory)
+
+
+@pytest.fixture
+def network():
+    """A loopback network of the test's own. Ask for it before new_cluster."""
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(own_network())
+        except PermissionError:
+            pytest.skip("needs the right to make a network namespace")
+        yield
 
 
 @pytest.fixture

@@ -19,7 +19,6 @@ from harness.trace import mixed_rows
 from storm.judge import Broken, judge
 from storm.members import Members
 from storm.nemesis import Nemesis
-from storm.network import own_network
 
 HTTP_GATEWAYS, STOLEN_GATEWAYS = 2, 4
 # No round starts this close to the end of the load.
@@ -37,16 +36,6 @@ class Traffic:
 
 LIGHT = Traffic(Shape(gateways=100), 500, 240, segment_bits=8)
 PEAK = Traffic(Shape(2_000_000, 6000, 40, 1_000_000), 30_000, 150, segment_bits=16)
-
-
-@pytest.fixture
-def network():
-    with ExitStack() as stack:
-        try:
-            stack.enter_context(own_network())
-        except PermissionError:
-            pytest.skip("needs the right to make a network namespace")
-        yield
 
 
 def start_bench(cluster, traffic, chance):

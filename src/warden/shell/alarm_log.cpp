@@ -1,5 +1,7 @@
 #include "warden/shell/alarm_log.hpp"
 
+#include "io/floods.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -7,10 +9,16 @@ constexpr Duration look_beat = 100ms;
 
 }  // namespace
 
+WardenStatus full_status(const Warden& warden, Time now) {
+  WardenStatus status = warden.status();
+  if (const auto source = flood_source(now)) status.alarms.push_back(flood_alarm(*source, "the warden"));
+  return status;
+}
+
 void AlarmLog::poll(Time now) {
   if (now < next_look_) return;
   next_look_ = now + look_beat;
-  note(warden_.status());
+  note(full_status(warden_, now));
 }
 
 void AlarmLog::note(const WardenStatus& status) {

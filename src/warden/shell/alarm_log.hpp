@@ -7,6 +7,9 @@
 
 namespace keelhold {
 
+// With the alarms that only the warden's process knows of.
+WardenStatus full_status(const Warden& warden, Time now);
+
 // Writes a line when an alarm is raised and when it ends, so that the log tells of those that nobody saw.
 class AlarmLog {
  public:

@@ -69,7 +69,7 @@ void ConsoleServer::answer(AlarmLog& alarm_log) {
   for (auto& [id, caller] : callers_) {
     if (!caller.question) continue;
     if (std::holds_alternative<AskRebuild>(*caller.question) && !warden_.is_saved()) continue;
-    WardenStatus status = warden_.status();
+    WardenStatus status = full_status(warden_, loop_.now());
     status.usage = usage_of(::getpid());
     alarm_log.note(status);
     caller.link->send(status);

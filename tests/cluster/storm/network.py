@@ -8,6 +8,8 @@ import threading
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from harness.programs import BUILD
+
 CLONE_NEWNET = 0x40000000
 REDIAL_WATCH_S = 0.05
 
@@ -24,6 +26,23 @@ def own_network():
             yield
         finally:
             assert libc.setns(usual.fileno(), CLONE_NEWNET) == 0
+
+
+@contextmanager
+def round_trip(milliseconds, except_for):
+    """Sends all loopback traffic, but that address's, through a device that delays it. For an own_network()."""
+    def ip(*commands):
+        subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+    ip("tuntap add slow mode tun", "link set slow up mtu 60000 txqueuelen 20000")
+    for device in "all", "slow":
+        for setting, value in ("route_localnet", 1), ("accept_local", 1), ("rp_filter", 0):
+            Path(f"/proc/sys/net/ipv4/conf/{device}/{setting}").write_text(str(value))
+    with subprocess.Popen([BUILD / "bin" / "keelhold-delay", "slow", str(milliseconds // 2)], stdin=subprocess.PIPE):
+        ip("route add 127.0.0.0/8 dev slow table 100 src 127.0.0.1",
+           f"rule add pref 1 from {except_for} lookup local", f"rule add pref 2 to {except_for} lookup local",
+           "rule add pref 3 iif lo lookup 100", "rule add pref 4 lookup local", "rule del pref 0")
+        yield
 
 
 def _nft(script):

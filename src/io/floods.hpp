@@ -1,0 +1,36 @@
+#pragma once
+
+// Who is flooding this process's listeners, and who is expected at one. Any thread may use all of this.
+
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <unordered_set>
+
+#include "base/time.hpp"
+#include "protocol/genesis.hpp"
+
+namespace keelhold {
+
+// A listener has dropped a connection from `ip` to make room.
+void note_displaced_connection(u32 ip, Time now);
+
+// While connections are being displaced by the hundred, and for a few seconds after: the address that lost
+// most of them, if any lost a majority, and otherwise one of those that lost some.
+std::optional<u32> flood_source(Time now);
+
+// Addresses from which a listener expects callers. When it is full it forgets the oldest.
+class KnownSources {
+ public:
+  void add(u32 ip);
+  bool contains(u32 ip) const;
+
+ private:
+  static constexpr std::size_t addresses_max = 65'536;
+
+  mutable std::mutex mutex_;
+  std::unordered_set<u32> addresses_;
+  std::deque<u32> oldest_first_;
+};
+
+}  // namespace keelhold
