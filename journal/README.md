@@ -62,6 +62,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Checking and measuring
 - [The baseline](baseline.md)
 - [The simulator, and what it found](simulator.md)
+- [A test and a mutant for every check that safety rests on](mutants.md)
 - [Fuzzers, sanitizers and a model that fit in every test run](deeper-checks.md)
 - [Checking records from outside](checking-records.md)
 - [What the changes for speed silently took away](what-speed-took-away.md)

@@ -23,7 +23,7 @@ target_link_libraries(unit_client PRIVATE keelhold_ledger)
 target_compile_definitions(unit_client PRIVATE RECEIPT_VECTORS="${CMAKE_SOURCE_DIR}/clients/receipt-vectors.json")
 
 # The warden is tested with real agents, and the sandbox with a program that tries to get out of it.
-target_link_libraries(unit_warden PRIVATE keelhold_host)
+target_link_libraries(unit_warden PRIVATE keelhold_host keelhold_warden_shell)
 add_executable(intruder unit/host/intruder/main.cpp)
 set_target_properties(intruder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(unit_host PRIVATE INTRUDER_PROGRAM="$<TARGET_FILE:intruder>")

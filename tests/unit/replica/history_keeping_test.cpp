@@ -116,6 +116,18 @@ TEST_F(Keeping, ARestartedReplicaChecksItsSegmentsAndFetchesTheDamaged) {
   expect_whole(replica_disks[0], {0, 10});
 }
 
+// A process that is killed leaves its writes in the page cache, where the next one reads them.
+TEST_F(Keeping, AFileThatIsFoundAtTheStartIsSyncedBeforeItIsClaimed) {
+  grow_to_segments(1);
+  fakes::MemoryFiles whole;
+  ASSERT_TRUE(write_segment(cluster, whole, segments.at(0)));
+  fakes::MemoryFiles disk;
+  ASSERT_TRUE(disk.create(segment_name(0)).value()->write(0, *whole.peek(segment_name(0))));
+  const VaultProcess restarted(*this, 0, disk, everything, 0);
+  ASSERT_TRUE(scheduler.run_until([&] { return restarted.vault.report().held_below == 1; }, 10s));
+  expect_whole(disk, {0, 1});
+}
+
 TEST_F(Keeping, AFailedWriteHaltsAndIsNeverClaimed) {
   start_vaults();
   replica_disks[0].fail_after(2);

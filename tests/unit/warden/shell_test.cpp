@@ -1,0 +1,85 @@
+// Whom a warden speaks with, over real sockets.
+
+#include "unit/io/loop_helpers.hpp"
+#include "unit/warden/seat_rig.hpp"
+#include "warden/shell/console.hpp"
+#include "warden/shell/network.hpp"
+#include "warden/state.hpp"
+
+namespace keelhold {
+namespace {
+
+using fakes::test_key;
+
+struct WardenShells : testing::Test {
+  static constexpr FrameLimits frame_limits{1 * mib, 1 * mib};
+
+  SeatRig rig;
+  const SigningKey warden_key = fakes::TestCluster::warden_key(0);
+  EventLoop loop;
+  Handshaker handshaker;
+};
+
+// Whoever answers at an agent's address could otherwise have a key of its own leased.
+TEST_F(WardenShells, OrdersGoOnlyToTheAgentsOwnKey) {
+  const auto gets_orders = [&](const SigningKey& key) {
+    using AgentEnd = Link<ToAgent, AgentReport>;
+    bool is_ordered = false;
+    std::vector<std::unique_ptr<AgentEnd>> calls;
+    const auto listener = Listener::open(loop, handshaker, any_loopback_port, {key}, [&](Session session) {
+      calls.push_back(std::make_unique<AgentEnd>(
+          loop, std::move(session), frame_limits,
+          AgentEnd::Handlers{.on_message = [&](const ToAgent& /*order*/) { is_ordered = true; },
+                             .on_down = [](const Error& /*reason*/) {}}));
+    });
+    WardenNetwork network(loop, handshaker, warden_key,
+                          {{.address = (*listener)->address(), .key = test_key("agent").public_key()}});
+    network.deliver_to(*rig.warden);
+    EXPECT_TRUE(run_until(loop, [&] {
+      network.poll();
+      network.send_to_agent(0, BayOrder{});
+      return is_ordered || calls.size() >= 3;
+    }));
+    return is_ordered;
+  };
+  EXPECT_FALSE(gets_orders(test_key("impostor")));
+  EXPECT_TRUE(gets_orders(test_key("agent")));
+}
+
+TEST_F(WardenShells, OnlyTheConsolesKeyOrdersARebuildAndAStrangerLearnsNothing) {
+  ConsoleServer server(loop, *rig.warden, test_key("console").public_key(), test_key("watcher").public_key());
+  Logger logger(LogSource{});
+  AlarmLog alarm_log(*rig.warden, logger);
+  const auto listener = Listener::open(loop, handshaker, any_loopback_port, {warden_key},
+                                       [&](Session session) { server.accept(std::move(session)); });
+  // It asks for a rebuild and then for the status, so an answer comes after both have been heard.
+  const auto is_answered = [&](const SigningKey& key) {
+    std::optional<bool> answered;
+    std::optional<Link<WardenStatus, ToWarden>> link;
+    link.emplace(loop, handshaker, (*listener)->address(), key, frame_limits,
+                 Link<WardenStatus, ToWarden>::Handlers{
+                     .on_up =
+                         [&](const PublicKey& /*key*/) {
+                           EXPECT_TRUE(link->send(AskRebuild{}) && link->send(AskStatus{}));
+                         },
+                     .on_message = [&](const WardenStatus& /*status*/) { answered = true; },
+                     .on_down = [&](const Error& /*reason*/) { answered = false; }});
+    EXPECT_TRUE(run_until(loop, [&] {
+      server.answer(alarm_log);
+      return answered.has_value();
+    }));
+    return answered == true;
+  };
+  const auto is_rebuilding = [&] {
+    rig.run_for(200ms);
+    return load_state(rig.settings, rig.files).value().rebuild.has_value();
+  };
+  EXPECT_FALSE(is_answered(test_key("stranger")));
+  EXPECT_TRUE(is_answered(test_key("watcher")));
+  EXPECT_FALSE(is_rebuilding());
+  EXPECT_TRUE(is_answered(test_key("console")));
+  EXPECT_TRUE(is_rebuilding());
+}
+
+}  // namespace
+}  // namespace keelhold
