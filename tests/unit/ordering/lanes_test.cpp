@@ -72,6 +72,38 @@ TEST_F(Summarising, ListsOnlyAnUnbrokenChain) {
   EXPECT_FALSE(is_listed(batch_after(epoch, 2, {0, batch->digest()})));
 }
 
+TEST_F(Summarising, GoesOnFromTheBatchThatWasExecutedAndFromNoRivalOfIt) {
+  const SharedBatch held = batch_after(epoch, lane, {});
+  const SharedBatch executed = batch_after(epoch, lane, {});
+  const SharedBatch executed_elsewhere = batch_after(epoch, 2, {});
+  ASSERT_TRUE(is_listed(held));
+  std::vector<Tip> tips(seats);
+  tips[lane] = tip_of(executed);
+  tips[2] = tip_of(executed_elsewhere);
+  ordering->on_executed(first, tips);
+  EXPECT_FALSE(is_listed(batch_after(epoch, lane, tip_of(held))));
+  EXPECT_FALSE(is_listed(batch_after(epoch, 2, {})));
+  const SharedBatch next = batch_after(epoch, 2, tips[2]);
+  ASSERT_TRUE(is_listed(next));
+  EXPECT_TRUE(lists(outlet.sent<SharedSummary>().back()->summary.lanes[2], tip_of(next)));
+}
+
+TEST_F(Summarising, SurvivesEveryIndexThatIsOutOfRange) {
+  ordering->lanes().add_own({honest()});
+  deliver(member(0), first_in(seats, {honest()}));
+  EXPECT_TRUE(ordering->lanes().on_fetch({epoch, seats, 0, {1}}).empty());
+  ordering->lanes().on_decided({epoch, first});
+  ordering->restore(first_in(seats, {honest()}));
+  deliver(member(2), sign(member(2), Summary{epoch}));
+  Summary complaint = summary();
+  complaint.lanes[own_seat].forgery = Forgery{1, 1};
+  deliver(member(3), sign(member(3), complaint));
+  SignedBallot shown{ballot_of(lock()), {member(0).lease}};
+  shown.endorsement.lease.terms.seat = seats;
+  deliver(member(4), shown);
+  EXPECT_TRUE(is_listed(batch_after(epoch, lane, {})));
+}
+
 TEST_F(Summarising, NeverListsTwoBatchesUnderOneNumberEvenAcrossRestarts) {
   const SharedBatch batch = batch_after(epoch, lane, {});
   ASSERT_TRUE(is_listed(batch));

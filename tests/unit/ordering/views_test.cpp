@@ -217,6 +217,18 @@ TEST_F(NewViews, HoldNoLockOfAnotherEpochOrALaterViewAndAtMostAPipeline) {
   EXPECT_TRUE(starts(new_view(next_view, locks)));
 }
 
+TEST_F(NewViews, NeedLiveViewChangesAndNoTieBetweenLocks) {
+  settle(short_lease);
+  EXPECT_FALSE(starts_with_last(sign(expiring(last), plain)));
+  const auto starts_beside = [&](const Block& other) {
+    NewView sent = new_view(next_view, {lock_of({}, block)});
+    sent.changes.front() = sign(member(0), ViewChange{epoch, next_view, {lock_of({}, other)}});
+    return starts(sent);
+  };
+  EXPECT_FALSE(starts_beside(proposal(block.height).block));
+  EXPECT_TRUE(starts_beside(block));
+}
+
 TEST_F(NewViews, ALockedBlockIsPreparedAgainAndNoRivalOfIt) {
   ASSERT_TRUE(starts(new_view(next_view, {lock_of({}, block)})));
   EXPECT_TRUE(has_prepared(ballot_of(next_view, block)));

@@ -138,6 +138,15 @@ void SeatRig::kill_warden() {
   scheduler.after(0s, [this] { files.cut_power(scheduler.random()); });
 }
 
+void SeatRig::replace_warden() {
+  runtime_->stop();
+  files.wipe();
+  key_ = fakes::TestCluster::later_warden_key(0, 1);
+  EXPECT_TRUE(format_later_warden(settings, 1, cluster.replace_warden(0), files));
+  for (const auto& host : hosts) host->meet_new_warden();
+  start_warden();
+}
+
 void SeatRig::to_warden(std::function<void()> event) {
   if (runtime_ && runtime_->running()) runtime_->post(latency, std::move(event));
 }

@@ -43,6 +43,7 @@ class RigHost final : public Machine {
   void power_off();
   void deliver(const ToAgent& message);
   void tick();
+  void meet_new_warden() { agent_->on_new_warden(); }
 
   std::vector<std::string> approved_variants() override;
   bool has_sandbox() override { return true; }
@@ -74,6 +75,9 @@ class SeatRig final : public WardenLinks {
   void start_warden();
   // As by a power cut.
   void kill_warden();
+  // By one of the next term, which knows nothing of the seat.
+  void replace_warden();
+  void stall_saves(Duration duration) { runtime_->stall_log(duration); }
   void run_for(Duration duration) { scheduler.run_for(duration); }
   bool run_until(const std::function<bool()>& done, Duration limit) {
     return scheduler.run_until(done, limit);

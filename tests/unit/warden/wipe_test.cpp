@@ -62,6 +62,63 @@ TEST(Wipes, TakeNoHeirThatHasNotBeenOfferedTheSeat) {
   EXPECT_NE(rig.host_of(first), nullptr);
 }
 
+// The first incarnation's disk is wiped on the word of the third, which is then never seated.
+TEST(Wipes, KeepAnHeirThatWasNeverSeatedUntilItHasAnHeirOfItsOwn) {
+  static constexpr Incarnation heir{3};
+  SeatRig rig;
+  rig.tamper_report = [](Incarnation incarnation, ReplicaReport& report) {
+    report.archive.holds_the_rest = incarnation == heir;
+  };
+  ASSERT_TRUE(rig.run_until([&] { return rig.seated == second; }, 12s));
+  rig.handovers_commit = false;
+  ASSERT_TRUE(rig.run_until([&] { return rig.host_of(first) == nullptr; }, 1min));
+  rig.crash(heir);
+  ASSERT_TRUE(rig.run_until([&] { return rig.handovers.back().to > heir; }, 1min));
+  rig.handovers_commit = true;
+  rig.run_for(5s);
+  ASSERT_GT(rig.seated, heir);
+  EXPECT_NE(rig.host_of(heir), nullptr);
+}
+
+TEST(Wipes, OfAReplacedWardensDiskWaitForTheHandoverAndTheSegmentsAlike) {
+  for (const bool lacks_segments : {false, true}) {
+    SeatRig rig;
+    rig.run_for(1s);
+    rig.archives_hold_the_rest = !lacks_segments;
+    rig.seats_that_sync = lacks_segments ? 3 : 2;
+    rig.replace_warden();
+    ASSERT_TRUE(rig.run_until([&] { return term_of(rig.seated) == 1; }, 12s));
+    rig.run_for(2s);
+    EXPECT_NE(rig.host_of(first), nullptr);
+    rig.archives_hold_the_rest = true;
+    rig.seats_that_sync = 3;
+    EXPECT_TRUE(rig.run_until([&] { return rig.host_of(first) == nullptr; }, 5s));
+  }
+}
+
+TEST(Wipes, OfAShardWaitUntilTheNewCopyHasCheckedItsFiles) {
+  SeatRig rig;
+  rig.sealed = 5;
+  rig.run_for(2s);
+  rig.vaults_copy = false;
+  rig.tamper_bay = [](BayReport& bay) {
+    if (bay.process && bay.process->vault) bay.process->vault->present_below = 5;
+  };
+  rig.run_for(40s);
+  EXPECT_EQ(rig.disks_in_use(Role::vault), 2U);
+}
+
+TEST(Orders, AreSentOnlyOnceTheyAreSaved) {
+  SeatRig rig;
+  rig.run_for(1s);
+  rig.stall_saves(2s);
+  rig.warden->rebuild_now();
+  rig.run_for(1s);
+  EXPECT_EQ(rig.disks_in_use(Role::replica), 1U);
+  rig.run_for(2s);
+  EXPECT_EQ(rig.disks_in_use(Role::replica), 2U);
+}
+
 TEST(Wipes, AreDoneOnlyWhenTheAgentHasFinishedAndTheDiskIsEmpty) {
   for (const bool is_busy : {false, true}) {
     SeatRig rig;
