@@ -79,6 +79,13 @@ TEST_F(Checks, AProcessCannotSignItsOwnLease) {
   EXPECT_FALSE(verifier.is_genuine(identity.endorse(cluster, subject), subject));
 }
 
+TEST_F(Checks, TheSeatAfterTheLastHasNoLeaseAndNoHandover) {
+  Lease lease = keys.identity(0).lease;
+  lease.terms.seat = cluster.seats();
+  EXPECT_FALSE(verifier.is_genuine(lease));
+  EXPECT_FALSE(is_authentic(cluster, keys.request(HandoverOrder{cluster.seats(), {1}, {2}})));
+}
+
 TEST_F(Checks, ALeaseThatIsTooLongIsNeverLive) {
   Lease lease = keys.identity(0).lease;
   lease.terms.expires += 1us;
@@ -112,7 +119,7 @@ TEST_F(Checks, AListOfWardensMustBeSignedAndInOrder) {
   changed.list.appointments[0].term = 2;
   for (const SignedWardenList& bad :
        {changed, changed, SignedWardenList{changed.list}, signed_list({{0, 1, key}, {0, 2, key}}),
-        signed_list({{0, 0, key}}), signed_list({{cluster.seats(), 1, key}})}) {
+        signed_list({{0, 0, key}}), signed_list({{0, 1, key}, {cluster.seats(), 1, key}})}) {
     EXPECT_FALSE(verifier.learn(bad));
   }
 }
@@ -120,6 +127,12 @@ TEST_F(Checks, AListOfWardensMustBeSignedAndInOrder) {
 TEST_F(Checks, OnlyTheOperatorsOrderOfSerialZeroNeedsNoSignature) {
   EXPECT_TRUE(is_authentic(cluster, OperatorRequest{{0, FundAccount{1, 1}}}));
   EXPECT_FALSE(is_authentic(cluster, OperatorRequest{{1, FundAccount{1, 1}}}));
+}
+
+TEST_F(Checks, TheOperatorAfterTheLastSignsNothing) {
+  OperatorRequest request = keys.request(OperatorOrder{1, FundAccount{1, 1}});
+  request.signatures.back().index = static_cast<u16>(cluster.genesis().operators.size());
+  EXPECT_FALSE(is_authentic(cluster, request));
 }
 
 TEST_F(Checks, AHandoverCannotAppointItsOwnSigner) {

@@ -156,6 +156,13 @@ TEST(Leases, GoOnlyToTheProcessThatTheStandingOrderStarted) {
   EXPECT_FALSE(load_state(rig.settings, rig.files).value().replica(first)->disk.grant);
 }
 
+TEST(Leases, AreNeverSignedAgainForOneProcess) {
+  SeatRig rig;
+  rig.run_for(1s);
+  EXPECT_EQ(load_state(rig.settings, rig.files).value().replica(first)->disk.grant.value().lease,
+            rig.process_of(first)->grant->lease);
+}
+
 TEST(Leases, CarryTheNewsOfOtherSeatsWardens) {
   SeatRig rig;
   const SignedWardenList news = rig.cluster.replace_warden(3);
