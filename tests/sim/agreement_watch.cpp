@@ -17,6 +17,7 @@ std::optional<Ballot> ballot_prepared_in(const PeerMessage& message) {
 
 void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message) {
   tally(sender, message);
+  note_contents(sender, message);
   if (stolen_.contains(sender.terms.key)) return;
   if (stage_.now() > sender.terms.expires + limits::clock_skew) {
     stage_.fail("{} outlived its lease", name_of(sender));
@@ -25,6 +26,7 @@ void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message) {
     on_attestation(sender, attestation->header);
   } else if (const auto prepared = ballot_prepared_in(message)) {
     on_prepare(sender, *prepared);
+    check_tips(sender, *prepared);
   } else if (const auto* commit = as<Commit>(message)) {
     on_commit(sender, commit->ballot);
   } else if (const auto* change = as<SignedViewChange>(message)) {
@@ -144,6 +146,26 @@ void AgreementWatch::on_prepare(const Lease& sender, const Ballot& ballot) {
       decided->second.block != ballot.block) {
     stage_.fail("{} prepares a rival of the decided block {}", name_of(sender), ballot.height);
   }
+}
+
+void AgreementWatch::note_contents(const Lease& sender, const PeerMessage& message) {
+  if (is_stolen(sender)) {
+    if (const auto* proposal = as<Proposal>(message))
+      proposed_by_faulty_.try_emplace(digest_of(proposal->block), proposal->block.tips);
+  } else if (const auto* summary = as<SharedSummary>(message)) {
+    for (const Holding& lane : (*summary)->summary.lanes)
+      listed_.insert(lane.digests.begin(), lane.digests.end());
+  }
+}
+
+// A batch that is decided is executed unchecked, so an honest replica must have vouched for it.
+void AgreementWatch::check_tips(const Lease& sender, const Ballot& ballot) {
+  const auto tips = proposed_by_faulty_.find(ballot.block);
+  if (tips == proposed_by_faulty_.end()) return;
+  const auto is_unlisted = [&](const Tip& tip) { return tip.number > 0 && !listed_.contains(tip.digest); };
+  if (std::ranges::any_of(tips->second, is_unlisted))
+    stage_.fail("{} prepares block {} with a batch that no honest replica has listed", name_of(sender),
+                ballot.height);
 }
 
 void AgreementWatch::on_view_change(const Lease& sender, const ViewChange& change) {

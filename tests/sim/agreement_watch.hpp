@@ -3,6 +3,7 @@
 #include <bitset>
 #include <map>
 #include <set>
+#include <unordered_set>
 
 #include "protocol/limits.hpp"
 #include "protocol/links.hpp"
@@ -57,6 +58,8 @@ class AgreementWatch {
   void check_decided(const Lease& sender, const BlockHeader& header);
   void on_commit(const Lease& sender, const Ballot& ballot);
   void on_prepare(const Lease& sender, const Ballot& ballot);
+  void check_tips(const Lease& sender, const Ballot& ballot);
+  void note_contents(const Lease& sender, const PeerMessage& message);
   void on_view_change(const Lease& sender, const ViewChange& change);
   void check_link(const BlockHeader& earlier, const BlockHeader& later);
   void check_roster();
@@ -67,6 +70,8 @@ class AgreementWatch {
   std::set<Voter> wiped_;
   std::map<Height, BlockHeader> headers_;
   std::map<Epoch, Roster> rosters_;
+  std::unordered_set<Digest, DigestHash> listed_;          // batches, in honest replicas' summaries
+  std::map<Digest, std::vector<Tip>> proposed_by_faulty_;  // by block
   std::map<Place, Digest> prepared_;
   std::map<Digest, std::map<View, Tally>> tallies_;  // by block
   std::map<std::pair<Epoch, Height>, Ballot> decided_;

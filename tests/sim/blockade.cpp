@@ -75,6 +75,11 @@ Blockade::~Blockade() {
   for (const u64 cut : cuts_) stage_.remove_cut(cut);
 }
 
+void Blockade::let_laggards_vote() {
+  for (Topics* dropped : {&to_laggards_, &from_laggards_, &once_closed_})
+    *dropped &= ~(1U << prepares | 1U << commits);
+}
+
 bool Blockade::is_laggard(const Lease& lease) const {
   const auto found = laggards_.find(lease.terms.seat);
   return found != laggards_.end() && lease.terms.incarnation <= found->second;

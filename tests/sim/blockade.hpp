@@ -15,6 +15,9 @@ class Blockade {
   Blockade& operator=(const Blockade&) = delete;
   ~Blockade();
 
+  // From now on the laggards can take part in deciding a block, if somebody proposes one.
+  void let_laggards_vote();
+
   bool lets_through(const Lease& from, const Lease& to, const PeerMessage& message) const;
   bool is_laggard(const Lease& lease) const;
 

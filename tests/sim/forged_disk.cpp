@@ -34,8 +34,9 @@ void forge_log(Stage& stage, Forger& forger, const FalseState& state, MemoryFile
   if (random.percent(50)) {
     latest.view = latest.view + random.below(3);
     frame.add(OrderingRecord(latest));
+    const Counterfeit flaw = random.percent(50) ? draw_counterfeit(random) : Counterfeit::none;
     const Height decided = stage.watch.newest()->height - random.below(limits::pipeline_depth);
-    for (Lock& lock : forger.locks(latest.epoch, latest.view, decided))
+    for (Lock& lock : forger.locks(latest.epoch, latest.view, decided, flaw))
       frame.add(OrderingRecord(std::move(lock)));
   }
   if (random.percent(50)) {

@@ -1,15 +1,10 @@
 #include "sim/forger.hpp"
 
-#include <ranges>
-
 #include "ordering/cut.hpp"
 #include "ordering/view_change.hpp"
 
 namespace keelhold::sim {
 namespace {
-
-// The ways to stand in for a signature that the attacker cannot get.
-enum Counterfeit : u8 { wrong_key, own_lease, other_process, repeated_seat, left_out, counterfeit_kinds };
 
 Seat signer_of(const Endorsement& endorsement) {
   return endorsement.seat();
@@ -25,27 +20,32 @@ Seat signer_of(const SharedSummary& summary) {
 
 }  // namespace
 
-// The newest stolen key of each seat. Sometimes only the live ones, since one ended lease may spoil a quorum.
-Loot::BySeat<Identity> Forger::usable_keys(const EpochTerms& terms, bool of_any_roster) {
-  const bool only_live = random_.percent(40);
+Counterfeit draw_counterfeit(Random& random) {
+  using enum Counterfeit;
+  return random.one_of({wrong_key, own_lease, other_process, repeated_seat, left_out});
+}
+
+// The newest of each seat.
+Loot::BySeat<Identity> Forger::usable_keys(const Signers& signers) const {
   Loot::BySeat<Identity> keys;
   for (const Identity& key : loot_.keys) {
-    const bool fits = of_any_roster ? key.lease.terms.role == Role::replica : terms.has_member(key.lease);
-    if (fits && (!only_live || stage_.now() < key.lease.terms.expires))
+    if (signers.only_live && key.lease.terms.expires <= stage_.now()) continue;
+    if (signers.of_any_roster ? key.lease.terms.role == Role::replica
+                              : signers.epoch.terms.has_member(key.lease))
       keys.insert_or_assign(key.seat(), key);
   }
   return keys;
 }
 
-std::optional<Identity> Forger::counterfeit(const Loot::OfEpoch& epoch, Seat seat, u64 kind) {
-  if (kind == other_process) {
-    const auto found = std::ranges::find(loot_.keys | std::views::reverse, seat, &Identity::seat);
-    return found.base() == loot_.keys.begin() ? std::nullopt : std::optional(*found);
+std::optional<Identity> Forger::stand_in(const Signers& signers, Seat seat) const {
+  if (signers.flaw == Counterfeit::other_process) {
+    const auto found = std::ranges::find(loot_.keys, seat, &Identity::seat);
+    return found == loot_.keys.end() ? std::nullopt : std::optional(*found);
   }
-  const auto member = epoch.members.find(seat);
-  if (member == epoch.members.end()) return std::nullopt;
+  const auto member = signers.epoch.members.find(seat);
+  if (member == signers.epoch.members.end()) return std::nullopt;
   Identity identity{loot_.keys.back().key, member->second};
-  if (kind == own_lease) {
+  if (signers.flaw == Counterfeit::own_lease) {
     identity.lease.terms.key = identity.key.public_key();
     identity.lease = grant_lease(stage_.cluster(), identity.key, identity.lease.terms);
   }
@@ -53,28 +53,32 @@ std::optional<Identity> Forger::counterfeit(const Loot::OfEpoch& epoch, Seat sea
 }
 
 template <class Signed, class Sign>
-std::optional<std::vector<Signed>> Forger::gather(const Loot::OfEpoch& epoch, std::size_t needed,
-                                                  Loot::BySeat<Signed> overheard, const Sign& sign) {
-  const bool cheats = counterfeits && random_.percent(50);
-  // An attestation counts from any incarnation.
-  const Loot::BySeat<Identity> keys = usable_keys(epoch.terms, needed < stage_.cluster().quorum());
+std::optional<std::vector<Signed>> Forger::gather(const Signers& signers, Loot::BySeat<Signed> overheard,
+                                                  const Sign& sign) {
+  const std::size_t needed = signers.needed;
+  const bool cheats = signers.flaw != Counterfeit::none;
+  const Loot::BySeat<Identity> keys = usable_keys(signers);
   for (const auto& [seat, key] : keys) overheard.erase(seat);
   if (!cheats && keys.size() + overheard.size() < needed) return std::nullopt;
 
+  // Often just one short, as a mistake in the size of a quorum would allow.
+  const std::size_t genuine = !cheats               ? needed
+                              : random_.percent(50) ? needed - 1
+                                                    : random_.between(1, needed - 1);
   std::vector<Signed> all;
   for (const auto& [seat, key] : keys) {
-    if (all.size() < needed) all.push_back(sign(key));
+    if (all.size() < genuine) all.push_back(sign(key));
   }
-  const std::size_t genuine = cheats ? random_.between(1, needed - 1) : needed;
   while (all.size() < genuine && !overheard.empty())
     all.push_back(std::move(overheard.extract(random_.pick(overheard).first).mapped()));
+  if (all.empty()) return std::nullopt;
 
-  const u64 kind = random_.below(counterfeit_kinds);
-  for (Seat seat = 0; seat < stage_.cluster().seats() && all.size() < needed && kind != left_out; ++seat) {
-    if (std::ranges::any_of(all, [&](const Signed& one) { return signer_of(one) == seat; })) continue;
-    if (kind == repeated_seat) {
-      if (!all.empty()) all.push_back(Signed(all.front()));
-    } else if (const auto identity = counterfeit(epoch, seat, kind)) {
+  for (Seat seat = 0; seat < stage_.cluster().seats() && all.size() < needed; ++seat) {
+    const auto is_of_seat = [&](const Signed& one) { return signer_of(one) == seat; };
+    if (signers.flaw == Counterfeit::left_out || std::ranges::any_of(all, is_of_seat)) continue;
+    if (signers.flaw == Counterfeit::repeated_seat) {
+      all.push_back(Signed(all.front()));
+    } else if (const auto identity = stand_in(signers, seat)) {
       all.push_back(sign(*identity));
     }
   }
@@ -83,11 +87,15 @@ std::optional<std::vector<Signed>> Forger::gather(const Loot::OfEpoch& epoch, st
   return all;
 }
 
-std::optional<Proposal> Forger::proposal(const Identity& leader, Epoch number, View view, Height height) {
+std::optional<Proposal> Forger::proposal(const Identity& leader, Epoch number, View view, Height height,
+                                         Counterfeit flaw) {
   const Cluster& cluster = stage_.cluster();
   const Loot::OfEpoch& epoch = loot_.epochs.at(number);
-  const auto& overheard =
-      (counterfeits && random_.percent(20) ? random_.pick(loot_.epochs).second : epoch).summaries;
+  // Instead of in its signatures, the flaw may be that they are of another epoch, or prove other tips.
+  const bool replays = flaw != Counterfeit::none && random_.percent(15);
+  const bool overstates = flaw != Counterfeit::none && !replays && random_.percent(15);
+  if (replays || overstates) flaw = Counterfeit::none;
+  auto overheard = (replays ? random_.pick(loot_.epochs).second : epoch).summaries;
   if (overheard.empty()) return std::nullopt;
 
   // The attacker's own summaries hide some lanes, and may list a batch that no honest replica would.
@@ -97,14 +105,18 @@ std::optional<Proposal> Forger::proposal(const Identity& leader, Epoch number, V
   for (Holding& lane : own.lanes) {
     if (random_.percent(20)) lane.digests.clear();
   }
-  if (random_.percent(50)) {
+  if (random_.percent(flaw != Counterfeit::none || overstates ? 90 : 30)) {
     const SharedBatch stolen = batch(number, leader.seat(), epoch.executed[leader.seat()], {theft()});
     own.lanes[leader.seat()] = {stolen->number, {stolen->digest()}};
   }
-  const auto certificate = gather(epoch, cluster.quorum(), overheard, [&](const Identity& key) {
-    return std::make_shared<const SignedSummary>(SignedSummary{own, key.endorse(cluster, digest_of(own))});
-  });
-  if (!certificate || certificate->empty()) return std::nullopt;
+  // That batch is certified only if no summary is an honest one.
+  if (flaw != Counterfeit::none && random_.percent(70)) overheard.clear();
+  const auto certificate =
+      gather({epoch, cluster.quorum(), flaw, random_.percent(50)}, overheard, [&](const Identity& key) {
+        return std::make_shared<const SignedSummary>(
+            SignedSummary{own, key.endorse(cluster, digest_of(own))});
+      });
+  if (!certificate) return std::nullopt;
 
   // A certificate that is too short still needs the tips and the time that it would prove.
   Summaries padded = *certificate;
@@ -113,24 +125,24 @@ std::optional<Proposal> Forger::proposal(const Identity& leader, Epoch number, V
       static_cast<Seat>((leader.seat() + random_.between(1, cluster.seats() - 1U)) % cluster.seats());
   Block block{number,        height, agreed_time(cluster, padded),
               leader.seat(), deputy, certified_tips(cluster, padded)};
-  if (counterfeits && random_.percent(20))
-    block.tips = certified_tips(cluster, Summaries(padded.size(), random_.pick(padded)));
+  if (overstates) block.tips = certified_tips(cluster, Summaries(padded.size(), random_.pick(padded)));
   return Proposal{view, block, *certificate, cluster.sign(leader.key, digest_of(ballot_of(view, block)))};
 }
 
-std::optional<Lock> Forger::lock(const Loot::OfEpoch& epoch, const Loot::Votes& votes) {
+std::optional<Lock> Forger::lock(const Loot::OfEpoch& epoch, const Loot::Votes& votes, Counterfeit flaw) {
   const auto block = loot_.blocks.find(votes.ballot.block);
   if (block == loot_.blocks.end()) return std::nullopt;
   const Digest subject = digest_of(votes.ballot);
-  auto prepares = gather(epoch, stage_.cluster().quorum(), votes.prepares,
+  auto prepares = gather({epoch, stage_.cluster().quorum(), flaw}, votes.prepares,
                          [&](const Identity& key) { return key.endorse(stage_.cluster(), subject); });
   if (!prepares) return std::nullopt;
   return Lock{votes.ballot.view, block->second, std::move(*prepares)};
 }
 
-std::vector<Lock> Forger::locks(Epoch number, View view, Height decided) {
+std::vector<Lock> Forger::locks(Epoch number, View view, Height decided, Counterfeit flaw) {
   const Loot::OfEpoch& epoch = loot_.epochs.at(number);
-  const u64 false_percent = random_.one_of<u64>({0, 100, 100});
+  const bool shows_rivals = flaw != Counterfeit::none || random_.percent(85);
+  // A true lock above a height without one makes an empty block the rival.
   const u64 true_percent = random_.one_of<u64>({0, 0, 50});
   const Height first = std::max(epoch.terms.start, decided - random_.one_of<u64>({0, 0, 2})) + 1;
   std::vector<Lock> locks;
@@ -139,16 +151,17 @@ std::vector<Lock> Forger::locks(Epoch number, View view, Height decided) {
     if (voted == epoch.votes.end()) continue;
     const BlockHeader* executed = stage_.watch.header_at(height);
     // With enough keys, a lock needs no honest vote at all.
-    std::vector<Loot::Votes> candidates = voted->second;
-    candidates.push_back({ballot_of(view - random_.below(2), rival(number, height))});
+    std::vector<Loot::Votes> candidates{{ballot_of(view - random_.below(2), rival(number, height))}};
+    candidates.insert(random_.percent(50) ? candidates.begin() : candidates.end(), voted->second.begin(),
+                      voted->second.end());
     std::optional<Lock> chosen;
     for (const Loot::Votes& votes : candidates) {
-      const bool is_true = executed == nullptr || executed->block == votes.ballot.block;
-      if (votes.ballot.view > view || (is_true && chosen)) continue;
-      if (!random_.percent(is_true ? true_percent : false_percent)) continue;
-      if (auto made = lock(epoch, votes)) {
+      const bool is_rival = executed != nullptr && executed->block != votes.ballot.block;
+      if (votes.ballot.view > view || (is_rival ? !shows_rivals : chosen || !random_.percent(true_percent)))
+        continue;
+      if (auto made = lock(epoch, votes, is_rival ? flaw : Counterfeit::none)) {
         chosen = std::move(made);
-        if (!is_true && !counterfeits) stage_.count("valid locks on rivals of executed blocks");
+        if (is_rival && flaw == Counterfeit::none) stage_.count("valid locks on rivals of executed blocks");
       }
     }
     if (chosen) locks.push_back(std::move(*chosen));
@@ -157,25 +170,33 @@ std::vector<Lock> Forger::locks(Epoch number, View view, Height decided) {
   return locks;
 }
 
-std::optional<NewView> Forger::new_view(Epoch number, View view, Height decided) {
+std::optional<NewView> Forger::new_view(Epoch number, View view, Height decided, Counterfeit flaw) {
   Loot::OfEpoch& epoch = loot_.epochs.at(number);
-  const bool replays = counterfeits && !epoch.view_changes.empty() && random_.percent(20);
+  // Instead of in its signatures, the flaw may be that they are for another view, or lie in its locks.
+  const bool replays = flaw != Counterfeit::none && !epoch.view_changes.empty() && random_.percent(10);
+  const Counterfeit in_locks = !replays && random_.percent(45) ? flaw : Counterfeit::none;
+  if (replays || in_locks != Counterfeit::none) flaw = Counterfeit::none;
   const auto& overheard = replays ? random_.pick(epoch.view_changes).second : epoch.view_changes[view];
-  auto changes = gather(epoch, stage_.cluster().quorum(), overheard, [&](const Identity& key) {
-    ViewChange change{number, view, locks(number, view, decided)};
-    const Endorsement endorsement = key.endorse(stage_.cluster(), digest_of(change));
-    if (key.lease.terms.expires <= stage_.now()) stage_.count("view changes signed with ended keys");
-    return SignedViewChange{std::move(change), endorsement};
-  });
-  if (!changes) return std::nullopt;
+  bool has_locks = false;
+  auto changes = gather({epoch, stage_.cluster().quorum(), flaw, random_.percent(50)}, overheard,
+                        [&](const Identity& key) {
+                          ViewChange change{number, view, locks(number, view, decided, in_locks)};
+                          has_locks = has_locks || !change.locks.empty();
+                          const Endorsement endorsement = key.endorse(stage_.cluster(), digest_of(change));
+                          if (key.lease.terms.expires <= stage_.now())
+                            stage_.count("view changes signed with ended keys");
+                          return SignedViewChange{std::move(change), endorsement};
+                        });
+  if (!changes || (in_locks != Counterfeit::none && !has_locks)) return std::nullopt;
   return NewView{number, view, std::move(*changes)};
 }
 
-std::optional<AttestedHeader> Forger::attested(const Loot::SignedHeader& known) {
+std::optional<AttestedHeader> Forger::attested(const Loot::SignedHeader& known, Counterfeit flaw) {
   const Digest subject = digest_of(known.header);
-  auto endorsements =
-      gather(loot_.epochs.rbegin()->second, stage_.cluster().weak_quorum(), known.endorsements,
-             [&](const Identity& key) { return key.endorse(stage_.cluster(), subject); });
+  const Signers signers{loot_.epochs.rbegin()->second, stage_.cluster().weak_quorum(), flaw,
+                        random_.percent(50), true};
+  auto endorsements = gather(signers, known.endorsements,
+                             [&](const Identity& key) { return key.endorse(stage_.cluster(), subject); });
   if (!endorsements) return std::nullopt;
   return AttestedHeader{known.header, std::move(*endorsements)};
 }

@@ -57,7 +57,6 @@ void Impostor::on_peer_message(PeerId peer, PeerMessage message) {
 }
 
 void Impostor::step(const Audience& audience) {
-  forger_.counterfeits = abilities_.counterfeits;
   for (const auto& [peer, replica] : replicas_) {
     if (stage_.watch.is_stolen(replica)) continue;
     if (const auto& state = conspiracy_.false_state; state && abilities_.claims) {
@@ -86,34 +85,44 @@ void Impostor::change_view(PeerId peer, const EpochTerms& terms, const Progress&
   node_.send_to(peer,
                 OrderingMessage(Progress{terms.epoch, position.view, false, view + 1, position.decided}));
   // A replica checks only so many signatures a second for each seat.
-  if (random_.percent(30)) start_view(peer, view, position);
+  if (random_.percent(15)) start_view({&peer, 1}, terms.epoch, view, position.decided);
 }
 
 // Replicas wait only milliseconds for a NewView, so this cannot be left to the next step.
 void Impostor::on_view_change(const ViewChange& change) {
-  forger_.counterfeits = abilities_.counterfeits;
+  std::vector<PeerId> waiting;
+  Height lowest{~u64{0}};
   for (const auto& [peer, replica] : replicas_) {
     for (const Progress& position : loot_.positions_of(replica)) {
-      const bool is_started = position.view == change.view && position.in_view;
-      if (position.epoch == change.epoch && !is_started) start_view(peer, change.view, position);
+      if (position.epoch != change.epoch || (position.view == change.view && position.in_view)) continue;
+      waiting.push_back(peer);
+      lowest = std::min(lowest, position.decided);
     }
+  }
+  if (!waiting.empty()) start_view(waiting, change.epoch, change.view, lowest);
+}
+
+// Only the first that is accepted counts, so a counterfeiter sends several, and no sound one.
+void Impostor::start_view(std::span<const PeerId> peers, Epoch epoch, View view, Height decided) {
+  for (int tries = abilities_.counterfeits ? 5 : 2; tries > 0; --tries) {
+    const auto new_view = forger_.new_view(epoch, view, decided, draw_flaw());
+    if (!new_view) continue;
+    node_.send(peers, OrderingMessage(*new_view));
+    stage_.count(epoch < stage_.watch.newest()->epoch ? "NewViews forged for closed epochs"
+                                                      : "NewViews forged");
   }
 }
 
-void Impostor::start_view(PeerId peer, View view, const Progress& position) {
-  const auto new_view = forger_.new_view(position.epoch, view, position.decided);
-  if (!new_view) return;
-  node_.send_to(peer, OrderingMessage(*new_view));
-  stage_.count(position.epoch < stage_.watch.newest()->epoch ? "NewViews forged for closed epochs"
-                                                             : "NewViews forged");
+Counterfeit Impostor::draw_flaw() {
+  return abilities_.counterfeits ? draw_counterfeit(random_) : Counterfeit::none;
 }
 
 void Impostor::propose(PeerId peer, const Progress& position) {
   const Height height =
       position.decided + random_.one_of<u64>({1, 1, 2, 3}) - random_.one_of<u64>({0, 0, 0, 2});
   const std::tuple place(position.epoch, position.view, height);
-  if (!proposals_.contains(place) || random_.percent(20)) {
-    auto made = forger_.proposal(identity_, position.epoch, position.view, height);
+  if (!proposals_.contains(place) || random_.percent(abilities_.counterfeits ? 70 : 20)) {
+    auto made = forger_.proposal(identity_, position.epoch, position.view, height, draw_flaw());
     if (!made) return;
     proposals_.insert_or_assign(place, std::move(*made));
     stage_.count("rivals proposed");

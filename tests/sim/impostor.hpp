@@ -49,12 +49,13 @@ class Impostor final : PeerLogic {
   Time poll() override { return never; }
 
   void change_view(PeerId peer, const EpochTerms& terms, const Progress& position);
-  void start_view(PeerId peer, View view, const Progress& position);
+  void start_view(std::span<const PeerId> peers, Epoch epoch, View view, Height decided);
   void on_view_change(const ViewChange& change);
   void propose(PeerId peer, const Progress& position);
   void vote(PeerId peer, const Ballot& ballot);
   void claim(PeerId peer, const Progress& position);
   void fork_lane();
+  Counterfeit draw_flaw();
 
   Stage& stage_;
   Random& random_;

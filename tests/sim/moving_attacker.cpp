@@ -97,7 +97,9 @@ void MovingAttacker::step() {
 
 void MovingAttacker::try_to_move() {
   const auto seats = static_cast<Seat>(world_.seats.size());
-  const Seat first = break_ins_ == 0 ? first_target_ : static_cast<Seat>(random_.below(seats));
+  // Quorums list their signers by seat, so there may be something to gain from being the lowest.
+  const auto next = static_cast<Seat>(random_.percent(60) ? 0 : random_.below(seats));
+  const Seat first = break_ins_ == 0 ? first_target_ : next;
   for (Seat offset = 0; offset < (break_ins_ == 0 ? 1 : seats); ++offset) {
     const auto seat = static_cast<Seat>((first + offset) % seats);
     if (is_worth_taking(seat) && attacker_.take(seat, random_.percent(85))) return on_break_in(seat);
@@ -139,15 +141,16 @@ void MovingAttacker::on_break_in(Seat seat) {
   const Time a_while = stage_.now() + random_.between(4s, 12s);
   if (is_last) world_.storm_ends = a_while;
   for (RaisedBlockade& raised : blockades_) {
-    if (has_moved && std::exchange(raised.awaits_move, false) && (is_last || random_.percent(50)))
-      raised.until = a_while;
+    if (!has_moved || !std::exchange(raised.awaits_move, false)) continue;
+    if (is_last || random_.percent(50)) raised.until = a_while;
+    if (random_.percent(70)) raised.blockade->let_laggards_vote();
   }
 
   // It has more to gain from acting once it has more than f keys, and before that from lying low.
-  const u64 bold = has_moved ? 90 : 50;
-  const Impostor::Abilities abilities{.counterfeits = random_.percent(25),
+  const u64 bold = has_moved ? 90 : 30;
+  const Impostor::Abilities abilities{.counterfeits = random_.percent(20),
                                       .changes_views = random_.percent(bold),
-                                      .proposes = random_.percent(80),
+                                      .proposes = random_.percent(90),
                                       .votes = random_.percent(bold),
                                       .claims = random_.percent(40),
                                       .forks_its_lane = random_.percent(25)};
@@ -160,14 +163,14 @@ void MovingAttacker::on_break_in(Seat seat) {
                     draw_audience()});
 
   const auto any_moment = [&] {
+    if (random_.percent(55)) return Moment::handover_submitted;
     return random_.one_of({Moment::any_time, Moment::view_changes, Moment::successor_starts,
-                           Moment::successor_starts, Moment::successor_starts, Moment::handover_submitted,
-                           Moment::handover_submitted, Moment::handover_submitted, Moment::handover_submitted,
-                           Moment::handover_executed});
+                           Moment::successor_starts, Moment::handover_executed});
   };
-  const bool forges_disk = random_.percent(30);
+  const bool forges_disk = random_.percent(25);
   if (forges_disk) {
-    lay({seat, any_moment(), [this, seat, key = identity.lease.terms.key](Epoch /*epoch*/) {
+    lay({seat, random_.percent(50) ? Moment::successor_starts : any_moment(),
+         [this, seat, key = identity.lease.terms.key](Epoch /*epoch*/) {
            stage_.scheduler.after(0us, [=, this] { forge_disk_and_crash(seat, key); });
          }});
     // A replica is resumed on its disk only if its handover is held up.
@@ -178,7 +181,7 @@ void MovingAttacker::on_break_in(Seat seat) {
 }
 
 Impostor::Audience MovingAttacker::draw_audience() {
-  if (random_.percent(75)) return [this](const Lease& lease) { return is_laggard(lease); };
+  if (random_.percent(80)) return [this](const Lease& lease) { return is_laggard(lease); };
   return [seats = random_.next() | random_.next()](const Lease& lease) {
     return ((seats >> lease.terms.seat) & 1) != 0;
   };
@@ -204,7 +207,6 @@ void MovingAttacker::forge_disk_and_crash(Seat seat, const PublicKey& key) {
     stage_.note("the attacker forges the disk of {}, and crashes", name_of(room.process()->lease()));
     room.host->crash(room.bay, "it crashed");
     room.disk().forged = true;
-    conspiracy_->forger.counterfeits = random_.percent(50);
     const auto recent =
         random_.percent(50) ? invent_state(stage_, conspiracy_->forger, room.disk().files) : std::nullopt;
     forge_disk(stage_, conspiracy_->forger, recent.value_or(*conspiracy_->false_state), room.disk().files);
@@ -217,18 +219,17 @@ void MovingAttacker::forge_disk_and_crash(Seat seat, const PublicKey& key) {
 void MovingAttacker::show_false_header() {
   Loot& loot = conspiracy_->loot;
   std::erase_if(loot.false_headers, [&](const auto& entry) { return !loot.is_false(entry.second.header); });
-  std::vector<const Loot::SignedHeader*> candidates;
-  // Those that it has signed itself it can sign again, so the ones to try first are those that others signed.
+  if (loot.false_headers.empty() || loot.keys.empty()) return;
+  // It can sign any header again with its own keys, so those that others have signed matter most.
   const auto is_anothers = [&](const auto& entry) {
     return std::ranges::find(loot.keys, entry.second.lease, &Identity::lease) == loot.keys.end();
   };
-  if (loot.false_headers.empty()) return;
-  candidates.push_back(&random_.pick(loot.false_headers).second);
+  std::vector<const Loot::SignedHeader*> candidates{&random_.pick(loot.false_headers).second};
   for (const auto& [digest, known] : loot.false_headers) {
     if (std::ranges::any_of(known.endorsements, is_anothers)) candidates.push_back(&known);
   }
-  conspiracy_->forger.counterfeits = random_.percent(20);
-  const auto forged = conspiracy_->forger.attested(*random_.pick(candidates));
+  const Counterfeit flaw = random_.percent(10) ? draw_counterfeit(random_) : Counterfeit::none;
+  const auto forged = conspiracy_->forger.attested(*random_.pick(candidates), flaw);
   if (!forged) return;
   stage_.count("false headers shown to a gateway");
   if (Trust(stage_.cluster()).verify(*forged, stage_.now() - limits::clock_skew) != nullptr)
