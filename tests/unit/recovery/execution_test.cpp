@@ -56,6 +56,18 @@ TEST_F(Executions, TakeEachBatchOnce) {
   EXPECT_TRUE(execute(block_with(second)).results.empty());
 }
 
+TEST_F(Executions, GiveEachRequestOfABatchItsOwnResult) {
+  std::vector<Request> requests;
+  for (const Amount amount : {1, 2000, 1, 0})
+    requests.emplace_back(keys.request(0, {Transfer{requests.size() + 1, 0, 1, amount}}));
+  const std::array outcomes{Outcome::ok, Outcome::insufficient_funds, Outcome::ok, Outcome::invalid};
+  const Execution execution = execute(block_with(make_batch({{}, 0, 1}, requests)));
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    EXPECT_EQ(execution.results.at(index).request, request_digest(requests[index]));
+    EXPECT_EQ(execution.results[index].operations.at(0).outcome, outcomes[index]);
+  }
+}
+
 TEST_F(Executions, SkipExactlyTheWithdrawnBatchesOfOneLane) {
   block_with(first);
   block_with(second);
@@ -192,6 +204,14 @@ TEST_F(LogSyncs, ComeBeforeTheOldFileIsRemoved) {
   settle(1s);
   runtime.stall_log(1min);
   log.start_file({}, {Reservation{}});
+  log.drop_through(Height{100});
+  settle(1s);
+  ASSERT_TRUE(files.sync_names());
+  EXPECT_EQ(votes_after_a_power_cut(), 1U);
+}
+
+TEST_F(LogSyncs, KeepTheNewestFileThoughNoBlockInItIsNeeded) {
+  log.append(Reservation{});
   log.drop_through(Height{100});
   settle(1s);
   ASSERT_TRUE(files.sync_names());

@@ -55,6 +55,13 @@ TEST_F(Attesting, FindsADivergenceThatPeersAttestedBeforeTheBlockWasExecutedHere
   EXPECT_TRUE(attestations.has_diverged());
 }
 
+TEST_F(Attesting, GoesOnFromTheHeaderOfAnInstalledCheckpoint) {
+  const BlockHeader installed{.height = {50}};
+  attestations.restart_at(installed);
+  EXPECT_EQ(attestations.oldest(), installed.height);
+  EXPECT_EQ(attestations.attestation(installed.height).header, installed);
+}
+
 // The replica is in epoch 3, which a handover of one seat is about to end.
 struct EpochChanges : testing::Test, fakes::FakeProcess {
   static constexpr Epoch old_epoch{3};
