@@ -6,7 +6,8 @@ info:
     What `keelhold gateway` serves. It has verified every answer against the signatures of f + 1 seats.
 
     **Only a transfer's `status` says what became of it.** After `unknown`, a 5xx or a lost connection, send
-    the same request again with the same `Idempotency-Key`.
+    the same request again with the same `Idempotency-Key`, to the same gateway. Name that gateway in
+    `Keelhold-Gateway`, so that no other can take the retry for a new payment.
 
     Every 64-bit number is a string of decimal digits. Amounts are in minor units.
 servers:
@@ -22,6 +23,7 @@ paths:
       summary: Move money, at most once for each key
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
       requestBody:
         required: true
         content:
@@ -41,6 +43,7 @@ paths:
       description: They execute in order. Each has its own verdict, so some may settle while others are declined.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/Gateway"
       requestBody:
         required: true
         content:
@@ -66,7 +69,7 @@ paths:
                 properties:
                   transfers: { type: array, items: { $ref: "#/components/schemas/Final" } }
         "202":
-          description: Some outcomes are unknown. Send the whole batch again with the same key.
+          description: Some outcomes are unknown or held. Send the whole batch again with the same key.
           headers:
             Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
             Retry-After: { $ref: "#/components/headers/RetryAfter" }
@@ -93,6 +96,7 @@ paths:
       summary: Look up one of this gateway's transfers, of any age
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Gateway"
       responses:
         "200": { $ref: "#/components/responses/Final" }
         "202": { $ref: "#/components/responses/Unknown" }
@@ -105,6 +109,7 @@ paths:
       description: Anyone with the genesis file can verify it offline, until it expires within 20 minutes.
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Gateway"
       responses:
         "200":
           description: The receipt.
@@ -206,6 +211,13 @@ components:
       required: true
       description: New for each payment, and the same for every retry of it. It is remembered for 30 days.
       schema: { type: string, pattern: "^[!-~]{1,255}$" }
+    Gateway:
+      name: Keelhold-Gateway
+      in: header
+      description: >
+        The number of the gateway that the request is meant for. Any other answers 421 and does nothing, on every
+        path. Store it with the key. Without it, a retry that reaches another gateway pays again.
+      schema: { type: string, pattern: "^(0|[1-9][0-9]{0,9})$" }
     Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
     Account: { name: account, in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
 
@@ -226,7 +238,7 @@ components:
         application/json:
           schema: { $ref: "#/components/schemas/Final" }
     Unknown:
-      description: No verdict came in time. This is no failure, and the gateway keeps trying.
+      description: No verdict came in time. This is no failure, and the gateway keeps trying. Or the payment is held back.
       headers:
         Idempotent-Replayed: { $ref: "#/components/headers/Replayed" }
         Retry-After: { $ref: "#/components/headers/RetryAfter" }
@@ -239,7 +251,9 @@ components:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
     Unavailable:
-      description: This request did nothing. Send it again later, as it is.
+      description: >
+        This request did nothing. Send it again later, as it is. `outbox-unsafe` lasts until the gateway's owner has
+        done what `detail` says: the outbox is damaged, or lacks payments that the ledger has.
       headers:
         Retry-After: { $ref: "#/components/headers/RetryAfter" }
       content:
@@ -307,7 +321,7 @@ components:
         reference: { $ref: "#/components/schemas/Reference" }
         position: { $ref: "#/components/schemas/Number" }
     Void:
-      description: Nothing moved, or ever will. Another program used this gateway's key, and took or voided the id.
+      description: Nothing moved, or ever will. It was held back and discarded, or another program voided its id.
       type: object
       additionalProperties: false
       required: [id, status, detail]
@@ -316,13 +330,15 @@ components:
         status: { const: void }
         detail: { type: string }
     Unknown:
-      description: It may have settled, or yet settle.
+      description: >
+        `unknown`: it may have settled, or yet settle. `held`: nothing has moved. It was taken in before the gateway
+        was admitted anew or resumed, and waits for `keelhold outbox release` or `discard`.
       type: object
       additionalProperties: false
       required: [id, status, detail]
       properties:
         id: { $ref: "#/components/schemas/Number" }
-        status: { const: unknown }
+        status: { enum: [unknown, held] }
         detail: { type: string }
 
     StatementLine:
@@ -358,9 +374,11 @@ components:
             - urn:keelhold:problem:too-large               # 413
             - urn:keelhold:problem:wrong-media-type        # 415
             - urn:keelhold:problem:wrong-host              # 421
+            - urn:keelhold:problem:wrong-gateway           # 421
             - urn:keelhold:problem:bad-field               # 422
             - urn:keelhold:problem:idempotency-key-reused  # 422
             - urn:keelhold:problem:unavailable             # 503
+            - urn:keelhold:problem:outbox-unsafe           # 503
         title: { type: string }
         status: { type: integer }
         detail: { type: string, description: What to change. }

@@ -1,4 +1,5 @@
-// Pays 25 from account 0 to account 1 as gateway 0, and reads the balance.
+// Pays 25 from account 0 to account 1 as gateway 0, and reads the balance. The library is the gateway itself:
+// the outbox file names its number, and will not open for another. With a lost or old outbox it pays nothing.
 //
 //   pay D/genesis D/keys/gateways outbox.sqlite
 

@@ -4,7 +4,13 @@ namespace keelhold {
 namespace {
 
 bool is_same(const Payment& payment, const Transfer& transfer) {
-  return Transfer{transfer.id, payment.debit, payment.credit, payment.amount, payment.reference} == transfer;
+  return Transfer{transfer.id,    payment.debit,     payment.credit,
+                  payment.amount, payment.reference, transfer.origin} == transfer;
+}
+
+// No request can name it, since an idempotency key has no spaces.
+std::string release_key(TransferId id) {
+  return fmt::format("release of {}", id);
 }
 
 }  // namespace
@@ -16,11 +22,12 @@ void KeyedTransfers::submit(KeyedPayments keyed, Time deadline, Done done) {
 }
 
 void KeyedTransfers::start_turn(const std::string& key) {
-  outbox_.find(key, [this, key](const std::vector<Transfer>& saved) {
+  outbox_.find(key, [this, key](const Expected<std::vector<Transfer>>& saved) {
     const Call call = std::move(turns_.at(key).front());
-    if (saved.empty()) return pay(key, call);
+    if (saved && saved->empty()) return pay(key, call);
     end_turn(key);
-    retry(saved, call);
+    if (!saved) return call.done(tl::unexpected(why_refused(saved.error())));
+    retry(*saved, call);
   });
 }
 
@@ -45,9 +52,37 @@ void KeyedTransfers::pay(const std::string& key, const Call& call) {
   });
   if (taken) return;
   end_turn(key);
-  call.done(
-      problem(problems::unavailable, fmt::format("Nothing was sent, since {} ({}). Retry with the same key.",
-                                                 taken.error().message, gateway_.courier().trouble())));
+  call.done(tl::unexpected(why_refused(taken.error())));
+}
+
+Problem KeyedTransfers::why_refused(const Error& error) const {
+  if (const auto refused = gateway_.refusal())
+    return {problems::outbox_unsafe, fmt::format("Nothing was sent, since {}.", refused->message)};
+  return {problems::unavailable, fmt::format("Nothing was sent, since {} ({}). Retry with the same key.",
+                                             error.message, gateway_.trouble())};
+}
+
+void KeyedTransfers::look_up(TransferId id, const std::optional<Transfer>& asked, Time deadline,
+                             Gateway::OnTransfer done) {
+  const TransferReply unknown{asked.value_or(Transfer{.id = id})};
+  const auto take = [=, this](const TransferReply& last_word) {
+    const TransferReply reply = asked ? reply_to(*asked, last_word) : last_word;
+    if (reply.fate != Fate::void_id && reply.fate != Fate::id_conflict) return done(reply);
+    // An outbox that lacks payments may lack the release too.
+    if (gateway_.refusal()) return done(unknown);
+    outbox_.find(release_key(id), [=, this](const Expected<std::vector<Transfer>>& released) {
+      if (!released) return done(unknown);
+      if (released->empty()) return done(reply);
+      look_up(released->front().id, released->front(), deadline, done);
+    });
+  };
+  // An earlier life may have sent it, so whatever stands in the way, the outcome is unknown.
+  if (!gateway_.look_up(id, deadline, take)) done(unknown);
+}
+
+Expected<> KeyedTransfers::release(TransferId id, Time deadline, Gateway::OnTransfers done) {
+  return outbox_.save_under(release_key(id), gateway_.ledger_time(),
+                            [&] { return gateway_.release(id, deadline, std::move(done)); });
 }
 
 void KeyedTransfers::retry(const std::vector<Transfer>& saved, const Call& call) {
@@ -65,12 +100,10 @@ void KeyedTransfers::retry(const std::vector<Transfer>& saved, const Call& call)
   const auto gathered = std::make_shared<Gathered>(
       Gathered{{std::vector<TransferReply>(saved.size()), true}, saved.size(), call.done});
   for (std::size_t index = 0; index < saved.size(); ++index) {
-    const auto take = [gathered, index, asked = saved[index]](const TransferReply& last_word) {
-      gathered->replies.transfers[index] = reply_to(asked, last_word);
+    look_up(saved[index].id, saved[index], call.deadline, [gathered, index](const TransferReply& reply) {
+      gathered->replies.transfers[index] = reply;
       if (--gathered->missing == 0) gathered->done(std::move(gathered->replies));
-    };
-    // An earlier life may have sent it, so whatever stands in the way, the outcome is unknown.
-    if (!gateway_.look_up(saved[index].id, call.deadline, take)) take({.fate = Fate::unknown});
+    });
   }
 }
 

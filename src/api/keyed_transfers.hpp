@@ -24,6 +24,11 @@ class KeyedTransfers {
   KeyedTransfers(Gateway& gateway, SqliteOutbox& outbox) : gateway_(gateway), outbox_(outbox) {}
 
   void submit(KeyedPayments keyed, Time deadline, Done done);
+  // Gateway::look_up(), but a payment that was held back and released is followed to its new id. With
+  // `asked`, the reply is about that very payment.
+  void look_up(TransferId id, const std::optional<Transfer>& asked, Time deadline, Gateway::OnTransfer done);
+  // Gateway::release(), remembered so that the payment's key leads to its new id.
+  Expected<> release(TransferId id, Time deadline, Gateway::OnTransfers done);
 
  private:
   struct Call {
@@ -34,6 +39,7 @@ class KeyedTransfers {
 
   void start_turn(const std::string& key);
   void end_turn(const std::string& key);
+  Problem why_refused(const Error& error) const;
   void pay(const std::string& key, const Call& call);
   void retry(const std::vector<Transfer>& saved, const Call& call);
 

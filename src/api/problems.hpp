@@ -16,9 +16,12 @@ inline constexpr ProblemType not_found{404, "not-found", "There is no such thing
 inline constexpr ProblemType wrong_method{405, "wrong-method", "This path takes another method"};
 inline constexpr ProblemType wrong_media_type{415, "wrong-media-type", "The body must be application/json"};
 inline constexpr ProblemType wrong_host{421, "wrong-host", "This gateway serves only its own machine"};
+inline constexpr ProblemType wrong_gateway{421, "wrong-gateway", "The request is for another gateway"};
 inline constexpr ProblemType bad_field{422, "bad-field", "A field is missing, unknown or wrong"};
 inline constexpr ProblemType key_reused{422, "idempotency-key-reused",
                                         "The Idempotency-Key stands for other transfers"};
 inline constexpr ProblemType unavailable{503, "unavailable", "Ask again later"};
+inline constexpr ProblemType outbox_unsafe{503, "outbox-unsafe",
+                                           "This gateway takes no payment until its owner acts"};
 
 }  // namespace keelhold::problems

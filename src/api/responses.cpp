@@ -16,7 +16,7 @@ HttpResponse respond_with(const Json& body, bool is_final = true) {
 }
 
 bool is_final(const TransferReply& reply) {
-  return reply.fate != Fate::unknown;
+  return reply.fate != Fate::unknown && reply.fate != Fate::held;
 }
 
 void add_contents(Json& json, const auto& transfer, Position position) {
@@ -35,6 +35,10 @@ Json to_json(const TransferReply& reply, std::string_view trouble) {
   } else if (reply.fate == Fate::unknown) {
     json["detail"] =
         fmt::format("It may have settled, or yet settle ({}). Ask again; never use a new key.", trouble);
+  } else if (reply.fate == Fate::held) {
+    json["detail"] =
+        "Nothing has moved. It was taken in before the gateway was admitted anew or resumed, and waits for "
+        "`keelhold outbox release` or `discard`. Do not use a new key meanwhile.";
   } else {
     json["detail"] = "Nothing moved, or ever will. To pay, send it under a new key.";
   }
@@ -51,6 +55,7 @@ Json to_json(AccountId account, const AccountReply& reply) {
 
 std::string_view status_of(const TransferReply& reply) {
   if (reply.fate == Fate::decided) return reply.outcome == Outcome::ok ? "settled" : "declined";
+  if (reply.fate == Fate::held) return "held";
   return reply.fate == Fate::unknown ? "unknown" : "void";
 }
 

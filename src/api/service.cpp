@@ -59,6 +59,15 @@ void Service::handle(const HttpRequest& request, const Respond& respond) {
   if (const auto allowed = settings_.access.check(request); !allowed) {
     return counted(no_route, respond)(refusal(allowed.error()));
   }
+  // Keys and ids mean something only at the gateway that took them.
+  const auto named = request.headers.find("keelhold-gateway");
+  if (named != request.headers.end() && named->second != std::to_string(settings_.gateway)) {
+    return counted(no_route, respond)(refusal(
+        {problems::wrong_gateway,
+         fmt::format(
+             "This is gateway {}. Send the request to the one that its Keelhold-Gateway header names.",
+             settings_.gateway)}));
+  }
   std::vector<std::string> known;
   for (const Route& route : routes()) {
     if (matches(route.path, request.path)) return serve(route, request, counted(route.path, respond));
@@ -118,10 +127,9 @@ void Service::get_transfer(const Call& call) {
     return call.respond(
         refusal({problems::not_found, fmt::format("This gateway has not given out id {}.", id)}));
   }
-  const auto done = [this, respond = call.respond](const TransferReply& reply) {
+  transfers_.look_up(id, std::nullopt, call.deadline, [this, respond = call.respond](const auto& reply) {
     respond(transfer_response(reply, trouble()));
-  };
-  if (!gateway_.look_up(id, call.deadline, done)) done({{.id = id}, Fate::unknown});
+  });
 }
 
 void Service::get_receipt(const Call& call) {
@@ -176,6 +184,9 @@ void Service::read_account(const Call& call, std::size_t lines, Position from,
 }
 
 void Service::get_health(const Call& call) {
+  if (const auto refused = gateway_.refusal())
+    return call.respond(
+        refusal({problems::outbox_unsafe, fmt::format("Payments are refused, since {}.", refused->message)}));
   const auto done = [this, respond = call.respond](const std::optional<AttestedHeader>& attested) {
     if (!attested || !gateway_.is_started()) return respond(no_answer());
     respond(health_response(settings_.cluster, settings_.gateway, attested->header, gateway_.unsettled()));
@@ -200,6 +211,10 @@ void Service::get_metrics(const Call& call) {
   const CourierCounts& counts = gateway_.courier().counts();
   page.gauge("keelhold_gateway_started", "1 once the cluster has answered", {}, gateway_.is_started());
   page.gauge("keelhold_gateway_unsettled", "Transfers that wait for a verdict", {}, gateway_.unsettled());
+  page.gauge("keelhold_gateway_held", "Transfers held back until they are released or discarded", {},
+             gateway_.held().size());
+  page.gauge("keelhold_gateway_outbox_unsafe", "1 if the outbox is damaged or behind the ledger", {},
+             gateway_.refusal().has_value());
   page.counter("keelhold_gateway_refusals_total", "Requests that a door turned away", {}, counts.refusals);
   page.counter("keelhold_gateway_doors_blamed_total", "Doors left for being late", {}, counts.doors_blamed);
   page.counter("keelhold_gateway_false_answers_total", "Answers whose proof failed", {},
@@ -210,7 +225,8 @@ void Service::get_metrics(const Call& call) {
 }
 
 HttpResponse Service::no_answer() const {
-  return refusal({problems::unavailable, fmt::format("The cluster gave no answer in time ({}).", trouble())});
+  return refusal({problems::unavailable,
+                  fmt::format("The cluster gave no answer in time ({}).", gateway_.courier().trouble())});
 }
 
 }  // namespace keelhold

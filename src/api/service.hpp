@@ -59,7 +59,7 @@ class Service {
   void read_account(const Call& call, std::size_t lines, Position from,
                     std::function<HttpResponse(const AccountReply&)> render);
   std::string cursor_for(AccountId account, Position position) const;
-  std::string_view trouble() const { return gateway_.courier().trouble(); }
+  std::string trouble() const { return gateway_.trouble(); }
   HttpResponse no_answer() const;
 
   Settings settings_;

@@ -51,6 +51,9 @@ Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_vie
     return failure("id {} belongs to another transfer, at journal position {}; nothing moved", transfer.id,
                    reply.position);
   }
+  if (reply.fate == Fate::held) {
+    return failure("id {} is held back, and has moved nothing: see `keelhold outbox list`", transfer.id);
+  }
   if (reply.fate == Fate::void_id) {
     return failure("id {} is void: it moved nothing and never will, so send the transfer without --id",
                    transfer.id);
@@ -78,7 +81,7 @@ Expected<> run(const TransferOptions& options, Output& output) {
   Gateway& gateway = *(*paying)->gateway;
   const auto reply = send(options, payment, (*paying)->client, gateway);
   KEELHOLD_TRY(reply);
-  return report(*reply, *id, gateway.courier().trouble(), output);
+  return report(*reply, *id, gateway.trouble(), output);
 }
 
 }  // namespace

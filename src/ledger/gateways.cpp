@@ -73,6 +73,9 @@ Outcome Gateways::admit(const AdmitGateway& order) {
   if (row.institution != order.institution) return Outcome::invalid;
   row.key = order.key;
   row.revoked = false;
+  // Even under the same key, what was signed before a revocation must not execute after it.
+  row.session_token = 0;
+  ++row.admissions;
   rows_.set(order.gateway, row);
   return Outcome::ok;
 }
@@ -85,7 +88,35 @@ Outcome Gateways::revoke(GatewayId gateway) {
   return Outcome::ok;
 }
 
-Outcome Gateways::claim(GatewayId gateway, TransferId id) {
+u64 Gateways::read(GatewayId gateway, GatewayField field) const {
+  const Row row = rows_[gateway];
+  const std::array fields{row.session, row.session_token, row.admissions, row.kept_below, row.last_origin};
+  return fields[static_cast<std::size_t>(field)];
+}
+
+Outcome Gateways::open_session(GatewayId gateway, const OpenSession& open) {
+  Row row = rows_[gateway];
+  if (open.number <= row.session) return Outcome::decided_earlier;
+  if (open.number - row.session > 1) return Outcome::too_early;
+  row.session = open.number;
+  row.session_token = open.token;
+  rows_.set(gateway, row);
+  return Outcome::ok;
+}
+
+void Gateways::end_session(GatewayId gateway) {
+  Row row = rows_[gateway];
+  if (std::exchange(row.session_token, 0) != 0) rows_.set(gateway, row);
+}
+
+// A session beyond the last has not ended. `recover` meets such orders, if the opening was on a lost disk.
+bool Gateways::has_ended(GatewayId gateway, SessionNumber session) const {
+  if (session == no_session) return false;
+  const Row row = rows_[gateway];
+  return session < row.session || (session == row.session && row.session_token == 0);
+}
+
+Outcome Gateways::claim(GatewayId gateway, TransferId id, Origin origin) {
   if (id == 0 || id == std::numeric_limits<TransferId>::max()) return Outcome::too_early;
   Row row = rows_[gateway];
   if (id < row.floor) return Outcome::decided_earlier;
@@ -93,6 +124,10 @@ Outcome Gateways::claim(GatewayId gateway, TransferId id) {
   if (is_marked(gateway, id)) return Outcome::decided_earlier;
   flip_mark(gateway, id);
   row.next_id = std::max(row.next_id, id + 1);
+  if (origin != 0 && id >= row.kept_below) {
+    row.kept_below = id + 1;
+    row.last_origin = origin;
+  }
   rows_.set(gateway, row);
   return Outcome::ok;
 }

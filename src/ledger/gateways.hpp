@@ -40,9 +40,16 @@ class Gateways {
 
   TransferId next_id(GatewayId gateway) const { return rows_[gateway].next_id; }
 
+  u64 read(GatewayId gateway, GatewayField field) const;
+
+  // `ok`, or decided_earlier or too_early if the number is not the next.
+  Outcome open_session(GatewayId gateway, const OpenSession& open);
+  void end_session(GatewayId gateway);
+  bool has_ended(GatewayId gateway, SessionNumber session) const;
+
   // `ok` at most once for an id, and the caller must then journal a verdict. Otherwise decided_earlier or
   // too_early. No window ever holds id 0, which no entry decides, or the highest id, which has no next.
-  Outcome claim(GatewayId gateway, TransferId id);
+  Outcome claim(GatewayId gateway, TransferId id, Origin origin);
 
   // Returns each longest run of unclaimed ids that the floor passes, which the caller must journal as void.
   std::vector<IdRun> raise_floor(GatewayId gateway, TransferId floor);
@@ -53,13 +60,19 @@ class Gateways {
 
  private:
   struct Row {
-    static constexpr std::size_t encoded_bytes = 53;
+    static constexpr std::size_t encoded_bytes = 93;
 
     PublicKey key{};
     InstitutionId institution = 0;
     bool revoked = false;
     TransferId floor = 1;
     TransferId next_id = 1;  // above every marked id, and not below the floor
+    // GatewayField says what these are. The last three follow from the journal, so they outlive `recover`.
+    SessionNumber session = ended_session;
+    u64 session_token = 0;
+    u64 admissions = 0;
+    TransferId kept_below = 0;
+    Origin last_origin = 0;
   };
   using Rows = PagedTable<Row, Row::encoded_bytes>;
 

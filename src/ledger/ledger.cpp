@@ -87,9 +87,10 @@ std::vector<OperationResult> Ledger::execute(const GatewayOrder& order, Time tim
   if (!admitted || admitted->key != order.key) {
     return std::vector<OperationResult>(operations.size(), reply(Outcome::not_admitted));
   }
-  raise_floor(order.gateway, order.floor, time);
+  const Sender sender{order.gateway, admitted->institution, is_fenced(order)};
+  const u64 entries_before = journal_.size();
+  if (!sender.is_fenced) raise_floor(order.gateway, order.floor, time);
 
-  const Sender sender{order.gateway, admitted->institution};
   std::vector<OperationResult> results;
   results.reserve(operations.size());
   for (std::size_t index = 0; index < operations.size(); ++index) {
@@ -97,6 +98,8 @@ std::vector<OperationResult> Ledger::execute(const GatewayOrder& order, Time tim
     results.push_back(std::visit([&](const auto& operation) { return perform(operation, sender, time); },
                                  operations[index]));
   }
+  // The session's holder must learn that ids were used, or it would go on giving out spent ones.
+  if (order.session == no_session && journal_.size() != entries_before) gateways_.end_session(order.gateway);
   journal_.hash_appended();
   return results;
 }
@@ -121,16 +124,17 @@ void Ledger::raise_floor(GatewayId gateway, TransferId floor, Time time) {
 }
 
 OperationResult Ledger::perform(const Transfer& transfer, Sender sender, Time time) {
-  if (const Outcome claim = gateways_.claim(sender.gateway, transfer.id); claim != Outcome::ok) {
-    return reply(claim);
-  }
+  if (sender.is_fenced) return reply(Outcome::fenced);
+  const Outcome claim = gateways_.claim(sender.gateway, transfer.id, transfer.origin);
+  if (claim != Outcome::ok) return reply(claim);
   JournalEntry entry{.gateway = sender.gateway,
                      .id = transfer.id,
                      .debit = transfer.debit,
                      .credit = transfer.credit,
                      .amount = transfer.amount,
                      .reference = transfer.reference,
-                     .time = time};
+                     .time = time,
+                     .origin = transfer.origin};
   accounts_.transfer(sender.institution, entry, journal_.size());
   return {.outcome = entry.outcome, .position = journal_.append_unhashed(entry)};
 }
@@ -144,6 +148,14 @@ OperationResult Ledger::perform(const ReadAccount& read, Sender sender, Time /*t
 
 OperationResult Ledger::perform(const ReadNextId& /*read*/, Sender sender, Time /*time*/) const {
   return reply(Outcome::ok, gateways_.next_id(sender.gateway));
+}
+
+OperationResult Ledger::perform(const ReadGateway& read, Sender sender, Time /*time*/) const {
+  return reply(Outcome::ok, gateways_.read(sender.gateway, read.field));
+}
+
+OperationResult Ledger::perform(const OpenSession& open, Sender sender, Time /*time*/) {
+  return reply(gateways_.open_session(sender.gateway, open));
 }
 
 OperationResult Ledger::execute(const OperatorOrder& order, Time time) {

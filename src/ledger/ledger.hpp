@@ -38,6 +38,10 @@ class Ledger {
   u64 gateway_count() const { return gateways_.size(); }
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> gateway(GatewayId gateway) const { return gateways_.find(gateway); }
+  // The order's session has ended, so it can never move money.
+  bool is_fenced(const GatewayOrder& order) const {
+    return order.gateway < gateways_.size() && gateways_.has_ended(order.gateway, order.session);
+  }
   std::optional<InstitutionId> owner(AccountId account) const;
 
   const Accounts& accounts() const { return accounts_; }
@@ -48,6 +52,7 @@ class Ledger {
   struct Sender {
     GatewayId gateway = 0;
     InstitutionId institution = 0;
+    bool is_fenced = false;
   };
 
   void prefetch(const Operation& operation) const;
@@ -56,6 +61,8 @@ class Ledger {
   OperationResult perform(const Transfer& transfer, Sender sender, Time time);
   OperationResult perform(const ReadAccount& read, Sender sender, Time time) const;
   OperationResult perform(const ReadNextId& read, Sender sender, Time time) const;
+  OperationResult perform(const ReadGateway& read, Sender sender, Time time) const;
+  OperationResult perform(const OpenSession& open, Sender sender, Time time);
 
   // Each carries the action out if it may, and completes its entry.
   void perform(const OpenAccounts& action, JournalEntry& entry);

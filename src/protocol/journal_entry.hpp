@@ -23,7 +23,7 @@ constexpr EntryKind highest(EntryKind /*kind*/) {
 // One leaf of the journal's Merkle tree; its index there is its position.
 struct JournalEntry {
   static constexpr std::string_view domain = "keelhold/entry";
-  static constexpr std::size_t encoded_bytes = 78;
+  static constexpr std::size_t encoded_bytes = 86;
 
   EntryKind kind = EntryKind::transfer;
   Outcome outcome = Outcome::ok;
@@ -37,8 +37,12 @@ struct JournalEntry {
   // The entry before this one that moved money in each account. A statement walks these.
   Position previous_of_debit = no_position;
   Position previous_of_credit = no_position;
+  Origin origin = 0;  // a transfer's
 
   bool operator==(const JournalEntry&) const = default;
+
+  // For an entry of that kind.
+  Transfer transfer() const { return {id, debit, credit, amount, reference, origin}; }
 
   // For an entry on `account`'s statement: the next older one.
   Position previous_of(AccountId account) const {

@@ -21,7 +21,7 @@ inline constexpr u64 id_window = 8192;
 inline constexpr std::size_t entries_per_query = 256;
 // Blocks, or batches, in one message.
 inline constexpr std::size_t parts_per_reply = 256;
-// History travels in slices of 312 KiB, so that a vote never waits long behind one.
+// History travels in slices of 344 KiB, so that a vote never waits long behind one.
 inline constexpr u64 entries_per_slice = 4096;
 inline constexpr u64 roots_per_message = 2048;
 

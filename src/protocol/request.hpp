@@ -11,12 +11,24 @@ using Reference = std::array<u8, 16>;
 using Nonce = std::array<u8, 16>;
 using Tag = std::array<u8, 16>;
 
+// A random number that stands for one run of a gateway's process, or 0 for a gateway that keeps no outbox.
+using Origin = u64;
+
+// Sessions are a gateway's fencing tokens. Opening one ends the one before, whose orders then move nothing.
+using SessionNumber = u64;
+// For a sender that keeps no outbox. It is never fenced, and what it writes ends the open session.
+inline constexpr SessionNumber no_session = 0;
+// Has always ended. For a gateway that keeps an outbox, while it has no session of its own.
+inline constexpr SessionNumber ended_session = 1;
+
 struct Transfer {
   TransferId id = 0;  // from 1
   AccountId debit = 0;
   AccountId credit = 0;
   Amount amount = 0;
   Reference reference{};
+  // Who gave out the id. It tells apart two equal payments that two processes have given the same id.
+  Origin origin = 0;
 
   bool operator==(const Transfer&) const = default;
 };
@@ -31,7 +43,30 @@ struct ReadNextId {
   u64 padding = 0;  // or a small batch of these would be a huge one in memory
 };
 
-using Operation = std::variant<Transfer, ReadAccount, ReadNextId>;
+enum class GatewayField : u8 {
+  session,        // the number of the last session that was opened
+  session_token,  // what it was opened with, or 0 if it has ended
+  admissions,     // how often the operators have admitted this gateway again
+  kept_below,     // above the id of every decided transfer that has an origin
+  last_origin,    // the origin of the highest of those
+};
+constexpr GatewayField highest(GatewayField /*field*/) {
+  return GatewayField::last_origin;
+}
+
+// One field of what the ledger knows about the gateway itself.
+struct ReadGateway {
+  GatewayField field = GatewayField::session;
+  u64 padding = 0;
+};
+
+// Does nothing unless `number` is the next, so a copy that arrives late cannot reopen an old session.
+struct OpenSession {
+  SessionNumber number = 0;
+  u64 token = 0;  // random, so that of two processes that ask for one number, each can tell who got it
+};
+
+using Operation = std::variant<Transfer, ReadAccount, ReadNextId, ReadGateway, OpenSession>;
 
 struct GatewayOrder {
   static constexpr std::string_view domain = "keelhold/gateway-order";
@@ -43,6 +78,8 @@ struct GatewayOrder {
   // The gateway awaits no id below this. Those that have no verdict by now are void.
   TransferId floor = 0;
   std::vector<Operation> operations;  // executed in order
+  // If it has ended, the floor is ignored and every transfer is `fenced`.
+  SessionNumber session = no_session;
 };
 
 struct GatewayRequest {

@@ -4,7 +4,8 @@ namespace keelhold {
 
 std::string_view to_string(Outcome outcome) {
   constexpr std::array<std::string_view, static_cast<std::size_t>(highest(Outcome{})) + 1> names{
-      "ok", "invalid", "forbidden", "insufficient_funds", "decided_earlier", "too_early", "not_admitted"};
+      "ok",        "invalid",      "forbidden", "insufficient_funds", "decided_earlier",
+      "too_early", "not_admitted", "fenced"};
   return names[static_cast<std::size_t>(outcome)];
 }
 

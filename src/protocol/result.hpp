@@ -17,9 +17,10 @@ enum class Outcome : u8 {
   decided_earlier,  // the id has a verdict already, or is void: the journal says which
   too_early,        // beyond the id window, out of serial order, or too soon after a handover
   not_admitted,     // no such gateway, another key, or revoked
+  fenced,           // the order's session has ended
 };
 constexpr Outcome highest(Outcome /*outcome*/) {
-  return Outcome::not_admitted;
+  return Outcome::fenced;
 }
 
 std::string_view to_string(Outcome outcome);

@@ -25,9 +25,8 @@ void Reenactment::execute(const JournalEntry& entry) {
   switch (entry.kind) {
     case EntryKind::transfer:
       // The journal does not show the floor. It was at least this, and all that it voided came before.
-      return execute_as_gateway(
-          entry, entry.id - std::min(entry.id, limits::id_window - 1),
-          {Transfer{entry.id, entry.debit, entry.credit, entry.amount, entry.reference}});
+      return execute_as_gateway(entry, entry.id - std::min(entry.id, limits::id_window - 1),
+                                {entry.transfer()});
     case EntryKind::void_ids:
       return execute_as_gateway(entry, entry.id + entry.amount, {});
     case EntryKind::funding:

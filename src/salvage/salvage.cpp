@@ -179,6 +179,11 @@ class Salvager {
     return applied ? applied : contradiction(applied.error().message);
   }
 
+  // The journal does not show sessions, so only a survivor's state can tell.
+  bool was_fenced(const GatewayOrder& order) const {
+    return trail_.state && trail_.state->ledger().is_fenced(order);
+  }
+
   // Any door could have ordered these at any time, and an id that has a verdict does nothing, so none can do
   // harm.
   void take_stragglers() {
@@ -190,7 +195,8 @@ class Salvager {
       for (const Request& request : batch->requests()) {
         const auto* gateways = std::get_if<GatewayRequest>(&request);
         const auto* operators = std::get_if<OperatorRequest>(&request);
-        if (gateways != nullptr && pays(gateways->order) && is_authentic(cluster_, request))
+        if (gateways != nullptr && pays(gateways->order) && !was_fenced(gateways->order) &&
+            is_authentic(cluster_, request))
           by_floor.emplace(gateways->order.floor, gateways->order);
         if (operators != nullptr && is_authentic(cluster_, request))
           by_serial.emplace(operators->order.serial, operators->order);

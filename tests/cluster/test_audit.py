@@ -13,7 +13,7 @@ def tamper_with_the_first_segment(cluster):
     for copy in copies:
         # The seats' copies may be links to one file, so this must not undo itself.
         with open(copy, "r+b") as file:
-            file.seek(100 * 78 + 30)
+            file.seek(100 * 86 + 30)
             file.write(b"\xff" * 8)
 
 
@@ -24,7 +24,7 @@ def test_audit_is_clean_under_load_and_through_rebuilds(new_cluster):
     def audit_and_look():
         report = cluster.json("audit")
         assert report["accounts_compared"] == cluster.shape.accounts
-        assert report["entries"] * 78 >= 20_000_000
+        assert report["entries"] * 86 >= 20_000_000
         return all(seat["rebuilds"] >= 1 for seat in cluster.seats())
 
     wait_until("every seat has been rebuilt", audit_and_look, interval_s=0.5)
@@ -63,7 +63,7 @@ def test_audit_needs_no_vault_for_what_its_copy_has_and_does_not_trust_the_copy(
     assert cluster.json("audit", "--copy", copy)["accounts_compared"] == cluster.shape.accounts
     # No rule looks at a transfer's reference, so only the hashes can tell.
     with open(copy, "r+b") as file:
-        file.seek(100 * 78 + 40)
+        file.seek(100 * 86 + 40)
         file.write(b"altered")
     result = cluster.run("audit", "--copy", copy, check=False)
     assert result.returncode != 0 and "do not hash to the root" in result.stderr

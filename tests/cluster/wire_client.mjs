@@ -57,8 +57,8 @@ const binding = socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding");
 send(publicKey, sign(null, join("keelhold/dialler", binding), key), u32(0));
 assert.equal((await incoming.next()).value.length, 32 + 64 + 4);
 
-const transfer = join([0], u64(1), u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"));
-const order = join(u32(0), publicKey, randomBytes(16), u64(1), u32(1), transfer);
+const transfer = join([0], u64(1), u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"), u64(0));
+const order = join(u32(0), publicKey, randomBytes(16), u64(1), u32(1), transfer, u64(0));
 const request = digestOf("keelhold/gateway-order", order);
 send([0, 0], order, sign(null, join(cluster, request), key), u32(0));
 

@@ -73,7 +73,7 @@ DoorId Member::dial(const Address& address) {
 }
 
 OutboxContents Member::recover() {
-  OutboxContents contents{.next_id = transfers_.empty() ? 1 : transfers_.back().id + 1};
+  OutboxContents contents{.next_id = transfers_.empty() ? 1 : transfers_.back().id + 1, .state = state_};
   for (const auto& [id, transfer] : outbox_) contents.transfers.push_back(transfer);
   return contents;
 }
@@ -89,6 +89,10 @@ void Member::save(std::span<const Transfer> transfers, std::function<void()> sav
   });
 }
 
+void Member::save_state(const OutboxState& state, std::function<void()> saved) {
+  runtime()->submit(Queue::log, [this, state] { state_ = state; }, std::move(saved));
+}
+
 void Member::forget(TransferId id) {
   // The rest come back after a crash.
   if (stage_.random().percent(90)) outbox_.erase(id);
@@ -99,6 +103,7 @@ void Member::keep(const Transfer& transfer) {
     stage_.fail("gateway {} gave out id {} again", id_, transfer.id);
   }
   outbox_[transfer.id] = transfer;
+  state_.add({transfer.origin, transfer.id + 1});
   transfers_.push_back(transfer);
   awaited_[transfer.id] = running_->saves.front();
   record_.sent[{id_, transfer.id}] = {transfer, stage_.now()};

@@ -53,6 +53,7 @@ class Member final : DoorLinks, Outbox {
 
   OutboxContents recover() override;
   void save(std::span<const Transfer> transfers, std::function<void()> saved) override;
+  void save_state(const OutboxState& state, std::function<void()> saved) override;
   void forget(TransferId id) override;
 
   void keep(const Transfer& transfer);
@@ -66,6 +67,7 @@ class Member final : DoorLinks, Outbox {
   GatewayId id_;
   Duration skew_;
   std::map<TransferId, Transfer> outbox_;
+  OutboxState state_;
   std::vector<Transfer> transfers_;     // all that were ever saved
   std::map<TransferId, Time> awaited_;  // since when
   std::unique_ptr<Running> running_;

@@ -4,7 +4,7 @@ namespace keelhold::sim {
 namespace {
 
 Transfer transfer_of(const JournalEntry& entry) {
-  return {entry.id, entry.debit, entry.credit, entry.amount, entry.reference};
+  return {entry.id, entry.debit, entry.credit, entry.amount, entry.reference, entry.origin};
 }
 
 bool is_verdict_on(const JournalEntry& entry, GatewayId gateway, const Transfer& transfer) {

@@ -19,8 +19,15 @@ export type Outcome =
   | ({ status: "declined"; reason: "invalid" | "forbidden" | "insufficient_funds" } & Decided)
   /** Nothing moved, or ever will. To pay, use a new key. */
   | { status: "void"; id: bigint; detail: string }
+  /** Nothing has moved. It waits for the gateway's owner to release or discard it; ask again after that. */
+  | { status: "held"; id: bigint; detail: string }
   /** No failure: it may have settled, or yet settle. Call again with the same key. */
   | { status: "unknown"; id?: bigint; detail: string };
+
+/** The gateway that a request is meant for. Any other refuses it, since keys and ids are each gateway's own. */
+export interface Via {
+  gateway: number;
+}
 
 export interface Balance {
   account: bigint;
@@ -61,28 +68,28 @@ export class Gateway {
   constructor(private readonly url = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {}
 
   /**
-   * Pays at most once for each `key`. Store the key with the order before calling, and after `unknown` or a
-   * crash call again with it. Throws only if this call is sure to have paid nothing, which says nothing about an
-   * earlier call with the key.
+   * Pays at most once for each `key`. Store the key and the gateway's number with the order before calling,
+   * and after `unknown` or a crash call again with both. Throws only if this call is sure to have paid nothing,
+   * which says nothing about an earlier call with the key.
    */
-  async transfer(key: string, payment: Payment): Promise<Outcome> {
-    const { reply, trouble } = await this.pay("/v1/transfers", key, payment);
+  async transfer(key: string, payment: Payment, via: Via): Promise<Outcome> {
+    const { reply, trouble } = await this.pay("/v1/transfers", key, via, payment);
     return reply?.body ?? { status: "unknown", detail: trouble };
   }
 
   /** The same for up to 1,000 payments. They execute in order, and each has its own outcome. */
-  async batch(key: string, payments: Payment[]): Promise<Outcome[]> {
-    const { reply, trouble } = await this.pay("/v1/batches", key, { transfers: payments });
+  async batch(key: string, payments: Payment[], via: Via): Promise<Outcome[]> {
+    const { reply, trouble } = await this.pay("/v1/batches", key, via, { transfers: payments });
     return reply?.body.transfers ?? payments.map(() => ({ status: "unknown", detail: trouble }));
   }
 
-  lookUp(id: bigint): Promise<Outcome> {
-    return this.read(`/v1/transfers/${id}`);
+  async lookUp(id: bigint, via: Via): Promise<Outcome> {
+    return this.read(`/v1/transfers/${id}`, gatewayHeader(via));
   }
 
   /** A fresh proof of the transfer's verdict, for verifyReceipt(). */
-  receipt(id: bigint): Promise<string> {
-    return this.read(`/v1/transfers/${id}/receipt`);
+  async receipt(id: bigint, via: Via): Promise<string> {
+    return this.read(`/v1/transfers/${id}/receipt`, gatewayHeader(via));
   }
 
   balance(account: bigint): Promise<Balance> {
@@ -99,21 +106,26 @@ export class Gateway {
     }
   }
 
-  private async read(path: string): Promise<any> {
-    const { reply, refusal, trouble } = await this.insist(path, "GET", {});
+  private async read(path: string, fields: Record<string, string> = {}): Promise<any> {
+    const { reply, refusal, trouble } = await this.insist(path, "GET", fields);
     if (reply) return reply.body;
     throw refusal ?? new Error(`No answer from ${this.url}: ${trouble}`);
   }
 
-  private async pay(path: string, key: string, body: unknown) {
+  private async pay(path: string, key: string, via: Via, body: unknown) {
+    // Headers would send anything else as its text, so that every payment without a key shared "undefined".
+    if (typeof key !== "string" || !/^[!-~]{1,255}$/.test(key)) {
+      throw new TypeError("The idempotency key must be a string of 1 to 255 ASCII characters without spaces.");
+    }
+    const fields = { ...gatewayHeader(via), "Idempotency-Key": key, "Content-Type": "application/json" };
     const text = JSON.stringify(body, (_, value) => (typeof value === "bigint" ? String(value) : value));
-    const result = await this.insist(path, "POST", { "Idempotency-Key": key, "Content-Type": "application/json" }, text);
+    const result = await this.insist(path, "POST", fields, text);
     // A refusal speaks for its own attempt alone. One before it may have got through.
     if (result.refusal && result.attempts === 1) throw result.refusal;
     return result;
   }
 
-  /** Repeats a request until it is answered with 200 or refused, or patience ends. `reply` is the last 2xx. */
+  /** Repeats a request until it is answered for now or refused, or patience ends. `reply` is the last 2xx. */
   private async insist(path: string, method: string, fields: Record<string, string>, body?: string) {
     const { token, patienceMs = 60_000 } = this.options;
     const url = new URL(this.url + path);
@@ -127,7 +139,7 @@ export class Gateway {
       ++result.attempts;
       try {
         result.reply = await exchange(url, { method, headers, body }, deadline - performance.now());
-        if (result.reply.status === 200) return result;
+        if (result.reply.status === 200 || isHeld(result.reply.body)) return result;
       } catch (error) {
         result.trouble = String((error as Error).cause ?? error);
         if (error instanceof ProblemError && error.problem.status < 500) return { ...result, refusal: error };
@@ -136,6 +148,18 @@ export class Gateway {
       await new Promise((resume) => setTimeout(resume, pauseMs * (0.5 + Math.random() / 2)));
     }
   }
+}
+
+function gatewayHeader(via: Via) {
+  if (!Number.isInteger(via?.gateway) || via.gateway < 0) {
+    throw new TypeError("Name the gateway that the request is for, as in { gateway: 6000 }.");
+  }
+  return { "Keelhold-Gateway": String(via.gateway) };
+}
+
+/** Only a person can change such an answer, so repeating the request is of no use. */
+function isHeld(body: any): boolean {
+  return (body.transfers ?? [body]).every((outcome: Outcome) => outcome.status !== "unknown");
 }
 
 /** Throws a ProblemError only for the gateway's own word. What a proxy says tells nothing about a payment. */

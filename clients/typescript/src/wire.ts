@@ -152,7 +152,7 @@ function readHeader(r: Reader) {
 
 const KINDS = ["transfer", "void_ids", "funding", "opening", "admission", "revocation", "set_time"] as const;
 const OUTCOMES = [
-  "ok", "invalid", "forbidden", "insufficient_funds", "decided_earlier", "too_early", "not_admitted",
+  "ok", "invalid", "forbidden", "insufficient_funds", "decided_earlier", "too_early", "not_admitted", "fenced",
 ] as const;
 
 /** Money moved from `debit` to `credit` only if `kind` is "transfer" and `outcome` is "ok". */
@@ -191,7 +191,7 @@ function readLeaf(r: Reader) {
       reference: formatReference(r.bytes(16)),
       time: toDate(r.microseconds()),
     };
-    return { entry, previousOfDebit: r.u64(), previousOfCredit: r.u64() };
+    return { entry, previousOfDebit: r.u64(), previousOfCredit: r.u64(), origin: r.u64() };
   });
 }
 

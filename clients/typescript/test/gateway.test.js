@@ -23,7 +23,7 @@ async function against(script, call, patienceMs = 60_000) {
   const server = createServer(async (request, response) => {
     let body = "";
     for await (const piece of request) body += piece;
-    seen.push(`${request.headers["idempotency-key"]} ${body}`);
+    seen.push(`${request.headers["keelhold-gateway"]} ${request.headers["idempotency-key"]} ${body}`);
     script[Math.min(seen.length, script.length) - 1](response);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
@@ -35,23 +35,43 @@ async function against(script, call, patienceMs = 60_000) {
   }
 }
 
-const pay = (gateway) => gateway.transfer("rent", payment);
+const via = { gateway: 6 };
+const pay = (gateway) => gateway.transfer("rent", payment, via);
 
 test("it retries the very same request until the outcome is final, and loses no digit", async () => {
   const [outcome, seen] = await against([hangUp, problem(503), answer(408, "text/html", ""), unknown, settled], pay);
   assert.deepEqual(outcome, { id: 7n, status: "settled", amount: payment.amount });
-  assert.deepEqual(seen, Array(5).fill('rent {"debit":"0","credit":"1","amount":"4611686018427387905"}'));
+  assert.deepEqual(seen, Array(5).fill('6 rent {"debit":"0","credit":"1","amount":"4611686018427387905"}'));
 });
 
 test("when its patience ends the outcome is unknown, and nothing is thrown", async () => {
   for (const fault of [hangUp, silence, unknown, problem(503), answer(200, "text/html", "Please log in")]) {
     assert.equal((await against([fault], pay, 200))[0].status, "unknown");
   }
-  const [outcomes] = await against([hangUp], (gateway) => gateway.batch("payroll", [payment, payment]), 200);
+  const [outcomes] = await against([hangUp], (gateway) => gateway.batch("payroll", [payment, payment], via), 200);
   assert.deepEqual(outcomes.map((outcome) => outcome.status), ["unknown", "unknown"]);
 });
 
 test("a refusal is thrown only if no attempt before it can have paid", async () => {
   await assert.rejects(against([problem(401)], pay), ProblemError);
   assert.equal((await against([hangUp, problem(401)], pay))[0].status, "unknown");
+});
+
+test("without a key or a gateway's number, nothing is sent", async () => {
+  const [, seen] = await against([settled], async (gateway) => {
+    for (const key of [undefined, null, "", " ", 17, {}, "two words"]) {
+      await assert.rejects(gateway.transfer(key, payment, via), TypeError);
+      await assert.rejects(gateway.batch(key, [payment], via), TypeError);
+    }
+    for (const named of [undefined, {}, { gateway: NaN }, { gateway: -1 }]) {
+      await assert.rejects(gateway.transfer("rent", payment, named), TypeError);
+      await assert.rejects(gateway.lookUp(7n, named), TypeError);
+    }
+  });
+  assert.deepEqual(seen, []);
+});
+
+test("a payment that is held back is reported at once", async () => {
+  const [outcome, seen] = await against([answer(202, "application/json", { id: "7", status: "held" })], pay);
+  assert.deepEqual([outcome.status, seen.length], ["held", 1]);
 });

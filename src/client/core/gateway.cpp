@@ -21,10 +21,7 @@ TransferReply last_word_in(const ProvenEntry& proven, TransferId id) {
   const JournalEntry& entry = proven.entry;
   if (entry.kind == EntryKind::void_ids)
     return {{.id = id}, Fate::void_id, Outcome::invalid, proven.position};
-  return {{id, entry.debit, entry.credit, entry.amount, entry.reference},
-          Fate::decided,
-          entry.outcome,
-          proven.position};
+  return {entry.transfer(), Fate::decided, entry.outcome, proven.position};
 }
 
 }  // namespace
@@ -36,49 +33,103 @@ Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, D
       cluster_(trust.cluster()),
       runtime_(runtime),
       outbox_(outbox),
+      session_(id, key_.public_key(), runtime, outbox),
       tagger_(cluster_, key_),
       courier_(trust, runtime, links, key_.public_key(), [this] { return sign({ReadNextId{}}); }) {}
 
-void Gateway::start(Time deadline, OnHeader done, OnTransfer late) {
+void Gateway::start(Time deadline, OnHeader done, OnTransfer late, GatewaySession::IfBehind if_behind) {
   late_ = std::move(late);
-  const OutboxContents contents = outbox_.recover();
+  OutboxContents contents = outbox_.recover();
   for (const Transfer& transfer : contents.transfers) {
     unsettled_.emplace(transfer.id, Unsettled{transfer});
     unsent_.push_back(transfer.id);
   }
-  ask_next_id(Waiter<std::optional<AttestedHeader>>::make(deadlines_, deadline, {}, std::move(done)),
-              contents.next_id);
+  next_id_ = std::max(next_id_, contents.next_id);
+  starting_ = Waiter<std::optional<AttestedHeader>>::make(deadlines_, deadline, {}, std::move(done));
+  session_.start(std::move(contents.state), if_behind);
+  send_orders();
 }
 
-void Gateway::ask_next_id(std::shared_ptr<Waiter<std::optional<AttestedHeader>>> waiter, TransferId least) {
-  auto on_result = [=, this](const OperationResult& result, const Attested& attested) {
-    if (result.outcome != Outcome::ok) {
+void Gateway::send_session_order() {
+  auto operations = session_.take_question();
+  if (!operations) return;
+  courier_.submit(sign(std::move(*operations)), [this](const Answer& answer) {
+    ledger_time_ = std::max(ledger_time_, answer.attested->header.time);
+    const OperationResult& next_id = answer.result.operations.front();
+    if (next_id.outcome != Outcome::ok) {
       hold_back();
-      return ask_next_id(waiter, least);
+      return session_.ask_again();
     }
-    next_id_ = saved_below_ = std::max({least, result.value, TransferId{1}});
-    waiter->tell(*attested);
+    next_id_ = std::max(next_id_, next_id.value);
+    session_.on_answer(answer.result.operations, next_id_,
+                       [this, attested = answer.attested] { on_session_settled(attested); });
+  });
+}
+
+void Gateway::on_session_settled(const Attested& attested) {
+  if (const auto refused = refusal()) runtime_.warn("payments are refused: {}", refused->message);
+  if (!std::exchange(is_started_, true)) saved_below_ = next_id_;
+  if (session_.is_open()) resolve_held();
+  if (starting_) std::exchange(starting_, nullptr)->tell(*attested);
+}
+
+// The floor is past the transfers that are held back. So once one order of this session has executed, the
+// journal says of each whether it had executed before, and otherwise its id is void.
+void Gateway::resolve_held() {
+  unsent_.erase(unsent_.begin(), std::ranges::lower_bound(unsent_, session_.held_below()));
+  if (unsettled_.empty() || unsettled_.begin()->first >= session_.held_below()) return;
+  auto on_result = [this, number = session_.number(), token = session_.token()](const OperationResult& result,
+                                                                                const Attested& attested) {
+    if (result.outcome != Outcome::ok || result.value != token) return session_.on_ended(number);
+    if (number != session_.number()) return;
+    for (const auto& entry : unsettled_) {
+      const TransferId id = entry.first;
+      if (id >= session_.held_below()) break;
+      find_verdict(id, attested, [this, id](TransferReply last_word) { settle(id, last_word); }, always);
+    }
   };
-  ask({ReadNextId{}, std::move(on_result), always});
+  ask({ReadGateway{GatewayField::session_token}, std::move(on_result), always});
+}
+
+Expected<> Gateway::release(TransferId id, Time deadline, OnTransfers done) {
+  KEELHOLD_TRY(check_can_pay(1));
+  const Transfer old = held_.contains(id) ? held_.at(id) : Transfer{};
+  // First, so that no crash can leave it both held and paid.
+  KEELHOLD_TRY(discard(id));
+  return transfer(std::array{Payment{old.debit, old.credit, old.amount, old.reference}}, deadline,
+                  std::move(done));
+}
+
+Expected<> Gateway::discard(TransferId id) {
+  if (held_.erase(id) == 0) return failure("gateway {} holds back no payment with id {}", id_, id);
+  outbox_.forget(id);
+  return {};
+}
+
+Expected<> Gateway::check_can_pay(std::size_t payments) const {
+  if (const auto refused = refusal()) return tl::unexpected(*refused);
+  if (!is_started()) return failure("gateway {} has not heard from the cluster yet", id_);
+  if (payments == 0) return failure("a batch needs at least one payment");
+  if (unsettled_.size() >= most_waiting) return failure("gateway {} has too many transfers waiting", id_);
+  if (payments + limits::id_window > ~next_id_) return failure("gateway {} has run out of ids", id_);
+  return {};
 }
 
 Expected<> Gateway::transfer(std::span<const Payment> payments, Time deadline, OnTransfers done,
                              OnSaved saved) {
-  if (!is_started()) return failure("gateway {} has not heard from the cluster yet", id_);
-  if (payments.empty()) return failure("a batch needs at least one payment");
-  if (unsettled_.size() >= most_waiting) return failure("gateway {} has too many transfers waiting", id_);
-  if (payments.size() + limits::id_window > ~*next_id_) return failure("gateway {} has run out of ids", id_);
-
+  KEELHOLD_TRY(check_can_pay(payments.size()));
   auto batch = std::make_shared<Batch>(Batch{.undecided = payments.size(), .done = std::move(done)});
   std::vector<Transfer> transfers;
   transfers.reserve(payments.size());
   batch->replies.reserve(payments.size());
   for (const Payment& payment : payments) {
-    const Transfer transfer{(*next_id_)++, payment.debit, payment.credit, payment.amount, payment.reference};
+    const Transfer transfer{next_id_++,     payment.debit,     payment.credit,
+                            payment.amount, payment.reference, session_.origin()};
     transfers.push_back(transfer);
     batch->replies.push_back({transfer});
     unsettled_.emplace_hint(unsettled_.end(), transfer.id, Unsettled{transfer, batch});
   }
+  session_.on_saving(next_id_);
   outbox_.save(transfers,
                [this, batch, deadline, saved = std::move(saved)] { on_saved(batch, deadline, saved); });
   return {};
@@ -97,11 +148,12 @@ void Gateway::tell(Batch& batch) {
   deadlines_.cancel(batch.deadline);
   std::exchange(batch.done, nullptr)(batch.replies);
   for (const TransferReply& reply : batch.replies) {
-    if (reply.fate != Fate::unknown) outbox_.forget(reply.transfer.id);
+    if (reply.fate != Fate::unknown && reply.fate != Fate::held) outbox_.forget(reply.transfer.id);
   }
 }
 
 void Gateway::on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested) {
+  if (id < session_.held_below()) return;  // resolve_held() finds out
   if (is_verdict(result.outcome)) {
     settle(id, {unsettled_.at(id).transfer, Fate::decided, result.outcome, result.position});
   } else if (result.outcome == Outcome::decided_earlier) {
@@ -113,20 +165,30 @@ void Gateway::on_transfer_result(TransferId id, const OperationResult& result, c
 }
 
 void Gateway::settle(TransferId id, const TransferReply& last_word) {
-  const Unsettled settled = std::move(unsettled_.extract(id).mapped());
-  const TransferReply reply = reply_to(settled.transfer, last_word);
+  auto found = unsettled_.extract(id);
+  if (!found) return;  // each session looks for the verdicts of what is held back
+  const Unsettled settled = std::move(found.mapped());
+  TransferReply reply = reply_to(settled.transfer, last_word);
+  const bool is_held = id < session_.held_below() && reply.fate != Fate::decided;
+  if (is_held) {
+    reply = {settled.transfer, Fate::held};
+    held_.emplace(id, settled.transfer);
+  }
   if (Batch* batch = settled.batch.get(); batch != nullptr && batch->done) {
     batch->replies[id - batch->replies.front().transfer.id] = reply;
     if (--batch->undecided == 0) tell(*batch);
   } else {
     if (late_) late_(reply);
-    outbox_.forget(id);
+    if (!is_held) outbox_.forget(id);
   }
-  for (const Asker& asker : settled.askers) asker.found(last_word);
+  for (const Asker& asker : settled.askers) asker.found(is_held ? reply : last_word);
 }
 
 Expected<> Gateway::ask_again(const Transfer& transfer, Time deadline, OnTransfer done) {
-  return inquire(transfer.id, transfer, deadline, std::move(done));
+  Transfer asked = transfer;
+  const auto pending = unsettled_.find(asked.id);
+  if (asked.origin == 0 && pending != unsettled_.end()) asked.origin = pending->second.transfer.origin;
+  return inquire(asked.id, asked, deadline, std::move(done));
 }
 
 Expected<> Gateway::look_up(TransferId id, Time deadline, OnTransfer done) {
@@ -140,19 +202,34 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
   KEELHOLD_TRY(check_room_to_ask());
   const TransferReply unknown{contents.value_or(Transfer{.id = id})};
   auto waiter = Waiter<TransferReply>::make(deadlines_, deadline, unknown, std::move(done));
-  OnTransfer found = [waiter, contents](TransferReply last_word) {
-    waiter->tell(contents ? reply_to(*contents, last_word) : last_word);
+  OnTransfer found = [=, this](TransferReply last_word) {
+    // It may have been held back while the question was under way.
+    const bool is_held = held_.contains(id) || (id < session_.held_below() && unsettled_.contains(id));
+    if (is_held && last_word.fate == Fate::void_id) last_word.fate = Fate::held;
+    if (!contents) return waiter->tell(last_word);
+    Transfer asked = *contents;
+    if (asked.origin == 0) asked.origin = last_word.transfer.origin;
+    waiter->tell(reply_to(asked, last_word));
   };
   auto is_wanted = [waiter] { return waiter->is_waiting(); };
   // Other contents could win the id from the transfer that it was given to, and none may overtake it.
   const auto pending = unsettled_.find(id);
-  if (pending != unsettled_.end() &&
-      (contents != pending->second.transfer || std::ranges::binary_search(unsent_, id))) {
+  if (const auto held = held_.find(id); held != held_.end()) {
+    deadlines_.add(runtime_.now(), std::bind_front(found, TransferReply{held->second, Fate::held}));
+  } else if (pending != unsettled_.end() && refusal()) {
+    // If another process has taken the id, that may have been for the same key. So it is not called void.
+    auto if_executed = [found, own = pending->second.transfer](const TransferReply& last_word) {
+      if (last_word.fate == Fate::decided && last_word.transfer == own) found(last_word);
+    };
+    ask_about(id, std::nullopt, std::move(if_executed), std::move(is_wanted));
+  } else if (pending != unsettled_.end() &&
+             (contents != pending->second.transfer || id < session_.held_below() ||
+              std::ranges::binary_search(unsent_, id))) {
     // Or a caller that retries all through a stall would make them pile up.
     std::erase_if(pending->second.askers, [](const Asker& asker) { return !asker.is_wanted(); });
     pending->second.askers.push_back({std::move(found), std::move(is_wanted)});
   } else {
-    ask_about(id, contents, std::move(found), std::move(is_wanted));
+    ask_about(id, refusal() ? std::nullopt : contents, std::move(found), std::move(is_wanted));
   }
   return {};
 }
@@ -255,6 +332,11 @@ Expected<> Gateway::fresh_header(Time deadline, OnHeader done) {
   return {};
 }
 
+std::string Gateway::trouble() const {
+  const auto refused = refusal();
+  return refused ? refused->message : std::string(courier_.trouble());
+}
+
 Expected<> Gateway::check_room_to_ask() {
   while (!asks_.empty() && !asks_.front().is_wanted()) asks_.pop_front();
   if (asks_.size() >= most_waiting) return failure("gateway {} has too many reads waiting", id_);
@@ -272,12 +354,15 @@ void Gateway::hold_back() {
 
 // Before it has started, a gateway does not know what else is under way in its name, and voids nothing.
 TransferId Gateway::floor() const {
-  return unsettled_.empty() ? next_id_.value_or(0) : unsettled_.begin()->first;
+  if (!is_started()) return 0;
+  const auto first = unsettled_.lower_bound(session_.held_below());
+  return first == unsettled_.end() ? next_id_ : first->first;
 }
 
 // A call goes out at once if the courier has room. Otherwise calls wait here, and share a signature later.
 // That is what ends an overload: most of the cost is for each request, whatever it holds.
 void Gateway::send_orders() {
+  if (courier_.has_room() && runtime_.now() >= held_until_) send_session_order();
   while (!(asks_.empty() && unsent_.empty()) && courier_.has_room() && runtime_.now() >= held_until_) {
     const bool fills_a_request = asks_.size() + unsent_.size() >= limits::operations_per_request;
     if ((!fills_a_request && courier_.is_backed_up()) || !send_order()) return;
@@ -296,8 +381,11 @@ bool Gateway::send_order() {
   for (const TransferId id : ids) operations.emplace_back(unsettled_.at(id).transfer);
   if (operations.empty()) return false;
 
-  auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids)](const Answer& answer) {
+  auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids),
+                    session = session_.number()](const Answer& answer) {
     ledger_time_ = std::max(ledger_time_, answer.attested->header.time);
+    if (std::ranges::count(answer.result.operations, Outcome::fenced, &OperationResult::outcome) > 0)
+      session_.on_ended(session);
     auto result = answer.result.operations.begin();
     for (const OnResult& handler : handlers) handler(*result++, answer.attested);
     for (const TransferId id : ids) on_transfer_result(id, *result++, answer.attested);
@@ -309,6 +397,7 @@ bool Gateway::send_order() {
 // Up to `most` that are within the window, leaving behind the start of a batch that would fit whole into the
 // next request.
 std::vector<TransferId> Gateway::take_unsent(std::size_t most) {
+  if (!session_.is_open()) return {};
   const auto beyond_window = std::ranges::lower_bound(unsent_, floor() + limits::id_window);
   std::size_t count = std::min(most, static_cast<std::size_t>(beyond_window - unsent_.begin()));
   if (count < unsent_.size()) {
@@ -323,8 +412,11 @@ std::vector<TransferId> Gateway::take_unsent(std::size_t most) {
 }
 
 Request Gateway::sign(std::vector<Operation> operations) {
-  GatewayOrder order{
-      .gateway = id_, .key = key_.public_key(), .floor = floor(), .operations = std::move(operations)};
+  GatewayOrder order{.gateway = id_,
+                     .key = key_.public_key(),
+                     .floor = floor(),
+                     .operations = std::move(operations),
+                     .session = session_.number()};
   order.nonce = draw_nonce(runtime_);
   const Digest digest = digest_of(order);
   return GatewayRequest{std::move(order), cluster_.sign(key_, digest), tagger_.tags(digest)};

@@ -7,6 +7,7 @@
 #include "client/core/outbox.hpp"
 #include "client/core/receipt.hpp"
 #include "client/core/replies.hpp"
+#include "client/core/session.hpp"
 #include "client/core/tagger.hpp"
 
 namespace keelhold {
@@ -32,24 +33,35 @@ class Gateway final : public DoorLogic {
   // Everything passed by reference outlives the gateway.
   Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, DoorLinks& links, Outbox& outbox);
 
-  // Needed once before transfers, but not for reads. Takes up what the outbox holds, and asks the cluster
-  // which ids are used; it keeps asking after the deadline. `done` gets the header of that answer.
+  // Needed once before transfers, but not for reads. Takes up what the outbox holds, asks the cluster which
+  // ids are used and opens a session; it keeps asking after the deadline. `done` gets the header of that
+  // answer, also if it ends in a refusal().
   //
   // The gateway never gives up on a transfer, or the ids after it would run out of window. `late` gets the
   // last word on each one that was reported unknown, or was cut short by a crash, at least once.
-  void start(Time deadline, OnHeader done, OnTransfer late = {});
-  bool is_started() const { return next_id_.has_value(); }
+  void start(Time deadline, OnHeader done, OnTransfer late = {},
+             GatewaySession::IfBehind if_behind = GatewaySession::IfBehind::refuse);
+  bool is_started() const { return is_started_; }
+  // Set if the outbox is damaged or behind the ledger. The gateway then takes no payment, but still reads.
+  std::optional<Error> refusal() const { return session_.refusal(); }
 
   // Gives the payments consecutive ids, and tells `saved` the first once they are in the outbox. Any number
   // may be given. Each request's worth executes in order, and `done` gets one reply for each, in order.
   Expected<> transfer(std::span<const Payment> payments, Time deadline, OnTransfers done, OnSaved saved = {});
-  // Sends a transfer again, under an id of any age that this gateway has given out.
+  // Sends a transfer again, under an id of any age that this gateway has given out. Origin 0 matches any.
   Expected<> ask_again(const Transfer& transfer, Time deadline, OnTransfer done);
   // The same, for a caller that has only the id.
   Expected<> look_up(TransferId id, Time deadline, OnTransfer done);
   // Proves the entry that decided the id against today's journal, and needs no start(). `done` gets an error
   // if the cluster has seen no id as high, and nothing if the deadline passed.
   Expected<> receipt(TransferId id, Time deadline, OnReceipt done);
+
+  // Transfers that were taken in under an earlier admission and never executed. Their ids are void, so they
+  // block nothing. They stay in the outbox until one of the next two is called.
+  const std::map<TransferId, Transfer>& held() const { return held_; }
+  // Pays it under a new id.
+  Expected<> release(TransferId id, Time deadline, OnTransfers done);
+  Expected<> discard(TransferId id);
 
   Expected<> balance(AccountId account, Time deadline, OnAccount done);
   // The balance, and the newest `lines` transfers that led to it. To turn the page, give an earlier reply's
@@ -62,9 +74,11 @@ class Gateway final : public DoorLogic {
   // Transfers without a last word yet, whether or not anybody still waits for them.
   std::size_t unsettled() const { return unsettled_.size(); }
   // Once started.
-  TransferId next_id() const { return *next_id_; }
+  TransferId next_id() const { return next_id_; }
   // Of the newest block that has answered it.
   Time ledger_time() const { return ledger_time_; }
+  // A hint at why an answer has not come.
+  std::string trouble() const;
   const Courier& courier() const { return courier_; }
 
   void on_door_up(DoorId door, const PublicKey& key) override { courier_.on_door_up(door, key); }
@@ -104,7 +118,10 @@ class Gateway final : public DoorLogic {
     std::function<bool()> is_wanted;
   };
 
-  void ask_next_id(std::shared_ptr<Waiter<std::optional<AttestedHeader>>> waiter, TransferId least);
+  void send_session_order();
+  void on_session_settled(const Attested& attested);
+  void resolve_held();
+  Expected<> check_can_pay(std::size_t payments) const;
   void on_saved(const std::shared_ptr<Batch>& batch, Time deadline, const OnSaved& saved);
   void tell(Batch& batch);
   void on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested);
@@ -132,13 +149,17 @@ class Gateway final : public DoorLogic {
   const Cluster& cluster_;
   Runtime& runtime_;
   Outbox& outbox_;
+  GatewaySession session_;
   Tagger tagger_;
   Courier courier_;
   Deadlines deadlines_;
   OnTransfer late_;
-  std::optional<TransferId> next_id_;
+  std::shared_ptr<Waiter<std::optional<AttestedHeader>>> starting_;
+  bool is_started_ = false;
+  TransferId next_id_ = 1;
   TransferId saved_below_ = 0;
   std::map<TransferId, Unsettled> unsettled_;
+  std::map<TransferId, Transfer> held_;
   std::deque<TransferId> unsent_;  // saved, by increasing id
   std::deque<Ask> asks_;
   Time held_until_;

@@ -6,9 +6,41 @@
 
 namespace keelhold {
 
+// What an outbox knows about its own past, to be compared with the ledger's record when a session opens.
+struct OutboxState {
+  // The outbox has saved every id below `end` that the process `origin` gave out.
+  struct Run {
+    Origin origin = 0;
+    TransferId end = 0;
+
+    bool operator==(const Run&) const = default;
+  };
+
+  std::vector<Run> runs;  // oldest first
+  // The admission under which the transfers from `held_below` on were taken in.
+  PublicKey key{};
+  u64 admissions = 0;
+  // No transfer with a lower id is ever sent again.
+  TransferId held_below = 0;
+
+  bool operator==(const OutboxState&) const = default;
+
+  void add(const Run& run) {
+    const auto found = std::ranges::find(runs, run.origin, &Run::origin);
+    if (found == runs.end()) return runs.push_back(run);
+    found->end = std::max(found->end, run.end);
+  }
+
+  bool covers(const Run& run) const {
+    const auto found = std::ranges::find(runs, run.origin, &Run::origin);
+    return run.end <= (found == runs.end() ? 0 : found->end);
+  }
+};
+
 struct OutboxContents {
   TransferId next_id = 1;           // above every id that was ever saved, forgotten ones too
   std::vector<Transfer> transfers;  // saved and not forgotten, by increasing id
+  OutboxState state;                // as last saved, with every saved transfer added to its runs
 };
 
 // What a gateway must remember across a crash. No id is sent, or told to the caller, before it is saved.
@@ -21,19 +53,28 @@ class Outbox {
   // Calls `saved` on the gateway's thread, perhaps at once, when a crash can no longer lose the transfers.
   // Saves finish in order. One that fails never finishes.
   virtual void save(std::span<const Transfer> transfers, std::function<void()> saved) = 0;
+  // Like save(), and in one order with it.
+  virtual void save_state(const OutboxState& state, std::function<void()> saved) = 0;
   // The caller has been told the last word on this id. A crash may bring it back.
   virtual void forget(TransferId id) = 0;
+
+  // Only a gateway whose outbox outlives it opens sessions.
+  virtual bool is_durable() const { return true; }
+  // Set once something stored has turned out wrong. An outbox never hands out anything that is damaged.
+  virtual std::optional<Error> damage() const { return std::nullopt; }
 };
 
 // Keeps nothing. For a gateway that only reads, or that has set aside the ids from `next_id` on in some other
-// way and has no caller to tell after a crash.
+// way and has no caller to tell after a crash. Nothing keeps two of these from giving out the same id.
 class ForgetfulOutbox final : public Outbox {
  public:
   explicit ForgetfulOutbox(TransferId next_id = 1) : next_id_(next_id) {}
 
   OutboxContents recover() override { return {.next_id = next_id_}; }
   void save(std::span<const Transfer> /*transfers*/, std::function<void()> saved) override { saved(); }
+  void save_state(const OutboxState& /*state*/, std::function<void()> saved) override { saved(); }
   void forget(TransferId /*id*/) override {}
+  bool is_durable() const override { return false; }
 
  private:
   TransferId next_id_;

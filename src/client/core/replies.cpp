@@ -3,7 +3,7 @@
 namespace keelhold {
 
 std::string_view to_string(Fate fate) {
-  constexpr std::array<std::string_view, 4> names{"unknown", "decided", "id_conflict", "void"};
+  constexpr std::array<std::string_view, 5> names{"unknown", "decided", "id_conflict", "void", "held"};
   return names[static_cast<std::size_t>(fate)];
 }
 

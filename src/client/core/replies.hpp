@@ -19,6 +19,7 @@ enum class Fate : u8 {
   decided,      // `outcome` is the id's one verdict, and `position` its journal entry
   id_conflict,  // the id was decided for other contents, at `position`; these moved nothing
   void_id,      // the id never had a verdict and never will; nothing moved
+  held,         // it was taken in under an earlier key. Nothing moved, or will unless the member releases it
 };
 
 std::string_view to_string(Fate fate);

@@ -196,15 +196,17 @@ std::size_t FakeService::count_entries(EntryKind kind) const {
   return count;
 }
 
-TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox)
+TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox,
+                         const std::optional<SigningKey>& key, GatewaySession::IfBehind if_behind)
     : runtime(service.scheduler),
       service_(service),
-      key_(TestCluster::gateway_key(id).public_key()),
+      key_(key.value_or(TestCluster::gateway_key(id))),
       node_(service.network, runtime),
       outbox_(make_outbox ? make_outbox(runtime) : std::make_unique<ForgetfulOutbox>()),
-      gateway_(id, TestCluster::gateway_key(id), trust, runtime, *this, *outbox_) {
+      gateway_(id, key_, trust, runtime, *this, *outbox_) {
   gateway_.start(
-      never, [](const auto& /*header*/) {}, [this](TransferReply reply) { late.push_back(reply); });
+      never, [](const auto& /*header*/) {}, [this](TransferReply reply) { late.push_back(reply); },
+      if_behind);
   runtime.drive([this] { return gateway_.poll(); });
 }
 
@@ -219,7 +221,7 @@ DoorId TestGateway::dial(const Address& address) {
 void TestGateway::connect(DoorId door, const Address& address) {
   if (!connections_.contains(door)) return;
   connections_[door] =
-      node_.dial(address, key_,
+      node_.dial(address, key_.public_key(),
                  {[this, door](const PublicKey& key) { gateway_.on_door_up(door, key); },
                   [this, door](FromDoor message) { gateway_.on_door_message(door, std::move(message)); },
                   [this, door] { gateway_.on_door_down(door); }});

@@ -106,7 +106,9 @@ class TestGateway final : public DoorLinks {
  public:
   using MakeOutbox = std::function<std::unique_ptr<Outbox>(Runtime&)>;
 
-  TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox = {});
+  TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox = {},
+              const std::optional<SigningKey>& key = {},
+              GatewaySession::IfBehind if_behind = GatewaySession::IfBehind::refuse);
   ~TestGateway() override { runtime.stop(); }
 
   DoorId dial(const Address& address) override;
@@ -118,6 +120,8 @@ class TestGateway final : public DoorLinks {
     return &gateway_;
   }
 
+  Gateway& operator*() { return *operator->(); }
+
   FakeRuntime runtime;
   std::vector<TransferReply> late;
   std::size_t most_connections = 0;
@@ -126,7 +130,7 @@ class TestGateway final : public DoorLinks {
   void connect(DoorId door, const Address& address);
 
   FakeService& service_;
-  PublicKey key_;
+  SigningKey key_;
   FakeNode node_;
   std::unique_ptr<Outbox> outbox_;
   Gateway gateway_;

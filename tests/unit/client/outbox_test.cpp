@@ -96,7 +96,7 @@ TEST_F(WithDirectory, AKeyOutlivesItsTransfersAndARestartButNotItsLifetime) {
   };
   const auto find = [&](const std::string& key) {
     std::optional<std::vector<Transfer>> found;
-    outbox->find(key, [&](auto transfers) { found = std::move(transfers); });
+    outbox->find(key, [&](auto transfers) { found = transfers.value(); });
     return await({}, found);
   };
   const std::vector<Transfer> rent{{1, 0, 1, 5}, {2, 2, 3, 6}};
@@ -143,7 +143,7 @@ TEST_F(WithDirectory, WhereverAPowerCutEndsTheLogAKeyAndItsIdsAreBothThereOrNeit
         std::move(SqliteOutbox::open(runtime, directory / "cut", service.cluster(), 0).value());
     const OutboxContents contents = survivor->recover();
     std::optional<std::vector<Transfer>> keyed;
-    survivor->find("rent", [&](auto transfers) { keyed = std::move(transfers); });
+    survivor->find("rent", [&](auto transfers) { keyed = transfers.value(); });
     EXPECT_EQ(await({}, keyed), contents.transfers) << left << " bytes of the log were left";
     EXPECT_EQ(contents.next_id, 1 + contents.transfers.size());
     outcomes.insert(contents.transfers.size());

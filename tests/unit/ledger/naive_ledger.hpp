@@ -27,12 +27,17 @@ class NaiveLedger {
     if (order.gateway >= gateways_.size() || gateways_[order.gateway].key != order.key) {
       return {order.operations.size(), {Outcome::not_admitted, journal_.size()}};
     }
-    raise_floor(order.gateway, order.floor);
+    Gateway& gateway = gateways_[order.gateway];
+    const std::size_t size = journal_.size();
+    const bool is_open = order.session == gateway.session && gateway.token != 0;
+    is_fenced_ = order.session != no_session && order.session <= gateway.session && !is_open;
+    if (!is_fenced_) raise_floor(order.gateway, order.floor);
     std::vector<OperationResult> results;
     for (const Operation& operation : order.operations) {
       results.push_back(
           std::visit([&](const auto& kind) { return perform(order.gateway, kind); }, operation));
     }
+    if (order.session == no_session && journal_.size() > size) gateway.token = 0;
     return results;
   }
 
@@ -55,6 +60,9 @@ class NaiveLedger {
     InstitutionId institution = 0;
     TransferId floor = 1;
     std::map<TransferId, Position> verdicts;
+    SessionNumber session = ended_session;
+    u64 token = 0;
+    u64 admissions = 0;
   };
 
   static Outcome ok_if(bool valid) { return valid ? Outcome::ok : Outcome::invalid; }
@@ -96,12 +104,14 @@ class NaiveLedger {
 
   OperationResult perform(GatewayId number, const Transfer& transfer) {
     Gateway& gateway = gateways_[number];
-    const auto [id, debit, credit, amount, reference] = transfer;
+    const auto [id, debit, credit, amount, reference, origin] = transfer;
+    if (is_fenced_) return {Outcome::fenced, journal_.size()};
     if (id == 0 || id >= gateway.floor + limits::id_window) return {Outcome::too_early, journal_.size()};
     if (id < gateway.floor || !gateway.verdicts.emplace(id, journal_.size()).second) {
       return {Outcome::decided_earlier, journal_.size()};
     }
     JournalEntry entry{EntryKind::transfer, Outcome::ok, number, id, debit, credit, amount, reference};
+    entry.origin = origin;
     if (debit >= owners_.size() || credit >= owners_.size() || amount == 0 || debit == credit) {
       entry.outcome = Outcome::invalid;
     } else if (owners_[debit] != gateway.institution) {
@@ -125,6 +135,28 @@ class NaiveLedger {
     const Gateway& gateway = gateways_[number];
     const TransferId highest = gateway.verdicts.empty() ? 0 : gateway.verdicts.rbegin()->first;
     return {Outcome::ok, journal_.size(), std::max(gateway.floor, highest + 1)};
+  }
+
+  OperationResult perform(GatewayId number, const ReadGateway& query) const {
+    const Gateway& gateway = gateways_[number];
+    std::array<u64, 5> fields{gateway.session, gateway.token, gateway.admissions};
+    for (const auto& [id, position] : gateway.verdicts) {
+      if (journal_[position].origin == 0) continue;
+      fields[3] = id + 1;
+      fields[4] = journal_[position].origin;
+    }
+    return {Outcome::ok, journal_.size(), fields[static_cast<std::size_t>(query.field)]};
+  }
+
+  OperationResult perform(GatewayId number, const OpenSession& open) {
+    Gateway& gateway = gateways_[number];
+    if (open.number != gateway.session + 1) {
+      return {open.number <= gateway.session ? Outcome::decided_earlier : Outcome::too_early,
+              journal_.size()};
+    }
+    gateway.session = open.number;
+    gateway.token = open.token;
+    return {Outcome::ok, journal_.size()};
   }
 
   JournalEntry act(const OpenAccounts& action) {
@@ -151,10 +183,15 @@ class NaiveLedger {
   }
 
   JournalEntry act(const AdmitGateway& action) {
-    if (action.gateway == gateways_.size()) gateways_.push_back({.institution = action.institution});
+    const bool is_new = action.gateway == gateways_.size();
+    if (is_new) gateways_.push_back({.institution = action.institution});
     const bool valid =
         action.gateway < gateways_.size() && gateways_[action.gateway].institution == action.institution;
-    if (valid) gateways_[action.gateway].key = action.key;
+    if (valid) {
+      gateways_[action.gateway].key = action.key;
+      gateways_[action.gateway].token = 0;
+      gateways_[action.gateway].admissions += is_new ? 0 : 1;
+    }
     JournalEntry entry{EntryKind::admission, ok_if(valid), action.gateway, 0, action.institution};
     std::copy_n(action.key.begin(), entry.reference.size(), entry.reference.begin());
     return entry;
@@ -178,6 +215,7 @@ class NaiveLedger {
   std::vector<JournalEntry> journal_;
   u64 serial_ = 1;
   Time time_;
+  bool is_fenced_ = false;
 };
 
 }  // namespace keelhold

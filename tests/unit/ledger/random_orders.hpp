@@ -20,6 +20,13 @@ class RandomOrders {
                        .key = key_of(random_.percent(5) ? any_gateway() : gateway),
                        .floor = random_.percent(10) ? floor / 2 : floor};
     for (u64 count = random_.between(1, 12); count > 0; --count) order.operations.push_back(operation(floor));
+    // Near the gateway's own, so that sessions are open, ended and not yet opened.
+    SessionNumber& session = sessions_.try_emplace(gateway, ended_session).first->second;
+    if (random_.percent(15)) {
+      const SessionNumber number = random_.percent(70) ? ++session : random_.below(session + 3);
+      order.operations.emplace_back(OpenSession{number, random_.next()});
+    }
+    if (random_.percent(30)) order.session = session - random_.below(2);
     return order;
   }
 
@@ -47,13 +54,15 @@ class RandomOrders {
 
   Operation operation(TransferId floor) {
     if (random_.percent(5)) return ReadNextId{};
+    if (random_.percent(5)) return ReadGateway{static_cast<GatewayField>(random_.below(5))};
     if (random_.percent(15)) return ReadAccount{any_account()};
     const TransferId near = floor + random_.one_of<u64>({0, 0, 0, 64, limits::id_window});
     return Transfer{.id = near + random_.below(40) - 8,
                     .debit = any_account(),
                     .credit = any_account(),
                     .amount = any_amount(),
-                    .reference = random_.bytes<16>()};
+                    .reference = random_.bytes<16>(),
+                    .origin = random_.below(3)};
   }
 
   OperatorAction action() {
@@ -69,6 +78,7 @@ class RandomOrders {
   fakes::Random random_;
   Opening opening_;
   std::map<GatewayId, TransferId> floors_;
+  std::map<GatewayId, SessionNumber> sessions_;
   u64 serial_ = 0;
 };
 

@@ -1,0 +1,289 @@
+#include "client/outbox_file.hpp"
+
+#include <sqlite3.h>
+
+#include <cerrno>
+
+#include "base/hash.hpp"
+
+namespace keelhold {
+namespace {
+
+// A month of keys at five a second makes buckets of 50. The sums take 2 MiB of memory.
+constexpr u32 bucket_count = 1 << 18;
+
+constexpr const char* settings = R"(
+  PRAGMA locking_mode = EXCLUSIVE;
+  PRAGMA journal_mode = WAL;
+  PRAGMA synchronous = FULL;
+  PRAGMA cell_size_check = ON;
+)";
+
+constexpr const char* schema = R"(
+  CREATE TABLE gateway (one INTEGER PRIMARY KEY, record BLOB NOT NULL);
+  CREATE TABLE transfers (id INTEGER PRIMARY KEY, record BLOB NOT NULL);
+  CREATE TABLE buckets (number INTEGER PRIMARY KEY, record BLOB NOT NULL);
+  CREATE TABLE keys (bucket INTEGER NOT NULL, record BLOB NOT NULL);
+  CREATE INDEX keys_by_bucket ON keys (bucket);
+)";
+
+struct Bucket {
+  u32 number = 0;
+  u64 sum = 0;
+};
+
+u64 checksum_of(ByteView bytes) {
+  return std::bit_cast<std::array<u64, 4>>(sha256({bytes}))[0];
+}
+
+u32 bucket_of(std::string_view key) {
+  return checksum_of(bytes_of(key)) % bucket_count;
+}
+
+// A value's encoding, followed by its checksum.
+struct Sealed {
+  explicit Sealed(const auto& value) : bytes(encode(value)), checksum(checksum_of(bytes)) {
+    append_encoded(bytes, checksum);
+  }
+
+  Bytes bytes;
+  u64 checksum;
+};
+
+// The value and the checksum in the statement's second column, unless they are damaged.
+template <class T>
+std::optional<std::pair<T, u64>> unseal(sqlite3_stmt* statement) {
+  const auto* start = static_cast<const u8*>(sqlite3_column_blob(statement, 1));
+  const ByteView bytes(start, static_cast<std::size_t>(sqlite3_column_bytes(statement, 1)));
+  if (bytes.size() < sizeof(u64)) return std::nullopt;
+  const ByteView encoding = bytes.first(bytes.size() - sizeof(u64));
+  const u64 checksum = checksum_of(encoding);
+  if (decode<u64>(bytes.last(sizeof(u64))).value() != checksum) return std::nullopt;
+  auto value = decode<T>(encoding);
+  if (!value) return std::nullopt;
+  return std::pair(std::move(*value), checksum);
+}
+
+}  // namespace
+
+OutboxFile::OutboxFile(std::filesystem::path path, const Digest& ledger, GatewayId gateway)
+    : path_(std::move(path)), record_{.ledger = ledger, .gateway = gateway}, bucket_sums_(bucket_count) {}
+
+void OutboxFile::close() {
+  for (const auto& [sql, statement] : std::exchange(statements_, {})) sqlite3_finalize(statement);
+  // Leave a damaged file and its log as they were found.
+  if (damage_ && handle_ != nullptr) sqlite3_db_config(handle_, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  sqlite3_close(std::exchange(handle_, nullptr));
+}
+
+Expected<OutboxContents> OutboxFile::open() {
+  if (sqlite3_open(path_.c_str(), &handle_) != SQLITE_OK) return last_error();
+  KEELHOLD_TRY(execute(settings));
+  KEELHOLD_TRY(create_if_empty());
+  const auto records = select<Record>("SELECT rowid, record FROM gateway");
+  KEELHOLD_TRY(records);
+  if (records->size() != 1) return damaged("its first record is missing");
+  const Record& record = records->front().value;
+  if (record.ledger != record_.ledger || record.gateway != record_.gateway) {
+    return failure("{} is the outbox of another gateway or cluster", path_.string());
+  }
+  record_ = record;
+
+  OutboxContents contents{.next_id = record_.next_id, .state = record_.state};
+  u64 total = 0;
+  const auto transfers = select<Transfer>("SELECT rowid, record FROM transfers");
+  KEELHOLD_TRY(transfers);
+  for (const auto& [rowid, checksum, transfer] : *transfers) {
+    if (rowid != transfer.id) return damaged("a transfer is filed under another id");
+    contents.transfers.push_back(transfer);
+    transfer_checksums_[transfer.id] = checksum;
+    total += checksum;
+  }
+  std::ranges::sort(contents.transfers, {}, &Transfer::id);
+  const auto buckets = select<Bucket>("SELECT rowid, record FROM buckets");
+  KEELHOLD_TRY(buckets);
+  for (const auto& [rowid, checksum, bucket] : *buckets) {
+    if (rowid != bucket.number || rowid >= bucket_count)
+      return damaged("a sum is filed under another number");
+    bucket_sums_[bucket.number] = bucket.sum;
+    total += bucket.sum;
+  }
+  if (total != record_.total) return damaged("rows are missing, or out of date");
+  return contents;
+}
+
+Expected<> OutboxFile::create_if_empty() {
+  KEELHOLD_TRY(execute("BEGIN IMMEDIATE"));
+  bool is_empty = true;
+  KEELHOLD_TRY(run("SELECT 1 FROM sqlite_schema", 0, {}, [&](sqlite3_stmt* /*row*/) {
+    is_empty = false;
+    return Expected<>();
+  }));
+  if (is_empty) {
+    KEELHOLD_TRY(execute(schema));
+    KEELHOLD_TRY(write_record());
+  }
+  return execute("COMMIT");
+}
+
+Expected<> OutboxFile::commit(const Changes& changes) {
+  // The sums in memory may be ahead of the file, and must never be written.
+  if (has_failed_) return failure("outbox {} failed earlier", path_.string());
+  auto written = write(changes);
+  has_failed_ = !written;
+  return written;
+}
+
+Expected<> OutboxFile::write(const Changes& changes) {
+  KEELHOLD_TRY(execute("BEGIN"));
+  if (changes.state) record_.state = *changes.state;
+  for (const Transfer& transfer : changes.to_save) {
+    const Sealed row(transfer);
+    KEELHOLD_TRY(run("INSERT INTO transfers VALUES (?1, ?2)", transfer.id, row.bytes));
+    transfer_checksums_[transfer.id] = row.checksum;
+    record_.total += row.checksum;
+    record_.next_id = std::max(record_.next_id, transfer.id + 1);
+    record_.state.add({transfer.origin, transfer.id + 1});
+  }
+  for (const TransferId id : changes.to_forget) {
+    KEELHOLD_TRY(run("DELETE FROM transfers WHERE id = ?1", id));
+    if (const auto row = transfer_checksums_.extract(id)) record_.total -= row.mapped();
+  }
+  for (const Keyed& keyed : changes.keys) {
+    const Sealed row(keyed);
+    const u32 bucket = bucket_of(keyed.key);
+    KEELHOLD_TRY(run("INSERT INTO keys VALUES (?1, ?2)", bucket, row.bytes));
+    KEELHOLD_TRY(add_to_bucket(bucket, row.checksum));
+    // A damaged old key stops later payments. These ones have been checked, and may go ahead.
+    if (auto expired = expire_two_keys(changes.oldest_kept); !expired && !damage_) return expired;
+  }
+  KEELHOLD_TRY(write_record());
+  return execute("COMMIT");
+}
+
+Expected<> OutboxFile::write_record() {
+  return run("REPLACE INTO gateway VALUES (?1, ?2)", 1, Sealed(record_).bytes);
+}
+
+Expected<> OutboxFile::add_to_bucket(u32 bucket, u64 checksum) {
+  record_.total += checksum;
+  bucket_sums_[bucket] += checksum;
+  return run("REPLACE INTO buckets VALUES (?1, ?2)", bucket,
+             Sealed(Bucket{bucket, bucket_sums_[bucket]}).bytes);
+}
+
+// Run for each new key, so that the file stops growing and no commit takes long.
+Expected<> OutboxFile::expire_two_keys(Time oldest_kept) {
+  const auto oldest = select<Keyed>("SELECT rowid, record FROM keys ORDER BY rowid LIMIT 2");
+  KEELHOLD_TRY(oldest);
+  for (const auto& [rowid, checksum, keyed] : *oldest) {
+    if (keyed.saved >= oldest_kept) continue;
+    KEELHOLD_TRY(run("DELETE FROM keys WHERE rowid = ?1", rowid));
+    KEELHOLD_TRY(add_to_bucket(bucket_of(keyed.key), -checksum));
+  }
+  return {};
+}
+
+Expected<std::vector<OutboxFile::Row<OutboxFile::Keyed>>> OutboxFile::read_bucket(u32 bucket) {
+  auto rows = select<Keyed>("SELECT rowid, record FROM keys WHERE bucket = ?1", bucket);
+  KEELHOLD_TRY(rows);
+  u64 sum = 0;
+  for (const Row<Keyed>& row : *rows) sum += row.checksum;
+  if (sum != bucket_sums_[bucket]) return damaged("an idempotency key is missing");
+  return rows;
+}
+
+Expected<std::vector<Transfer>> OutboxFile::find(std::string_view key) {
+  auto rows = read_bucket(bucket_of(key));
+  KEELHOLD_TRY(rows);
+  for (Row<Keyed>& row : *rows) {
+    if (row.value.key == key) return std::move(row.value.transfers);
+  }
+  return {};
+}
+
+Expected<> OutboxFile::check() {
+  KEELHOLD_TRY(run("PRAGMA integrity_check(1)", 0, {}, [this](sqlite3_stmt* row) -> Expected<> {
+    const auto* said = reinterpret_cast<const char*>(sqlite3_column_text(row, 0));
+    if (said != nullptr && std::string_view(said) == "ok") return {};
+    return errno == EIO ? failure("outbox {} cannot be read", path_.string())
+                        : damaged("its pages do not fit");
+  }));
+  for (u32 bucket = 0; bucket < bucket_count; ++bucket) KEELHOLD_TRY(read_bucket(bucket));
+  return {};
+}
+
+OutboxFile::Changes OutboxFile::intact_rows() {
+  const auto gather = [this]<class T>(const char* sql, std::vector<T>& values) {
+    // An error ends the scan, and what came before it is kept.
+    (void)run(sql, 0, {}, [&](sqlite3_stmt* statement) {
+      if (auto row = unseal<T>(statement)) values.push_back(std::move(row->first));
+      return Expected<>();
+    });
+  };
+  Changes rows;
+  gather("SELECT rowid, record FROM transfers", rows.to_save);
+  gather("SELECT rowid, record FROM keys", rows.keys);
+  std::ranges::sort(rows.to_save, {}, &Transfer::id);
+  rows.to_save.erase(std::ranges::unique(rows.to_save, {}, &Transfer::id).begin(), rows.to_save.end());
+  return rows;
+}
+
+Expected<> OutboxFile::execute(const char* sql) {
+  if (handle_ == nullptr) return failure("outbox {} is closed", path_.string());
+  errno = 0;
+  if (sqlite3_exec(handle_, sql, nullptr, nullptr, nullptr) != SQLITE_OK) return last_error();
+  return {};
+}
+
+Expected<> OutboxFile::run(const char* sql, u64 number, ByteView blob,
+                           const std::function<Expected<>(sqlite3_stmt*)>& on_row) {
+  if (handle_ == nullptr) return failure("outbox {} is closed", path_.string());
+  errno = 0;
+  sqlite3_stmt*& statement = statements_[sql];
+  if (statement == nullptr && sqlite3_prepare_v2(handle_, sql, -1, &statement, nullptr) != SQLITE_OK)
+    return last_error();
+  const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_reset)> reset(statement, sqlite3_reset);
+  if (sqlite3_bind_parameter_count(statement) > 0)
+    sqlite3_bind_int64(statement, 1, static_cast<sqlite3_int64>(number));
+  if (!blob.empty()) sqlite3_bind_blob64(statement, 2, blob.data(), blob.size(), SQLITE_STATIC);
+  for (int status = 0; (status = sqlite3_step(statement)) != SQLITE_DONE;) {
+    if (status != SQLITE_ROW) return last_error();
+    if (on_row) KEELHOLD_TRY(on_row(statement));
+  }
+  return {};
+}
+
+template <class T>
+Expected<std::vector<OutboxFile::Row<T>>> OutboxFile::select(const char* sql, u64 number) {
+  std::vector<Row<T>> rows;
+  KEELHOLD_TRY(run(sql, number, {}, [&](sqlite3_stmt* statement) -> Expected<> {
+    auto row = unseal<T>(statement);
+    if (!row) return damaged("a row does not match its checksum");
+    rows.push_back(
+        {static_cast<u64>(sqlite3_column_int64(statement, 0)), row->second, std::move(row->first)});
+    return {};
+  }));
+  return rows;
+}
+
+tl::unexpected<Error> OutboxFile::last_error() {
+  // SQLite reports EIO from a read as a corrupt database.
+  const bool read_failed = errno == EIO;
+  const std::string said = sqlite3_errmsg(handle_);
+  constexpr std::array signs_of_damage{SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR,   SQLITE_CONSTRAINT,
+                                       SQLITE_TOOBIG,  SQLITE_SCHEMA, SQLITE_MISMATCH};
+  if (!read_failed && std::ranges::count(signs_of_damage, sqlite3_errcode(handle_)) > 0) return damaged(said);
+  return failure("outbox {}: {}. Check its disk and its owner, and that no other process has it open",
+                 path_.string(), read_failed ? "a read failed" : said);
+}
+
+tl::unexpected<Error> OutboxFile::damaged(std::string_view how) {
+  damage_ = Error{fmt::format(
+      "outbox {} is damaged ({}). Stop the gateway and put an intact copy back; if there is none, check open "
+      "orders against the statement and run `keelhold outbox resume`",
+      path_.string(), how)};
+  return tl::unexpected(*damage_);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "client/core/outbox.hpp"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace keelhold {
+
+// The SQLite file behind a SqliteOutbox. Calls block, and must not overlap.
+//
+// SQLite checks neither its rows nor its indexes, and a row that it cannot find looks like one that was never
+// written. So every row ends in a checksum, and sums of checksums show that none is missing or stale. Keys
+// are hashed into buckets with a sum each, and one record has the total of those sums and of the transfers.
+// Opening checks that total; looking for a key checks the key's whole bucket.
+class OutboxFile {
+ public:
+  struct Keyed {
+    std::string key;
+    Time saved;
+    std::vector<Transfer> transfers;
+  };
+
+  struct Changes {
+    std::optional<OutboxState> state;
+    std::vector<Transfer> to_save;
+    std::vector<TransferId> to_forget;
+    std::vector<Keyed> keys;
+    Time oldest_kept;  // of the keys
+  };
+
+  OutboxFile(std::filesystem::path path, const Digest& ledger, GatewayId gateway);
+  OutboxFile(const OutboxFile&) = delete;
+  ~OutboxFile() { close(); }
+
+  // Creates the file if it is missing.
+  Expected<OutboxContents> open();
+  void close();
+  // All or nothing. After one has failed, so does every other.
+  Expected<> commit(const Changes& changes);
+  // Empty only if it is certain that the key was never saved, or has expired.
+  Expected<std::vector<Transfer>> find(std::string_view key);
+  // Reads every key.
+  Expected<> check();
+  // The transfers and keys that can still be read and are intact.
+  Changes intact_rows();
+
+  // Set once a call has failed because of what is stored, and not because the disk would not answer.
+  const std::optional<Error>& damage() const { return damage_; }
+
+ private:
+  struct Record {
+    Digest ledger{};
+    GatewayId gateway = 0;
+    TransferId next_id = 1;
+    OutboxState state;
+    u64 total = 0;
+  };
+
+  template <class T>
+  struct Row {
+    u64 rowid = 0;
+    u64 checksum = 0;
+    T value;
+  };
+
+  Expected<> create_if_empty();
+  Expected<> write(const Changes& changes);
+  Expected<> write_record();
+  Expected<std::vector<Row<Keyed>>> read_bucket(u32 bucket);
+  Expected<> add_to_bucket(u32 bucket, u64 checksum);
+  Expected<> expire_two_keys(Time oldest_kept);
+
+  Expected<> execute(const char* sql);
+  // Binds `number` to ?1 and `blob` to ?2, and calls `on_row` for each row of the result.
+  Expected<> run(const char* sql, u64 number = 0, ByteView blob = {},
+                 const std::function<Expected<>(sqlite3_stmt*)>& on_row = {});
+  // `sql` yields a rowid and a blob.
+  template <class T>
+  Expected<std::vector<Row<T>>> select(const char* sql, u64 number = 0);
+  tl::unexpected<Error> last_error();
+  tl::unexpected<Error> damaged(std::string_view how);
+
+  std::filesystem::path path_;
+  Record record_;
+  std::map<TransferId, u64> transfer_checksums_;
+  std::vector<u64> bucket_sums_;
+  sqlite3* handle_ = nullptr;
+  std::map<const char*, sqlite3_stmt*> statements_;  // by the literal that each was prepared from
+  std::optional<Error> damage_;
+  bool has_failed_ = false;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,488 @@
+// What a member's programs are told when a gateway's outbox is lost, old, copied or damaged, or its key
+// changes.
+
+#include <gmock/gmock.h>
+#include <sqlite3.h>
+
+#include <fstream>
+
+#include "api/keyed_transfers.hpp"
+#include "api/responses.hpp"
+#include "protocol/limits.hpp"
+#include "unit/client/fake_service.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+namespace fs = std::filesystem;
+using IfBehind = GatewaySession::IfBehind;
+using testing::HasSubstr;
+
+std::string read_file(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+void write_file(const fs::path& path, const std::string& bytes) {
+  std::ofstream(path, std::ios::binary) << bytes;
+}
+
+// Makes one of SQLite's system calls fail, for as long as it lives.
+class FailingCall {
+ public:
+  FailingCall(const char* name, int error) : name_(name) {
+    error_ = error;
+    EXPECT_EQ(vfs_->xSetSystemCall(vfs_, name, reinterpret_cast<sqlite3_syscall_ptr>(&fail)), SQLITE_OK);
+  }
+  FailingCall(const FailingCall&) = delete;
+  ~FailingCall() { vfs_->xSetSystemCall(vfs_, name_, nullptr); }
+
+ private:
+  static ssize_t fail(int /*file*/, void* /*bytes*/, std::size_t /*size*/, off_t /*offset*/) {
+    errno = error_;
+    return -1;
+  }
+
+  static inline int error_ = 0;
+  sqlite3_vfs* vfs_ = sqlite3_vfs_find(nullptr);
+  const char* name_;
+};
+
+// A machine that runs gateway 0, with the HTTP service's handling of keys.
+class Machine {
+ public:
+  struct Backup {
+    std::string file;
+    std::string log;
+  };
+
+  explicit Machine(FakeService& service) : service_(service), trust_(service.cluster()) {
+    std::string name = testing::TempDir() + "keelhold-outbox-XXXXXX";
+    directory_ = ::mkdtemp(name.data());
+  }
+  Machine(const Machine&) = delete;
+  ~Machine() {
+    stop();
+    fs::remove_all(directory_);
+  }
+
+  void start(IfBehind if_behind = IfBehind::refuse) {
+    stop();
+    const auto open = [this](Runtime& runtime) {
+      auto opened = std::move(SqliteOutbox::open(runtime, path(), service_.cluster(), 0, least_id).value());
+      outbox_ = opened.get();
+      return opened;
+    };
+    process.emplace(service_, trust_, 0, open, signing_key, if_behind);
+    keyed_.emplace(**process, *outbox_);
+    service_.scheduler.run_for(1500ms);
+  }
+
+  void stop() {
+    keyed_.reset();
+    process.reset();
+  }
+
+  void resume() {
+    stop();
+    EXPECT_TRUE(SqliteOutbox::set_aside_if_damaged(path(), service_.cluster(), 0));
+    start(IfBehind::resume);
+  }
+
+  // The transfer's status, or the name of the problem.
+  std::string post(const std::string& key, Amount amount = 100) {
+    const auto said = std::make_shared<std::string>();
+    keyed_->submit({key, {{0, 1, amount}}}, service_.scheduler.now() + 5s, [=, this](const auto& replies) {
+      *said = replies ? status_of(replies->transfers.front()) : replies.error().type.name;
+      detail = replies ? "" : replies.error().detail;
+    });
+    service_.scheduler.run_until([&] { return !said->empty(); }, 6s);
+    return *said;
+  }
+
+  Expected<> release(TransferId id) {
+    return keyed_->release(id, never, [](auto /*replies*/) {}).map([&] { service_.scheduler.run_for(1s); });
+  }
+
+  fs::path path() const { return directory_ / "outbox"; }
+  Backup back_up() const { return {read_file(path()), read_file(directory_ / "outbox-wal")}; }
+  void restore(const Backup& backup) const {
+    write_file(path(), backup.file);
+    write_file(directory_ / "outbox-wal", backup.log);
+  }
+
+  // Of a stopped gateway.
+  void flip_a_bit_in(std::string_view text) const {
+    std::string bytes = read_file(path());
+    bytes.at(bytes.rfind(text)) ^= 1;
+    write_file(path(), bytes);
+  }
+
+  std::optional<SigningKey> signing_key;
+  TransferId least_id = 1;
+  std::optional<TestGateway> process;
+  std::string detail;  // of the last problem
+
+ private:
+  FakeService& service_;
+  Trust trust_;
+  fs::path directory_;
+  SqliteOutbox* outbox_ = nullptr;
+  std::optional<KeyedTransfers> keyed_;
+};
+
+class OutboxFaults : public testing::Test {
+ protected:
+  void SetUp() override {
+    service.has_other_traffic = false;
+    machine.start();
+  }
+
+  Amount paid() { return FakeService::opening_balance - service.ledger.accounts()[0].balance; }
+
+  void operators(const OperatorAction& action) {
+    service.ledger.execute(OperatorOrder{++serial, action}, service.scheduler.now());
+  }
+  void admit(const SigningKey& key) { operators(AdmitGateway{0, 0, key.public_key()}); }
+
+  // Doors keep the orders that pay, and pass none on.
+  void withhold_payments() {
+    for (Manners& manners : service.manners) {
+      manners.misread = [this](ToDoor& message) {
+        const auto* submit = std::get_if<Submit>(&message);
+        if (submit == nullptr) return;
+        const GatewayOrder& order = std::get<GatewayRequest>(submit->request).order;
+        if (!std::holds_alternative<Transfer>(order.operations.back())) return;
+        withheld.push_back(order);
+        message = ReadJournal{};
+      };
+    }
+  }
+  void stop_withholding() { std::ranges::fill(service.manners, Manners{}); }
+  void execute_withheld() {
+    ASSERT_FALSE(withheld.empty());
+    for (const GatewayOrder& order : withheld) service.ledger.execute(order, service.scheduler.now());
+  }
+
+  // Leaves the payment in the outbox of a stopped gateway, and its signed order with the doors.
+  void leave_unsent(Machine& at, const std::string& key, Amount amount = 100) {
+    withhold_payments();
+    EXPECT_EQ(at.post(key, amount), "unknown");
+    at.stop();
+    stop_withholding();
+  }
+
+  // As `bench` does.
+  void pay_without_an_outbox(TransferId id) {
+    service.ledger.execute(
+        GatewayOrder{.key = old_key.public_key(), .floor = id, .operations = {Transfer{id, 0, 1, 100}}},
+        service.scheduler.now());
+  }
+
+  FakeService service;
+  Machine machine{service};
+  Machine twin{service};
+  const SigningKey old_key = TestCluster::gateway_key(0);
+  const SigningKey new_key = TestCluster::gateway_key(77);
+  std::vector<GatewayOrder> withheld;
+  u64 serial = 0;
+};
+
+TEST_F(OutboxFaults, OfTwoProcessesWithOneNumberOnlyOneSettlesAnEqualPayment) {
+  twin.start();
+  EXPECT_EQ(machine.post("order-A"), "settled");
+  EXPECT_EQ(twin.post("order-B"), "unknown");
+  EXPECT_EQ(twin.post("order-C"), "outbox-unsafe");
+  twin.start();
+  EXPECT_EQ(twin.post("order-A"), "outbox-unsafe");
+  EXPECT_EQ(twin.post("order-B"), "unknown");
+  EXPECT_EQ(machine.post("order-D", 1), "settled") << "the refused process does not disturb the other";
+
+  machine.stop();
+  twin.resume();
+  EXPECT_EQ(twin.post("order-B"), "held") << "its id went to an equal payment";
+  EXPECT_EQ(paid(), 101U);
+  ASSERT_TRUE(twin.release(1));
+  EXPECT_EQ(twin.post("order-B"), "settled");
+  EXPECT_EQ(paid(), 201U);
+}
+
+TEST_F(OutboxFaults, AnEqualPaymentFromASenderWithoutAnOutboxIsNotTakenForOurs) {
+  leave_unsent(machine, "rent");
+  pay_without_an_outbox(1);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "void");
+}
+
+TEST_F(OutboxFaults, ACopyThatHasGivenOutAsManyIdsIsStillBehind) {
+  EXPECT_EQ(machine.post("first"), "settled");
+  twin.restore(machine.back_up());
+  leave_unsent(machine, "rent");
+  twin.start();
+  leave_unsent(twin, "water");
+  machine.start();
+  twin.start();
+  EXPECT_EQ(twin.post("rent"), "outbox-unsafe");
+  EXPECT_EQ(paid(), 200U);
+}
+
+TEST_F(OutboxFaults, ALostOutboxTakesNoPaymentUntilItIsResumed) {
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.stop();
+  fs::remove(machine.path());
+  for (int starts = 0; starts < 2; ++starts) {
+    machine.start();
+    EXPECT_EQ(machine.post("rent"), "outbox-unsafe");
+    EXPECT_THAT(machine.detail, HasSubstr("keelhold outbox resume"));
+  }
+  machine.resume();
+  machine.start();
+  EXPECT_EQ(machine.post("water", 1), "settled");
+  EXPECT_EQ(paid(), 101U);
+}
+
+TEST_F(OutboxFaults, ABackupThatIsOnePaymentBehindIsRefusedAndTheNewestIsNot) {
+  EXPECT_EQ(machine.post("first"), "settled");
+  const Machine::Backup old = machine.back_up();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  const Machine::Backup newest = machine.back_up();
+  machine.stop();
+  machine.restore(old);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "outbox-unsafe");
+  EXPECT_EQ(machine.post("first"), "settled");
+  machine.stop();
+  machine.restore(newest);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(machine.post("water", 1), "settled");
+  EXPECT_EQ(paid(), 201U);
+}
+
+TEST_F(OutboxFaults, AnOrderThatWasUnderWayAtARestoreCannotPayAKeyAgain) {
+  const Machine::Backup backup = machine.back_up();
+  withhold_payments();
+  EXPECT_EQ(machine.post("water", 1), "unknown");
+  leave_unsent(machine, "rent");
+  machine.restore(backup);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  execute_withheld();
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, AnOldOpeningCannotBringItsSessionBack) {
+  const auto execute = [&](SessionNumber session, Operation operation) {
+    const GatewayOrder order{.key = old_key.public_key(), .operations = {operation}, .session = session};
+    return service.ledger.execute(order, service.scheduler.now()).front().outcome;
+  };
+  const SessionNumber first = ended_session + 2;
+  EXPECT_EQ(execute(ended_session, OpenSession{first, 7}), Outcome::ok);
+  admit(old_key);
+  EXPECT_EQ(execute(ended_session, OpenSession{first, 7}), Outcome::decided_earlier);
+  EXPECT_EQ(execute(first, Transfer{1, 0, 1, 5}), Outcome::fenced);
+}
+
+TEST_F(OutboxFaults, RestoredUnderARunningGatewayItStillPaysEachKeyOnce) {
+  EXPECT_EQ(machine.post("first"), "settled");
+  const Machine::Backup backup = machine.back_up();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.restore(backup);
+  machine.post("rent");
+  const bool took_water = machine.post("water", 1) == "settled";
+  machine.start();
+  machine.post("rent");
+  if (took_water) machine.post("water", 1);
+  EXPECT_EQ(paid(), took_water ? 201U : 200U);
+}
+
+TEST_F(OutboxFaults, ARunOfBenchNeitherCausesTheRefusalNorHidesALoss) {
+  EXPECT_EQ(machine.post("rent"), "settled");
+  pay_without_an_outbox(1000);
+  EXPECT_EQ(machine.post("during"), "void");
+  EXPECT_EQ(machine.post("after"), "settled") << "it has learned which ids are free";
+  pay_without_an_outbox(2000);
+  machine.least_id = 3000;
+  machine.start();
+  EXPECT_FALSE((*machine.process)->refusal());
+  machine.stop();
+  fs::remove(machine.path());
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "outbox-unsafe");
+}
+
+TEST_F(OutboxFaults, WhatARevokedKeyTookInIsHeldUntilItIsReleasedOrDiscarded) {
+  withhold_payments();
+  EXPECT_EQ(machine.post("executed", 1), "unknown");
+  execute_withheld();
+  operators(RevokeGateway{0});
+  EXPECT_EQ(machine.post("honest", 20), "unknown");
+  leave_unsent(machine, "loot", 5000);
+  machine.signing_key = new_key;
+  machine.start();
+  EXPECT_EQ(machine.post("early"), "unavailable") << "the new key is not admitted yet";
+  admit(new_key);
+  for (int starts = 0; starts < 2; ++starts) {
+    machine.start();
+    EXPECT_EQ(machine.post("executed", 1), "settled");
+    EXPECT_EQ(machine.post("honest", 20), "held");
+    EXPECT_EQ(machine.post("loot", 5000), "held");
+    EXPECT_EQ(machine.post("later", 300), "settled");
+    EXPECT_EQ(paid(), 301U);
+  }
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_TRUE(machine.release(2));
+  EXPECT_FALSE(machine.release(2));
+  EXPECT_TRUE((*machine.process)->discard(3));
+  machine.start();
+  EXPECT_EQ(machine.post("honest", 20), "settled");
+  EXPECT_EQ(machine.post("loot", 5000), "void");
+  EXPECT_EQ(paid(), 321U);
+}
+
+TEST_F(OutboxFaults, TheSameKeyAdmittedAgainPaysNothingFromBeforeEvenWithoutARestart) {
+  operators(RevokeGateway{0});
+  withhold_payments();
+  EXPECT_EQ(machine.post("loot"), "unknown");
+  admit(old_key);
+  execute_withheld();
+  stop_withholding();
+  service.scheduler.run_for(1min);
+  EXPECT_EQ(machine.post("loot"), "held");
+  EXPECT_EQ(machine.post("later", 1), "settled");
+  EXPECT_EQ(paid(), 1U);
+}
+
+TEST_F(OutboxFaults, MoreHeldPaymentsThanTheIdWindowBlockNoLaterOne) {
+  operators(RevokeGateway{0});
+  const std::vector<Payment> loot(limits::id_window + 1, {0, 1, 1});
+  ASSERT_TRUE((*machine.process)->transfer(loot, never, [](auto /*replies*/) {}));
+  service.scheduler.run_for(1s);
+  machine.stop();
+  admit(new_key);
+  machine.signing_key = new_key;
+  machine.start();
+  EXPECT_EQ(machine.post("later"), "settled");
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, ADamagedKeyIsNotTakenForANewOneAndResumingKeepsTheOthers) {
+  EXPECT_EQ(machine.post("order-4711"), "settled");
+  EXPECT_EQ(machine.post("intact", 1), "settled");
+  machine.stop();
+  machine.flip_a_bit_in("order-4711");
+  machine.start();
+  EXPECT_EQ(machine.post("order-4711"), "outbox-unsafe");
+  EXPECT_THAT(machine.detail, HasSubstr("is damaged"));
+  EXPECT_EQ(machine.post("another"), "outbox-unsafe");
+  machine.resume();
+  EXPECT_TRUE(fs::exists(machine.path().string() + ".damaged-1"));
+  EXPECT_EQ(machine.post("intact", 1), "settled");
+  EXPECT_EQ(machine.post("another", 20), "settled");
+  EXPECT_EQ(paid(), 121U);
+}
+
+TEST_F(OutboxFaults, ADamagedTransferIsNeverSigned) {
+  const Amount amount = 0x4142;
+  leave_unsent(machine, "rent", amount);
+  std::string bytes = read_file(machine.path());
+  bytes.at(bytes.find(std::string("BA\0\0\0\0\0\0", 8))) ^= 4;
+  write_file(machine.path(), bytes);
+  machine.start();
+  EXPECT_EQ(machine.post("rent", amount), "outbox-unsafe");
+  EXPECT_EQ(paid(), 0U);
+}
+
+TEST_F(OutboxFaults, AFailedReadIsNeitherDamageNorANewKey) {
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.stop();
+  {
+    const FailingCall failing("pread64", EIO);
+    EXPECT_FALSE(SqliteOutbox::set_aside_if_damaged(machine.path(), service.cluster(), 0));
+  }
+  machine.start();
+  {
+    const FailingCall failing("pread64", EIO);
+    EXPECT_EQ(machine.post("rent"), "unavailable");
+  }
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, OnAFullDiskNothingIsSentAndTheOutboxStaysSound) {
+  EXPECT_EQ(machine.post("first"), "settled");
+  {
+    const FailingCall failing("pwrite64", ENOSPC);
+    EXPECT_EQ(machine.post("rent"), "");
+    EXPECT_THAT(machine.process->runtime.halted().value().message, HasSubstr("full"));
+  }
+  EXPECT_EQ(paid(), 100U);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(paid(), 200U);
+}
+
+// A file with three keys, of which one still has its transfer, and an older version that lacks the last key.
+class DamagedFile : public OutboxFaults {
+ protected:
+  static constexpr std::size_t page_bytes = 4096;
+
+  void SetUp() override {
+    for (TransferId id = 1; id <= 3; ++id) {
+      older = read_file(machine.path());
+      OutboxFile file(machine.path(), {}, 0);
+      ASSERT_TRUE(file.open());
+      ASSERT_TRUE(file.commit(
+          {.to_save = {transfer(id)}, .to_forget = {id - 1}, .keys = {{key(id), {}, {transfer(id)}}}}));
+    }
+    intact = read_file(machine.path());
+  }
+
+  static Transfer transfer(TransferId id) { return {id, 0, 1, 100, {}, 9}; }
+  static std::string key(TransferId id) { return fmt::format("order-{}", id); }
+
+  // Whatever the file still tells must be true. Returns whether it refused anything.
+  bool is_refused(const std::string& bytes) {
+    machine.restore({bytes});
+    OutboxFile file(machine.path(), {}, 0);
+    const auto contents = file.open();
+    if (!contents) return true;
+    EXPECT_EQ(contents->transfers, std::vector{transfer(3)});
+    EXPECT_EQ(contents->next_id, 4U);
+    EXPECT_EQ(contents->state, (OutboxState{{{9, 4}}}));
+    bool refused = false;
+    for (TransferId id = 1; id <= 3; ++id) {
+      const auto found = file.find(key(id));
+      EXPECT_EQ(found.value_or(std::vector{transfer(id)}), std::vector{transfer(id)});
+      refused = refused || !found;
+    }
+    return refused;
+  }
+
+  std::string older;
+  std::string intact;
+};
+
+TEST_F(DamagedFile, NoFlippedBitChangesWhatItTells) {
+  EXPECT_FALSE(is_refused(intact));
+  std::size_t refused = 0;
+  for (std::size_t at = 0; at < intact.size() && !HasFailure(); ++at) {
+    // The middle of each page is unused.
+    if (intact[at] == 0 && at % page_bytes > 120 && at % page_bytes < page_bytes - 320) continue;
+    SCOPED_TRACE(at);
+    std::string bytes = intact;
+    bytes[at] = static_cast<char>(bytes[at] ^ 1 << at % 8);
+    refused += is_refused(bytes) ? 1 : 0;
+  }
+  EXPECT_GT(refused, 500U);
+}
+
+TEST_F(DamagedFile, NoPageFromAnOlderVersionChangesWhatItTells) {
+  ASSERT_EQ(older.size(), intact.size());
+  for (std::size_t at = page_bytes; at < intact.size(); at += page_bytes) {
+    EXPECT_TRUE(is_refused(std::string(intact).replace(at, page_bytes, older, at, page_bytes))) << at;
+  }
+}
+
+}  // namespace
+}  // namespace keelhold::fakes
