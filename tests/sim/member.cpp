@@ -62,14 +62,18 @@ bool Member::is_answered(Time asked_by) const {
          (awaited_.empty() || awaited_.begin()->second > asked_by);
 }
 
-DoorId Member::dial(const Address& address) {
+DoorId dial_door(FakeNode& node, const Address& address, const PublicKey& own_key, DoorLogic& logic) {
   const auto door = std::make_shared<DoorId>();
-  Gateway* logic = gateway();
-  return *door = running_->node.dial(
-             address, TestCluster::gateway_key(id_).public_key(),
-             {.on_up = [=](const PublicKey& key) { logic->on_door_up(*door, key); },
-              .on_message = [=](FromDoor message) { logic->on_door_message(*door, std::move(message)); },
-              .on_down = [=] { logic->on_door_down(*door); }});
+  return *door = node.dial(
+             address, own_key,
+             {.on_up = [door, &logic](const PublicKey& key) { logic.on_door_up(*door, key); },
+              .on_message = [door,
+                             &logic](FromDoor message) { logic.on_door_message(*door, std::move(message)); },
+              .on_down = [door, &logic] { logic.on_door_down(*door); }});
+}
+
+DoorId Member::dial(const Address& address) {
+  return dial_door(running_->node, address, TestCluster::gateway_key(id_).public_key(), *gateway());
 }
 
 OutboxContents Member::recover() {

@@ -6,6 +6,9 @@
 
 namespace keelhold::sim {
 
+// Connects `logic`, which outlives the connection, to a door.
+DoorId dial_door(FakeNode& node, const Address& address, const PublicKey& own_key, DoorLogic& logic);
+
 // A credit union's machine: the real Gateway, its outbox, and a caller that writes down all it is told.
 class Member final : DoorLinks, Outbox {
  public:

@@ -68,6 +68,8 @@ Plan draw_plan(u64 seed) {
   if (random.percent(plan.is_siege ? 40 : 3)) plan.storm += plan.shape.max_lease;
   draw_moving_attacker(seed, plan);
   plan.has_operators = plan.break_ins == 0 && random.percent(33);
+  plan.has_careless_member = !plan.is_siege && plan.break_ins == 0 && Random(seed).percent(25);
+  if (plan.has_careless_member) ++plan.shape.opening.gateways;
   return plan;
 }
 

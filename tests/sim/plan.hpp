@@ -52,6 +52,7 @@ struct Plan {
   // The attacker stays in this seat, takes each successor, and changes its tactics at every fault.
   std::optional<Seat> held_seat;
   bool has_segment_faults = false;
+  bool has_careless_member = false;  // see GatewayFaults
   // For the MovingAttacker: how many seats it takes in all, and how many gateways, which are the last ones.
   u64 break_ins = 0;
   GatewayId faulty_gateways = 0;

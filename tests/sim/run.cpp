@@ -1,6 +1,7 @@
 #include "sim/run.hpp"
 
 #include "sim/audit.hpp"
+#include "sim/gateway_faults.hpp"
 #include "sim/moving_attacker.hpp"
 #include "sim/nemesis.hpp"
 #include "sim/operators.hpp"
@@ -81,11 +82,13 @@ void await_rebuilds(World& world, const Roster& before) {
   });
 }
 
-void audit(World& world, const Operators& operators) {
+void audit(World& world, const Operators& operators, GatewayFaults& careless) {
   Stage& stage = world.stage;
   if (stage.failure()) return;
   const auto journal = read_journal(stage, history_limit);
   if (!journal) return stage.fail("{}{}", journal.error().message, world.describe_seats());
+  if (const auto checked = careless.check(*journal); !checked)
+    return stage.fail("{}", checked.error().message);
   if (const auto checked = check_record(world.plan.shape.opening, world.record, *journal); !checked) {
     return stage.fail("{}", checked.error().message);
   }
@@ -113,6 +116,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   const WipeWatch wipes(world);
   Operators operators(world);
   if (plan.has_operators) operators.begin();
+  GatewayFaults careless(world);
   weather_storm(world);
 
   nemesis.calm();
@@ -127,10 +131,11 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   await_rebuilds(world, before);
   expect(world, "a shard is not rebuilt whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
 
+  expect(world, "a resumed gateway cannot pay", answer_limit, [&] { return careless.has_healed(); });
   operators.finish();
   workload.finish();
   await_answers(world);
-  audit(world, operators);
+  audit(world, operators, careless);
 
   stage.count("simulated seconds", static_cast<u64>(in_seconds(stage.scheduler.elapsed())));
   stage.count("messages", stage.network.messages_sent());

@@ -13,7 +13,8 @@ World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
     settings.seat = seat;
     seats.emplace_back(std::make_unique<SeatMachines>(stage, settings, plan.skew))->boot();
   }
-  for (GatewayId gateway = 0; gateway < plan.shape.opening.gateways - plan.faulty_gateways; ++gateway) {
+  const GatewayId others = plan.faulty_gateways + (plan.has_careless_member ? 1 : 0);
+  for (GatewayId gateway = 0; gateway < plan.shape.opening.gateways - others; ++gateway) {
     members.emplace_back(std::make_unique<Member>(stage, record, gateway, stage.draw_skew(plan.skew)))
         ->boot();
   }

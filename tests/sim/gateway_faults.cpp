@@ -1,0 +1,208 @@
+#include "sim/gateway_faults.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+using IfBehind = GatewaySession::IfBehind;
+
+// Fewer than a member sends, since they all take room in the vaults.
+constexpr u64 most_keys = 60;
+
+}  // namespace
+
+// The real Gateway, with keys kept as the HTTP service keeps them: in the same write as their transfers.
+class GatewayFaults::Process final : DoorLinks, Outbox {
+ public:
+  Process(GatewayFaults& owner, Disk& disk, IfBehind if_behind)
+      : owner_(owner),
+        stage_(owner.world_.stage),
+        disk_(disk),
+        runtime_(stage_.scheduler, stage_.runtime_options(fmt::format("gateway {}", owner.id_), 0s)),
+        node_(stage_.network, runtime_, first_outside_site + owner.id_ * sites_per_seat),
+        trust_(stage_.cluster()),
+        gateway_(owner.id_, TestCluster::gateway_key(owner.id_), trust_, runtime_, *this, *this) {
+    gateway_.start(never, [](const auto& /*header*/) {}, {}, if_behind);
+    runtime_.drive([this] { return gateway_.poll(); });
+  }
+
+  // False if the gateway would not take it.
+  bool post(Key key) {
+    runtime_.wake();
+    if (disk_.is_damaged || std::ranges::count(saving_, key) > 0) return false;
+    const auto tell = [this, key](const TransferReply& reply) {
+      stage_.count(fmt::format("careless member told {}", to_string(reply.fate)));
+      owner_.told_.emplace_back(key, reply);
+      if (key == owner_.last_key_ && reply.fate == Fate::decided) owner_.has_healed_ = true;
+    };
+    if (const auto known = disk_.keys.find(key); known != disk_.keys.end()) {
+      const auto done = [tell, asked = known->second](const auto& reply) { tell(reply_to(asked, reply)); };
+      return gateway_.look_up(known->second.id, runtime_.now() + 2s, done).has_value();
+    }
+    if (key < owner_.first_open_key_) return false;
+    const AccountId own = owner_.id_ % owner_.world_.plan.shape.opening.institutions;
+    saving_.push_back(key);
+    if (gateway_.transfer(std::array{Payment{own, own + 1, 1}}, never,
+                          [tell](auto all) { tell(all.front()); }))
+      return true;
+    saving_.pop_back();
+    if (gateway_.refusal()) stage_.count("payments refused for an unsafe outbox");
+    return false;
+  }
+
+  bool is_refusing() const { return gateway_.refusal().has_value(); }
+
+ private:
+  DoorId dial(const Address& address) override {
+    return dial_door(node_, address, TestCluster::gateway_key(owner_.id_).public_key(), gateway_);
+  }
+  void send(DoorId door, const ToDoor& message) override { node_.send_to_door(door, message); }
+  void close(DoorId door) override { node_.hang_up(door); }
+
+  OutboxContents recover() override {
+    if (disk_.is_damaged) return {};
+    OutboxContents contents{.next_id = disk_.next_id, .state = disk_.state};
+    for (const auto& [id, transfer] : disk_.transfers) contents.transfers.push_back(transfer);
+    return contents;
+  }
+
+  void save(std::span<const Transfer> transfers, std::function<void()> saved) override {
+    const auto write = [this, key = saving_.back(), transfer = transfers.front()] {
+      disk_.transfers[transfer.id] = disk_.keys[key] = transfer;
+      disk_.next_id = transfer.id + 1;
+      disk_.state.add({transfer.origin, transfer.id + 1});
+      owner_.taken_[{transfer.origin, transfer.id}] = {key, {transfer, stage_.now()}};
+      saving_.pop_front();
+    };
+    runtime_.submit(Queue::log, write, std::move(saved));
+  }
+
+  void save_state(const OutboxState& state, std::function<void()> saved) override {
+    runtime_.submit(Queue::log, [this, state] { disk_.state = state; }, std::move(saved));
+  }
+
+  void forget(TransferId id) override {
+    if (stage_.random().percent(70)) disk_.transfers.erase(id);
+  }
+
+  std::optional<Error> damage() const override {
+    return disk_.is_damaged ? std::optional(Error{"the outbox is damaged"}) : std::nullopt;
+  }
+
+  GatewayFaults& owner_;
+  Stage& stage_;
+  Disk& disk_;
+  FakeRuntime runtime_;
+  FakeNode node_;
+  Trust trust_;
+  Gateway gateway_;
+  std::deque<Key> saving_;
+};
+
+GatewayFaults::GatewayFaults(World& world)
+    : world_(world), random_(world.stage.random()), id_(static_cast<GatewayId>(world.members.size())) {
+  if (!world.plan.has_careless_member) return;
+  has_healed_ = false;
+  for (Machine& machine : machines_) start(machine);
+  act_later();
+}
+
+GatewayFaults::~GatewayFaults() = default;
+
+void GatewayFaults::act_later() {
+  // Now and then at once, while the last order is still under way.
+  const Duration longest = random_.one_of<Duration>({4 * world_.plan.weather.longest_delay, 200ms});
+  world_.stage.scheduler.after(random_.between(0us, longest), [this] {
+    if (world_.stage.now() >= world_.storm_ends || next_key_ >= most_keys) return heal();
+    Machine& machine = machines_[random_.below(machines_.size())];
+    const bool is_serving = machine.process && !machine.process->is_refusing();
+    // The backups that pass the ledger's check are the dangerous ones, so most are recent and of a good
+    // outbox.
+    if (is_serving) backups_.push_back(machine.disk);
+    if (!machine.process || random_.percent(is_serving ? 20 : 50)) {
+      strike(machine);
+    } else if (next_key_ > 0 && random_.percent(55)) {
+      machine.process->post(next_key_ - 1 - random_.below(std::min<u64>(next_key_, 4)));
+    } else if (machine.process->post(next_key_)) {
+      ++next_key_;
+    }
+    act_later();
+  });
+}
+
+void GatewayFaults::strike(Machine& machine) {
+  const auto note = [&](std::string_view what) {
+    world_.stage.note("machine {} of gateway {}: {}", &machine - machines_.data(), id_, what);
+    world_.stage.count(what);
+  };
+  const bool is_refusing = machine.process && machine.process->is_refusing();
+  machine.process.reset();
+  const u64 choice = random_.below(100);
+  if (is_refusing && choice < 30) {
+    note("outboxes resumed");
+    return resume(machine);
+  }
+  if (choice < 60) {
+    note("outboxes restored or copied");
+    machine.disk = backups_[backups_.size() - 1 - random_.below(std::min<u64>(backups_.size(), 4))];
+  } else if (choice < 65) {
+    note("outboxes lost");
+    machine.disk = {};
+  } else if (choice < 70) {
+    note("outboxes damaged");
+    machine.disk.is_damaged = true;
+  }
+  if (random_.percent(85)) start(machine);
+}
+
+void GatewayFaults::start(Machine& machine, IfBehind if_behind) {
+  machine.process = std::make_unique<Process>(*this, machine.disk, if_behind);
+}
+
+void GatewayFaults::resume(Machine& machine) {
+  // As the guide says, every other process is stopped first.
+  for (Machine& one : machines_) one.process.reset();
+  if (machine.disk.is_damaged) machine.disk = {};
+  first_open_key_ = next_key_;
+  start(machine, IfBehind::resume);
+}
+
+void GatewayFaults::heal() {
+  if (!last_key_) {
+    resume(machines_[0]);
+    last_key_ = next_key_;
+  }
+  if (has_healed_) return machines_[0].process.reset();
+  machines_[0].process->post(*last_key_);
+  world_.stage.scheduler.after(1s, [this] { heal(); });
+}
+
+Expected<> GatewayFaults::check(std::span<const JournalEntry> journal) {
+  if (!world_.plan.has_careless_member) return {};
+  std::map<Key, Position> paid;
+  for (Position position = 0; position < journal.size(); ++position) {
+    const JournalEntry& entry = journal[position];
+    if (entry.kind != EntryKind::transfer || entry.gateway != id_) continue;
+    const auto taken = taken_.find({entry.origin, entry.id});
+    if (taken == taken_.end()) return failure("entry {} is a payment that nobody saved", position);
+    if (!paid.emplace(taken->second.key, position).second)
+      return failure("key {} of gateway {} was paid twice", taken->second.key, id_);
+    world_.record.sent[{id_, entry.id}] = taken->second.sent;
+  }
+  for (const auto& [key, reply] : told_) {
+    const auto found = paid.find(key);
+    const bool is_paid = found != paid.end();
+    bool is_true = true;
+    if (reply.fate == Fate::decided) {
+      is_true =
+          is_paid && found->second == reply.position && journal[reply.position].outcome == reply.outcome;
+    } else if (reply.fate == Fate::held) {
+      is_true = !is_paid || journal[found->second].transfer() != reply.transfer;
+    } else if (reply.fate != Fate::unknown) {
+      is_true = !is_paid;
+    }
+    if (!is_true) return failure("key {} of gateway {} was wrongly told {}", key, id_, to_string(reply.fate));
+  }
+  return {};
+}
+
+}  // namespace keelhold::sim

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "sim/world.hpp"
+
+namespace keelhold::sim {
+
+// A careless member, whose gateway follows the honest ones. It runs that gateway on two machines at once,
+// sends a key to either, loses, copies, restores and damages their outboxes, and resumes them. All its
+// payments are equal, so only their origin tells them apart. No key may be paid twice, or be told another's
+// outcome.
+class GatewayFaults {
+ public:
+  // Does nothing unless the plan asks for it.
+  explicit GatewayFaults(World& world);
+  GatewayFaults(const GatewayFaults&) = delete;
+  ~GatewayFaults();
+
+  // After the storm one machine is resumed, and must then get a verdict on a new payment.
+  bool has_healed() const { return has_healed_; }
+  // Also enters into the world's record what was sent, so that the other checks can explain the journal.
+  Expected<> check(std::span<const JournalEntry> journal);
+
+ private:
+  using Key = u64;
+
+  struct Disk {
+    TransferId next_id = 1;
+    OutboxState state;
+    std::map<TransferId, Transfer> transfers;
+    std::map<Key, Transfer> keys;
+    bool is_damaged = false;
+  };
+
+  struct Taken {
+    Key key = 0;
+    SentTransfer sent;
+  };
+
+  class Process;
+
+  struct Machine {
+    Disk disk;
+    std::unique_ptr<Process> process;
+  };
+
+  void act_later();
+  void strike(Machine& machine);
+  void start(Machine& machine, GatewaySession::IfBehind if_behind = GatewaySession::IfBehind::refuse);
+  void resume(Machine& machine);
+  void heal();
+
+  World& world_;
+  Random& random_;
+  GatewayId id_;
+  std::array<Machine, 2> machines_;
+  std::vector<Disk> backups_{Disk{}};
+  Key next_key_ = 0;
+  // A member that resumes has checked its older orders by hand, and sends none of them anew.
+  Key first_open_key_ = 0;
+  std::optional<Key> last_key_;  // the one that shows that it has healed
+  std::map<std::pair<Origin, TransferId>, Taken> taken_;
+  std::vector<std::pair<Key, TransferReply>> told_;
+  bool has_healed_ = true;
+};
+
+}  // namespace keelhold::sim
