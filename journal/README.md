@@ -17,6 +17,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [The live state is its own snapshot](ledger-pages.md)
 - [An unknown id is never dropped](an-unknown-id-is-never-dropped.md)
 - [A key stands for ids, not for an answer](idempotency-keys.md)
+- [A gateway pays only from the outbox that the ledger knows](one-gateway-one-outbox.md)
 - [A receipt expires](receipts-expire.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md)
 - [Hedging a late request](hedging.md)

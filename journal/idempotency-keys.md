@@ -17,6 +17,8 @@ payment that was already reported as settled gets `unknown`. That is never false
 **The file is the one that `keelhold transfer` uses.** With a file of its own, the command line could take an id that a crashed gateway had saved
 and not yet sent. If the contents happened to match, two payments would have become one.
 
+What happens when that file is lost, copied or damaged was [decided later](one-gateway-one-outbox.md).
+
 **Two requests with one key** take turns until the key is on disk, and then both wait for the verdict. Payment APIs answer the second with
 409, which a careless client reads as a failure.
 

@@ -1,0 +1,71 @@
+# A gateway pays only from the outbox that the ledger knows
+
+Every transfer now names the process that gave out its id, and the ledger remembers each gateway's last such transfer. A process pays only after it has
+found that transfer in its outbox and, by the same order, fenced off every order signed before. If the check fails, or a checksum does, it refuses
+payments and says what to do; what an earlier key took in is held back for a person to decide.
+
+## The problem
+[A key stands for ids](idempotency-keys.md), and the gateway believed its own file about which keys it had seen. Short scripts against a real cluster showed:
+
+| Fault | What happened |
+|---|---|
+| Two processes with one number, and two equal payments | Both got id 1, both were told `settled`, and the money moved once |
+| The outbox lost, or the key retried at the member's other gateway | One key paid three times |
+| A payment posted to a revoked gateway | It was paid when the gateway got a new key |
+| One flipped bit in a waiting transfer | 524,388 was debited for an order of 100 |
+| One flipped bit in a key | The key paid twice |
+
+No test saw these, because the simulator's outbox was a perfect map with one owner. The designs below were weighed on paper, against written-out
+interleavings; the ones that break a rule are kept as mutants.
+
+## Is the outbox behind?
+| Design | Why not |
+|---|---|
+| Compare the outbox's next id with the ledger's | `bench` moves the ledger's by ten billion. Excusing its blocks excuses a lost outbox too, after any run. And two copies that have each given out one id both pass. |
+| A token in the ledger that each start swaps, and that the outbox must hold | It needs a synced write before each start, refuses a backup that lacks nothing, and does not survive `recover`, which rebuilds the state from the journal. |
+| Give each process a range of ids of its own | Each restart leaves a `void_ids` entry, and a restored copy still lacks the keys. |
+| Keep all keys in the ledger | It is the real cure, and would make failover safe. A day of keys at peak is tens of gigabytes, so it needs a design of its own. |
+| **The ledger keeps the last id that has an origin, and that origin** | Chosen. It follows from the journal, and `bench`, which has no origin, neither trips nor hides it. |
+
+Our first version had the outbox keep only the set of origins that it knew. That fails: a copy taken while process A runs knows A, then gives out an id of its own,
+and so seems to reach as far as A did. So the outbox keeps how far it has each origin's ids.
+
+The origin makes an entry 86 bytes instead of 78, a tenth more history. Its leaf still hashes in two blocks of SHA-256. Without it in the journal, a process that lost
+an id to an equal payment could never learn whose payment that was. A digest of the payment's key can later take its place.
+
+## Why a check is not enough
+A backup that lacks only unexecuted payments passes any check against the ledger. But their signed orders may wait at a door. The restored gateway pays the retry as id 1,
+the door then lets the old order through as id 2, and the key is paid twice. Skipping a window of ids at each start would void those orders, but not those of a twin that is
+still running. So a start opens a **session**, a fencing token as in Chubby or Kafka's producer epochs. It costs a second round trip at the start, 8 bytes in each order,
+and no write. Sessions are numbered, not random, so that a door cannot replay an old opening.
+
+A refused process says `unknown` about a payment whose id the other has taken. We first meant to say `void`, which is true of the id. But a load balancer may have sent the same key to
+both, and `void` tells the caller to pay again.
+
+## Held payments
+| Design | Why not |
+|---|---|
+| Stop taking payments once doors refuse the key | Their refusal is not signed, so one hostile door could stop a gateway. And the thief's payment may come first. |
+| Report them as `void` | Safe, but the member must then find every honest order and pay it under a new key. |
+| Keep their ids open until the member decides | The floor cannot pass them, so 8,192 ids later every payment waits. |
+| **Void the ids, keep the payments, release them under new ids** | Chosen. The release is saved as a key of its own, which leads a retry to the new id. |
+
+Comparing keys is not enough, since the same key can be admitted again. So the ledger counts admissions. Releasing is a command and not a request, since the thief had the HTTP token.
+
+## Damage
+| Design | Why not |
+|---|---|
+| A checksum in each row | A flip in SQLite's index, or a stale page, hides the row, and a key that is not found is new. |
+| SQLite's checksum VFS | Debian does not ship it, and a stale page has a good checksum. |
+| Read every key at the start, and keep their hashes in memory | A month at five payments a second is 13 million rows, at every restart. |
+| **A checksum in each row, and a sum for each of 262,144 buckets of keys** | Chosen. A start reads the sums, and a look-up reads one bucket: 50 rows in that month. |
+
+So a damaged old key is found when its bucket is next read, not at the start. Until then other keys are served, and rightly. A flip in SQLite's log makes it drop the later commits without
+a word; that is a rollback, and the ledger finds it. One surprise: SQLite reports `EIO` from a read as a corrupt database. Taken at its word, a disk that failed for a second
+would have had its outbox set aside, so we look at `errno` too.
+
+## What is left
+- After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.
+- A payment that names no gateway pays again through another.
+- A machine that is restored with its memory shares its origin and its session with the original.
+- `recover` executes signed requests that it finds outside any block. It skips those that a survivor's state shows as fenced, but cannot know of a session that was opened only on lost disks.
