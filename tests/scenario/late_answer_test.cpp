@@ -9,8 +9,9 @@ using LateAnswers = Scenario;
 
 TEST_F(LateAnswers, AGatewayThatWasStarvedForALeaseAccusesNobody) {
   begin(4, 8s);
+  const u64 to_start = member().gateway()->courier().counts().requests;
   pay();
-  ASSERT_TRUE(eventually([&] { return member().gateway()->courier().counts().requests > 1; }));
+  ASSERT_TRUE(eventually([&] { return member().gateway()->courier().counts().requests > to_start; }));
   member().runtime()->pause();
   stage().run_for(lease());
   member().runtime()->resume();
