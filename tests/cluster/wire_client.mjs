@@ -66,7 +66,7 @@ const answer = await receive(1);
 assert.deepEqual(answer.subarray(0, 32 + 4 + 1), join(request, u32(1), [0]));
 const path = answer.subarray(32 + 4 + 25 + 4);
 const attested = path.subarray(4 + 32 * path.readUInt32LE());
-const journalSize = attested.subarray(8 + 32 + 32 + 8 + 4 + 32).subarray(0, 8);
+const journalSize = attested.subarray(8 + 32 + 32 + 8 + 8 + 4 + 32).subarray(0, 8);
 
 send([3], u64(7), u32(0), u64(1), journalSize);
 const entries = await receive(4);
