@@ -42,6 +42,8 @@ and no write. Sessions are numbered, not random, so that a door cannot replay an
 A refused process says `unknown` about a payment whose id the other has taken. We first meant to say `void`, which is true of the id. But a load balancer may have sent the same key to
 both, and `void` tells the caller to pay again.
 
+Asking by id had the same hole for a while: once the loser's payment was discarded, its id showed the winner's equal payment as `settled`. So the outbox remembers what it held.
+
 ## Held payments
 | Design | Why not |
 |---|---|
@@ -66,6 +68,7 @@ would have had its outbox set aside, so we look at `errno` too.
 
 ## What is left
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.
+- Once a held payment is released or discarded, the receipt for its old id is the ledger's entry for that id, which may be another process's payment.
 - A payment that names no gateway pays again through another.
 - A machine that is restored with its memory shares its origin and its session with the original.
 - `recover` executes signed requests that it finds outside any block. It skips those that a survivor's state shows as fenced, but cannot know of a session that was opened only on lost disks.

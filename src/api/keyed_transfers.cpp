@@ -8,9 +8,13 @@ bool is_same(const Payment& payment, const Transfer& transfer) {
                   payment.amount, payment.reference, transfer.origin} == transfer;
 }
 
-// No request can name it, since an idempotency key has no spaces.
+// No request can name these, since an idempotency key has no spaces.
 std::string release_key(TransferId id) {
   return fmt::format("release of {}", id);
+}
+
+std::string held_key(TransferId id) {
+  return fmt::format("held as {}", id);
 }
 
 }  // namespace
@@ -62,8 +66,15 @@ Problem KeyedTransfers::why_refused(const Error& error) const {
                                              error.message, gateway_.trouble())};
 }
 
-void KeyedTransfers::look_up(TransferId id, const std::optional<Transfer>& asked, Time deadline,
-                             Gateway::OnTransfer done) {
+void KeyedTransfers::look_up(TransferId id, Time deadline, Gateway::OnTransfer done) {
+  outbox_.find(held_key(id), [=, this](const Expected<std::vector<Transfer>>& held) {
+    if (!held) return done({{.id = id}});
+    follow(id, held->empty() ? std::nullopt : std::optional(held->front()), deadline, done);
+  });
+}
+
+void KeyedTransfers::follow(TransferId id, const std::optional<Transfer>& asked, Time deadline,
+                            Gateway::OnTransfer done) {
   const TransferReply unknown{asked.value_or(Transfer{.id = id})};
   const auto take = [=, this](const TransferReply& last_word) {
     const TransferReply reply = asked ? reply_to(*asked, last_word) : last_word;
@@ -73,7 +84,7 @@ void KeyedTransfers::look_up(TransferId id, const std::optional<Transfer>& asked
     outbox_.find(release_key(id), [=, this](const Expected<std::vector<Transfer>>& released) {
       if (!released) return done(unknown);
       if (released->empty()) return done(reply);
-      look_up(released->front().id, released->front(), deadline, done);
+      follow(released->front().id, released->front(), deadline, done);
     });
   };
   // An earlier life may have sent it, so whatever stands in the way, the outcome is unknown.
@@ -81,8 +92,19 @@ void KeyedTransfers::look_up(TransferId id, const std::optional<Transfer>& asked
 }
 
 Expected<> KeyedTransfers::release(TransferId id, Time deadline, Gateway::OnTransfers done) {
+  note_held(id);
   return outbox_.save_under(release_key(id), gateway_.ledger_time(),
                             [&] { return gateway_.release(id, deadline, std::move(done)); });
+}
+
+Expected<> KeyedTransfers::discard(TransferId id) {
+  note_held(id);
+  return gateway_.discard(id);
+}
+
+void KeyedTransfers::note_held(TransferId id) {
+  const auto held = gateway_.held().find(id);
+  if (held != gateway_.held().end()) outbox_.note(held_key(id), gateway_.ledger_time(), held->second);
 }
 
 void KeyedTransfers::retry(const std::vector<Transfer>& saved, const Call& call) {
@@ -100,7 +122,7 @@ void KeyedTransfers::retry(const std::vector<Transfer>& saved, const Call& call)
   const auto gathered = std::make_shared<Gathered>(
       Gathered{{std::vector<TransferReply>(saved.size()), true}, saved.size(), call.done});
   for (std::size_t index = 0; index < saved.size(); ++index) {
-    look_up(saved[index].id, saved[index], call.deadline, [gathered, index](const TransferReply& reply) {
+    follow(saved[index].id, saved[index], call.deadline, [gathered, index](const TransferReply& reply) {
       gathered->replies.transfers[index] = reply;
       if (--gathered->missing == 0) gathered->done(std::move(gathered->replies));
     });

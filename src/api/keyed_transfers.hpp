@@ -24,11 +24,13 @@ class KeyedTransfers {
   KeyedTransfers(Gateway& gateway, SqliteOutbox& outbox) : gateway_(gateway), outbox_(outbox) {}
 
   void submit(KeyedPayments keyed, Time deadline, Done done);
-  // Gateway::look_up(), but a payment that was held back and released is followed to its new id. With
-  // `asked`, the reply is about that very payment.
-  void look_up(TransferId id, const std::optional<Transfer>& asked, Time deadline, Gateway::OnTransfer done);
-  // Gateway::release(), remembered so that the payment's key leads to its new id.
+  // Gateway::look_up(), but for a payment that was once held back it answers about that payment, whoever has
+  // its id now.
+  void look_up(TransferId id, Time deadline, Gateway::OnTransfer done);
+  // As the gateway's, and remembered so that the payment's key and its old id lead to what became of it.
   Expected<> release(TransferId id, Time deadline, Gateway::OnTransfers done);
+  // On disk with the outbox's next save.
+  Expected<> discard(TransferId id);
 
  private:
   struct Call {
@@ -40,6 +42,9 @@ class KeyedTransfers {
   void start_turn(const std::string& key);
   void end_turn(const std::string& key);
   Problem why_refused(const Error& error) const;
+  // With `asked`, the reply is about that very payment. A released one is followed to its new id.
+  void follow(TransferId id, const std::optional<Transfer>& asked, Time deadline, Gateway::OnTransfer done);
+  void note_held(TransferId id);
   void pay(const std::string& key, const Call& call);
   void retry(const std::vector<Transfer>& saved, const Call& call);
 

@@ -127,7 +127,7 @@ void Service::get_transfer(const Call& call) {
     return call.respond(
         refusal({problems::not_found, fmt::format("This gateway has not given out id {}.", id)}));
   }
-  transfers_.look_up(id, std::nullopt, call.deadline, [this, respond = call.respond](const auto& reply) {
+  transfers_.look_up(id, call.deadline, [this, respond = call.respond](const auto& reply) {
     respond(transfer_response(reply, trouble()));
   });
 }

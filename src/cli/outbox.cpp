@@ -103,7 +103,8 @@ Expected<> run(const OutboxOptions& options, Verb verb, Output& output) {
   KEELHOLD_TRY(ids);
   if (verb == Verb::release) KEELHOLD_TRY(release(**paying, *ids, deadline, output));
   if (verb == Verb::discard) {
-    for (const TransferId held : *ids) KEELHOLD_TRY(gateway.discard(held));
+    KeyedTransfers keyed(gateway, *(*paying)->outbox);
+    for (const TransferId held : *ids) KEELHOLD_TRY(keyed.discard(held));
     // Forgetting is lazy, and this must be on disk before the command says so.
     bool is_saved = false;
     (*paying)->outbox->save({}, [&] { is_saved = true; });

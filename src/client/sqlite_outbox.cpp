@@ -104,6 +104,10 @@ Expected<> SqliteOutbox::save_under(std::string key, Time ledger_time,
   return called;
 }
 
+void SqliteOutbox::note(std::string key, Time ledger_time, const Transfer& transfer) {
+  changes_.keys.push_back({std::move(key), std::max(runtime_.now(), ledger_time), {transfer}});
+}
+
 template <class Work, class Done>
 void SqliteOutbox::with_file(Work work, Done done) {
   runtime_.run(

@@ -279,6 +279,10 @@ Expected<> Gateway::receipt(TransferId id, Time deadline, OnReceipt done) {
       return waiter->tell(failure("the journal has no entry for id {} of gateway {}", id, id_));
     }
     auto found = [=, this](const ProvenEntry& proven) {
+      const auto pending = unsettled_.find(id);
+      if (held_.contains(id) ||
+          (pending != unsettled_.end() && pending->second.transfer != proven.entry.transfer()))
+        return waiter->tell(failure("the entry for id {} is not about the payment that waits under it", id));
       waiter->tell(Receipt{cluster_.id(), proven, *attested});
     };
     find_entry(id, attested, std::move(found), is_wanted);

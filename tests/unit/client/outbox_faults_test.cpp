@@ -104,6 +104,20 @@ class Machine {
     return keyed_->release(id, never, [](auto /*replies*/) {}).map([&] { service_.scheduler.run_for(1s); });
   }
 
+  Expected<> discard(TransferId id) {
+    KEELHOLD_TRY(keyed_->discard(id));
+    outbox_->save({}, [] {});
+    service_.scheduler.run_for(1s);
+    return {};
+  }
+
+  std::string look_up(TransferId id) {
+    std::string said;
+    keyed_->look_up(id, service_.scheduler.now() + 2s, [&](const auto& reply) { said = status_of(reply); });
+    service_.scheduler.run_for(3s);
+    return said;
+  }
+
   fs::path path() const { return directory_ / "outbox"; }
   Backup back_up() const { return {read_file(path()), read_file(directory_ / "outbox-wal")}; }
   void restore(const Backup& backup) const {
@@ -205,6 +219,22 @@ TEST_F(OutboxFaults, OfTwoProcessesWithOneNumberOnlyOneSettlesAnEqualPayment) {
   ASSERT_TRUE(twin.release(1));
   EXPECT_EQ(twin.post("order-B"), "settled");
   EXPECT_EQ(paid(), 201U);
+}
+
+TEST_F(OutboxFaults, AskedByIdTheLoserOfAnIdNeverShowsTheWinnersPayment) {
+  twin.start();
+  EXPECT_EQ(machine.post("order-A"), "settled");
+  EXPECT_EQ(twin.post("order-B"), "unknown");
+  EXPECT_EQ(twin.look_up(1), "unknown");
+  bool is_denied = false;
+  ASSERT_TRUE((*twin.process)->receipt(1, never, [&](const auto& receipt) { is_denied = !receipt; }));
+  service.scheduler.run_for(1s);
+  EXPECT_TRUE(is_denied);
+  twin.resume();
+  EXPECT_EQ(twin.look_up(1), "held");
+  EXPECT_TRUE(twin.discard(1));
+  twin.start();
+  EXPECT_EQ(twin.look_up(1), "void");
 }
 
 TEST_F(OutboxFaults, AnEqualPaymentFromASenderWithoutAnOutboxIsNotTakenForOurs) {
@@ -333,7 +363,7 @@ TEST_F(OutboxFaults, WhatARevokedKeyTookInIsHeldUntilItIsReleasedOrDiscarded) {
   EXPECT_FALSE(machine.release(1));
   EXPECT_TRUE(machine.release(2));
   EXPECT_FALSE(machine.release(2));
-  EXPECT_TRUE((*machine.process)->discard(3));
+  EXPECT_TRUE(machine.discard(3));
   machine.start();
   EXPECT_EQ(machine.post("honest", 20), "settled");
   EXPECT_EQ(machine.post("loot", 5000), "void");
