@@ -27,3 +27,15 @@ The HTTP gateway uses the same queue (`io/source_queue`).
 In the same change the record layer that we had written ([threads](threads.md)) was deleted. It was fast and passed RFC 8448's vectors, but it was our own code in a
 cryptographic protocol, and it could not change keys. OpenSSL would process any number of key updates and session tickets, each far dearer for us than for the sender, so we
 accept only a key update, and only after half of a key's lifetime.
+
+The cost, at peak through rebuilds on a quiet 32-core machine, in four runs of 30 s each, taken in turn:
+
+| | Our record layer | OpenSSL's |
+|---|---|---|
+| p50, median run | 10.1 ms | 10.6 ms |
+| p99, median run | 20.4 ms | 21.4 ms |
+| p99, best run | 16.9 ms | 18.2 ms |
+| p99, worst run | 24.6 ms | 25.3 ms |
+| A replica's memory, on average | 180 MB | 215 MB |
+
+The difference in latency is within the spread of the runs. The memory is OpenSSL's state for each connection.
