@@ -1,0 +1,72 @@
+#include "host/run.hpp"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "fakes/test_cluster.hpp"
+#include "host/config.hpp"
+#include "io/cluster_files.hpp"
+#include "io/link.hpp"
+#include "unit/io/loop_helpers.hpp"
+
+namespace keelhold {
+namespace {
+
+// Seat 1's agent, in a process of its own.
+struct RunningAgents : testing::Test {
+  void SetUp() override {
+    const std::filesystem::path& home = directory.path();
+    const AgentConfig config{
+        .name = "host", .seat = 1, .listen = address, .genesis = home / "genesis", .images = home};
+    ASSERT_TRUE(store_file(config.genesis, encode(keys.cluster().genesis()), Readers::everyone));
+    ASSERT_TRUE(store_file(home / "agent.toml", bytes_of(to_toml(config)), Readers::everyone));
+    ASSERT_TRUE(store_key_seeds(home / "key", std::array{fakes::test_key("agent").seed()}));
+    child = fork();
+    if (child != 0) return;
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    std::_Exit(run_agent(home / "agent.toml") ? 0 : 1);
+  }
+
+  void TearDown() override {
+    if (child > 0 && kill(child, SIGKILL) == 0) waitpid(child, nullptr, 0);
+  }
+
+  // The agent reports to whomever it obeys, and hangs up on anybody else.
+  bool obeys(const SigningKey& key) const {
+    using AgentLink = Link<AgentReport, ToAgent>;
+    EventLoop loop;
+    Handshaker handshaker;
+    std::optional<AgentLink> link;
+    bool was_up = false;
+    std::optional<bool> reports;
+    const AgentLink::Handlers handlers{.on_up = [&](const PublicKey& /*key*/) { was_up = true; },
+                                       .on_message = [&](const AgentReport& /*report*/) { reports = true; },
+                                       .on_down =
+                                           [&](const Error& /*reason*/) {
+                                             if (was_up) reports = false;
+                                             link.reset();
+                                           }};
+    EXPECT_TRUE(run_until(loop, [&] {
+      if (!link)
+        link.emplace(loop, handshaker, address, key, FrameLimits{mib, mib}, handlers,
+                     encode(SignedWardenList{}));
+      return reports.has_value();
+    }));
+    return reports == true;
+  }
+
+  const Address address{private_loopback_ip(), 7100};
+  TemporaryDirectory directory;
+  fakes::TestCluster keys;
+  pid_t child = 0;
+};
+
+TEST_F(RunningAgents, ObeyTheirOwnSeatsWardenAndNobodyElse) {
+  EXPECT_FALSE(obeys(keys.warden_key(2)));
+  EXPECT_TRUE(obeys(keys.warden_key(1)));
+}
+
+}  // namespace
+}  // namespace keelhold
