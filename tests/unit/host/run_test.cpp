@@ -22,7 +22,7 @@ struct RunningAgents : testing::Test {
         .name = "host", .seat = 1, .listen = address, .genesis = home / "genesis", .images = home};
     ASSERT_TRUE(store_file(config.genesis, encode(keys.cluster().genesis()), Readers::everyone));
     ASSERT_TRUE(store_file(home / "agent.toml", bytes_of(to_toml(config)), Readers::everyone));
-    ASSERT_TRUE(store_key_seeds(home / "key", std::array{fakes::test_key("agent").seed()}));
+    ASSERT_TRUE(store_key_seeds(home / "key", std::vector<KeySeed>(1)));
     child = fork();
     if (child != 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
