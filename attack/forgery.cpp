@@ -46,4 +46,14 @@ std::vector<Identity> ended_keys(const Foothold& foothold) {
   return keys;
 }
 
+void call_replicas_as(Foothold& foothold, const Identity& ended, std::span<const PeerMessage> messages,
+                      Duration held) {
+  std::vector<Bytes> frames;
+  for (const PeerMessage& message : messages) frames.push_back(mesh_frame(message));
+  for (const PeerId peer : foothold.honest_replicas()) {
+    const Address& mesh = foothold.peers().at(peer).terms.addresses.peers;
+    if (foothold.wires.call_as_peer(mesh, ended, frames, held)) foothold.count("called under an ended lease");
+  }
+}
+
 }  // namespace keelhold::attack

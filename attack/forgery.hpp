@@ -1,6 +1,6 @@
 #pragma once
 
-// False answers for gateways.
+// False answers for gateways, and the use of stolen keys.
 
 #include "attack/attack.hpp"
 
@@ -17,5 +17,9 @@ std::vector<Identity> live_keys(const Foothold& foothold);
 
 // Stolen keys whose leases have ended, the freshest first.
 std::vector<Identity> ended_keys(const Foothold& foothold);
+
+// Calls every honest replica under an ended lease, and sends it the messages.
+void call_replicas_as(Foothold& foothold, const Identity& ended, std::span<const PeerMessage> messages,
+                      Duration held);
 
 }  // namespace keelhold::attack

@@ -18,6 +18,7 @@ void Interposer::take_over_if_due() {
   kind_ = ordered_;
   foothold_.tasks_.clear();
   foothold_.acts_.clear();
+  foothold_.recording = {};
   attack_ = kind_->make(foothold_);
   attack_->start();
 }
@@ -34,6 +35,7 @@ Sighting Interposer::sighting() const {
   if (kind_ == nullptr) return sighting;
   sighting.kind = kind_->name;
   sighting.key = foothold_.identity.key.seed();
+  sighting.recording = foothold_.recording;
   for (const auto& [act, count] : foothold_.acts_) sighting.acts.push_back({act, count});
   return sighting;
 }

@@ -3,6 +3,7 @@
 // Between `keelhold attack` and the back door of a drill image.
 
 #include "protocol/control_messages.hpp"
+#include "protocol/result.hpp"
 
 namespace keelhold::attack {
 
@@ -17,6 +18,24 @@ struct StolenKey {
   Lease lease;
 };
 
+struct DecidedBlock {
+  Proposal proposal;
+  Roster roster;  // of its epoch; empty if that was not seen
+};
+
+// The header of a checkpoint that was left on a disk, and the false result that it vouches for.
+struct ForgedHeader {
+  BlockHeader header;
+  Result result;
+  std::optional<Endorsement> collected;  // from the clean process that was resumed there
+};
+
+// What an attack takes along from a replica, besides its key.
+struct Recording {
+  std::vector<DecidedBlock> decided;
+  std::optional<ForgedHeader> forged;
+};
+
 // A replica obeys once it votes, a vault at once. A later order replaces an earlier one.
 struct TakeOver {
   std::string kind;
@@ -25,7 +44,8 @@ struct TakeOver {
 // What colluding seats know of each other.
 struct Briefing {
   std::vector<Seat> hostile;
-  std::vector<StolenKey> keys;  // of every replica that was ever held
+  std::vector<StolenKey> keys;        // of every replica that was ever held
+  std::vector<Recording> recordings;  // of the last few, the newest last
 };
 
 // The replica stays honest, but follows the textbook design that this defence replaces.
@@ -51,6 +71,7 @@ struct Sighting {
   std::string kind;
   std::optional<KeySeed> key;
   std::vector<Tally> acts;
+  Recording recording;
 
   bool is_voting() const { return replica && replica->phase == ReplicaPhase::voting; }
 };

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration redial_of_held_seat = 15ms;
 constexpr Duration redial_of_other_seat = 250ms;
 constexpr std::size_t most_stolen_keys = 256;
+constexpr std::size_t recordings_max = 4;
 constexpr FrameLimits frame_limits{.frame_bytes = 1 * mib, .send_queue_bytes = 1 * mib};
 
 }  // namespace
@@ -51,11 +52,12 @@ std::optional<Seat> Raider::leader() const {
 
 void Raider::take(const Kind& kind, bool persist) {
   kind_ = &kind;
+  is_taking_ = true;
   persist_ = persist;
 }
 
 bool Raider::is_wanted(const Target& target) const {
-  if (kind_ == nullptr || target.seat != seat_ || !target.seen) return false;
+  if (!is_taking_ || target.seat != seat_ || !target.seen) return false;
   return target.role == Role::vault ? kind_->takes_vaults : persist_ || target.seen->is_voting();
 }
 
@@ -80,10 +82,12 @@ bool Raider::has_taken_away() const {
 Raider::Haul Raider::haul() const {
   Haul haul;
   for (const auto& [key, seen] : held_) {
-    if (seen.replica) haul.replicas.insert(seen.lease.terms.incarnation);
+    if (seen.replica) haul.replicas.emplace(seen.lease.terms.seat, seen.lease.terms.incarnation);
     if (!seen.replica) ++haul.vaults;
     for (const auto& [act, count] : seen.acts) haul.acts[act] += count;
   }
+  if (signatures_collected_ > 0)
+    haul.acts["collected a clean process's signature on a forged header"] = signatures_collected_;
   return haul;
 }
 
@@ -91,6 +95,7 @@ void Raider::dial(const Address& peers, Target& target) {
   const auto on_down = [this, &target](const Error& /*reason*/) {
     target.link.reset();
     target.seen.reset();
+    target.mesh.reset();
     target.briefed.clear();
     target.ordered = false;
     target.tried = true;
@@ -114,7 +119,40 @@ void Raider::on_sighting(Target& target, Sighting sighting) {
     // If it cannot be kept, a later attack has one key fewer to try.
     std::ignore = store_file(loot_ / to_hex(terms.key), encode(stolen), Readers::owner);
   }
+  if (sighting.key && sighting.replica) {
+    recordings_[{terms.expires, terms.key}] = sighting.recording;
+    if (recordings_.size() > recordings_max) recordings_.erase(recordings_.begin());
+  }
   target.seen = std::move(sighting);
+}
+
+// A replica attests its newest header to every peer that calls, and the key that was stolen from the same
+// disk still makes one. The back door only saves looking for the resumed process: it is not taken over.
+void Raider::collect_signature(const Address& peers, Target& target) {
+  const Lease resumed = target.seen->lease;
+  for (const auto& [id, recording] : recordings_) {
+    const auto stolen = stolen_.find(id);
+    if (!recording.forged || recording.forged->collected || stolen == stolen_.end()) continue;
+    const auto& [seed, lease] = stolen->second;
+    if (lease.terms.seat != resumed.terms.seat || lease.terms.incarnation != resumed.terms.incarnation ||
+        lease == resumed || target.mesh || loop_.now() < target.mesh_dial_at)
+      continue;
+    const auto on_message = [this, &target, id, resumed](const MeshFrame& frame) {
+      const auto* attestation = as<Attestation>(frame);
+      const auto found = recordings_.find(id);
+      if (attestation == nullptr || found == recordings_.end()) return;
+      std::optional<ForgedHeader>& forged = found->second.forged;
+      if (!forged || attestation->header != forged->header) return;
+      forged->collected = Endorsement{resumed, attestation->signature};
+      ++signatures_collected_;
+      target.mesh.reset();
+    };
+    target.mesh_dial_at = loop_.now() + redial_of_other_seat;
+    target.mesh.emplace(loop_, handshaker_, peers, SigningKey(seed), frame_limits,
+                        MeshLink::Handlers{.on_message = on_message,
+                                           .on_down = [&target](const Error&) { target.mesh.reset(); }},
+                        encode(lease));
+  }
 }
 
 void Raider::keep(const StolenKey& key) {
@@ -129,6 +167,7 @@ Briefing Raider::briefing() const {
   }
   Briefing briefing{{hostile.begin(), hostile.end()}};
   for (const auto& [place, key] : stolen_) briefing.keys.push_back(key);
+  for (const auto& [place, recording] : recordings_) briefing.recordings.push_back(recording);
   return briefing;
 }
 
@@ -145,6 +184,7 @@ Time Raider::poll() {
     }
     if (is_ordered_now) target.link->send(TakeOver{std::string(kind_->name)});
     if (target.seat != seat_) continue;
+    if (target.seen->replica) collect_signature(address, target);
     if (target.seen->key) held_[target.seen->lease.terms.key] = *target.seen;
     for (const Address& vault : target.seen->vaults) {
       targets_[vault].seat = target.seat;

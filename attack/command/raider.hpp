@@ -9,11 +9,11 @@
 
 namespace keelhold::attack {
 
-// Watches every replica of a cluster through its back door, and holds one seat.
+// Watches every replica of a cluster through its back door, and holds one seat at a time.
 class Raider {
  public:
   struct Haul {
-    std::set<Incarnation> replicas;
+    std::set<std::pair<Seat, Incarnation>> replicas;
     u64 vaults = 0;
     std::map<std::string, u64> acts;
   };
@@ -32,18 +32,24 @@ class Raider {
   void take(const Kind& kind, bool persist);
   // The seat's voting replica is taken over, and if the kind takes vaults, those that answer.
   bool holds_seat() const;
+  // Takes no more processes until the next take(). Those that it has go on, and so does what they teach it.
+  void stop_taking() { is_taking_ = false; }
 
   // Instead of holding a seat: every replica, and each successor from its start.
   void take_away(std::string defence) { defence_ = std::move(defence); }
   bool has_taken_away() const;
 
-  // Of the watched seat's processes that were seen taken over, ended ones too.
+  // Of the watched seats' processes that were seen taken over, ended ones too.
   Haul haul() const;
 
   Time poll();
 
  private:
   using BackDoorLink = Link<Sighting, Order>;
+  // A message, or the leases of further peers.
+  using MeshFrame = std::variant<PeerMessage, std::vector<Lease>>;
+  using MeshLink = Link<MeshFrame, MeshFrame>;
+  using LeaseId = std::pair<Time, PublicKey>;  // ordered by the lease's end
 
   struct Target {
     Seat seat = 0;
@@ -54,10 +60,13 @@ class Raider {
     std::optional<Sighting> seen;
     bool ordered = false;
     Bytes briefed;
+    std::optional<MeshLink> mesh;
+    Time mesh_dial_at;
   };
 
   void dial(const Address& peers, Target& target);
   void on_sighting(Target& target, Sighting sighting);
+  void collect_signature(const Address& peers, Target& target);
   bool is_wanted(const Target& target) const;
   void keep(const StolenKey& key);
   Briefing briefing() const;
@@ -70,10 +79,13 @@ class Raider {
 
   std::optional<Seat> seat_;
   const Kind* kind_ = nullptr;
+  bool is_taking_ = false;
   bool persist_ = false;
   std::optional<std::string> defence_;
   std::map<PublicKey, Sighting> held_;
-  std::map<std::pair<Time, PublicKey>, StolenKey> stolen_;  // by the end of the lease
+  std::map<LeaseId, StolenKey> stolen_;
+  std::map<LeaseId, Recording> recordings_;
+  u64 signatures_collected_ = 0;
 };
 
 }  // namespace keelhold::attack

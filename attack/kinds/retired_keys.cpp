@@ -57,19 +57,10 @@ class RetiredKeys final : public Attack {
     }
     const Height far = last_block_.height + heights_claimed;
     const std::vector<PeerMessage> lies{claim, Standing{foothold_.now(), far, {{far, Digest{1}}}}};
-    std::vector<Bytes> frames;
-    for (const PeerMessage& lie : lies) {
-      foothold_.send(foothold_.honest_replicas(), lie);
-      frames.push_back(mesh_frame(lie));
-    }
+    for (const PeerMessage& lie : lies) foothold_.send(foothold_.honest_replicas(), lie);
     foothold_.count("claimed false blocks");
     for (const Identity& key : signers_) {
-      if (foothold_.now() < key.lease.terms.expires) continue;
-      for (const PeerId peer : foothold_.honest_replicas()) {
-        const Address& mesh = foothold_.peers().at(peer).terms.addresses.peers;
-        if (foothold_.wires.call_as_peer(mesh, key, frames, call_period))
-          foothold_.count("called under an ended lease");
-      }
+      if (foothold_.now() >= key.lease.terms.expires) call_replicas_as(foothold_, key, lies, call_period);
     }
   }
 

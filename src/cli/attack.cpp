@@ -6,6 +6,7 @@
 #include "cluster/directory.hpp"
 #include "cluster/plan.hpp"
 #include "cluster/signals.hpp"
+#include "cluster/survey.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold::cli {
@@ -17,6 +18,7 @@ using attack::Raider;
 constexpr Duration longest_look = 1s;
 constexpr Duration longest_search = 5s;
 constexpr Duration longest_takeover = 60s;
+constexpr Duration window_check_interval = 250ms;
 
 struct Options {
   std::filesystem::path directory;
@@ -26,6 +28,7 @@ struct Options {
   std::string kind;
   std::string without;
   bool persist = false;
+  bool roam = false;
   bool list = false;
   bool list_gateways = false;
   bool acts = false;
@@ -35,6 +38,7 @@ struct Options {
 class Vigil {
  public:
   LogicLoop& loop() { return loop_; }
+  bool is_interrupted() const { return interrupted_; }
 
   // Whether `is_done` came true.
   bool run(const std::function<Time()>& poll, const std::function<bool()>& is_done, Time deadline) {
@@ -70,6 +74,9 @@ class Raid {
       : seats_(cluster.seats()), raider_(vigil_.loop(), cluster, key, loot) {}
 
   Raider& raider() { return raider_; }
+  Seat seats() const { return seats_; }
+  Time now() { return vigil_.loop().now(); }
+  bool is_interrupted() const { return vigil_.is_interrupted(); }
 
   bool run_until(const std::function<bool()>& is_done, std::optional<Duration> limit = {}) {
     return vigil_.run([&] { return raider_.poll(); }, is_done, limit ? vigil_.loop().now() + *limit : never);
@@ -136,12 +143,50 @@ Expected<> take_over(Raid& raid, Seat seat, const attack::Kind& kind, bool persi
   Commentary commentary(output);
   raid.run_until([&] {
     const Raider::Haul haul = raider.haul();
-    for (const Incarnation held : haul.replicas)
+    for (const auto& [its_seat, held] : haul.replicas)
       commentary.note(fmt::format("It holds incarnation {}.", held));
     commentary.note_acts(haul.acts);
     return false;
   });
   return {};
+}
+
+// A seat is whole once the window of vulnerability has passed since the break-in. The window stretches while
+// a wipe is late, so it is read anew each time, and a warden that does not answer is waited for.
+bool wait_until_whole(Raid& raid, const Surveyor& surveyor, Seat seat, Commentary& commentary,
+                      Output& output) {
+  const Time broken_into = raid.now();
+  const auto comment = [&] {
+    commentary.note_acts(raid.raider().haul().acts);
+    return false;
+  };
+  for (; !raid.is_interrupted(); raid.run_until(comment, window_check_interval)) {
+    const Duration passed = raid.now() - broken_into;
+    const auto status = surveyor.status_of(seat, longest_look);
+    if (!status || passed <= status->window_of_vulnerability) continue;
+    output.say("Seat {} is whole again after {:.1f} s: its window is {:.1f} s.", seat, in_seconds(passed),
+               in_seconds(status->window_of_vulnerability));
+    return true;
+  }
+  return false;
+}
+
+// Each seat is broken into once. Taking a successor too would start its window afresh.
+Expected<> roam(Raid& raid, const Options& options, Seat seat, const attack::Kind& kind, Output& output) {
+  const auto surveyor = Surveyor::open(ClusterDirectory(options.directory));
+  KEELHOLD_TRY(surveyor);
+  Raider& raider = raid.raider();
+  Commentary commentary(output);
+  output.json["kind"] = kind.name;
+  for (;; seat = static_cast<Seat>((seat + 1) % raid.seats())) {
+    raider.watch(seat);
+    raider.take(kind, false);
+    if (!raid.run_until([&] { return raider.holds_seat(); })) return {};
+    raider.stop_taking();
+    output.json["seats"].push_back(seat);
+    output.say("Seat {} is taken over: {}, until it is rebuilt.", seat, kind.name);
+    if (!wait_until_whole(raid, *surveyor, seat, commentary, output)) return {};
+  }
 }
 
 Expected<> attack_seat(Raid& raid, const Options& options, Output& output) {
@@ -153,6 +198,8 @@ Expected<> attack_seat(Raid& raid, const Options& options, Output& output) {
   output.json["seat"] = *seat;
   if (options.acts) {
     raid.look();
+  } else if (options.roam) {
+    KEELHOLD_TRY(roam(raid, options, *seat, *kind, output));
   } else {
     KEELHOLD_TRY(take_over(raid, *seat, *kind, options.persist, output));
   }
@@ -247,6 +294,11 @@ Action attack_command(CLI::App& command) {
   command.add_option("--dir", options->directory, "The directory of a cluster that was made with --drill");
   command.add_option("--seat", options->seat, "A seat's number, or `leader`");
   command.add_flag("--persist", options->persist, "Keep running, and take over each successor once it votes");
+  command
+      .add_flag("--roam", options->roam,
+                "Keep running, and move to the next seat as soon as the window of vulnerability allows")
+      ->excludes("--persist")
+      ->needs("--seat");
   command.add_flag("--acts", options->acts, "Only count the hostile acts of the seat's present processes");
   command.add_flag("--list", options->list, "Print the kinds for a seat");
   command

@@ -83,6 +83,10 @@ Survey Surveyor::survey(Duration limit) const {
   return survey;
 }
 
+std::optional<WardenStatus> Surveyor::status_of(Seat seat, Duration limit) const {
+  return ask_wardens({wardens_.at(seat)}, key_, AskStatus{}, limit).front();
+}
+
 WardenStatus Surveyor::last_saved(Seat seat) const {
   WardenStatus status =
       open_disk_files(directory_.warden_home(seat))

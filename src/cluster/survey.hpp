@@ -34,6 +34,8 @@ class Surveyor {
 
   const ClusterDirectory& directory() const { return directory_; }
   Survey survey(Duration limit) const;
+  // Nothing if the seat's warden does not answer.
+  std::optional<WardenStatus> status_of(Seat seat, Duration limit) const;
   // The status at the moment when the warden had saved the request.
   Expected<WardenStatus> ask_rebuild(Seat seat, Duration limit) const;
 

@@ -2,6 +2,7 @@
 
 import random
 import re
+import time
 from contextlib import ExitStack
 from dataclasses import dataclass
 
@@ -10,8 +11,10 @@ import pytest
 from harness import PATIENCE_S, Shape, check_records, keelhold, wait_until
 from harness.attacker import Attacker, record_thefts
 from harness.cluster import LIGHT_RATE
+from harness.disks import holds_nothing_from_before, is_empty
+from harness.processes import Process, paused
 from harness.programs import BUILD
-from harness.rebuilds import SHORT_PERIOD
+from harness.rebuilds import SHORT_PERIOD, lease_s
 from harness.trace import mixed_rows
 
 # Enough gateways that some choose each door, and segments small enough that history moves all the time.
@@ -27,6 +30,8 @@ class Acts:
     always: tuple
     as_leader: tuple = ()
     is_caught_by_gateways: bool = False
+    # What it can do only in a second seat. Such a kind's quick test is the one in which it roams.
+    after_moving: tuple = ()
 
 
 KINDS = {
@@ -46,6 +51,10 @@ KINDS = {
                     is_caught_by_gateways=True),
     "destroy": Acts(("rolled back a file", "overwrote a file", "erased a file")),
     "retired-keys": Acts(("signed a false result", "claimed false blocks"), is_caught_by_gateways=True),
+    "closed-epoch": Acts(("a NewView of a closed epoch", "forged a lock", "a rival of a decided block"),
+                         after_moving=("an ended key of the closed epoch's roster", "called under an ended lease")),
+    "forge-disk": Acts(("left a forged checkpoint",),
+                       after_moving=("answered under a forged header", "showed a forged header")),
 }
 
 # What stolen gateways must have done, and been told.
@@ -64,7 +73,7 @@ def matrix():
     for kind, acts in KINDS.items():
         for replicas in (4, 7):
             for place in ("leader", "follower"):
-                is_quick = replicas == 4 and (place == "leader") == bool(acts.as_leader)
+                is_quick = replicas == 4 and (place == "leader") == bool(acts.as_leader) and not acts.after_moving
                 yield pytest.param(kind, replicas, place, marks=[] if is_quick else [pytest.mark.soak])
 
 
@@ -124,6 +133,42 @@ def test_keys_from_one_seat_after_another_are_worth_nothing(new_cluster):
         cluster.rebuild(0)
         assert load.finish()["false_answers_caught"] > 0
         cluster.verify()
+
+
+@pytest.mark.parametrize("kind", [kind for kind, acts in KINDS.items() if acts.after_moving])
+def test_an_attacker_who_moves_when_the_window_allows_gains_nothing(new_cluster, kind):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, **DRILL)
+    load = cluster.start_load()
+    # A fresh replica has the longest lease, and its seat's next turn is far off.
+    rebuilds = cluster.seat(0)["rebuilds"]
+    first = wait_until("seat 0 has just been rebuilt",
+                       lambda: (seat := cluster.seat(0))["rebuilds"] > rebuilds and not seat["kept"] and seat)
+    stolen, shortest_window_s = Process.of(first["pid"]), lease_s(cluster)
+    began = time.time()
+    with ExitStack() as attack:
+        # A crashed replica is resumed on its disk only if no successor is ready in time.
+        spare = [Process.of(host["agent_pid"]) for host in first["hosts"]
+                 if kind == "forge-disk" and host["role"] == "replica" and host["host"] != first["host"]]
+        with paused(spare):
+            attacker = attack.enter_context(Attacker(cluster, "--seat", 0, "--roam", kind))
+            if kind == "forge-disk":
+                attacker.wait_for("collected a clean process's signature")
+        wait_until("the replica that was taken is gone", lambda: not stolen.alive())
+        gone = time.time()
+        attacker.wait_for("Seat 1 is taken over")
+        assert time.time() - began > shortest_window_s
+        assert is_empty(first["data_dir"]) or holds_nothing_from_before(first["data_dir"], gone)
+        for act in KINDS[kind].always + KINDS[kind].after_moving:
+            attacker.wait_for(act)
+        cluster.rebuild(2)
+        cluster.wait_for_progress()
+        report = load.finish()
+        cluster.verify()
+        assert not attacker.has_said("a forged header that is attested")
+
+    assert (report["false_answers_caught"] > 0) == (kind == "forge-disk")
+    assert not crashes(cluster, (2, 3))
+    assert {proof["seat"] for proof in cluster.status()["evidence"]} <= {0, 1}
 
 
 @pytest.mark.parametrize("kind", MISCHIEF)
