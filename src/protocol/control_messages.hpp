@@ -79,8 +79,7 @@ struct VaultReport {
   SegmentRange range;
   // Below this the agreed list has segments. Nothing until f + 1 seats have vouched for the list.
   std::optional<SegmentNumber> sealed;
-  SegmentNumber held_below = 0;    // all of the range below this is verified and synced
-  SegmentNumber stored_below = 0;  // no file is of a later segment, verified yet or not
+  SegmentNumber held_below = 0;  // all of the range below this is verified and synced
   u64 bytes = 0;
   u64 repaired = 0;
   SegmentNumber present_below = 0;  // all of the range below this has a file that is not known to be damaged

@@ -123,7 +123,6 @@ VaultReport Vault::report() const {
   return {.range = range_,
           .sealed = roots_.sealed(),
           .held_below = held_below(),
-          .stored_below = store_.stored().bounds().end,
           .bytes = store_.stored().size() * store_.layout().file_bytes,
           .repaired = store_.repaired(),
           .present_below = store_.stored().next_absent(range_.first),

@@ -94,6 +94,29 @@ def test_damage_in_all_seats_but_one_is_bypassed_and_repaired(new_cluster):
     cluster.verify()
 
 
+def test_a_segment_damaged_in_every_seat_heals_and_a_planted_file_saves_no_disk(new_cluster):
+    cluster = new_cluster(rebuild_period="20s", **SMALL_SEGMENTS)
+    end = shards(cluster, 0)[0]["end_segment"]
+    cluster.down()
+    disks = []
+    for seat in range(cluster.replicas):
+        for file in cluster.dir.glob(f"hosts/seat{seat}-*/**/segment-0000000002"):
+            damaged = bytearray(file.read_bytes())
+            damaged[3 * 78 * seat + 30] ^= 1
+            file.write_bytes(damaged)
+            disks.append(file.parent)
+    assert len(disks) >= cluster.replicas
+    for disk in disks:
+        (disk / f"segment-{end - 1:010}").touch()
+    stopped = time.time()
+    cluster.up()
+    wait_until("every such disk is wiped",
+               lambda: all(is_empty(disk) or holds_nothing_from_before(disk, stopped) for disk in disks))
+    wait_until("no replica's disk is kept", lambda: all(seat["rebuilds"] and not seat["kept"] for seat in cluster.seats()))
+    assert_statement_reaches_the_first_segment(cluster)
+    cluster.verify()
+
+
 def test_vaults_emptied_one_after_another(new_cluster):
     cluster = new_cluster(**SMALL_SEGMENTS)
     load = cluster.start_load()

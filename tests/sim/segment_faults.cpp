@@ -77,7 +77,7 @@ void SegmentFaults::take_vault() {
   for (u64 files = random_.between(1, 3); files > 0; --files) leave_file(room, process->grant().range);
   if (random_.percent(50)) return room.host->crash(room.bay, "it crashed");
   process->hooks.report = [process](FromProcess report) {
-    std::get<VaultReport>(report).stored_below = process->grant().range.end;
+    std::get<VaultReport>(report).held_below = process->grant().range.end;
     process->report(std::move(report));
   };
 }

@@ -114,6 +114,7 @@ TEST_F(Repair, OneDiskCannotMakeSegmentsCountAsSafe) {
   grow_to_segments(20);
   scheduler.run_for(1s);
   Shelf(cluster, replica_disks[0]).remove({}, 20, 0);
+  ASSERT_TRUE(replica_disks[0].sync_names());
   start_replica(0);
   scheduler.run_for(3s);
   for (const auto& replica : replicas) EXPECT_EQ(replica->archive.report().safe_below, 0U);

@@ -99,7 +99,8 @@ void RigHost::tick() {
       SegmentNumber& held = disks.at(bay).held_below;
       held = std::max(held, range.first);
       if (rig_.vaults_copy && held < std::min(rig_.sealed, range.end)) ++held;
-      agent_->on_process_message(bay, VaultReport{range, rig_.sealed, held, disks.at(bay).stored_below});
+      agent_->on_process_message(bay,
+                                 VaultReport{range, rig_.sealed, std::max(held, disks.at(bay).claims_below)});
     }
     runtime_->wake();
   }

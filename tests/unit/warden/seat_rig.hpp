@@ -21,8 +21,8 @@ class RigHost final : public Machine {
   struct Disk {
     std::optional<Grant> grant;  // the last on it
     SegmentNumber held_below = 0;
-    // What a hostile shard's leavings do to the next process.
-    SegmentNumber stored_below = 0;
+    // What a hostile shard says, and what its files do to the next process.
+    SegmentNumber claims_below = 0;
     bool hangs = false;
     bool crashes = false;
   };

@@ -126,7 +126,7 @@ class HostileShard : public testing::Test {
 };
 
 TEST_F(HostileShard, AFalseClaimDoesNotDelayTheWipe) {
-  first.disks.at(0).stored_below = 100'000;
+  first.disks.at(0).claims_below = 100'000;
   EXPECT_TRUE(grows_until([&] { return first.disks.empty(); }, 20s));
 }
 
