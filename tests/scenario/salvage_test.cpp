@@ -160,6 +160,31 @@ TEST_F(Salvages, TransfersThatTheOnlySurvivorHeldOutsideAnyBlockAreKept) {
   for (const GatewayRequest& request : requests) expect_paid_once(salvaged, request, 1006);
 }
 
+TEST_F(Salvages, ATransferOutsideAnyBlockIsKeptUnlessItsSessionHadEnded) {
+  begin();
+  const auto settle = [&](SessionNumber session, const Operation& operation) {
+    GatewayRequest request = stage().keys.request(1, {operation});
+    request.order.session = session;
+    request.signature = stage().cluster().sign(TestCluster::gateway_key(1), digest_of(request.order));
+    return settle_at_seat_0(request);
+  };
+  const SessionNumber first = ended_session + 2;  // the idle gateway has opened one
+  ASSERT_EQ(settle(ended_session, OpenSession{first, 7}), Outcome::ok);
+  ASSERT_EQ(settle(first, Transfer{.id = 1, .debit = 1, .credit = 3, .amount = 1, .origin = 5}), Outcome::ok);
+  ASSERT_EQ(settle(ended_session, OpenSession{first + 1, 8}), Outcome::ok);
+  stage().run_for(50ms);
+  drop([](Seat, Seat to, const PeerMessage& message) { return to == 3 && !is<SharedBatch>(message); });
+  ASSERT_EQ(settle(first, Transfer{2, 1, 3, 500}), Outcome::fenced);
+  ASSERT_EQ(settle(ended_session, OpenSession{first + 2, 9}), Outcome::ok);
+  ASSERT_EQ(settle(first + 2, Transfer{3, 1, 3, 20}), Outcome::ok);
+  stage().run_for(50ms);
+  cut_all_power();
+  Ledger ledger = std::move(salvage_from(disks_of({3}), 3).value().ledger);
+  EXPECT_EQ(ledger.accounts()[3].balance, 1021U);
+  const auto read = stage().keys.request(1, {ReadGateway{GatewayField::last_origin}});
+  EXPECT_EQ(ledger.execute(read.order, stage().now()).at(0).value, 5U) << "a lost outbox is still found out";
+}
+
 TEST_F(Salvages, VaultsAloneGiveEverySealedSegment) {
   begin();
   ASSERT_EQ(settle_at_seat_0(order(20'000, 5)), Outcome::ok);
