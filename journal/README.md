@@ -40,6 +40,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## Operators
 - [Signing apart](motions.md)
+- [Old and borrowed answers](old-and-borrowed-answers.md)
 - [Replacing a warden](replacing-a-warden.md)
 - [Recovering from the survivors](recovering.md)
 

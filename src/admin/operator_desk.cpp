@@ -1,10 +1,13 @@
 #include "admin/operator_desk.hpp"
 
+#include "admin/roster_poll.hpp"
 #include "audit/slices.hpp"
 #include "base/overloaded.hpp"
 
 namespace keelhold {
 namespace {
+
+constexpr Duration roster_poll_timeout = 2s;
 
 bool records(const JournalEntry& entry, const OperatorAction& action) {
   return std::visit(
@@ -41,6 +44,7 @@ OperatorDesk::OperatorDesk(const Cluster& cluster, ToolShell& shell, const Signi
                            Duration patience)
     : cluster_(cluster),
       shell_(shell),
+      key_(clerk),
       patience_(patience),
       trust_(cluster),
       links_(shell.links_for(clerk)),
@@ -55,10 +59,15 @@ Expected<u64> OperatorDesk::next_serial() {
 }
 
 Expected<Roster> OperatorDesk::roster() {
-  std::optional<Roster> roster;
-  courier_.fetch_header([&](const AttestedHeader& attested) { roster = attested.header.roster; });
-  KEELHOLD_TRY(wait_for([&] { return roster.has_value(); }));
-  return *roster;
+  std::optional<BlockHeader> shown;
+  courier_.fetch_header([&](const AttestedHeader& attested) { shown = attested.header; });
+  KEELHOLD_TRY(wait_for([&] { return shown.has_value(); }));
+  // That door may have shown an old header. Wardens must be replaceable while seats are down, so it is no
+  // failure if too few others answer.
+  RosterPoll all(trust_, shell_, key_);
+  shell_.run_until([this] { return courier_.poll(); }, [&] { return all.is_complete(); },
+                   roster_poll_timeout);
+  return all.header() && all.header()->height > shown->height ? all.header()->roster : shown->roster;
 }
 
 WardenList OperatorDesk::wardens() {

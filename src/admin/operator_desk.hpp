@@ -44,8 +44,7 @@ class OperatorDesk {
   OperatorDesk(const Cluster& cluster, ToolShell& shell, const SigningKey& clerk, Duration patience);
 
   Expected<u64> next_serial();
-  // As attested under live leases, so it may be as old as a lease. Anybody may ask, and f + 1 seats can
-  // answer.
+  // The newest that 2f + 1 seats show. If fewer answer, it may be as old as a lease. Anybody may ask.
   Expected<Roster> roster();
   // Every replacement that a lease has shown, even if no one list has them all.
   WardenList wardens();
@@ -61,6 +60,7 @@ class OperatorDesk {
 
   const Cluster& cluster_;
   ToolShell& shell_;
+  SigningKey key_;
   Duration patience_;
   Trust trust_;
   std::unique_ptr<ToolShell::Links> links_;

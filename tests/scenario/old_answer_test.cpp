@@ -174,6 +174,38 @@ TEST_F(BorrowedAnswers, NoDiskIsWipedBeforeItsHandoverIsOnOthers) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(BorrowedAnswers, OneDoorCannotHideAReplacedWardenFromWhoeverProposesTheNext) {
+  begin();
+  pay();
+  std::optional<DoorStanding> old;
+  std::optional<Seat> hostile;  // the first to be asked
+  stage().network.tamper = [&](const FakeNode& door, const FakeNode& caller, FromDoor& message) {
+    auto* standing = std::get_if<DoorStanding>(&message);
+    if (standing == nullptr) return true;
+    const auto is_replaced = [](const Endorsement& one) { return one.seat() == 1; };
+    if (!old && standing->attested && std::ranges::none_of(standing->attested->endorsements, is_replaced))
+      old = *standing;
+    if (caller.site() == tool_site && !hostile) hostile = door.lease().terms.seat;
+    if (caller.site() == tool_site && hostile == door.lease().terms.seat) {
+      old->query = standing->query;
+      *standing = *old;
+    }
+    return true;
+  };
+  ASSERT_TRUE(eventually([&] { return old.has_value(); }));
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
+  ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1; }));
+  stage().run_for(3s);
+
+  Expected<Roster> roster = failure("it has not ended");
+  const Tool tool(stage(), 0s, [&](Tool& shell) {
+    roster = OperatorDesk(stage().cluster(), shell, test_key("stranger"), 30s).roster();
+  });
+  ASSERT_TRUE(eventually([&] { return tool.has_ended(); }));
+  stage().network.tamper = nullptr;
+  EXPECT_EQ(term_of(roster.value().at(1)), 1U);
+}
+
 TEST_F(BorrowedAnswers, ANewWardenThatIsShownAnOldHeaderStillTakesOverEveryShard) {
   Plan plan = calm_plan(
       {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}, .segment_bits = 4});

@@ -128,6 +128,7 @@ std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds) {
                                         "orders found undone",
                                         "orders sent in by doors",
                                         "clean audits",
+                                        "slow syncs",
                                         "old answers replayed",
                                         "old headers shown",
                                         "signatures relayed as on disk",

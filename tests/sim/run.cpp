@@ -6,6 +6,7 @@
 #include "sim/nemesis.hpp"
 #include "sim/operators.hpp"
 #include "sim/segment_faults.hpp"
+#include "sim/slow_syncs.hpp"
 #include "sim/wipe_watch.hpp"
 #include "sim/workload.hpp"
 
@@ -114,6 +115,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   SegmentWatch segments(world);
   SegmentFaults segment_faults(world);
   const WipeWatch wipes(world);
+  SlowSyncs slow_syncs(world);
   Operators operators(world);
   if (plan.has_operators) operators.begin();
   GatewayFaults careless(world);
@@ -122,6 +124,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   nemesis.calm();
   segment_faults.calm();
   mover.withdraw();
+  slow_syncs.calm();
   operators.calm();
   Roster before;
   for (Seat seat = 0; seat < world.seats.size(); ++seat) before.push_back(stage.watch.seated(seat));

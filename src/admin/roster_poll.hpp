@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/core/tool_shell.hpp"
+#include "client/core/trust.hpp"
+
+namespace keelhold {
+
+// Asks every door in the genesis file for its newest attested header. It is for tools that cannot have a read
+// ordered, since they have no key or must work without a quorum. A seat counts only if it answers over a
+// connection that proved the key of its live lease, so no door can answer for another.
+class RosterPoll final : public DoorLogic {
+ public:
+  RosterPoll(Trust& trust, ToolShell& shell, const SigningKey& key);
+
+  // 2f + 1 seats have answered. So header() is no older than any that 2f + 1 seats had attested before.
+  bool is_complete() const { return answered_.size() >= trust_.cluster().quorum(); }
+  const std::optional<BlockHeader>& header() const { return header_; }
+
+  void on_door_up(DoorId door, const PublicKey& key) override;
+  void on_door_down(DoorId door) override { doors_.erase(door); }
+  void on_door_message(DoorId door, FromDoor message) override;
+  Time poll() override { return never; }
+
+ private:
+  struct Door {
+    PublicKey key{};
+    std::optional<Seat> seat;  // once it has greeted
+  };
+
+  Trust& trust_;
+  Runtime& runtime_;
+  std::unique_ptr<ToolShell::Links> links_;
+  std::map<DoorId, Door> doors_;
+  std::set<Seat> answered_;
+  std::optional<BlockHeader> header_;
+};
+
+}  // namespace keelhold
