@@ -1,9 +1,10 @@
 """`keelhold audit` on a running cluster. Journals that are attested and yet wrong are in tests/unit/audit."""
 
 import csv
+import hashlib
 from collections import Counter
 
-from harness import wait_until
+from harness import machines, wait_until
 
 
 def tamper_with_the_first_segment(cluster):
@@ -40,6 +41,24 @@ def test_audit_moves_on_from_a_door_that_hangs(new_cluster):
         replica.pause()
         assert cluster.json("audit")["accounts_compared"] == cluster.shape.accounts
         replica.resume()
+
+
+def test_a_door_that_shows_an_old_header_does_not_shorten_the_audit(new_cluster):
+    cluster = new_cluster(drill=True)
+    clerk = bytes.fromhex(machines.admin("show", cluster.dir / "keys" / "clerk")["public_key"])
+
+    def rank(seat):
+        """A caller goes first to the seat that ranks lowest for its key, as in client/core/seat_ranking.cpp."""
+        return int.from_bytes(hashlib.sha256(clerk + seat.to_bytes(2, "little")).digest()[:8], "little")
+
+    cluster.run("attack", "--seat", min(range(cluster.replicas), key=rank), "lie")
+    # With no gateway's key, the auditor reads no balance, which would have brought it a newer header.
+    keys = (cluster.dir / "keys" / "gateways").rename(cluster.home / "gateways")
+    for saved in range(1, 9):
+        keys = keys.rename(cluster.dir / "keys" / "gateways")
+        cluster.run("transfer", 0, 1, 1)
+        keys = keys.rename(cluster.home / "gateways")
+        assert cluster.json("audit")["settled"] == saved
 
 
 def test_audit_fails_when_every_copy_of_an_entry_is_tampered_with(new_cluster):
