@@ -88,8 +88,10 @@ void HostileDoors::replace(Answer& answer) {
   const Digest awaited = answer.result.request;
   const auto order = orders_.find(awaited);
   if (order == orders_.end() || !random_.percent(tactics_.old_answer)) return;
-  const std::vector<Answer>& earlier = answers_.at(order->second);
-  answer = random_.percent(50) ? earlier.front() : random_.pick(earlier);
+  // The last is this very answer.
+  const std::vector<Answer>& seen = answers_.at(order->second);
+  if (seen.size() < 2) return;
+  answer = seen[random_.percent(50) ? 0 : random_.below(seen.size() - 1)];
   if (random_.percent(30)) answer.result.request = awaited;
   stage_.count("old answers replayed");
 }
