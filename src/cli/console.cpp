@@ -1,6 +1,7 @@
 #include "cli/options.hpp"
 #include "cluster/signals.hpp"
 #include "console/web_console.hpp"
+#include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold::cli {
@@ -22,8 +23,8 @@ Expected<> serve(const ConsoleOptions& options, Output& output) {
   KEELHOLD_TRY(console);
   output.json["url"] = (*console)->url();
   output.say("The console is at {0} and Prometheus's metrics at {0}metrics", (*console)->url());
-  while (!interruptions.take(1min)) {
-  }
+  // Its own time never goes back, so it would go on blaming every other clock.
+  for (Clock clock; !interruptions.take(100ms);) KEELHOLD_TRY(check_not_set_back(clock.now()));
   return {};
 }
 

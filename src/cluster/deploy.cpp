@@ -101,6 +101,7 @@ Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor,
 WardenConfig draft_seat(const ClusterPlan& plan, const PlanKeys& keys, Seat seat) {
   WardenConfig config{.listen = plan.seats[seat].warden, .console = keys.console, .settings = {.seat = seat}};
   apply_schedule(plan, plan.created, config.settings);
+  for (const SeatPlan& other : plan.seats) config.wardens.push_back(other.warden);
   const auto add_hosts = [&](const std::vector<Address>& agents, const std::vector<PublicKey>& agent_keys,
                              Role role, Bay bays) {
     for (std::size_t index = 0; index < agents.size(); ++index) {

@@ -43,7 +43,7 @@ class SeatMetrics {
     if (!seat_.answered) return;
     add_warden();
     const double clock_ahead = seconds_between(asked, status_.clock);
-    add_clock("warden", clock_ahead);
+    add_clock("warden", clock_ahead, 0s);
     add_usage(labels({{"process", "warden"}}), status_.usage);
     for (std::size_t host = 0; host < status_.hosts.size(); ++host) add_host(host, clock_ahead);
     add_process("replica", status_.incumbent);
@@ -97,13 +97,17 @@ class SeatMetrics {
     const HostReport& report = status->report;
     page_.gauge("keelhold_host_disk_bytes", "Size of the file system of the bays", host, report.disk_bytes);
     page_.gauge("keelhold_host_free_disk_bytes", "What is free of that", host, report.free_disk_bytes);
-    add_clock(name, warden_ahead + in_seconds(status->clock_ahead));
+    add_clock(name, warden_ahead, status->clock_ahead);
     add_usage(labels({{"process", "agent"}, {"host", name}}), report.agent);
   }
 
-  void add_clock(const std::string& host, double ahead) {
+  void add_clock(const std::string& host, double warden_ahead, Duration ahead_of_warden) {
     page_.gauge("keelhold_clock_offset_seconds", "How far the machine's clock is ahead of the console's",
-                labels({{"host", host}}), ahead);
+                labels({{"host", host}}), warden_ahead + in_seconds(ahead_of_warden));
+    if (!status_.clock_ahead) return;
+    page_.gauge("keelhold_clock_error_seconds",
+                "How far the machine's clock is ahead of the median of the wardens'",
+                labels({{"host", host}}), in_seconds(*status_.clock_ahead) + in_seconds(ahead_of_warden));
   }
 
   void add_usage(const MetricsPage::Labels& process, const Usage& usage) {

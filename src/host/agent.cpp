@@ -55,6 +55,11 @@ void Agent::on_relay(const Relay& relay) {
   if (process == nullptr || process->serial != relay.serial) return;
   if (const auto* grant = std::get_if<Grant>(&relay.message)) {
     if (process->report.granted || process->report.key != grant->lease.terms.key) return;
+    // The lease was signed after the process began, and before now. If this host's clock says otherwise, it
+    // would end the lease at the wrong time, and the process would misdate blocks.
+    const Time starts = grant->lease.terms.starts;
+    if (starts < process->began - 2 * limits::clock_skew || starts > runtime_.now() + 2 * limits::clock_skew)
+      return kill(relay.bay, bays_[relay.bay], "its host's clock disagrees with the start of its lease");
     process->report.granted = true;
     process->heard = runtime_.now();
     process->deadline = grant->lease.terms.expires;
@@ -157,7 +162,7 @@ void Agent::carry_out(Bay bay, BayState& state) {
     runtime_.info("started {} in bay {}", start->variant, bay);
     const Time now = runtime_.now();
     state.empty = false;
-    state.process = Process{order.serial, {.image = *image}, now, now + longest_wait_for_lease};
+    state.process = Process{order.serial, {.image = *image}, now, now + longest_wait_for_lease, now};
   } else if (std::holds_alternative<Wipe>(order.action)) {
     state.wiping = true;
     machine_.wipe(bay);
@@ -167,7 +172,7 @@ void Agent::carry_out(Bay bay, BayState& state) {
 }
 
 AgentReport Agent::report(Time now) {
-  AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}};
+  AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}, {.clock = now}};
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(BayReport{
         bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});

@@ -53,6 +53,7 @@ class Agent {
     ProcessReport report;
     Time heard;
     Time deadline;  // the end of its lease, or of the wait for one
+    Time began;
     bool killed = false;
   };
 

@@ -133,7 +133,7 @@ class Host final : public Machine {
     if (!warden_) return;
     AgentReport measured = report;
     measured.host = host_report_;
-    measured.host.clock = loop_.now();
+    measured.host.clock = report.host.clock;
     for (BayReport& bay : measured.bays) {
       if (bay.process) bay.process->usage = processes_.at(bay.bay).usage;
     }

@@ -13,6 +13,14 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
+// Returns the new value.
+Duration raise(std::atomic<Duration>& highest, Duration value) {
+  Duration known = highest.load(std::memory_order_relaxed);
+  while (known < value && !highest.compare_exchange_weak(known, value)) {
+  }
+  return std::max(known, value);
+}
+
 }  // namespace
 
 Time Clock::now() {
@@ -23,10 +31,11 @@ Time Clock::now() {
 
 Time Clock::advance(Time wall, Duration since_boot) {
   const Duration boot_time = wall.time_since_epoch() - since_boot;
-  Duration latest = latest_boot_time_.load(std::memory_order_relaxed);
-  while (latest < boot_time && !latest_boot_time_.compare_exchange_weak(latest, boot_time)) {
-  }
-  return Time{std::max(latest, boot_time) + since_boot};
+  const Duration latest = raise(latest_boot_time_, boot_time);
+  const Duration wanted = latest - boot_time <= 2 * limits::clock_skew ? boot_time : latest;
+  // A boot time that is remembered with this added falls slowly, until it meets the one that is wanted.
+  const Duration slewed = since_boot / limits::clock_slew;
+  return Time{raise(latest_slewed_boot_time_, wanted + slewed) - slewed + since_boot};
 }
 
 Expected<> check_not_set_back(Time own) {

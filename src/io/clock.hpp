@@ -8,7 +8,9 @@
 namespace keelhold {
 
 // Wall time that never goes back. It follows the system's clock forwards. When that is set back, this one
-// goes on at its usual pace, so that no lease can be prolonged. Any thread may use it.
+// goes on at its usual pace, so that no lease can be prolonged. But after a step of no more than twice the
+// skew, it runs slow until they meet, or a small step forwards and back would leave it ahead for good. Any
+// thread may use it.
 class Clock {
  public:
   Time now();
@@ -18,10 +20,11 @@ class Clock {
 
  private:
   std::atomic<Duration> latest_boot_time_{Duration::min()};
+  std::atomic<Duration> latest_slewed_boot_time_{Duration::min()};
 };
 
-// Fails if the system's clock has been set back far behind `own`, which a Clock has just shown. A process
-// that has no lease to end it must then end by itself, or a clock that was ahead once would be so for ever.
+// Fails if the system's clock has been set back far behind `own`, which a Clock has just shown. The process
+// must then end, or a clock that was ahead once would be so for ever.
 Expected<> check_not_set_back(Time own);
 
 }  // namespace keelhold

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/overloaded.hpp"
+#include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 #include "io/disk_files.hpp"
 #include "io/floods.hpp"
@@ -42,7 +43,8 @@ Expected<> check_lease(const Cluster& cluster, const Lease& lease, Role role, co
                        Time now) {
   if (lease.terms.key != key || lease.terms.role != role) return failure("the lease is for another process");
   if (!Verifier(cluster).is_genuine(lease)) return failure("the lease is not signed by its seat's warden");
-  if (!is_live(cluster, lease, now)) return failure("the lease has ended or is too long: check the clocks");
+  if (!is_live(cluster, lease, now))
+    return failure("the lease has not started, has ended or is too long: check the clocks");
   return {};
 }
 
@@ -99,6 +101,7 @@ struct LeasedProcess::State {
     const Time now = loop.now();
     const Time left_until = std::min(grant.lease.terms.expires, now + lease_check_period);
     if (now >= left_until) loop.exit(0, "exiting: the lease has ended");
+    if (const auto clock = check_not_set_back(now); !clock) loop.exit(exit_failed, clock.error().message);
     if (!lease_timer) lease_timer.emplace(guard.loop(), [this] { watch_lease(); });
     lease_timer->set(guard.loop().now() + (left_until - now));
   }

@@ -84,7 +84,7 @@ void Views::on_view_change(Seat from, const SignedViewChange& change) {
   if (view < view_ || (view == view_ && in_view_)) return;
   // A member that has been resumed signs its view change again, under its new lease.
   const auto rank = [](const SignedViewChange& one) {
-    return std::pair(one.change.view, one.endorsement.lease.terms.expires);
+    return std::pair(one.change.view, one.endorsement.lease.terms.number);
   };
   if (known && rank(*known) >= rank(change)) return;
   if (is_valid(context_, change)) known = change;

@@ -43,5 +43,8 @@ inline constexpr std::size_t peer_message_bytes = 4 * mib;
 // How far a clock, a gateway's too, may be from true time. A clock that is further behind believes an ended
 // lease for that much longer; one that is further ahead refuses live leases early.
 inline constexpr Duration clock_skew = 2s;
+// A process's time never goes back, so it is ahead once the system's clock has been set back. If that was by
+// no more than twice the skew, the process's time loses one part in this many until they agree again.
+inline constexpr int clock_slew = 16;
 
 }  // namespace keelhold::limits

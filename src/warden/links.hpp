@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/clock_messages.hpp"
 #include "protocol/door_messages.hpp"
 #include "warden/settings.hpp"
 
@@ -16,6 +17,9 @@ class WardenLinks {
   // Dials first if need be, proving the warden's key. Whoever answers is believed in nothing unsigned, so
   // the door's key does not matter.
   virtual void send_to_door(const Address& door, const ToDoor& message) = 0;
+
+  // To another seat's warden, directly: a cluster that is starting has no doors.
+  virtual void send_to_warden(Seat seat, const ClockMessage& message) = 0;
 };
 
 }  // namespace keelhold

@@ -9,6 +9,8 @@ constexpr Duration host_silence_limit = 3s;
 constexpr Duration process_silence_limit = 5s;
 // Before its first report a process reads its disk.
 constexpr Duration start_limit = 30s;
+// A report that takes longer to arrive makes its host's clock seem to be behind.
+constexpr Duration report_delay_max = 1s;
 constexpr Duration resend_beat = 200ms;
 // A process that lasted this long did not fail because of how it started.
 constexpr Duration stable_run = 10s;
@@ -25,11 +27,12 @@ std::optional<u32> flood_source_in(const AgentReport& report) {
 }  // namespace
 
 Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
-           WardenState& state)
+           const ClockCheck& clocks, WardenState& state)
     : cluster_(cluster),
       settings_(settings),
       key_(key),
       runtime_(runtime),
+      clocks_(clocks),
       state_(state),
       schedule_(settings, cluster.seats()),
       hosts_(settings.hosts.size(), Host{{}, runtime.now()}) {}
@@ -185,6 +188,9 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   if (report == nullptr || report->serial != disk.order.serial) return;
   if (!report->process || !report->process->key) return;
   const Time now = runtime_.now();
+  // The clock may have stepped since the warden began to decide, so the very time that is signed is checked.
+  if (!clocks_.confirms(now)) return;
+  state_.latest_lease_start = std::max(state_.latest_lease_start, now);
   duties.first_start = !disk.leased;
   duties.lease = grant_lease(cluster_, key_,
                              {.seat = settings_.seat,
@@ -247,6 +253,14 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
       alarms.push_back(flood_alarm(*source, settings_.hosts[host].name));
   }
   raise_for_hosts("host_silent", "the agent does not answer", [&](HostId host) { return is_silent(host); });
+  for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {
+    const std::optional<HostStatus> known = status(host);
+    if (!known || !clocks_.confirms(runtime_.now())) continue;
+    if (std::chrono::abs(known->clock_ahead) <= ClockCheck::tolerance + report_delay_max) continue;
+    alarms.push_back(
+        {"clock_wrong", fmt::format("the clock of {} is {} the wardens'", settings_.hosts[host].name,
+                                    describe_lead(known->clock_ahead))});
+  }
   raise_for_reports("no_sandbox", "images run WITHOUT A SANDBOX",
                     [](HostId /*host*/, const AgentReport& report) { return !report.sandboxed; });
   raise_for_reports("too_few_variants", "fewer than two variants are approved",

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/runtime.hpp"
+#include "warden/clock_check.hpp"
 #include "warden/links.hpp"
 #include "warden/schedule.hpp"
 #include "warden/state.hpp"
@@ -31,7 +32,7 @@ inline bool is_lost(Condition condition) {
 class Pool {
  public:
   Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
-       WardenState& state);
+       const ClockCheck& clocks, WardenState& state);
 
   void on_report(HostId host, AgentReport report);
   // The warden itself has stood still, so the silence until now says nothing about any host.
@@ -95,6 +96,7 @@ class Pool {
   const WardenSettings& settings_;
   const SigningKey& key_;
   Runtime& runtime_;
+  const ClockCheck& clocks_;
   WardenState& state_;
   Schedule schedule_;
   std::vector<Host> hosts_;

@@ -59,6 +59,12 @@ struct WipedDisk {
   Time harmless_at;
 };
 
+// The warden has signed a lease that started in the future, when most seats' clocks were ahead together.
+struct Postdating {
+  Time noticed;
+  Time ends;  // no such lease is live after this
+};
+
 struct Rebuild {
   std::string reason;
   Time since;
@@ -99,6 +105,10 @@ struct WardenState {
   u64 shard_rebuilds = 0;
 
   std::vector<WipedDisk> wiped;
+
+  // Of the lease with the latest start. Unlike the times that forget_future() moves, it is never lowered.
+  Time latest_lease_start;
+  std::optional<Postdating> postdating;
 
   ReplicaDisk* replica(Incarnation incarnation);
   const ReplicaDisk* replica(Incarnation incarnation) const;

@@ -61,6 +61,7 @@ struct WardenStatus {
   std::vector<Equivocation> evidence;  // verified; the newest against each seat
 
   Time clock;
+  std::optional<Duration> clock_ahead;  // of the median of the wardens' clocks, if enough of them answer
   Usage usage;
   std::vector<std::optional<HostStatus>> hosts;  // by HostId; nothing for one that is silent
 };

@@ -17,6 +17,8 @@ constexpr Duration submit_beat = 250ms;
 // A longer gap between polls means that the warden itself stood still.
 constexpr Duration own_pause = 1s;
 constexpr Duration cluster_silence_limit = 5s;
+// One wrong clock cannot have put a confirmed time further than this ahead of a right clock.
+constexpr Duration future_margin = ClockCheck::error_max + limits::clock_skew;
 
 template <class Describe>
 WardenStatus describe_state(const WardenState& state, Describe describe) {
@@ -58,12 +60,13 @@ struct Warden::Parts {
 
   Bytes saved = encode(state);
   bool saving = false;
-  Time opened = runtime.now();
-  Time last_poll = opened;
+  Time unconfirmed_until = runtime.now();  // when the clock was last seen not to be confirmed
+  Time last_poll = runtime.now();
   Time next_submit{};
 
-  Pool pool{cluster, settings, key, runtime, state};
   RosterWatch watch{cluster, settings.seat, runtime, links};
+  ClockCheck clocks{watch.verifier(), settings.seat, runtime, links};
+  Pool pool{cluster, settings, key, runtime, clocks, state};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
   Inheritance inheritance{cluster, settings, runtime, state, pool, watch};
@@ -95,6 +98,33 @@ struct Warden::Parts {
       alarms.push_back(
           {"warden_lists_differ",
            fmt::format("this seat's leases cannot say that seat {}'s warden is replaced", seat)});
+    }
+  }
+
+  // For when the clock is confirmed. Before that, it might be the one that is wrong.
+  void notice_future_times(Time now) {
+    state.forget_future(now);
+    if (state.latest_lease_start > now + future_margin) {
+      const Time ends = state.latest_lease_start + cluster.genesis().max_lease + limits::clock_skew;
+      state.postdating = {state.postdating ? state.postdating->noticed : now, ends};
+    } else if (state.postdating && now >= state.postdating->ends) {
+      state.postdating.reset();
+    }
+  }
+
+  void add_alarms_about_future_times(std::vector<Alarm>& alarms) const {
+    const Time now = runtime.now();
+    if (state.postdating) {
+      alarms.push_back(
+          {"postdated_lease",
+           fmt::format("this warden signed leases that may be live for {:.0f} s more: the seat counts "
+                       "as faulty until the warden is replaced",
+                       in_seconds(state.postdating->ends - now))});
+    }
+    if (const auto& header = watch.header();
+        header && clocks.confirms(now) && header->time > now + future_margin) {
+      alarms.push_back({"ledger_time_ahead", fmt::format("the ledger's time is {} the wardens' clocks",
+                                                         describe_lead(header->time - now))});
     }
   }
 
@@ -166,7 +196,6 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   KEELHOLD_TRY(files.sync_names());
   std::unique_ptr<Parts> parts(
       new Parts{cluster, std::move(settings), key, runtime, files, links, std::move(*state)});
-  parts->state.forget_future(runtime.now());
   parts->watch.verifier().learn(parts->state.wardens);
   KEELHOLD_TRY(parts->check_still_appointed());
   return std::unique_ptr<Warden>(new Warden(std::move(parts)));
@@ -181,8 +210,21 @@ void Warden::on_agent_report(HostId host, AgentReport report) {
 }
 
 void Warden::on_door_message(const Address& door, const FromDoor& message) {
+  // What doors say is believed under leases, and only a right clock tells which are live.
+  if (!parts_->clocks.confirms(parts_->runtime.now())) return;
   if (const auto* standing = std::get_if<DoorStanding>(&message)) parts_->watch.on_standing(door, *standing);
   if (const auto* answer = std::get_if<Answer>(&message)) parts_->watch.on_answer(door, *answer);
+}
+
+void Warden::on_warden_message(Seat from, const PublicKey& key, const ClockMessage& message) {
+  parts_->clocks.on_message(from, key, message);
+}
+
+std::optional<Seat> Warden::other_seat_kept_by(const PublicKey& key) const {
+  for (Seat seat = 0; seat < parts_->cluster.seats(); ++seat) {
+    if (seat != parts_->settings.seat && parts_->watch.verifier().warden(seat).key == key) return seat;
+  }
+  return std::nullopt;
 }
 
 void Warden::learn(const SignedWardenList& wardens) {
@@ -209,15 +251,20 @@ Time Warden::poll() {
     parts.runtime.halt(appointed.error());
     return never;
   }
-  if (!parts.saving && is_saved()) {
+  const bool is_clock_confirmed = parts.clocks.confirms(now);
+  if (!is_clock_confirmed) parts.unconfirmed_until = now;
+  if (is_clock_confirmed && !parts.saving && is_saved()) {
     parts.act();
+    parts.notice_future_times(parts.runtime.now());
     parts.pass_on_newest_wardens();
     parts.inheritance.decide();
     parts.replicas.decide();
     parts.vault.decide();
   }
   if (!parts.saving && !is_saved()) parts.save(encode(parts.state));
-  return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), now + beat);
+  const Time wake = std::min(parts.clocks.poll(), now + beat);
+  if (!is_clock_confirmed) return wake;
+  return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), wake);
 }
 
 Duration Warden::window_of_vulnerability() const {
@@ -239,9 +286,12 @@ WardenStatus Warden::status() const {
     status.hosts.push_back(parts.pool.status(host));
   }
   const Time quiet_since = parts.runtime.now() - cluster_silence_limit;
-  if (quiet_since > parts.opened && !parts.watch.has_heard_since(quiet_since)) {
+  if (parts.clocks.confirms(status.clock) && quiet_since > parts.unconfirmed_until &&
+      !parts.watch.has_heard_since(quiet_since)) {
     status.alarms.push_back({"cluster_silent", "fewer than f+1 seats show an attested header"});
   }
+  parts.clocks.describe(status);
+  parts.add_alarms_about_future_times(status.alarms);
   parts.replicas.describe(status);
   parts.vault.describe(status);
   parts.inheritance.describe(status);

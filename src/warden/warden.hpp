@@ -16,7 +16,8 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
                                Files& files);
 
 // A seat's warden, without any I/O. Each poll decides, saves what it decided, and only then acts, and every
-// action follows from the saved state, so it may be killed at any moment.
+// action follows from the saved state, so it may be killed at any moment. It does none of that, and ignores
+// the doors, while the other wardens do not confirm its clock: see ClockCheck.
 class Warden {
  public:
   // Fails on bad settings, and on a missing or damaged state: a warden that has forgotten what it signed
@@ -29,6 +30,10 @@ class Warden {
 
   void on_agent_report(HostId host, AgentReport report);
   void on_door_message(const Address& door, const FromDoor& message);
+  // From whoever has proved `key`, on a link to or from another seat's warden.
+  void on_warden_message(Seat from, const PublicKey& key, const ClockMessage& message);
+  // As far as this warden knows.
+  std::optional<Seat> other_seat_kept_by(const PublicKey& key) const;
 
   // Takes note of replaced wardens, as it also does from leases. It halts once it knows itself replaced.
   void learn(const SignedWardenList& wardens);

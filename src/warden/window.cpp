@@ -46,6 +46,7 @@ Duration window_of_vulnerability(const WardenState& state, const Schedule& sched
   for (const WipedDisk& one : state.wiped) {
     if (one.harmless_at > now) longest = std::max(longest, one.exposure);
   }
+  if (state.postdating) longest += state.postdating->ends - state.postdating->noticed;
   return longest + skew_allowance;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/limits.hpp"
+
 namespace keelhold::fakes {
 
 FakeRuntime::FakeRuntime(Scheduler& scheduler, RuntimeOptions options)
@@ -52,6 +54,19 @@ void FakeRuntime::post(Duration delay, std::function<void()> event) {
   });
 }
 
+Duration FakeRuntime::skew() const {
+  return options_.skew + std::max(slewed_until_ - scheduler_.now(), Duration{}) / limits::clock_slew;
+}
+
+bool FakeRuntime::set_clock(Duration new_skew) {
+  const Duration lead = std::max(skew() - new_skew, Duration{});
+  if (lead > 2 * limits::clock_skew) return false;
+  options_.skew = new_skew;
+  slewed_until_ = scheduler_.now() + lead * limits::clock_slew;
+  wake();
+  return true;
+}
+
 void FakeRuntime::resume() {
   paused_ = false;
   const auto running = running_;
@@ -90,7 +105,7 @@ void FakeRuntime::poll_at(Time when) {
     next_poll_ = never;
     const Time wanted = poll_();
     if (!*running) return;
-    poll_at(wanted == never ? never : std::max(wanted - options_.skew, scheduler_.now() + turn));
+    poll_at(wanted == never ? never : std::max(wanted - skew(), scheduler_.now() + turn));
   });
 }
 

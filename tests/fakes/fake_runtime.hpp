@@ -33,7 +33,7 @@ class FakeRuntime final : public Runtime {
   FakeRuntime& operator=(const FakeRuntime&) = delete;
   ~FakeRuntime() override { stop(); }
 
-  Time now() override { return scheduler_.now() + options_.skew; }
+  Time now() override { return scheduler_.now() + skew(); }
   u64 random() override { return scheduler_.random().next(); }
   void submit(Queue queue, std::function<void()> work, std::function<void()> done) override;
   void log(Severity severity, std::string_view line) override;
@@ -45,6 +45,10 @@ class FakeRuntime final : public Runtime {
   void wake();
   // Runs `event` on the logic's thread, after `delay` and after any pause.
   void post(Duration delay, std::function<void()> event);
+
+  // The machine's clock is set to `skew` from true time, and the process's follows as a real Clock does.
+  // False if that is so far back that a real process would end.
+  [[nodiscard]] bool set_clock(Duration skew);
 
   void pause() { paused_ = true; }
   void resume();
@@ -69,6 +73,7 @@ class FakeRuntime final : public Runtime {
   // From an event to the poll that follows it. Events that come meanwhile share that poll.
   static constexpr Duration turn = 20us;
 
+  Duration skew() const;
   void schedule(Time when, std::function<void()> step);
   void poll_at(Time when);
   Duration job_time();
@@ -79,6 +84,7 @@ class FakeRuntime final : public Runtime {
   bool paused_ = false;
   std::deque<std::function<void()>> held_;  // came due during a pause
   std::function<Time()> poll_;
+  Time slewed_until_;  // the process's time is ahead of the machine's until then
   Time next_poll_ = never;
   std::vector<Time> alarms_;  // when the scheduler will look at next_poll_, latest first
   Time log_busy_until_;

@@ -52,6 +52,19 @@ void Host::freeze() {
   }
 }
 
+void Host::set_clock(Duration skew) {
+  skew_ = skew;
+  if (!is_up() || !runtime_->running()) return;
+  if (!runtime_->set_clock(skew)) {
+    stop();
+    return boot();
+  }
+  for (Bay bay = 0; bay < bays(); ++bay) {
+    if (process(bay) != nullptr && !process(bay)->runtime().set_clock(skew))
+      crash(bay, "the clock was set back");
+  }
+}
+
 bool Host::obeys(Term term) {
   if (is_up() && term > term_) {
     term_ = term;

@@ -27,6 +27,8 @@ class Host final : Machine {
   void cut_power();
   // As stop(), from inside one of its processes.
   void freeze();
+  // From true time. If the clock is set far back, the agent ends with its processes, and is started again.
+  void set_clock(Duration skew);
   bool is_up() const { return agent_ != nullptr; }
 
   // As the real host does, it obeys the latest warden that it has met, and remembers that one.

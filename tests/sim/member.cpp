@@ -24,6 +24,13 @@ void Member::crash() {
   running_.reset();
 }
 
+void Member::set_clock(Duration skew) {
+  skew_ = skew;
+  if (!running_ || runtime()->set_clock(skew)) return;
+  crash();
+  boot();
+}
+
 void Member::pay(std::span<const Payment> payments, Duration patience) {
   if (!running_ || !gateway()->is_started()) return;
   const auto done = [this](std::span<const TransferReply> replies) {

@@ -17,6 +17,9 @@ class Member final : DoorLinks, Outbox {
   void boot();
   // Only the outbox is left.
   void crash();
+  // From true time. If the clock is set far back, the gateway ends and is started again.
+  void set_clock(Duration skew);
+  Duration skew() const { return skew_; }
 
   // Each does nothing while the gateway is down.
   void pay(std::span<const Payment> payments, Duration patience = forever);

@@ -30,6 +30,15 @@ SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew)
         std::make_unique<Host>(stage, site_of(seat(), host), settings_.hosts[host], stage.draw_skew(skew),
                                [this, host](const AgentReport& report) { on_agent_report(host, report); }));
   }
+  stage.wardens[seat()] = [this](Seat from, const PublicKey& key, const ClockMessage& message) {
+    if (!running_) return;
+    const Weather& weather = stage_.network.weather;
+    if (stage_.random().per_mille(weather.lost_per_mille)) return;
+    const bool is_late = stage_.random().per_mille(weather.late_per_mille);
+    running_->runtime.post(
+        stage_.random().between(weather.shortest_delay, is_late ? weather.latest : weather.longest_delay),
+        [=, this] { running_->warden->on_warden_message(from, key, message); });
+  };
   const Place first = settings_.first_replica_place();
   format_first_disk(stage, seat(), hosts_[first.host]->disk(first.bay).files);
   KEELHOLD_ASSERT(format_warden(settings_, 1, warden_disk_).has_value());
@@ -69,6 +78,13 @@ void SeatMachines::replace_warden(const SigningKey& key, const SignedWardenList&
   boot_warden();
 }
 
+void SeatMachines::set_warden_clock(Duration skew) {
+  warden_skew_ = skew;
+  if (!running_ || !running_->runtime.running() || running_->runtime.set_clock(skew)) return;
+  stop_warden();
+  boot_warden();
+}
+
 void SeatMachines::cut_power() {
   for (const auto& host : hosts_) host->cut_power();
   stop_warden();
@@ -99,8 +115,16 @@ bool SeatMachines::is_voting() const {
 }
 
 void SeatMachines::send_to_agent(HostId host, const ToAgent& message) {
+  if (const auto* relay = std::get_if<Relay>(&message); relay != nullptr && on_lease) {
+    if (const auto* grant = std::get_if<Grant>(&relay->message)) on_lease(grant->lease);
+  }
   if (!running_->runtime.running() || !stage_.reaches(warden_site(seat()), hosts_[host]->site())) return;
   hosts_[host]->deliver(message, stream_delay);
+}
+
+void SeatMachines::send_to_warden(Seat to, const ClockMessage& message) {
+  if (!running_->runtime.running() || !stage_.reaches(warden_site(seat()), warden_site(to))) return;
+  stage_.wardens.at(to)(seat(), key_.public_key(), over_the_wire(message));
 }
 
 void SeatMachines::on_agent_report(HostId host, const AgentReport& report) {

@@ -17,8 +17,14 @@ class SeatMachines final : WardenLinks {
   void boot_warden();
   void stop_warden() { running_.reset(); }
   void cut_power();
+  // Its machine's clock, from true time. If that is set far back, the warden ends and is started again.
+  void set_warden_clock(Duration skew);
+  Duration warden_skew() const { return warden_skew_; }
   // The warden's machine is gone, with all that it knew, and the one that `wardens` names starts.
   void replace_warden(const SigningKey& key, const SignedWardenList& wardens);
+
+  // Sees each lease that the warden sends out.
+  std::function<void(const Lease&)> on_lease;
 
   Seat seat() const { return settings_.seat; }
   const WardenSettings& settings() const { return settings_; }
@@ -55,6 +61,7 @@ class SeatMachines final : WardenLinks {
   void send_to_door(const Address& door, const ToDoor& message) override {
     running_->doors.send(door, message);
   }
+  void send_to_warden(Seat to, const ClockMessage& message) override;
   void on_agent_report(HostId host, const AgentReport& report);
 
   Stage& stage_;

@@ -5,6 +5,7 @@
 #include "fakes/fake_network.hpp"
 #include "fakes/memory_files.hpp"
 #include "fakes/test_cluster.hpp"
+#include "protocol/clock_messages.hpp"
 #include "sim/agreement_watch.hpp"
 
 namespace keelhold::sim {
@@ -75,6 +76,8 @@ class Stage {
   RuntimeOptions job_times;
   // Sees every message between peers, after the watch.
   std::function<void(const FakeNode& from, const PeerMessage&)> on_send;
+  // By seat: takes what another seat's warden sends to this seat's.
+  std::map<Seat, std::function<void(Seat from, const PublicKey& key, const ClockMessage&)>> wardens;
 
   const Cluster& cluster() const { return keys.cluster(); }
   Random& random() { return scheduler.random(); }

@@ -387,7 +387,8 @@ bool Gateway::send_order() {
 
   auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids),
                     session = session_.number()](const Answer& answer) {
-    ledger_time_ = std::max(ledger_time_, answer.attested->header.time);
+    // The leases have just shown that this clock is nearly right. The ledger's may be dated in the future.
+    ledger_time_ = std::max(ledger_time_, std::min(answer.attested->header.time, runtime_.now()));
     if (std::ranges::count(answer.result.operations, Outcome::fenced, &OperationResult::outcome) > 0)
       session_.on_ended(session);
     auto result = answer.result.operations.begin();

@@ -1,5 +1,7 @@
 #include "warden/shell/config.hpp"
 
+#include <fmt/ranges.h>
+
 #include "io/config_file.hpp"
 #include "io/units.hpp"
 
@@ -16,6 +18,7 @@ Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
   KEELHOLD_TRY(table);
   WardenConfig config{table->path("genesis"), table->address("listen"), table->public_key("console_key")};
   if (table->has("watcher_key")) config.watcher = table->public_key("watcher_key");
+  config.wardens = table->addresses("wardens");
   WardenSettings& settings = config.settings;
   settings.seat = table->number<Seat>("seat");
   settings.period = table->duration("rebuild_period", settings.period);
@@ -39,6 +42,8 @@ std::string to_toml(const WardenConfig& config) {
   const WardenSettings& settings = config.settings;
   const std::string watcher = config.watcher ? fmt::format(R"(watcher_key = "{}")", to_hex(*config.watcher))
                                              : R"(# watcher_key = "")";
+  std::vector<std::string> wardens;
+  for (const Address& address : config.wardens) wardens.push_back(to_string(address));
   std::string text = fmt::format(
       R"(# keelhold warden --config FILE. The warden's key and its state are beside this file.
 seat = {}
@@ -46,6 +51,9 @@ genesis = "{}"
 listen = "{}"
 console_key = "{}"  # may ask for the status, or a rebuild
 {}  # may ask only for the status: for `keelhold console`
+
+# Where each seat's warden listens, to compare clocks. It is enough that one of any two knows where the other is.
+wardens = {}
 
 # The same for every warden of the cluster. Turns are counted from the origin, in Unix time.
 rebuild_period = "{}"
@@ -59,7 +67,7 @@ copy_rate = {}  # bytes a second for each shard; 0 is no limit
 # Add hosts at the end. Never remove or reorder them.
 )",
       settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console), watcher,
-      format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.kill_first,
+      wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.kill_first,
       settings.shard_segments, config.first_shards, settings.copy_bytes_per_second);
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];

@@ -14,11 +14,12 @@ struct AgentContact {
 // A warden's configuration file. Its key and its state are in the same directory.
 struct WardenConfig {
   std::filesystem::path genesis;
-  Address listen;                    // for `status` and `rebuild`
-  PublicKey console{};               // the key that may ask for those
+  Address listen;                    // for `status`, `rebuild` and the other wardens
+  PublicKey console{};               // the key that may ask for the first two
   std::optional<PublicKey> watcher;  // may ask only for the status
   WardenSettings settings;
   std::vector<AgentContact> agents;  // one for each of the settings' hosts
+  std::vector<Address> wardens;      // where each seat's listens
   u32 first_shards = 1;              // those that were provisioned
 };
 

@@ -4,19 +4,23 @@ namespace keelhold {
 namespace {
 
 constexpr Duration redial_beat = 50ms;
+// A warden that starts dials the others at once, so they need not look for it often.
+constexpr Duration warden_redial_interval = 500ms;
 // A machine that lost power closes no connection.
 constexpr Duration silence_limit = 4s;
 constexpr FrameLimits agent_limits{.frame_bytes = 16 * mib, .send_queue_bytes = 256 * kib};
+constexpr FrameLimits clock_limits{.frame_bytes = limits::warden_list_bytes + 64,
+                                   .send_queue_bytes = 16 * kib};
 
 }  // namespace
 
 WardenNetwork::WardenNetwork(EventLoop& loop, Handshaker& handshaker, const SigningKey& key,
-                             std::vector<AgentContact> agents)
-    : loop_(loop),
-      handshaker_(handshaker),
-      key_(key),
-      contacts_(std::move(agents)),
-      agents_(contacts_.size()) {}
+                             const WardenConfig& config)
+    : loop_(loop), handshaker_(handshaker), key_(key), contacts_(config.agents), agents_(contacts_.size()) {
+  for (Seat seat = 0; seat < static_cast<Seat>(config.wardens.size()); ++seat) {
+    if (seat != config.settings.seat) wardens_[seat].address = config.wardens[seat];
+  }
+}
 
 void WardenNetwork::send_to_agent(HostId host, const ToAgent& message) {
   if (const auto& link = agents_[host].link) link->send(message);
@@ -28,12 +32,51 @@ void WardenNetwork::send_to_door(const Address& door, const ToDoor& message) {
   if (!line.link->send(message)) line.waiting = message;
 }
 
+void WardenNetwork::send_to_warden(Seat seat, const ClockMessage& message) {
+  OtherWarden& other = wardens_.at(seat);
+  for (WardenLine* line : {&other.dialled, &other.accepted}) {
+    if (line->link) line->link->send(message);
+  }
+}
+
+bool WardenNetwork::accept_warden(Session& session) {
+  if (const auto wardens = decode<SignedWardenList>(session.peer_hello)) warden_->learn(*wardens);
+  const std::optional<Seat> seat = warden_->other_seat_kept_by(session.peer_key);
+  if (!seat) return false;
+  WardenLine& line = wardens_.at(*seat).accepted;
+  line.key = session.peer_key;
+  line.link = std::make_unique<ClockLink>(loop_, std::move(session), clock_limits, handlers_of(*seat, line));
+  return true;
+}
+
+WardenNetwork::ClockLink::Handlers WardenNetwork::handlers_of(Seat seat, WardenLine& line) {
+  return {.on_up =
+              [this, seat, &line](const PublicKey& key) {
+                line.key = key;
+                // A new warden introduces itself when it dials.
+                if (warden_->other_seat_kept_by(key) != seat) line.link.reset();
+              },
+          .on_message =
+              [this, seat, &line](const ClockMessage& message) {
+                line.heard = loop_.now();
+                warden_->on_warden_message(seat, line.key, message);
+              },
+          .on_down = [&line](const Error& /*reason*/) { line.link.reset(); }};
+}
+
 Time WardenNetwork::poll() {
   const Time now = loop_.now();
   if (now < next_round_) return next_round_;
   std::erase_if(doors_, [&](const auto& door) { return now > door.second.heard + silence_limit; });
   for (HostId host = 0; host < static_cast<HostId>(agents_.size()); ++host) {
     if (!agents_[host].link || now > agents_[host].heard + silence_limit) dial_agent(host);
+  }
+  for (auto& [seat, other] : wardens_) {
+    WardenLine& line = other.dialled;
+    if (now < line.heard + (line.link ? silence_limit : warden_redial_interval)) continue;
+    line.heard = now;
+    line.link = std::make_unique<ClockLink>(loop_, handshaker_, other.address, key_, clock_limits,
+                                            handlers_of(seat, line), encode(warden_->wardens()));
   }
   return next_round_ = now + redial_beat;
 }

@@ -8,11 +8,11 @@
 
 namespace keelhold {
 
-// A warden's connections: one kept up to each of its agents, and one to each door that it has a use for.
+// A warden's connections: one kept up to each of its agents and to each other warden, and one to each door
+// that it has a use for.
 class WardenNetwork final : public WardenLinks {
  public:
-  WardenNetwork(EventLoop& loop, Handshaker& handshaker, const SigningKey& key,
-                std::vector<AgentContact> agents);
+  WardenNetwork(EventLoop& loop, Handshaker& handshaker, const SigningKey& key, const WardenConfig& config);
 
   // Before the first poll.
   void deliver_to(Warden& warden) { warden_ = &warden; }
@@ -20,7 +20,12 @@ class WardenNetwork final : public WardenLinks {
   void send_to_agent(HostId host, const ToAgent& message) override;
   void send_to_door(const Address& door, const ToDoor& message) override;
 
-  // Dials agents, and hangs up where the other end has fallen silent.
+  void send_to_warden(Seat seat, const ClockMessage& message) override;
+
+  // Takes the session if another seat's warden is at the other end.
+  bool accept_warden(Session& session);
+
+  // Dials agents and wardens, and hangs up where the other end has fallen silent.
   Time poll();
 
  private:
@@ -37,6 +42,23 @@ class WardenNetwork final : public WardenLinks {
     std::optional<ToDoor> waiting;  // the last that was sent while dialling
   };
 
+  using ClockLink = Link<ClockMessage, ClockMessage>;
+
+  struct WardenLine {
+    std::unique_ptr<ClockLink> link;
+    Time heard;
+    PublicKey key{};
+  };
+
+  // Each warden dials every other, and both links carry everything. So a new warden at a new address is heard
+  // before anybody else's configuration has changed.
+  struct OtherWarden {
+    Address address;
+    WardenLine dialled;
+    WardenLine accepted;
+  };
+
+  ClockLink::Handlers handlers_of(Seat seat, WardenLine& line);
   void dial_agent(HostId host);
   void dial_door(const Address& door);
 
@@ -47,6 +69,7 @@ class WardenNetwork final : public WardenLinks {
   Warden* warden_ = nullptr;
   std::vector<AgentLine> agents_;
   std::map<Address, DoorLine> doors_;
+  std::map<Seat, OtherWarden> wardens_;
   Time next_round_;
 };
 

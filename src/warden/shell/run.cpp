@@ -25,6 +25,9 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(lock);
   const auto cluster = load_cluster(config->genesis);
   KEELHOLD_TRY(cluster);
+  if (config->wardens.size() != cluster->seats())
+    return failure("{}: wardens: must have an address for each of {} seats", config_file.string(),
+                   cluster->seats());
   const auto files = open_disk_files(home);
   KEELHOLD_TRY(files);
   const auto key = take_office(*cluster, *config, home, **files);
@@ -32,13 +35,14 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
 
   LogicLoop loop(LogSource{"warden", {{"seat", config->settings.seat}}}, 1);
   Handshaker handshaker;
-  WardenNetwork network(loop, handshaker, *key, config->agents);
+  WardenNetwork network(loop, handshaker, *key, *config);
   const auto warden = Warden::open(*cluster, config->settings, *key, loop, **files, network);
   KEELHOLD_TRY(warden);
   network.deliver_to(**warden);
   ConsoleServer console(loop, **warden, config->console, config->watcher);
-  const auto listener = Listener::open(loop, handshaker, config->listen, {*key},
-                                       [&](Session session) { console.accept(std::move(session)); });
+  const auto listener = Listener::open(loop, handshaker, config->listen, {*key}, [&](Session session) {
+    if (!network.accept_warden(session)) console.accept(std::move(session));
+  });
   if (!listener)
     return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
                    config_file.string());

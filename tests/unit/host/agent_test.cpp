@@ -46,7 +46,7 @@ struct Agents : testing::Test, Machine {
     agent.on_process_message(0, Born{key});
   }
   Relay grant(const PublicKey& to, Duration length = 1min) {
-    return {0, 5, Grant{{{.key = to, .expires = scheduler.now() + length}}}};
+    return {0, 5, Grant{{{.key = to, .starts = scheduler.now(), .expires = scheduler.now() + length}}}};
   }
 
   const PublicKey key{1};

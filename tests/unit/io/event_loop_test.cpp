@@ -18,6 +18,16 @@ TEST(Clocks, FollowTheWallForwardsAndKeepGoingWhenItIsSetBack) {
   EXPECT_EQ(clock.advance(Time{2000s}, 14s), Time{2000s});
 }
 
+TEST(Clocks, ASmallStepForwardsAndBackWearsOff) {
+  Clock clock;
+  Time last = clock.advance(Time{1003s}, 0s);
+  for (Duration passed = 1s; passed <= 60s; passed += 1s) {
+    const Time now = clock.advance(Time{1000s} + passed, passed);
+    EXPECT_GT(now, std::exchange(last, now));
+  }
+  EXPECT_EQ(last, Time{1060s});
+}
+
 TEST(Clocks, OneThatIsFarAheadOfTheSystemsIsFoundOut) {
   EXPECT_TRUE(check_not_set_back(Clock().now() + 3s));
   EXPECT_FALSE(check_not_set_back(Clock().now() + 1h));

@@ -14,6 +14,7 @@ struct RosterWatches : testing::Test, fakes::SevenSeats, WardenLinks {
   RosterWatches() : SevenSeats(Incarnation{2}) { ++header.roster[0]; }
 
   void send_to_agent(HostId /*host*/, const ToAgent& /*message*/) override {}
+  void send_to_warden(Seat /*seat*/, const ClockMessage& /*message*/) override {}
   void send_to_door(const Address& to, const ToDoor& message) override {
     if (const auto* probe = std::get_if<Probe>(&message); probe != nullptr && to == door)
       nonce = probe->query;

@@ -129,7 +129,7 @@ void SeatRig::tick() {
 
 void SeatRig::start_warden() {
   files.repair();
-  runtime_ = std::make_unique<fakes::FakeRuntime>(scheduler);
+  runtime_ = std::make_unique<fakes::FakeRuntime>(scheduler, fakes::RuntimeOptions{.skew = own_clock});
   warden = Warden::open(cluster.cluster(), settings, key_, *runtime_, files, *this).value();
   runtime_->drive([this] { return warden->poll(); });
 }
@@ -180,6 +180,14 @@ void SeatRig::send_to_door(const Address& door, const ToDoor& message) {
   }
   if (handovers_commit) commit(order);
   if (on_warden_acts) on_warden_acts();
+}
+
+void SeatRig::send_to_warden(Seat seat, const ClockMessage& message) {
+  const auto* query = std::get_if<ClockQuery>(&message);
+  if (query == nullptr || !other_clocks[seat]) return;
+  to_warden([this, seat, reading = ClockReading{query->nonce, scheduler.now() + *other_clocks[seat]}] {
+    warden->on_warden_message(seat, cluster.cluster().genesis().seats[seat].warden, reading);
+  });
 }
 
 void SeatRig::commit(const HandoverOrder& order) {

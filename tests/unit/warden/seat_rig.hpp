@@ -93,6 +93,7 @@ class SeatRig final : public WardenLinks {
 
   void send_to_agent(HostId host, const ToAgent& message) override;
   void send_to_door(const Address& door, const ToDoor& message) override;
+  void send_to_warden(Seat seat, const ClockMessage& message) override;
   void to_warden(std::function<void()> event);
   void check_grant(const Grant& grant, const RigHost::Disk& disk);
   void check_wipe(const RigHost::Disk& disk) const;
@@ -112,6 +113,8 @@ class SeatRig final : public WardenLinks {
   bool archives_hold_the_rest = true;
   bool vaults_copy = true;
   bool kills_arrive = true;
+  Duration own_clock{};  // ahead of true time, from the warden's next start
+  std::array<std::optional<Duration>, 4> other_clocks{0s, 0s, 0s, 0s};  // likewise; nothing if silent
   Seat seats_that_sync = 3;
   SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
   std::function<void(Seat, DoorStanding&)> tamper;

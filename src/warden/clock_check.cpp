@@ -1,0 +1,124 @@
+#include "warden/clock_check.hpp"
+
+#include <fmt/ranges.h>
+
+#include "base/overloaded.hpp"
+#include "base/rank.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration confirmed_query_interval = 500ms;
+constexpr Duration unconfirmed_query_interval = 100ms;
+// Bounds the work that a hostile warden can ask for.
+constexpr Duration reply_interval = 20ms;
+// For the other wardens to start, or a connection to come back, before an alarm is raised.
+constexpr Duration alarm_delay = 5s;
+
+}  // namespace
+
+ClockCheck::ClockCheck(Verifier& verifier, Seat seat, Runtime& runtime, WardenLinks& links)
+    : verifier_(verifier),
+      cluster_(verifier.cluster()),
+      seat_(seat),
+      runtime_(runtime),
+      links_(links),
+      peers_(cluster_.seats()),
+      last_confirmed_(runtime.now()) {}
+
+void ClockCheck::on_message(Seat from, const PublicKey& key, const ClockMessage& message) {
+  KEELHOLD_ASSERT(from < cluster_.seats() && from != seat_);
+  std::visit(Overloaded{[&](const ClockQuery& query) { on_query(from, key, query); },
+                        [&](const ClockReading& reading) { on_reading(from, key, reading); }},
+             message);
+}
+
+// It answers whether or not its own clock is confirmed, or no cluster could start.
+void ClockCheck::on_query(Seat from, const PublicKey& key, const ClockQuery& query) {
+  const Time now = runtime_.now();
+  if (key != verifier_.warden(from).key || now < peers_[from].next_reply) return;
+  peers_[from].next_reply = now + reply_interval;
+  links_.send_to_warden(from, ClockReading{query.nonce, now, verifier_.wardens()});
+}
+
+void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading& reading) {
+  const auto query = std::ranges::find(queries_, reading.nonce, &Query::nonce);
+  std::optional<Reading>& known = peers_[from].reading;
+  if (query == queries_.end() || (known && known->asked >= query->asked)) return;
+  verifier_.learn(reading.wardens);
+  if (key != verifier_.warden(from).key) return;
+  known = Reading{key, query->asked, runtime_.now(), is_date(reading.time) ? reading.time : Time{}};
+}
+
+Time ClockCheck::poll() {
+  const Time now = runtime_.now();
+  std::erase_if(queries_, [&](const Query& query) { return now >= query.asked + reading_lifetime; });
+  const bool is_confirmed = confirms(now);
+  if (is_confirmed) last_confirmed_ = now;
+  const Duration interval = is_confirmed ? confirmed_query_interval : unconfirmed_query_interval;
+  if (queries_.empty() || now >= queries_.back().asked + interval) {
+    queries_.push_back({runtime_.random(), now});
+    for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+      if (seat != seat_) links_.send_to_warden(seat, ClockQuery{queries_.back().nonce});
+    }
+  }
+  return queries_.back().asked + interval;
+}
+
+const ClockCheck::Reading* ClockCheck::reading_of(Seat seat, Time now) const {
+  const std::optional<Reading>& reading = peers_[seat].reading;
+  const bool counts =
+      reading && now < reading->asked + reading_lifetime && reading->key == verifier_.warden(seat).key;
+  return counts ? &*reading : nullptr;
+}
+
+bool ClockCheck::confirms(Time now) const {
+  std::size_t agreeing = 0;
+  for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+    if (const Reading* reading = reading_of(seat, now); reading != nullptr && reading->agrees()) ++agreeing;
+  }
+  return agreeing >= 2 * cluster_.f();
+}
+
+// Over the median of 2f + 1 clocks or more, its own among them. No f of them can move that beyond the others.
+std::optional<Duration> ClockCheck::lead(Time now) const {
+  std::vector<Duration> leads{0s};
+  for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+    if (const Reading* reading = reading_of(seat, now)) leads.push_back(reading->lead());
+  }
+  if (leads.size() < cluster_.quorum()) return std::nullopt;
+  const std::size_t count = leads.size();
+  // Of two middle values, the one that is nearer to its own.
+  return std::clamp<Duration>(0s, nth_highest(leads, count / 2 + 1), nth_highest(leads, (count + 1) / 2));
+}
+
+void ClockCheck::describe(WardenStatus& status) const {
+  const Time now = runtime_.now();
+  status.clock_ahead = lead(now);
+  if (confirms(now)) return;
+  if (status.clock_ahead && std::chrono::abs(*status.clock_ahead) > tolerance) {
+    status.alarms.push_back(
+        {"clock_wrong", fmt::format("the clock of seat {}'s warden is {} the other wardens'", seat_,
+                                    describe_lead(*status.clock_ahead))});
+    return;
+  }
+  if (now < last_confirmed_ + alarm_delay) return;
+  std::vector<std::string> reasons;
+  for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+    const Reading* reading = reading_of(seat, now);
+    if (seat == seat_ || (reading != nullptr && reading->agrees())) continue;
+    reasons.push_back(reading == nullptr
+                          ? fmt::format("seat {}'s does not answer", seat)
+                          : fmt::format("seat {}'s is {} this one", seat, describe_lead(-reading->lead())));
+  }
+  status.alarms.push_back(
+      {"clock_unconfirmed",
+       fmt::format("no lease is signed until {} other wardens agree with this one's clock: {}",
+                   2 * cluster_.f(), fmt::join(reasons, ", "))});
+}
+
+std::string describe_lead(Duration lead) {
+  return fmt::format("{:.0f} s {}", in_seconds(std::chrono::abs(lead)), lead > 0s ? "ahead of" : "behind");
+}
+
+}  // namespace keelhold

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+
+#include "base/runtime.hpp"
+#include "protocol/limits.hpp"
+#include "protocol/verifier.hpp"
+#include "warden/links.hpp"
+#include "warden/status.hpp"
+
+namespace keelhold {
+
+// Compares a warden's clock with the other wardens'.
+//
+// A warden whose clock is ahead would sign leases that come alive later, and one whose clock is behind would
+// believe keys whose leases have ended. So it signs, believes and wipes nothing unless 2f others agree with
+// its clock. Any 2f will do, so f wardens that are down or lie stop nothing. With f, the hostile ones alone
+// could confirm a wrong clock.
+class ClockCheck {
+ public:
+  // How long a reading counts, from when it was asked for. The warden's time only goes forwards, so a step of
+  // its clock by more than this voids every reading at once.
+  static constexpr Duration reading_lifetime = 2s;
+  // Two clocks that are each within the skew.
+  static constexpr Duration tolerance = 2 * limits::clock_skew;
+  // How far a clock can be from true time, and still be confirmed by one that is within the skew.
+  static constexpr Duration error_max = limits::clock_skew + tolerance + reading_lifetime;
+
+  // `verifier` says who the wardens are, and learns of new ones from their readings.
+  ClockCheck(Verifier& verifier, Seat seat, Runtime& runtime, WardenLinks& links);
+
+  // From whoever has proved `key`, on a link to or from the warden of seat `from`.
+  void on_message(Seat from, const PublicKey& key, const ClockMessage& message);
+  // Asks again when that is due. Returns when it next will be.
+  Time poll();
+
+  // `now` is what the warden's clock has just shown.
+  bool confirms(Time now) const;
+
+  void describe(WardenStatus& status) const;
+
+ private:
+  struct Query {
+    u64 nonce = 0;
+    Time asked;
+  };
+
+  // The other clock was read at some moment between `asked` and `answered` by this one.
+  struct Reading {
+    PublicKey key{};
+    Time asked;
+    Time answered;
+    Time time;
+
+    bool agrees() const { return time >= asked - tolerance && time <= answered + tolerance; }
+    // Of this warden's clock over the other: the least that fits.
+    Duration lead() const { return std::clamp(time, asked, answered) - time; }
+  };
+
+  struct Peer {
+    std::optional<Reading> reading;
+    Time next_reply;
+  };
+
+  void on_query(Seat from, const PublicKey& key, const ClockQuery& query);
+  void on_reading(Seat from, const PublicKey& key, const ClockReading& reading);
+  // Null unless the seat's present warden has given one lately.
+  const Reading* reading_of(Seat seat, Time now) const;
+  std::optional<Duration> lead(Time now) const;
+
+  Verifier& verifier_;
+  const Cluster& cluster_;
+  Seat seat_;
+  Runtime& runtime_;
+  WardenLinks& links_;
+  std::vector<Peer> peers_;    // by seat
+  std::deque<Query> queries_;  // those whose readings would still count, oldest first
+  Time last_confirmed_;        // or else when the warden started
+};
+
+// Such as "3600 s ahead of".
+std::string describe_lead(Duration lead);
+
+}  // namespace keelhold
