@@ -60,7 +60,7 @@ groups:
 
       - alert: KeelholdUrgentAlarm
         expr: |
-          keelhold_alarm{name=~"cluster_silent|lease_ended|no_free_host|no_sandbox|rebuild_late|replica_faulty|warden_silent"}
+          keelhold_alarm{name=~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|replica_faulty|warden_silent"}
         for: 1m
         labels: {severity: page}
         annotations:
@@ -68,7 +68,7 @@ groups:
 
       - alert: KeelholdAlarm
         expr: |
-          keelhold_alarm{name!~"cluster_silent|lease_ended|no_free_host|no_sandbox|rebuild_late|replica_faulty|warden_silent"}
+          keelhold_alarm{name!~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|replica_faulty|warden_silent"}
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -140,3 +140,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The clock of {{ $labels.host }} in seat {{ $labels.seat }} is off by {{ $value | humanizeDuration }}"
+
+      # Against the wardens' clocks, so the console's own does not matter. Twice the skew is what leases allow for.
+      - alert: KeelholdClockWrong
+        expr: abs(keelhold_clock_error_seconds) > 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The clock of {{ $labels.host }} in seat {{ $labels.seat }} is wrong by {{ $value | humanizeDuration }}"

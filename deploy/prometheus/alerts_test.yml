@@ -119,6 +119,7 @@ tests:
       - {series: 'keelhold_host_free_disk_bytes{host="a"}', values: 9x20}
       - {series: 'keelhold_process_resident_bytes{process="replica"}', values: 2000000000x20}
       - {series: 'keelhold_clock_offset_seconds{host="a"}', values: -1.5x20}
+      - {series: 'keelhold_clock_error_seconds{host="b"}', values: -3600x20}
     promql_expr_test:
       - expr: *firing
         eval_time: 20m
@@ -130,6 +131,7 @@ tests:
           - {labels: '{alertname="KeelholdDiskFilling"}', value: 1}
           - {labels: '{alertname="KeelholdReplicaMemory"}', value: 1}
           - {labels: '{alertname="KeelholdClockOffset"}', value: 1}
+          - {labels: '{alertname="KeelholdClockWrong"}', value: 1}
 
   - name: the console is never scraped, then is down, then serves an old survey
     interval: 1m

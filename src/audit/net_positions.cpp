@@ -15,12 +15,20 @@ void NetPositions::add(Position position, const JournalEntry& entry) {
   if (took_effect && entry.kind == EntryKind::opening) {
     opened_[entry.credit] = static_cast<InstitutionId>(entry.debit);
   }
+  // Entries that were dated in the future count as of the order that set the time back. So a range is still
+  // one run of the journal, and ranges that meet count every entry once.
   if (is_before(position, entry, range_.from)) {
     first_ = end_ = position + 1;
-  } else if (is_before(position, entry, range_.to)) {
-    end_ = position + 1;
-    if (took_effect) count(entry);
+    flows_.clear();
+    flows_to_date_.clear();
+    return;
   }
+  const bool is_in_range = is_before(position, entry, range_.to);
+  const bool has_ended = end_ < position;
+  if (!is_in_range && !has_ended) flows_to_date_ = flows_;
+  if (is_in_range && has_ended) flows_ = flows_to_date_;
+  if (is_in_range) end_ = position + 1;
+  if (took_effect) count(entry, is_in_range ? flows_ : flows_to_date_);
 }
 
 InstitutionId NetPositions::owner(AccountId account) const {
@@ -28,16 +36,16 @@ InstitutionId NetPositions::owner(AccountId account) const {
   return std::prev(opened_.upper_bound(account))->second;
 }
 
-void NetPositions::count(const JournalEntry& entry) {
-  if (entry.kind == EntryKind::funding) flows_[owner(entry.credit)].funded += entry.amount;
+void NetPositions::count(const JournalEntry& entry, std::map<InstitutionId, Flows>& flows) const {
+  if (entry.kind == EntryKind::funding) flows[owner(entry.credit)].funded += entry.amount;
   if (entry.kind != EntryKind::transfer) return;
   const InstitutionId payer = owner(entry.debit);
   const InstitutionId payee = owner(entry.credit);
   if (payer == payee) {
-    flows_[payer].within += entry.amount;
+    flows[payer].within += entry.amount;
   } else {
-    flows_[payer].paid += entry.amount;
-    flows_[payee].received += entry.amount;
+    flows[payer].paid += entry.amount;
+    flows[payee].received += entry.amount;
   }
 }
 

@@ -43,7 +43,7 @@ class NetPositions {
 
  private:
   InstitutionId owner(AccountId account) const;
-  void count(const JournalEntry& entry);
+  void count(const JournalEntry& entry, std::map<InstitutionId, Flows>& flows) const;
 
   Opening opening_;
   JournalRange range_;
@@ -51,6 +51,8 @@ class NetPositions {
   Position first_ = 0;
   Position end_ = 0;
   std::map<InstitutionId, Flows> flows_;
+  std::map<InstitutionId, Flows>
+      flows_to_date_;  // once the range has ended: from its start to the last entry
 };
 
 }  // namespace keelhold

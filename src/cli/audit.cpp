@@ -8,6 +8,7 @@
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
+#include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold::cli {
@@ -96,7 +97,9 @@ void print(const NetPositions& positions, bool is_closed, Output& output) {
 // No entry can be added to the range any more.
 bool is_closed(const JournalRange& range, const BlockHeader& header) {
   const auto* time = std::get_if<Time>(&range.to);
-  return time != nullptr ? *time <= header.time : std::get<Position>(range.to) <= header.journal_size;
+  // A ledger's time that is in the future will be set back.
+  return time != nullptr ? *time <= std::min(header.time, Clock().now())
+                         : std::get<Position>(range.to) <= header.journal_size;
 }
 
 void print(const AuditReport& report, Output& output) {

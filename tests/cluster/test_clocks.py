@@ -1,12 +1,13 @@
-"""No process lets its time go back. One that has no lease to end it must end when the system's clock does."""
+"""Wrong clocks. No process lets its time go back, so it must end when the system's clock does."""
 
 import os
+import re
 import subprocess
 
 import pytest
 
 from harness import KEELHOLD, PATIENCE_S, Process, holds_for, wait_until
-from harness.programs import BUILD
+from harness.programs import BUILD, keelhold
 
 
 @pytest.mark.parametrize("program", ["warden", "agent", "gateway"])
@@ -26,3 +27,47 @@ def test_a_program_without_a_lease_ends_when_the_clock_is_set_back(program, clus
     trigger.touch()
     assert process.wait(PATIENCE_S) != 0
     assert "clock was set back by 3600 s" in log.read_text()
+
+
+def test_a_warden_whose_clock_is_wrong_is_named_and_signs_nothing_until_it_is_mended(new_cluster, scratch, monkeypatch):
+    trigger = scratch / "set-back"
+    cluster = new_cluster()
+    cluster.down()
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(BUILD / "tests" / "libset_back.so"))
+        patch.setenv("SET_BACK_FILE", str(trigger))
+        patch.setenv("SET_BACK_ONLY", "seat2/warden.toml")
+        cluster.up()
+    cluster.wait_until_whole()
+
+    def alarms():
+        return {(seat["seat"], alarm["detail"]) for seat in cluster.seats() for alarm in seat["alarms"]
+                if alarm["name"] == "clock_wrong"}
+
+    trigger.touch()
+    wait_until("the alarm names that clock",
+               lambda: alarms() == {(2, "the clock of seat 2's warden is 3600 s behind the other wardens'")})
+    before = cluster.seat(2)["incarnation"]
+    cluster.run("rebuild", "--seat", 2)
+    cluster.rebuild(1)
+    assert cluster.seat(2)["incarnation"] == before
+
+    trigger.unlink()
+    wait_until("the seat is rebuilt", lambda: cluster.seat(2)["incarnation"] > before and not alarms())
+    cluster.verify()
+
+
+def test_the_operators_set_the_ledgers_time_back_and_the_audit_accepts_it(cluster):
+    def date_of_a_transfer():
+        assert cluster.transfer(0, 1, 1)["outcome"] == "ok"
+        return re.search(r"(\d{4})-\d\d-\d\dT", cluster.run("statement", 0, "--count", 1).stdout)[1]
+
+    keelhold("admin", "set-time", "--dir", cluster.dir, "--not-before", "2100-01-01")
+    assert date_of_a_transfer() == "2100"
+    cluster.rebuild(0)
+    cluster.rebuild(0)
+    assert "ledger_time_ahead" in [alarm["name"] for alarm in cluster.seat(0)["alarms"]]
+
+    keelhold("admin", "set-time", "--dir", cluster.dir)
+    assert date_of_a_transfer() < "2100"
+    cluster.verify()

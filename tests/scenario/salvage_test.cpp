@@ -343,5 +343,21 @@ TEST_F(HostileSalvages, NoBytesOnASurvivorCrashItOrChangeTheResult) {
   }
 }
 
+TEST_F(Salvages, TakeALedgerWithFutureDatesAndWithItsTimeSetBack) {
+  begin();
+  const Time future = stage().now() + 1000h;
+  u64 serial = 0;
+  for (const Time time : {future, stage().now(), future}) {
+    const Request request = stage().keys.request(OperatorOrder{++serial, SetTime{time}});
+    ASSERT_EQ(settle_at_seat_0(request, TestCluster::operator_key(0)), Outcome::ok);
+    pay_for(100ms);
+  }
+  cut_all_power();
+  const auto salvaged = salvage_from(disks_of({0, 1, 2}));
+  ASSERT_TRUE(keeps_everything(salvaged));
+  EXPECT_EQ(salvaged->descent.time, future);
+  EXPECT_EQ(salvaged->ledger.era(), 3U);
+}
+
 }  // namespace
 }  // namespace keelhold::sim

@@ -19,7 +19,7 @@ void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message) {
   tally(sender, message);
   note_contents(sender, message);
   if (stolen_.contains(sender.terms.key)) return;
-  if (stage_.now() > sender.terms.expires + limits::clock_skew) {
+  if (stage_.now() > sender.terms.expires + limits::clock_skew + clocks_behind_by_) {
     stage_.fail("{} outlived its lease", name_of(sender));
   }
   if (const auto* attestation = as<Attestation>(message)) {

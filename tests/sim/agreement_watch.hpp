@@ -30,6 +30,8 @@ class AgreementWatch {
   // The incarnation may have forgotten votes. What it attests must still be right.
   void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
   // Rule 3: from now on the incarnation must never fill its seat.
+  // A process may outlive its lease by as much as a clock has been behind.
+  void allow_clocks_behind_by(Duration lag) { clocks_behind_by_ = std::max(clocks_behind_by_, lag); }
   void note_wiped(Seat seat, Incarnation incarnation);
   std::function<void(Seat, Incarnation)> on_wiped;
 
@@ -65,6 +67,7 @@ class AgreementWatch {
   void check_roster();
 
   Stage& stage_;
+  Duration clocks_behind_by_{};
   std::set<PublicKey> stolen_;
   std::set<Voter> forgetful_;
   std::set<Voter> wiped_;

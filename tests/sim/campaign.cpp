@@ -70,7 +70,8 @@ CampaignResult run_campaign(const Campaign& campaign) {
   std::map<pid_t, Child> children;
   for (u64 seed = campaign.first_seed; seed <= campaign.last_seed || !children.empty();) {
     if (seed <= campaign.last_seed && children.size() < campaign.jobs) {
-      if (!campaign.only_moving || draw_plan(seed).break_ins > 0) {
+      if ((!campaign.only_moving || draw_plan(seed).break_ins > 0) &&
+          (!campaign.only_clocks || draw_plan(seed).has_clock_faults)) {
         children.insert(start_child(seed));
         ++result.seeds;
       }

@@ -70,6 +70,7 @@ Plan draw_plan(u64 seed) {
   plan.has_operators = plan.break_ins == 0 && random.percent(33);
   plan.has_careless_member = !plan.is_siege && plan.break_ins == 0 && Random(seed).percent(25);
   if (plan.has_careless_member) ++plan.shape.opening.gateways;
+  plan.has_clock_faults = !plan.is_siege && plan.break_ins == 0 && random.percent(20);
   return plan;
 }
 

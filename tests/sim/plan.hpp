@@ -53,6 +53,7 @@ struct Plan {
   std::optional<Seat> held_seat;
   bool has_segment_faults = false;
   bool has_careless_member = false;  // see GatewayFaults
+  bool has_clock_faults = false;
   // For the MovingAttacker: how many seats it takes in all, and how many gateways, which are the last ones.
   u64 break_ins = 0;
   GatewayId faulty_gateways = 0;

@@ -1,6 +1,7 @@
 #include "sim/run.hpp"
 
 #include "sim/audit.hpp"
+#include "sim/clock_faults.hpp"
 #include "sim/gateway_faults.hpp"
 #include "sim/moving_attacker.hpp"
 #include "sim/nemesis.hpp"
@@ -101,7 +102,8 @@ void audit(World& world, const Operators& operators, GatewayFaults& careless) {
         world.seats, [&](const auto& seat) { return holds_history(stage.cluster(), *seat, *journal); });
   });
   stage.count("segments sealed", journal->size() / stage.cluster().segment_entries());
-  stage.count("handovers", stage.watch.newest()->epoch.value);
+  stage.count("handovers", stage.watch.newest()->epoch.value - stage.watch.newest()->era);
+  stage.count("eras begun", stage.watch.newest()->era);
   if (world.record.verdicts.empty() || world.record.reads.empty()) stage.fail("the run exercised nothing");
 }
 
@@ -119,10 +121,12 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   Operators operators(world);
   if (plan.has_operators) operators.begin();
   GatewayFaults careless(world);
+  ClockFaults clock_faults(world);
   weather_storm(world);
 
   nemesis.calm();
   segment_faults.calm();
+  clock_faults.calm();
   mover.withdraw();
   slow_syncs.calm();
   operators.calm();
@@ -133,7 +137,8 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   nemesis.end_attacks();
   await_rebuilds(world, before);
   expect(world, "a shard is not rebuilt whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
-
+  expect(world, "a seat is not whole after wrong clocks", rebuild_limit,
+         [&] { return clock_faults.has_healed(); });
   expect(world, "a resumed gateway cannot pay", answer_limit, [&] { return careless.has_healed(); });
   operators.finish();
   workload.finish();

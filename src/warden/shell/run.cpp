@@ -46,6 +46,7 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   if (!listener)
     return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
                    config_file.string());
+  for (const Address& other : config->wardens) (*listener)->reserve_room_for(other.ip);
   AlarmLog alarm_log(**warden, loop.logger());
 
   loop.info("keeping seat {}", config->settings.seat);

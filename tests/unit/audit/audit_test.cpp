@@ -168,6 +168,20 @@ TEST(Audit, FailsOnAWrongEntryEvenIfItIsAttested) {
   }
 }
 
+TEST(Audit, TheOnlyStepBackInTimeIsAnOperatorsOrderToSetIt) {
+  const auto accepts = [](JournalEntry second) {
+    Replay replay(Opening{.accounts = 2, .gateways = 1, .institutions = 1});
+    EXPECT_TRUE(replay.apply({.kind = EntryKind::revocation, .id = 1, .time = Time(1000h)}));
+    second.id = 2;
+    second.time = Time(5us);
+    return replay.apply(second).has_value();
+  };
+  EXPECT_TRUE(accepts({.kind = EntryKind::set_time, .amount = 5}));
+  EXPECT_FALSE(accepts({.kind = EntryKind::set_time, .amount = 6}));
+  EXPECT_FALSE(accepts({.kind = EntryKind::set_time, .outcome = Outcome::invalid, .amount = ~u64{0}}));
+  EXPECT_FALSE(accepts({.kind = EntryKind::revocation}));
+}
+
 TEST(Audit, FailsIfAnIdHasTwoVerdicts) {
   BusyCluster cluster;
   JournalEntry again = cluster.first(EntryKind::transfer, Outcome::invalid);

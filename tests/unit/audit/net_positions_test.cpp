@@ -48,6 +48,23 @@ TEST(NetPositions, KeepToTheRangeButKnowAccountsOpenedBeforeIt) {
   }
 }
 
+TEST(NetPositions, CountMisdatedEntriesAtTheTimeWhenThatWasPutRight) {
+  const std::vector<JournalEntry> journal{{.debit = 0, .credit = 1, .amount = 1, .time = Time(5s)},
+                                          {.debit = 0, .credit = 1, .amount = 10, .time = Time(25s)},
+                                          {.kind = EntryKind::set_time, .time = Time(15s)},
+                                          {.debit = 0, .credit = 1, .amount = 100, .time = Time(16s)},
+                                          {.debit = 0, .credit = 1, .amount = 1000, .time = Time(26s)}};
+  const auto paid_in_ten_seconds_from = [&](Duration from) {
+    NetPositions positions(opening, {Time(from), Time(from + 10s)});
+    for (Position position = 0; position < journal.size(); ++position)
+      positions.add(position, journal[position]);
+    return static_cast<u64>(positions.flows().at(0).paid);
+  };
+  EXPECT_EQ(paid_in_ten_seconds_from(0s), 1U);
+  EXPECT_EQ(paid_in_ten_seconds_from(10s), 110U);
+  EXPECT_EQ(paid_in_ten_seconds_from(20s), 1000U);
+}
+
 TEST(NetPositions, DoNotOverflow) {
   std::vector<JournalEntry> journal;
   for (AccountId turn = 0; turn < 8; ++turn) {

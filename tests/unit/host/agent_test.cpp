@@ -72,6 +72,19 @@ TEST_F(Agents, GiveAProcessOneLeaseForItsFirstKeyAndKillItWhenThatEnds) {
   EXPECT_EQ(after(2ms), Acts{"kill"});
 }
 
+TEST_F(Agents, RunNothingUnderALeaseWhoseStartTheirClocksContradict) {
+  u64 serial = 0;
+  for (const Duration offset : {-6s, 6s}) {
+    ASSERT_EQ(after(BayOrder{0, ++serial, Start{}}), Acts{"start"});
+    agent.on_process_message(0, Born{key});
+    Relay relay = grant(key);
+    relay.serial = serial;
+    std::get<Grant>(relay.message).lease.terms.starts += offset;
+    EXPECT_EQ(after(relay), Acts{"kill"});
+    agent.on_exit(0, "killed");
+  }
+}
+
 TEST_F(Agents, KillAProcessThatGetsNoLease) {
   start_process();
   EXPECT_EQ(after(1min), Acts{"kill"});

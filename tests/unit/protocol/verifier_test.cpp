@@ -31,6 +31,22 @@ TEST_F(Verifiers, ALeaseIsLiveUntilItsEndAndNeverIfTooLong) {
   EXPECT_FALSE(is_live(cluster, lease, earliest - 1us));
 }
 
+TEST_F(Verifiers, AShortLeaseIsNotLiveBeforeItsStart) {
+  Lease lease = keys.identity(0).lease;
+  lease.terms.starts = lease.terms.expires - 1min;
+  EXPECT_TRUE(is_live(cluster, lease, lease.terms.starts - 2 * limits::clock_skew));
+  EXPECT_FALSE(is_live(cluster, lease, lease.terms.starts - 2 * limits::clock_skew - 1us));
+}
+
+TEST_F(Verifiers, ALaterGrantOutranksALeaseThatEndsLater) {
+  const Lease postdated = keys.identity(0).lease;
+  Lease later = postdated;
+  ++later.terms.number;
+  later.terms.expires -= 1min;
+  EXPECT_TRUE(is_older(postdated, later));
+  EXPECT_FALSE(is_older(later, postdated));
+}
+
 TEST_F(Verifiers, EveryByteOfALeaseIsCoveredEvenOnceItIsRemembered) {
   const Lease lease = keys.identity(1).lease;
   ASSERT_TRUE(verifier.is_genuine(lease));

@@ -64,6 +64,39 @@ TEST_F(StateMachineTest, TimeNeverGoesBack) {
   EXPECT_EQ(state.chain().header.time, fakes::start_of_time + 5s);
 }
 
+TEST_F(StateMachineTest, ABlockDatedInTheFutureDelaysNoHandover) {
+  execute(keys.request(0, {ReadNextId{}}), 1000h);
+  EXPECT_EQ(hand_over(0, 1, 2, 0s), Outcome::ok);
+  EXPECT_EQ(hand_over(0, 2, 3, 900ms), Outcome::too_early);
+  EXPECT_EQ(hand_over(0, 2, 3, 1s), Outcome::ok);
+}
+
+TEST_F(StateMachineTest, AHandoverDatedInTheFutureDelaysTheNextOnlyForSomeBlocks) {
+  EXPECT_EQ(hand_over(0, 1, 2, 1000h), Outcome::ok);
+  int refused = 0;
+  while (refused < 1000 && hand_over(0, 2, 3, 0s) == Outcome::too_early) ++refused;
+  EXPECT_EQ(refused, 127);
+}
+
+TEST_F(StateMachineTest, TheOperatorsSetTheTimeBackInANewEraAndEpoch) {
+  const auto set_time = [&](u64 serial, Time not_before) {
+    return execute(keys.request(OperatorOrder{serial, SetTime{not_before}}), 10s).ends_epoch;
+  };
+  const BlockHeader& header = state.chain().header;
+  execute(keys.request(0, {ReadNextId{}}), 1000h);
+  EXPECT_FALSE(set_time(2, fakes::start_of_time));
+  EXPECT_FALSE(set_time(1, never));
+  EXPECT_EQ(std::pair(header.era, header.time), std::pair(u64{0}, fakes::start_of_time + 1000h));
+
+  EXPECT_TRUE(set_time(2, fakes::start_of_time));
+  EXPECT_EQ(std::pair(header.era, header.time), std::pair(u64{1}, fakes::start_of_time + 10s));
+  EXPECT_TRUE(set_time(3, fakes::start_of_time + 20s));
+  EXPECT_EQ(std::pair(header.era, header.time), std::pair(u64{2}, fakes::start_of_time + 20s));
+  EXPECT_FALSE(set_time(2, fakes::start_of_time));
+  EXPECT_EQ(header.epoch, Epoch{2});
+  EXPECT_EQ(StateMachine::restore(keys.cluster(), state.snapshot()).value().ledger().era(), 2U);
+}
+
 // Only a checkpoint frees the log of them.
 TEST_F(StateMachineTest, WithdrawnBatchesBringACheckpointNearer) {
   const SharedBatch padded = make_batch({.number = 1}, {GatewayRequest{.tags = std::vector<Tag>(8000)}});

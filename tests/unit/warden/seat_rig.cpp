@@ -129,7 +129,7 @@ void SeatRig::tick() {
 
 void SeatRig::start_warden() {
   files.repair();
-  runtime_ = std::make_unique<fakes::FakeRuntime>(scheduler, fakes::RuntimeOptions{.skew = own_clock});
+  runtime_ = std::make_unique<fakes::FakeRuntime>(scheduler);
   warden = Warden::open(cluster.cluster(), settings, key_, *runtime_, files, *this).value();
   runtime_->drive([this] { return warden->poll(); });
 }

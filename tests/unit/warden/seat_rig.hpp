@@ -113,8 +113,8 @@ class SeatRig final : public WardenLinks {
   bool archives_hold_the_rest = true;
   bool vaults_copy = true;
   bool kills_arrive = true;
-  Duration own_clock{};  // ahead of true time, from the warden's next start
-  std::array<std::optional<Duration>, 4> other_clocks{0s, 0s, 0s, 0s};  // likewise; nothing if silent
+  std::array<std::optional<Duration>, 4> other_clocks{0s, 0s, 0s,
+                                                      0s};  // wardens', from true time; nothing if silent
   Seat seats_that_sync = 3;
   SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
   std::function<void(Seat, DoorStanding&)> tamper;

@@ -32,8 +32,9 @@ TEST_F(WardenShells, OrdersGoOnlyToTheAgentsOwnKey) {
           AgentEnd::Handlers{.on_message = [&](const ToAgent& /*order*/) { is_ordered = true; },
                              .on_down = [](const Error& /*reason*/) {}}));
     });
-    WardenNetwork network(loop, handshaker, warden_key,
-                          {{.address = (*listener)->address(), .key = test_key("agent").public_key()}});
+    WardenNetwork network(
+        loop, handshaker, warden_key,
+        {.agents = {{.address = (*listener)->address(), .key = test_key("agent").public_key()}}});
     network.deliver_to(*rig.warden);
     EXPECT_TRUE(run_until(loop, [&] {
       network.poll();
