@@ -41,6 +41,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Operators
 - [Signing apart](motions.md)
 - [Old and borrowed answers](old-and-borrowed-answers.md)
+- [A clock that was wrong leaves no lasting harm](wrong-clocks.md)
 - [Replacing a warden](replacing-a-warden.md)
 - [Recovering from the survivors](recovering.md)
 
@@ -64,11 +65,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 ## Checking and measuring
 - [The baseline](baseline.md)
 - [The simulator, and what it found](simulator.md)
-<<<<<<< HEAD
 - [A test and a mutant for every check that safety rests on](mutants.md)
-=======
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
->>>>>>> 47098ef (Describe the simulator's moving attacker)
 - [Fuzzers, sanitizers and a model that fit in every test run](deeper-checks.md)
 - [Checking records from outside](checking-records.md)
 - [What the changes for speed silently took away](what-speed-took-away.md)

@@ -3,10 +3,11 @@
 import os
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from harness import KEELHOLD, PATIENCE_S, Process, holds_for, wait_until
+from harness import KEELHOLD, PATIENCE_S, Process, holds_for, paused, wait_until
 from harness.programs import BUILD, keelhold
 
 
@@ -29,31 +30,29 @@ def test_a_program_without_a_lease_ends_when_the_clock_is_set_back(program, clus
     assert "clock was set back by 3600 s" in log.read_text()
 
 
-def test_a_warden_whose_clock_is_wrong_is_named_and_signs_nothing_until_it_is_mended(new_cluster, scratch, monkeypatch):
-    trigger = scratch / "set-back"
-    cluster = new_cluster()
-    cluster.down()
-    with monkeypatch.context() as patch:
-        patch.setenv("LD_PRELOAD", str(BUILD / "tests" / "libset_back.so"))
-        patch.setenv("SET_BACK_FILE", str(trigger))
-        patch.setenv("SET_BACK_ONLY", "seat2/warden.toml")
-        cluster.up()
-    cluster.wait_until_whole()
-
+def test_a_warden_whose_clock_is_wrong_is_named_and_signs_nothing_until_it_is_mended(cluster, scratch, request):
     def alarms():
         return {(seat["seat"], alarm["detail"]) for seat in cluster.seats() for alarm in seat["alarms"]
                 if alarm["name"] == "clock_wrong"}
 
+    trigger = scratch / "set-back"
     trigger.touch()
-    wait_until("the alarm names that clock",
-               lambda: alarms() == {(2, "the clock of seat 2's warden is 3600 s behind the other wardens'")})
-    before = cluster.seat(2)["incarnation"]
-    cluster.run("rebuild", "--seat", 2)
-    cluster.rebuild(1)
-    assert cluster.seat(2)["incarnation"] == before
-
-    trigger.unlink()
-    wait_until("the seat is rebuilt", lambda: cluster.seat(2)["incarnation"] > before and not alarms())
+    preload = {"LD_PRELOAD": str(BUILD / "tests" / "libset_back.so"), "SET_BACK_FILE": str(trigger)}
+    right, before = cluster.warden(2), cluster.seat(2)["incarnation"]
+    supervisor = Process.of(int(Path(f"/proc/{right.pid}/stat").read_text().rsplit(")", 1)[1].split()[1]))
+    with paused([supervisor]):
+        right.kill()
+        wait_until("the warden is gone", lambda: not right.alive())
+        wrong = subprocess.Popen([KEELHOLD, "warden", "--config", cluster.dir / "wardens/seat2/warden.toml"],
+                                 env=os.environ | preload, stderr=subprocess.DEVNULL)
+        request.addfinalizer(lambda: (wrong.kill(), wrong.wait()))
+        wait_until("the alarm names that clock",
+                   lambda: alarms() == {(2, "the clock of seat 2's warden is 3600 s behind the other wardens'")})
+        cluster.run("rebuild", "--seat", 2)
+        cluster.rebuild(1)
+        assert cluster.seat(2)["incarnation"] == before
+        trigger.unlink()
+        wait_until("the seat is rebuilt", lambda: cluster.seat(2)["incarnation"] > before and not alarms())
     cluster.verify()
 
 
