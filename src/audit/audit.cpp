@@ -16,7 +16,8 @@ constexpr std::size_t lookahead = 8;
 class Auditor {
  public:
   Auditor(const Cluster& cluster, AuditSource& source, const EntryObserver& observer)
-      : source_(source),
+      : cluster_(cluster),
+        source_(source),
         observer_(observer),
         slice_entries_(slice_entries(cluster)),
         replay_(cluster.genesis().opening) {}
@@ -42,6 +43,8 @@ class Auditor {
       KEELHOLD_TRY(catch_up());
       first = end;
     }
+    if (replay_.position() < cluster_.first_entries())
+      return failure("the journal lacks some of the {} entries that the genesis file gives it", cluster_.first_entries());
     const auto money = replay_.count_money();
     KEELHOLD_TRY(money);
     return AuditReport{header_, replay_.totals(), *money, replay_.accounts().size(), compared_};
@@ -79,6 +82,7 @@ class Auditor {
     if (std::ranges::mismatch(open_slice_, slice.entries).in1 != open_slice_.end()) {
       return failure("the journal has been rewritten before position {}", replay_.position());
     }
+    KEELHOLD_TRY(check_recovered_root(slice));
     KEELHOLD_TRY(replay_entries(ByteView(slice.entries).subspan(open_slice_.size())));
     if (slice.entries.size() == slice_entries_ * entry_bytes) {
       slice_roots_.append(slice.root);
@@ -87,6 +91,17 @@ class Auditor {
       open_slice_ = slice.entries;
     }
     return {};
+  }
+
+  // A recovered journal must begin with the entries whose root the operators signed.
+  Expected<> check_recovered_root(const HashedSlice& slice) const {
+    const auto& descent = cluster_.genesis().descent;
+    const Position start = slice_roots_.size() * slice_entries_;
+    if (!descent || descent->journal_size <= start || descent->journal_size - start > slice.entries.size() / entry_bytes)
+      return {};
+    const ByteView last = ByteView(slice.entries).first((descent->journal_size - start) * entry_bytes);
+    if (slice_roots_.root(slice_roots_.size(), root_of_run(last)) == descent->journal_root) return {};
+    return failure("the first {} entries are not those that the genesis file says were recovered", descent->journal_size);
   }
 
   Expected<> replay_entries(ByteView encodings) {
@@ -154,6 +169,7 @@ class Auditor {
     return key && (!start || std::equal(start->begin(), start->end(), key->begin()));
   }
 
+  const Cluster& cluster_;
   AuditSource& source_;
   const EntryObserver& observer_;
   u64 slice_entries_;

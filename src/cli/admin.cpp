@@ -23,31 +23,29 @@ Action make_key_command(CLI::App& command) {
 }
 
 // A motion brings its own genesis file, so only one that the reader already has can say whose it is.
-Expected<> compare(const Motion& motion, const fs::path& directory, Output& output) {
-  const auto known = load_cluster(directory / "genesis");
+Expected<std::optional<Cluster>> check_against(const fs::path& directory, const Motion& motion) {
+  if (directory.empty()) return std::nullopt;
+  auto known = load_cluster(directory / "genesis");
   KEELHOLD_TRY(known);
-  const Genesis& moved = motion.genesis;
-  if (digest_of(moved) == known->id()) {
-    output.say("It is for the cluster in {}.", directory.string());
-    return {};
+  KEELHOLD_TRY(check_concerns(motion, *known, directory));
+  return std::move(*known);
+}
+
+void show_checked(const Motion& motion, const std::optional<Cluster>& known, Output& output) {
+  show(motion, known ? &*known : nullptr, output);
+  if (!known) return;
+  if (digest_of(motion.genesis) == known->id()) {
+    output.say("It is for the cluster in --dir.");
+  } else if (motion.is_founding()) {
+    output.say("It carries on the ledger of the cluster in --dir, under the same operators.");
   }
-  // Only a founding motion shows its genesis file to those who sign it.
-  if (!motion.is_founding() || !moved.descent || moved.descent->parent != known->id() ||
-      moved.descent->origin != known->ledger_id() || moved.operators != known->genesis().operators ||
-      moved.operator_threshold != known->genesis().operator_threshold) {
-    return failure("this motion is neither for the cluster in {} nor its recovery: do not act on it",
-                   directory.string());
-  }
-  output.say("It carries on the ledger of the cluster in {}, under the same operators.", directory.string());
-  return {};
 }
 
 Expected<> show_file(const fs::path& file, const fs::path& directory, Output& output) {
   if (looks_like_motion(file)) {
     const auto motion = load_motion(file);
     KEELHOLD_TRY(motion);
-    show(*motion, output);
-    return directory.empty() ? Expected<>{} : compare(*motion, directory, output);
+    return check_against(directory, *motion).map([&](const auto& known) { show_checked(*motion, known, output); });
   }
   if (!directory.empty()) return failure("{} is not a motion, so leave --dir out", file.string());
   if (const auto key = load_single_key(file)) return say_public_key(key->public_key(), output);
@@ -74,14 +72,18 @@ Action sign_command(CLI::App& command) {
   command.add_option("file", *file, "The motion, which gains the signature")->required();
   auto key_files = std::make_shared<std::vector<fs::path>>();
   command.add_option("--key", *key_files, "An operator's key file")->required()->allow_extra_args(false);
-  return [file, key_files](Output& output) -> Expected<> {
+  auto directory = std::make_shared<fs::path>();
+  command.add_option("--dir", *directory, "Sign only if the motion is for this directory's cluster, or recovers it");
+  return [file, key_files, directory](Output& output) -> Expected<> {
     auto motion = load_motion(*file);
     KEELHOLD_TRY(motion);
+    const auto known = check_against(*directory, *motion);
+    KEELHOLD_TRY(known);
     const auto keys = load_operator_keys(motion->cluster(), *key_files);
     KEELHOLD_TRY(keys);
     motion->sign(*keys);
     KEELHOLD_TRY(store_motion(*motion, *file));
-    show(*motion, output);
+    show_checked(*motion, *known, output);
     return {};
   };
 }
@@ -119,6 +121,7 @@ Action admin_command(CLI::App& command) {
   add("approve-images", "Approve new images, which upgrades the cluster within one period",
       approve_images_command);
   add("replace-warden", "Give a seat a new warden, and shut the old one's key out", replace_warden_command);
+  add("withdraw", "Make a motion that was signed, and then abandoned, worthless", withdraw_command);
   add("show", "Say in plain words what a motion or a genesis file means", show_command);
   add("sign", "Add an operator's signature to a motion; needs no network", sign_command);
   add("submit", "Carry out a motion that enough operators have signed", submit_command);

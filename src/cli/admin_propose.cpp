@@ -1,6 +1,7 @@
 #include "cli/admin_propose.hpp"
 
 #include "admin/operator_desk.hpp"
+#include "base/overloaded.hpp"
 #include "cli/admin_submit.hpp"
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
@@ -22,11 +23,16 @@ struct Options : AdminOptions {
 };
 
 // Works out what is to be signed.
-using Draft = std::function<Expected<Matter>(const Cluster&, const Options&)>;
+using Draft = std::function<Expected<Motion>(const Cluster&, const Options&)>;
+
+Expected<Motion> motion_for(const Cluster& cluster, const Expected<Matter>& matter) {
+  return matter.map([&](const Matter& drafted) { return Motion{cluster.genesis(), drafted}; });
+}
 
 std::string to_ask_again(const Matter& matter) {
   const auto* order = std::get_if<OperatorOrder>(&matter);
   if (order == nullptr) return "";
+  if (only_spends_serial(*order)) return "running this again";
   const auto reference = [](const auto& action) -> std::string {
     if constexpr (requires { action.reference; }) return " --reference " + to_hex(action.reference);
     return "";
@@ -37,11 +43,10 @@ std::string to_ask_again(const Matter& matter) {
 Expected<> propose(const Cluster& cluster, const Draft& draft, const Options& options, Output& output) {
   if (fs::exists(options.motion_file))
     return failure("{} exists: give --propose another name", options.motion_file.string());
-  const auto matter = draft(cluster, options);
-  KEELHOLD_TRY(matter);
-  const Motion motion{cluster.genesis(), *matter};
-  KEELHOLD_TRY(store_motion(motion, options.motion_file));
-  show(motion, output);
+  const auto motion = draft(cluster, options);
+  KEELHOLD_TRY(motion);
+  KEELHOLD_TRY(store_motion(*motion, options.motion_file));
+  show(*motion, &cluster, output);
   return {};
 }
 
@@ -52,14 +57,13 @@ Expected<> run(const Draft& draft, const Options& options, Output& output) {
   if (!options.motion_file.empty()) return propose(*cluster, draft, options, output);
   const auto keys = load_quorum_of_keys(*cluster, directory, options.key_files);
   KEELHOLD_TRY(keys);
-  const auto matter = draft(*cluster, options);
-  KEELHOLD_TRY(matter);
-  Motion motion{cluster->genesis(), *matter};
-  motion.sign(*keys);
-  return submit(motion, options, to_ask_again(*matter), output);
+  auto motion = draft(*cluster, options);
+  KEELHOLD_TRY(motion);
+  motion->sign(*keys);
+  return submit(*motion, options, to_ask_again(motion->matter), output);
 }
 
-Action motion_action(CLI::App& command, Draft draft) {
+Action drafting_action(CLI::App& command, Draft draft) {
   auto options = std::make_shared<Options>();
   add_directory(command, options->directory);
   command.add_option("--propose", options->motion_file,
@@ -69,6 +73,13 @@ Action motion_action(CLI::App& command, Draft draft) {
                      "--propose, the clerk's");
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();
   return [options, draft = std::move(draft)](Output& output) { return run(draft, *options, output); };
+}
+
+// For a motion under the directory's own genesis file.
+Action motion_action(CLI::App& command, std::function<Expected<Matter>(const Cluster&, const Options&)> draft) {
+  return drafting_action(command, [draft = std::move(draft)](const Cluster& cluster, const Options& options) {
+    return motion_for(cluster, draft(cluster, options));
+  });
 }
 
 template <std::size_t size>
@@ -165,21 +176,21 @@ Expected<PublicKey> unused_key_here(const ClusterDirectory& directory, Seat seat
   return fs::exists(file) ? load_single_key(file).map(&SigningKey::public_key) : make_key(file);
 }
 
-Expected<Matter> draft_replacement(const Cluster& cluster, const Options& options, Seat seat,
-                                   const PublicKey& named) {
-  if (seat >= cluster.seats())
-    return failure("--seat: there is no seat {}: they are 0 to {}", seat, cluster.seats() - 1);
-  const auto present = present_wardens(cluster, options);
-  KEELHOLD_TRY(present);
+// `abandoned` is a signed list whose key for the seat must stop counting, or else empty.
+Expected<Matter> appoint(const Cluster& cluster, const Options& options, const WardenList& present, Seat seat,
+                         const PublicKey& named, const WardenList& abandoned) {
   const auto key = named != PublicKey{} ? named : unused_key_here(ClusterDirectory(options.directory), seat);
   KEELHOLD_TRY(key);
   if (std::ranges::count(cluster.genesis().seats, *key, &SeatCharter::warden) > 0 ||
-      std::ranges::count(present->appointments, *key, &Appointment::key) > 0) {
+      std::ranges::count(present.appointments, *key, &Appointment::key) > 0 ||
+      std::ranges::count(abandoned.appointments, *key, &Appointment::key) > 0) {
     return failure("key {} has been a warden's already: make a new one with `keelhold admin make-key`",
                    to_hex(*key));
   }
-  const SignedWardenList next{present->with_next(seat, *key),
+  const SignedWardenList next{present.with_next(seat, *key, warden_of(cluster, abandoned, seat).term),
                               std::vector<OperatorSignature>(cluster.genesis().operator_threshold)};
+  if (warden_of(cluster, next.list, seat).term == 0)
+    return failure("seat {} has no term left: found a new cluster with `keelhold recover`", seat);
   if (encoded_size(next) > limits::warden_list_bytes) {
     return failure("a lease has no room for {} replaced wardens: found a new cluster with `keelhold recover`",
                    next.list.appointments.size());
@@ -187,13 +198,68 @@ Expected<Matter> draft_replacement(const Cluster& cluster, const Options& option
   return next.list;
 }
 
+Expected<Matter> draft_replacement(const Cluster& cluster, const Options& options, Seat seat,
+                                   const PublicKey& named) {
+  if (seat >= cluster.seats())
+    return failure("--seat: there is no seat {}: they are 0 to {}", seat, cluster.seats() - 1);
+  const auto present = present_wardens(cluster, options);
+  KEELHOLD_TRY(present);
+  return appoint(cluster, options, *present, seat, named, {});
+}
+
+// Whoever holds the abandoned motion can put it in force at any time, and no earlier term outranks it. So even
+// a seat whose present warden is sound needs a new one.
+Expected<Matter> outbid(const Cluster& cluster, const Options& options, const WardenList& abandoned,
+                        const PublicKey& named) {
+  const auto present = present_wardens(cluster, options);
+  KEELHOLD_TRY(present);
+  for (const Appointment& one : abandoned.appointments) {
+    if (one.seat < cluster.seats() && !present->covers({{one}}))
+      return appoint(cluster, options, *present, one.seat, named, abandoned);
+  }
+  return failure(
+      "each warden in that motion is in force, or shut out already: compare `keelhold status`, and use "
+      "replace-warden for one that must go");
+}
+
+Expected<Matter> outbid(const Cluster& cluster, const Options& options, const ImageList& abandoned) {
+  auto list = list_in_force(cluster, ClusterDirectory(options.directory).images());
+  KEELHOLD_TRY(list);
+  if (list->version == 0 || encode(*list) == encode(abandoned))
+    return failure("this directory has no other list in force to go back to: use approve-images");
+  list->version = std::max(list->version, abandoned.version) + 1;
+  if (list->version == 0) return failure("no list number is left: found a new cluster with `keelhold recover`");
+  return *list;
+}
+
+Expected<Motion> draft_withdrawal(const Cluster& cluster, const Options& options, const fs::path& file,
+                                  const PublicKey& named) {
+  const auto abandoned = load_motion(file);
+  KEELHOLD_TRY(abandoned);
+  const Motion motion = abandoned->is_founding() ? Motion{abandoned->genesis, FoundingWithdrawal{}} : *abandoned;
+  KEELHOLD_TRY(check_concerns(motion, cluster, options.directory));
+  if (abandoned->is_founding()) {
+    // In its own directory that would stop a cluster that may be in use, and a slip of the hand is likelier.
+    if (digest_of(motion.genesis) != cluster.id() || !options.motion_file.empty()) return motion;
+    return failure("that motion founded the cluster in --dir: if you do mean to give it up, add --propose");
+  }
+  const auto against = Overloaded{
+      [](const OperatorOrder& order) -> Expected<Matter> { return order_to_spend(order.serial); },
+      [&](const ImageList& list) { return outbid(cluster, options, list); },
+      [&](const WardenList& list) { return outbid(cluster, options, list, named); },
+      [](const FoundingWithdrawal& /*withdrawal*/) -> Expected<Matter> {
+        return failure("the withdrawal of a founding is final: found another cluster");
+      }};
+  return motion_for(cluster, std::visit(against, abandoned->matter));
+}
+
 }  // namespace
 
-void show(const Motion& motion, Output& output) {
+void show(const Motion& motion, const Cluster* known, Output& output) {
   output.json["cluster"] = to_hex(digest_of(motion.genesis));
   output.json["signatures_missing"] = motion.missing();
-  output.json["text"] = describe(motion);
-  for (const std::string& line : describe(motion)) output.say("{}", line);
+  output.json["text"] = describe(motion, known);
+  for (const std::string& line : describe(motion, known)) output.say("{}", line);
 }
 
 void describe_time(CLI::App& command, SetTime& set) {
@@ -247,6 +313,16 @@ Action replace_warden_command(CLI::App& command) {
                  "The new warden's; by default one is made here, as wardens/seatN/key.new");
   return motion_action(command, [seat, key](const Cluster& cluster, const Options& options) {
     return draft_replacement(cluster, options, *seat, *key);
+  });
+}
+
+Action withdraw_command(CLI::App& command) {
+  auto file = std::make_shared<fs::path>();
+  command.add_option("file", *file, "Any copy of the abandoned motion, signed or not")->required();
+  auto key = std::make_shared<PublicKey>();
+  add_hex_option(command, "--public-key", *key, "For a replacement of a warden: as for replace-warden");
+  return drafting_action(command, [file, key](const Cluster& cluster, const Options& options) {
+    return draft_withdrawal(cluster, options, *file, *key);
   });
 }
 

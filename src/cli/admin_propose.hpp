@@ -15,7 +15,8 @@ Action revoke_gateway_command(CLI::App& command);
 Action set_time_command(CLI::App& command);
 Action approve_images_command(CLI::App& command);
 Action replace_warden_command(CLI::App& command);
+Action withdraw_command(CLI::App& command);
 
-void show(const Motion& motion, Output& output);
+void show(const Motion& motion, const Cluster* known, Output& output);
 
 }  // namespace keelhold::cli

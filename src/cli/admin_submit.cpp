@@ -56,8 +56,17 @@ std::string describe_invalid(const RevokeGateway& revoke) {
   return fmt::format("there is no gateway {}", revoke.gateway);
 }
 
+Expected<> report_withdrawal(u64 serial, Position position, Output& output) {
+  output.json["outcome"] = "withdrawn";
+  output.json["position"] = position;
+  output.say("Serial {} is spent, so no other order with it can ever be carried out (journal position {}).", serial,
+             position);
+  return {};
+}
+
 Expected<> report(const OperatorOrder& order, const order_outcome::Executed& executed, Output& output) {
   const OperationResult& result = executed.verdict;
+  if (only_spends_serial(order)) return report_withdrawal(order.serial, result.position, output);
   output.json["outcome"] = executed.undone_by ? "undone" : to_string(result.outcome);
   output.json["position"] = result.position;
   if (result.outcome != Outcome::ok) {
@@ -109,6 +118,9 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
                        early.next_serial);
                  },
                  [&](const SerialTaken& /*taken*/) -> Expected<> {
+                   if (only_spends_serial(request.order)) {
+                     return failure("too late: serial {} went to another order. To learn whether that was the abandoned one, submit it, which can do nothing now", serial);
+                   }
                    return failure(
                        "serial {} went to another order, so this one did nothing: propose it again", serial);
                  },
@@ -139,7 +151,7 @@ Expected<> check_forgets_nothing(const Cluster& cluster, const WardenList& list)
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     const Appointment known = warden_of(cluster, heard, seat);
     const Appointment moved = warden_of(cluster, list, seat);
-    if ((moved != known && moved.term <= known.term) || moved.term < term_of(roster.at(seat)))
+    if (combine(moved, known) != moved || moved.term < term_of(roster.at(seat)))
       return failure("seat {}'s warden was replaced after this was proposed: propose it again", seat);
   }
   return {};
@@ -163,6 +175,16 @@ Expected<> submit_wardens(const Cluster& cluster, SignedWardenList wardens, cons
   return {};
 }
 
+Expected<> submit_withdrawal(const Motion& motion, const ClusterDirectory& directory, Output& output) {
+  const Digest withdrawn = digest_of(motion.genesis);
+  const std::filesystem::path file = withdrawal_file(directory.root(), withdrawn);
+  KEELHOLD_TRY(store_motion(motion, file));
+  output.json["withdrawn"] = to_hex(withdrawn);
+  output.say("Wrote {}. Nothing in this directory will use that cluster. Have every gateway and auditor submit it too.",
+             file.string());
+  return {};
+}
+
 }  // namespace
 
 Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again,
@@ -170,7 +192,9 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
   const ClusterDirectory directory(options.directory);
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
-  if (digest_of(motion.genesis) != cluster->id()) {
+  if (std::holds_alternative<FoundingWithdrawal>(motion.matter)) {
+    KEELHOLD_TRY(check_concerns(motion, *cluster, directory.root()));
+  } else if (digest_of(motion.genesis) != cluster->id()) {
     return failure("this motion is for another cluster than the one in {}: change --dir",
                    directory.root().string());
   }
@@ -187,7 +211,8 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
                  },
                  [&](const WardenList& list) {
                    return submit_wardens(*cluster, {list, motion.signatures}, directory, output);
-                 }},
+                 },
+                 [&](const FoundingWithdrawal& /*withdrawal*/) { return submit_withdrawal(motion, directory, output); }},
       motion.matter);
 }
 

@@ -10,6 +10,7 @@
 #include "cluster/operator_keys.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
+#include "ledger/preload.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -141,7 +142,9 @@ Expected<> run_audit(const Options& options, Output& output) {
   std::optional<Export> rows;
   if (!options.export_file.empty()) KEELHOLD_TRY(rows.emplace(options.export_file).flush());
   NetPositions positions(cluster->genesis().opening, *range);
+  InventedEntryCheck invented(*cluster);
   const auto observer = [&](Position position, const JournalEntry& entry) {
+    invented.add(position, entry);
     positions.add(position, entry);
     if (rows) rows->add(position, entry);
   };
@@ -151,8 +154,14 @@ Expected<> run_audit(const Options& options, Output& output) {
   if (!options.copy_file.empty() && !copy) return failure("cannot open {}", options.copy_file.string());
   const auto report = audit(*cluster, source, observer, copy ? &copy : nullptr);
   KEELHOLD_TRY(report);
+  KEELHOLD_TRY(invented.outcome());
   if (rows) KEELHOLD_TRY(rows->flush());
   print(*report, output);
+  output.json["invented"] = cluster->invented_entries();
+  if (cluster->invented_entries() > 0) {
+    output.say("  TRIAL     the first {} entries are invented, as the genesis file says: no gateway signed them",
+               cluster->invented_entries());
+  }
   print(positions, is_closed(*range, report->header), output);
   return {};
 }

@@ -146,7 +146,10 @@ Expected<> verify(const VerifyOptions& options, Output& output) {
     output.json["flaw"] = to_string(receipt.error());
     return failure("{}", advice(receipt.error()));
   }
+  const bool is_invented = receipt->proven.position < cluster->invented_entries();
+  if (is_invented) output.say("INVENTED for a trial, as the genesis file says: no gateway signed this transfer.");
   report(*receipt, *at, output);
+  output.json["invented"] = is_invented;
   return {};
 }
 

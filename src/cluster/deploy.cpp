@@ -116,6 +116,7 @@ WardenConfig draft_seat(const ClusterPlan& plan, const PlanKeys& keys, Seat seat
 
 SeatCharter charter_of(const WardenConfig& config, const PublicKey& warden) {
   SeatCharter charter{.warden = warden};
+  for (const AgentContact& agent : config.agents) charter.agents.push_back(agent.key);
   for (const PoolHost& host : config.settings.hosts) {
     if (host.role == Role::replica) {
       charter.replica_hosts.push_back(host.addresses);
@@ -140,7 +141,13 @@ Genesis draft_genesis(const ClusterPlan& plan, const PlanKeys& keys, const std::
                   .gateway_keys = ancestor != nullptr ? ancestor->cluster.genesis().gateway_keys
                                                       : sha256({encode(keys.gateways)}),
                   .clerk = keys.clerk};
-  if (ancestor != nullptr) genesis.descent = ancestor->descent;
+  if (ancestor != nullptr) {
+    genesis.descent = ancestor->descent;
+    genesis.invented = ancestor->cluster.genesis().invented;
+  } else if (plan.history_bytes > 0) {
+    // It ends well before now, so that a slow clock cannot date a real entry before an invented one.
+    genesis.invented = {random_u64(), segments_for(plan.segment_bits, plan.history_bytes), plan.created - 1h};
+  }
   for (const WardenConfig& seat : seats)
     genesis.seats.push_back(charter_of(seat, keys.seats[seat.settings.seat].warden));
   return genesis;
@@ -193,6 +200,7 @@ Expected<> check_plan(const ClusterPlan& plan) {
   if (opening.gateways > limits::gateways)
     return failure("a cluster opens with at most {} gateways", limits::gateways);
   if (plan.operators > most_operators) return failure("a cluster has at most {} operators", most_operators);
+  if (plan.segment_bits < 4 || plan.segment_bits > 18) return failure("segment_bits must be 4 to 18");
   const auto lacks_vault = [](const SeatPlan& seat) { return seat.vault_hosts.empty(); };
   if (std::ranges::any_of(plan.seats, lacks_vault)) return failure("every seat needs vault hosts");
   return {};
@@ -200,9 +208,9 @@ Expected<> check_plan(const ClusterPlan& plan) {
 
 Expected<> fit_shards(const Cluster& cluster, const ClusterPlan& plan, WardenConfig& config) {
   WardenSettings& settings = config.settings;
-  settings.shard_segments = segments_for(cluster, plan.shard_bytes);
+  settings.shard_segments = segments_for(plan.segment_bits, plan.shard_bytes);
   KEELHOLD_TRY(check_settings(cluster, settings));
-  config.first_shards = static_cast<u32>(first_segments(cluster, plan) / settings.shard_segments + 1);
+  config.first_shards = static_cast<u32>(first_segments(cluster) / settings.shard_segments + 1);
   if (settings.first_shard_place(config.first_shards - 1).bay < plan.vault_bays) return {};
   return failure("seat {} has too few vault bays for {} shards", settings.seat, config.first_shards);
 }

@@ -19,14 +19,40 @@ std::string_view text_of(const Bytes& bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-Expected<Motion> parse(std::string_view text) {
-  text = text.substr(0, text.find_last_not_of(" \r\n") + 1).substr(prefix.size());
-  Bytes bytes(text.size() / 2);
-  if (!from_hex(text, bytes)) return failure("not hexadecimal");
-  return decode<Motion>(bytes);
+bool have_same_operators(const Genesis& one, const Genesis& other) {
+  return one.operators == other.operators && one.operator_threshold == other.operator_threshold;
+}
+
+bool carries_on(const Genesis& genesis, const Cluster& known) {
+  // What every replay of the journal starts from.
+  const auto lasting = [](const Genesis& one) {
+    return std::tie(one.opening, one.gateway_keys, one.invented,
+                    one.segment_bits);
+  };
+  return genesis.descent && genesis.descent->parent == known.id() &&
+         genesis.descent->origin == known.ledger_id() && have_same_operators(genesis, known.genesis()) && lasting(genesis) == lasting(known.genesis());
 }
 
 }  // namespace
+
+OperatorOrder order_to_spend(u64 serial) {
+  return {serial, OpenAccounts{}};
+}
+
+bool only_spends_serial(const OperatorOrder& order) {
+  return encode(order) == encode(order_to_spend(order.serial));
+}
+
+Expected<> check_concerns(const Motion& motion, const Cluster& known, const fs::path& directory) {
+  const Genesis& moved = motion.genesis;
+  if (digest_of(moved) == known.id()) return {};
+  if (std::holds_alternative<FoundingWithdrawal>(motion.matter) && have_same_operators(moved, known.genesis()))
+    return {};
+  // Signatures on any other kind of motion must not pass for the operators' word on a new genesis file.
+  if (motion.is_founding() && carries_on(moved, known)) return check_not_withdrawn(directory, digest_of(moved));
+  return failure("this motion is for another cluster than the one in {}, and not its recovery: do not act on it",
+                 directory.string());
+}
 
 void Motion::sign(const OperatorKeys& keys) {
   const Cluster signed_for = cluster();
@@ -47,24 +73,34 @@ bool looks_like_motion(const fs::path& file) {
   return bytes && text_of(*bytes).starts_with(prefix);
 }
 
-Expected<Motion> load_motion(const fs::path& file) {
-  const auto bytes = load_file(file, max_motion_bytes);
-  KEELHOLD_TRY(bytes);
-  if (!text_of(*bytes).starts_with(prefix))
-    return failure("{} is not a motion: name a file that --propose wrote", file.string());
-  auto motion = parse(text_of(*bytes));
-  const auto cluster = motion.and_then([](const Motion& read) { return Cluster::from(read.genesis); });
-  if (!cluster) return failure("{} is cut short or damaged: ask for it again", file.string());
+Expected<Motion> decode_motion(ByteView bytes) {
+  auto motion = decode<Motion>(bytes);
+  if (!motion) return failure("is cut short or damaged: ask for it again");
+  const auto cluster = Cluster::from(motion->genesis);
+  if (!cluster) return failure("has a bad genesis file ({}): ask for it again", cluster.error().message);
   const std::vector<PublicKey>& operators = motion->genesis.operators;
   std::size_t lowest_unused = 0;
   for (const auto& [index, signature] : motion->signatures) {
     if (index < lowest_unused || index >= operators.size() ||
         !cluster->verify(operators[index], subject_of(motion->matter), signature)) {
-      return failure("{} has been changed since operator {} signed it: start again from a new motion",
-                     file.string(), index);
+      return failure("has been changed since operator {} signed it: start again from a new motion", index);
     }
     lowest_unused = index + 1U;
   }
+  return motion;
+}
+
+Expected<Motion> load_motion(const fs::path& file) {
+  const auto content = load_file(file, max_motion_bytes);
+  KEELHOLD_TRY(content);
+  std::string_view text = text_of(*content);
+  if (!text.starts_with(prefix))
+    return failure("{} is not a motion: name a file that --propose wrote", file.string());
+  text = text.substr(0, text.find_last_not_of(" \r\n") + 1).substr(prefix.size());
+  Bytes bytes(text.size() / 2);
+  if (!from_hex(text, bytes)) bytes.clear();
+  auto motion = decode_motion(bytes);
+  if (!motion) return failure("{} {}", file.string(), motion.error().message);
   return motion;
 }
 

@@ -9,7 +9,17 @@
 
 namespace keelhold {
 
-using Matter = std::variant<OperatorOrder, ImageList, WardenList>;
+// Says that the motion's own genesis file, whose founding was signed, must never be used.
+struct FoundingWithdrawal {
+  static constexpr std::string_view domain = "keelhold/founding-withdrawal";
+};
+
+using Matter = std::variant<OperatorOrder, ImageList, WardenList, FoundingWithdrawal>;
+
+// An order that changes nothing, and so only keeps every other order from having its serial. The ledger
+// journals it as an invalid opening of no accounts.
+OperatorOrder order_to_spend(u64 serial);
+bool only_spends_serial(const OperatorOrder& order);
 
 struct Motion {
   Genesis genesis;
@@ -27,8 +37,14 @@ struct Motion {
   void sign(const OperatorKeys& keys);
 };
 
+// Fails unless the motion is for `known`, the cluster in `directory`; or founds a recovery of its ledger that has
+// not been withdrawn; or withdraws a founding under the same operators.
+Expected<> check_concerns(const Motion& motion, const Cluster& known, const std::filesystem::path& directory);
+
+// Refuses what is malformed. Every signature in what it returns is good.
+Expected<Motion> decode_motion(ByteView bytes);
+
 bool looks_like_motion(const std::filesystem::path& file);
-// Every signature in it is good.
 Expected<Motion> load_motion(const std::filesystem::path& file);
 Expected<> store_motion(const Motion& motion, const std::filesystem::path& file);
 

@@ -1,13 +1,19 @@
+// Every struct is taken apart with a structured binding, so one that gains a field does not compile until
+// somebody has looked here. tests/unit/cluster then fails unless each byte of the field changes the words.
+
 #include "cluster/plain_words.hpp"
 
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
-#include "base/overloaded.hpp"
 #include "io/units.hpp"
+#include "salvage/findings.hpp"
 
 namespace keelhold {
 namespace {
+
+// An abandoned list is withdrawn by a higher number, so a motion must not use the numbers up.
+constexpr u64 ordinary_number_max = 100'000;
 
 template <class... Args>
 void add(Lines& lines, fmt::format_string<Args...> format, Args&&... args) {
@@ -18,136 +24,197 @@ void append(Lines& lines, const Lines& more) {
   lines.insert(lines.end(), more.begin(), more.end());
 }
 
+void warn_if_unusual(Lines& lines, u64 number) {
+  if (number > ordinary_number_max)
+    add(lines, "WARNING: {} is far too high a number. This motion may be impossible to withdraw.", number);
+}
+
 std::string words_for(Time time) {
   const Duration since = time.time_since_epoch();
   if (!is_date(time)) return fmt::format("the impossible date {}", since.count());
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", fmt::gmtime(std::time_t{since / 1s}),
-                     (since % 1s).count());
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", fmt::gmtime(std::time_t{since / 1s}), (since % 1s).count());
 }
 
-std::string words_for(const OperatorAction& action) {
-  return std::visit(
-      Overloaded{
-          [](const OpenAccounts& open) {
-            return fmt::format("Open {} empty accounts for institution {}, under reference {}.", open.count,
-                               open.institution, to_hex(open.reference));
-          },
-          [](const FundAccount& fund) {
-            return fmt::format("CREATE {} minor units of money in account {}, under reference {}.",
-                               fund.amount, fund.account, to_hex(fund.reference));
-          },
-          [](const AdmitGateway& admit) {
-            return fmt::format(
-                "Let the holder of key {} spend from every account of institution {}, as gateway {}.",
-                to_hex(admit.key), admit.institution, admit.gateway);
-          },
-          [](const RevokeGateway& revoke) { return fmt::format("Shut gateway {} out.", revoke.gateway); },
-          [](const SetTime& set) {
-            return fmt::format(
-                "SET THE LEDGER'S TIME, backwards if need be, to that of the seats' clocks, but no earlier "
-                "than {}. "
-                "Every deadline in the ledger then counts as passed.",
-                words_for(set.not_before));
-          }},
-      action);
+std::string words_for(Duration duration) {
+  return duration % 1ms == 0s ? format_duration(duration) : fmt::format("{}us", duration / 1us);
+}
+
+std::string words_for(const Address& address) {
+  [[maybe_unused]] const auto& [ip, port] = address;
+  return to_string(address);
+}
+
+std::string words_for(const OpenAccounts& open) {
+  const auto& [institution, count, reference] = open;
+  return fmt::format("Open {} empty accounts for institution {}, under reference {}.", count, institution, to_hex(reference));
+}
+
+std::string words_for(const FundAccount& fund) {
+  const auto& [account, amount, reference] = fund;
+  return fmt::format("CREATE {} minor units of money in account {}, under reference {}.", amount, account,
+                     to_hex(reference));
+}
+
+std::string words_for(const AdmitGateway& admit) {
+  const auto& [gateway, institution, key] = admit;
+  return fmt::format("Let the holder of key {} spend from every account of institution {}, as gateway {}.",
+                     to_hex(key), institution, gateway);
+}
+
+std::string words_for(const RevokeGateway& revoke) {
+  const auto& [gateway] = revoke;
+  return fmt::format("Shut gateway {} out.", gateway);
+}
+
+std::string words_for(const SetTime& set) {
+  const auto& [not_before] = set;
+  return fmt::format(
+      "SET THE LEDGER'S TIME, backwards if need be, to that of the seats' clocks, but no earlier than {}. "
+      "Every deadline in the ledger then counts as passed.",
+      words_for(not_before));
 }
 
 Lines describe(const OperatorOrder& order) {
-  return {words_for(order.action),
-          fmt::format("It is order number {}, and can be carried out only once.", order.serial)};
+  const auto& [serial, action] = order;
+  if (only_spends_serial(order))
+    return {fmt::format("WITHDRAW any other order with number {}, by using that number for nothing.", serial)};
+  return {std::visit([](const auto& kind) { return words_for(kind); }, action),
+          fmt::format("It is order number {}, and can be carried out only once.", serial)};
 }
 
 Lines describe(const ImageList& list) {
+  const auto& [version, variants] = list;
   Lines lines;
   add(lines,
       "Let hosts run these programs, and no others (list {}). Compare the digests with sha256sum of your own "
       "build.",
-      list.version);
-  for (const Variant& variant : list.variants) {
-    add(lines, "  {:?}  keelhold-replica {}", variant.name, to_hex(variant.replica));
-    add(lines, "  {:?}  keelhold-vault   {}", variant.name, to_hex(variant.vault));
+      version);
+  for (const auto& [name, replica, vault] : variants) {
+    add(lines, "  {:?}  keelhold-replica {}", name, to_hex(replica));
+    add(lines, "  {:?}  keelhold-vault   {}", name, to_hex(vault));
   }
+  warn_if_unusual(lines, version);
   return lines;
 }
 
 Lines describe(const WardenList& list) {
+  const auto& [appointments] = list;
   Lines lines{
       "Give these seats to these wardens, and shut their earlier wardens out. The other seats keep their "
       "first."};
-  for (const Appointment& one : list.appointments)
-    add(lines, "  seat {}, term {}: key {}", one.seat, one.term, to_hex(one.key));
+  for (const auto& [seat, term, key] : appointments) {
+    add(lines, "  seat {}, term {}: {}", seat, term, key == nobody ? "nobody" : "key " + to_hex(key));
+    warn_if_unusual(lines, term);
+  }
+  return lines;
+}
+
+Lines describe(const FoundingWithdrawal& withdrawal) {
+  static_assert(std::is_empty_v<std::remove_cvref_t<decltype(withdrawal)>>);
+  return {"WITHDRAW the founding of that cluster. Whoever is given this motion refuses its genesis file for good."};
+}
+
+Lines describe(const SeatCharter& charter, Seat seat) {
+  const auto& [warden, replica_hosts, vault_hosts, agents] = charter;
+  Lines lines;
+  add(lines, "Seat {}'s first warden has key {}.", seat, to_hex(warden));
+  for (const auto& [peers, door] : replica_hosts)
+    add(lines, "  a replica host: peers at {}, door at {}", words_for(peers), words_for(door));
+  for (const Address& host : vault_hosts) add(lines, "  a vault host: peers at {}", words_for(host));
+  for (const PublicKey& agent : agents) add(lines, "  a host's agent: key {}", to_hex(agent));
+  return lines;
+}
+
+Lines describe(const HistoryPlan& history, const Cluster& cluster) {
+  const auto& [seed, segments, ends] = history;
+  Lines lines;
+  add(lines,
+      "FOR TRIALS ONLY: the journal begins with {} INVENTED transfers, which MOVE the opening balances. No "
+      "gateway signed them.",
+      cluster.invented_entries());
+  add(lines, "  They fill {} segments, are made from seed {}, and end at {}.", segments, seed, words_for(ends));
   return lines;
 }
 
 }  // namespace
 
 Lines describe(const Descent& descent, std::size_t seats) {
+  const auto& [origin, parent, ledger, time, journal_size, journal_root, proved_size, survivors, trusted, flaws] =
+      descent;
   const std::size_t f = (seats - 1) / 3;
   Lines lines;
-  add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(descent.parent),
-      descent.journal_size, to_hex(descent.journal_root));
+  add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(parent), journal_size,
+      to_hex(journal_root));
+  add(lines, "  It began in cluster {}.", to_hex(origin));
+  add(lines, "  Its time is {}. If that is in the future, every new entry is misdated until `admin set-time`.", words_for(time));
   add(lines, "  Its balances, keys and ids have digest {}: compare that with your own `recover --examine`.",
-      to_hex(descent.ledger));
-  add(lines, "  Replicas' logs of {} of {} seats survived: {}.", descent.survivors.size(), seats,
-      descent.survivors);
-  add(lines, "  Proved: the first {} entries, on which {} seats agree.", descent.proved_size, f + 1);
-  if (const u64 rest = descent.journal_size - descent.proved_size; rest > 0) {
+      to_hex(ledger));
+  add(lines, "  Replicas' logs of {} of {} seats survived: {}.", survivors.size(), seats, survivors);
+  for (const auto& [seat, kind] : flaws) add(lines, "  NOT intact: {}.", to_string(LogFlaw{seat, kind}));
+  add(lines, "  Proved: the first {} entries, on which {} seats agree.", proved_size, f + 1);
+  if (trusted) add(lines, "  Seat {} is TRUSTED: it is believed without proof, and overrules the others.", *trusted);
+  if (const u64 rest = journal_size - proved_size; rest > 0) {
     add(lines, "  NOT proved: the last {}. {}", rest,
-        descent.trusted
-            ? fmt::format("They rest on the word of seat {}, which could have forged them.", *descent.trusted)
-            : "They were in flight. Their senders did send them, but may have been told otherwise.");
+        trusted ? "They rest on the word of that seat, which could have forged them."
+                : "They were in flight. Their senders did send them, but may have been told otherwise.");
   }
   // To trust one seat is to overrule any other that is ahead of it.
-  if (descent.survivors.size() > f && !descent.trusted) {
-    add(lines, "  If {} of those logs are honest and were in use to the end, every saved transfer is here.",
-        f + 1);
+  if (const std::vector<Seat> intact = intact_logs(survivors, flaws); intact.size() > f && !trusted) {
+    add(lines, "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is here.",
+        f + 1, intact);
   } else {
     add(lines,
-        "  NOT known: whether later transfers were saved. Have gateways compare "
+        "  NOT known: whether later transfers were saved. Any that were are GIVEN UP. Have gateways compare "
         "their records, and repeat the last revocations.");
   }
   return lines;
 }
 
 Lines describe(const Cluster& cluster) {
-  const Genesis& genesis = cluster.genesis();
-  const Opening& opening = genesis.opening;
+  const auto& [salt, seats, operators, operator_threshold, opening, max_lease, min_handover_gap, segment_bits,
+               checkpoint_blocks, checkpoint_operations, gateway_keys, clerk, descent, invented] =
+      cluster.genesis();
+  const auto& [accounts, gateways, institutions, balance] = opening;
   Lines lines;
-  add(lines, "Cluster {} has {} seats, of which {} may be faulty.", to_hex(cluster.id()), cluster.seats(),
+  add(lines, "Cluster {} has {} seats, of which {} may be faulty.", to_hex(cluster.id()), seats.size(),
       cluster.f());
-  add(lines, "It is run by any {} of these {} operators:", genesis.operator_threshold,
-      genesis.operators.size());
-  for (std::size_t index = 0; index < genesis.operators.size(); ++index)
-    add(lines, "  operator {}: key {}", index, to_hex(genesis.operators[index]));
-  add(lines, "Its clerk, who may read the whole journal, has key {}.", to_hex(genesis.clerk));
-  add(lines, "Its first wardens, whose leases last at most {}:", format_duration(genesis.max_lease));
-  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    std::vector<std::string> doors;
-    for (const HostAddresses& host : genesis.seats[seat].replica_hosts) doors.push_back(to_string(host.door));
-    add(lines, "  seat {}: key {}, doors at {}", seat, to_hex(genesis.seats[seat].warden),
-        fmt::join(doors, " "));
-  }
-  add(lines, "The ledger opened with {} accounts of {} institutions, each holding {}.", opening.accounts,
-      opening.institutions, opening.balance);
-  add(lines, "It opened with {} gateways, whose gateway-public-keys has sha256sum {}.", opening.gateways,
-      to_hex(genesis.gateway_keys));
-  if (genesis.descent) append(lines, describe(*genesis.descent, cluster.seats()));
+  add(lines, "Its salt, which only makes that id unique, is {}.", to_hex(salt));
+  add(lines, "It is run by any {} of these {} operators:", operator_threshold, operators.size());
+  for (std::size_t index = 0; index < operators.size(); ++index)
+    add(lines, "  operator {}: key {}", index, to_hex(operators[index]));
+  add(lines, "Its clerk, who may read the whole journal, has key {}.", to_hex(clerk));
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) append(lines, describe(seats[seat], seat));
+  add(lines, "A lease lasts at most {}. Two rebuilds of one seat are at least {} apart.", words_for(max_lease),
+      words_for(min_handover_gap));
+  add(lines, "A segment has {} entries. A checkpoint is made at least every {} blocks or {} operations.",
+      u64{1} << segment_bits, checkpoint_blocks, checkpoint_operations);
+  add(lines, "The ledger opened with {} accounts of {} institutions, each holding {}.", accounts, institutions,
+      balance);
+  add(lines, "It opened with {} gateways, whose gateway-public-keys has sha256sum {}.", gateways,
+      to_hex(gateway_keys));
+  append(lines, invented ? describe(*invented, cluster) : Lines{"Its journal began empty."});
+  if (descent) append(lines, describe(*descent, seats.size()));
   return lines;
 }
 
-Lines describe(const Motion& motion) {
+Lines describe(const Motion& motion, const Cluster* known) {
+  const auto& [genesis, matter, signatures] = motion;
   const Cluster cluster = motion.cluster();
   Lines lines;
   if (motion.is_founding()) {
     add(lines, "This motion FOUNDS a cluster.");
     append(lines, describe(cluster));
   } else {
-    add(lines, "This motion is for cluster {}.", to_hex(cluster.id()));
+    add(lines, "This motion is for cluster {}.", to_hex(digest_of(genesis)));
   }
-  append(lines, std::visit([](const auto& matter) { return describe(matter); }, motion.matter));
+  append(lines, std::visit([](const auto& kind) { return describe(kind); }, matter));
+  if (!motion.is_founding() && (known == nullptr || known->id() != cluster.id())) {
+    add(lines, "The motion brings this genesis file, which is not known to be your own (see --dir):");
+    for (const std::string& line : describe(cluster)) add(lines, "  {}", line);
+  }
   std::vector<u16> signers;
-  signers.reserve(motion.signatures.size());
-  for (const OperatorSignature& signature : motion.signatures) signers.push_back(signature.index);
+  signers.reserve(signatures.size());
+  for (const OperatorSignature& signature : signatures) signers.push_back(signature.index);
   add(lines, "Signed by operators {}: {}.", signers,
       motion.missing() == 0 ? "that is enough" : fmt::format("{} more must sign", motion.missing()));
   return lines;

@@ -1,6 +1,7 @@
 #pragma once
 
-// What an operator reads before signing. It is made from the signed bytes and nothing else.
+// What an operator reads before signing. It is made from the signed bytes and nothing else, and leaves none of
+// them out.
 
 #include "cluster/motion.hpp"
 
@@ -9,7 +10,9 @@ namespace keelhold {
 using Lines = std::vector<std::string>;
 
 Lines describe(const Cluster& cluster);
-Lines describe(const Motion& motion);
+// The genesis file that the motion brings is spelled out too, unless it is that of `known`, the reader's own
+// cluster, and the motion does not found it.
+Lines describe(const Motion& motion, const Cluster* known = nullptr);
 // What a recovery can and cannot vouch for.
 Lines describe(const Descent& descent, std::size_t seats);
 

@@ -39,7 +39,7 @@ struct ClusterPlan {
   u64 shard_bytes = 2'000'000'000;
   Bay vault_bays = 128;  // of each vault host
   u64 history_bytes = 0;
-  Time created;  // whole seconds; the preloaded history ends here
+  Time created;  // whole seconds
 
   bool one_machine = false;  // so `up` may run all of it
   bool drill = false;

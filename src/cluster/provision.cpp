@@ -94,8 +94,8 @@ Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path&
   return {};
 }
 
-Expected<> write_disks(const Cluster& cluster, const HistoryPlan& history, const ClusterDirectory& directory,
-                       const FirstDisks& disks) {
+Expected<> write_disks(const Cluster& cluster, const ClusterDirectory& directory, const FirstDisks& disks) {
+  const HistoryPlan history = cluster.genesis().invented.value_or(HistoryPlan{});
   const auto threads = static_cast<unsigned>(std::min(available_cores(), most_threads));
   SegmentWriter writer(cluster, disks, threads);
   const SegmentSink sink = [&](const SealedSegment& segment) { return writer.write(segment); };
@@ -152,17 +152,10 @@ Expected<> write_recovered_disks(const Cluster& cluster, SegmentNumber sealed, c
   return {};
 }
 
-HistoryPlan history_of(const Cluster& cluster, const ClusterPlan& plan) {
-  // Well before now, so that a slow clock cannot date the first real entry before the last invented one.
-  return {DigestHash()(cluster.id()), first_segments(cluster, plan), plan.created - 1h};
-}
-
 }  // namespace
 
-SegmentNumber first_segments(const Cluster& cluster, const ClusterPlan& plan) {
-  const auto& descent = cluster.genesis().descent;
-  return descent ? descent->journal_size / cluster.segment_entries()
-                 : segments_for(cluster, plan.history_bytes);
+SegmentNumber first_segments(const Cluster& cluster) {
+  return cluster.first_entries() / cluster.segment_entries();
 }
 
 Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster,
@@ -179,11 +172,9 @@ Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster,
 Expected<> export_history(const ClusterDirectory& directory, const fs::path& file) {
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
-  const auto plan = load_plan(directory.plan());
-  KEELHOLD_TRY(plan);
   if (cluster->genesis().descent)
     return failure("a recovered cluster's history is not invented: audit it without a copy");
-  const HistoryPlan history = history_of(*cluster, *plan);
+  const HistoryPlan history = cluster->genesis().invented.value_or(HistoryPlan{});
   auto past = Past::begin(*cluster, history);
   KEELHOLD_TRY(past);
   std::ofstream out(file, std::ios::binary);
@@ -200,9 +191,7 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
   KEELHOLD_TRY(configs);
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
-  const auto plan = load_plan(directory.plan());
-  KEELHOLD_TRY(plan);
-  const HistoryPlan history = history_of(*cluster, *plan);
+  const SegmentNumber segments = first_segments(*cluster);
 
   FirstDisks disks;
   std::vector<std::string> chosen;
@@ -210,7 +199,7 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
     for (HostId host = 0; host < static_cast<HostId>(config.settings.hosts.size()); ++host) {
       const std::string& name = config.settings.hosts[host].name;
       if (!hosts.empty() && std::ranges::count(hosts, name) == 0) continue;
-      KEELHOLD_TRY(add_host(config.settings, host, directory.host_home(name), history.segments, disks));
+      KEELHOLD_TRY(add_host(config.settings, host, directory.host_home(name), segments, disks));
       chosen.push_back(name);
     }
   }
@@ -223,8 +212,8 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
                    format_size(free));
   }
   KEELHOLD_TRY(cluster->genesis().descent
-                   ? write_recovered_disks(*cluster, history.segments, directory.recovered(), disks)
-                   : write_disks(*cluster, history, directory, disks));
+                   ? write_recovered_disks(*cluster, segments, directory.recovered(), disks)
+                   : write_disks(*cluster, directory, disks));
   for (const std::string& name : chosen) {
     KEELHOLD_TRY(store_file(directory.host_home(name) / done_mark, {}, Readers::everyone));
   }

@@ -1,12 +1,11 @@
 #pragma once
 
 #include "cluster/directory.hpp"
-#include "cluster/plan.hpp"
 
 namespace keelhold {
 
 // The sealed segments that a cluster starts with: invented, or recovered.
-SegmentNumber first_segments(const Cluster& cluster, const ClusterPlan& plan);
+SegmentNumber first_segments(const Cluster& cluster);
 
 // Those of the opening, checked against the genesis file.
 Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster, const ClusterDirectory& directory);

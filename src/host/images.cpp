@@ -34,11 +34,6 @@ Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u
   return approval;
 }
 
-Expected<ImageList> list_in_force(const Cluster& cluster, const fs::path& store) {
-  if (!fs::exists(store / approval_name)) return ImageList{};
-  return load_approval(cluster, store / approval_name).map([](const Approval& last) { return last.list; });
-}
-
 Expected<Digest> file_program(const fs::path& variant, Role role, const fs::path& store) {
   const auto program = load_file(variant / program_name(role), max_program_bytes);
   KEELHOLD_TRY(program);
@@ -79,6 +74,11 @@ void remove_unlisted(const ImageList& list, const fs::path& store) {
 }
 
 }  // namespace
+
+Expected<ImageList> list_in_force(const Cluster& cluster, const fs::path& store) {
+  if (!fs::exists(store / approval_name)) return ImageList{};
+  return load_approval(cluster, store / approval_name).map([](const Approval& last) { return last.list; });
+}
 
 Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, const fs::path& store) {
   const auto variants = file_variants(source, store);

@@ -28,6 +28,9 @@ struct Approval {
   std::vector<OperatorSignature> signatures;
 };
 
+// Version 0 if the store has none yet.
+Expected<ImageList> list_in_force(const Cluster& cluster, const std::filesystem::path& store);
+
 // Files `source`/<variant>/keelhold-{replica,vault} in the store. Returns the list that would approve those
 // and no others.
 Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::path& source,

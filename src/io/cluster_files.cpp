@@ -52,11 +52,22 @@ Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directo
   return wardens;
 }
 
+std::filesystem::path withdrawal_file(const std::filesystem::path& directory, const Digest& cluster) {
+  return directory / fmt::format("withdrawn-{}.motion", to_hex(cluster));
+}
+
+Expected<> check_not_withdrawn(const std::filesystem::path& directory, const Digest& cluster) {
+  const std::filesystem::path file = withdrawal_file(directory, cluster);
+  if (access(file.c_str(), F_OK) != 0) return {};
+  return failure("the operators have withdrawn this cluster's founding, so do not use it: see {}", file.string());
+}
+
 Expected<Cluster> load_cluster(const std::filesystem::path& genesis_file) {
   const auto bytes = load_file(genesis_file, max_genesis_bytes);
   KEELHOLD_TRY(bytes);
   auto genesis = decode<Genesis>(*bytes);
   if (!genesis) return failure("{} is not a genesis file", genesis_file.string());
+  KEELHOLD_TRY(check_not_withdrawn(genesis_file.parent_path(), digest_of(*genesis)));
   auto wardens = load_warden_list(genesis_file.parent_path());
   KEELHOLD_TRY(wardens);
   auto cluster = Cluster::from(std::move(*genesis), std::move(*wardens));

@@ -4,13 +4,6 @@
 
 namespace keelhold {
 
-// The same plan and the same Opening give the same history on every machine.
-struct HistoryPlan {
-  u64 seed = 0;
-  u64 segments = 0;
-  Time ends;  // no entry is later; it must be in the past when the cluster first starts
-};
-
 // Invents transfers and settles them under the ledger's own rules, a segment at a time, hashing nothing. A
 // few accounts and gateways are far busier than the rest, and some transfers are declined.
 class Past {

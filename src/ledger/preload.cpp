@@ -30,8 +30,8 @@ Expected<> seal_range(Past& past, SegmentRange range, unsigned threads, const Se
 
 }  // namespace
 
-u64 segments_for(const Cluster& cluster, u64 bytes) {
-  const u64 segment_bytes = cluster.segment_entries() * JournalEntry::encoded_bytes;
+u64 segments_for(u8 segment_bits, u64 bytes) {
+  const u64 segment_bytes = u64{JournalEntry::encoded_bytes} << segment_bits;
   return bytes / segment_bytes + (bytes % segment_bytes != 0 ? 1 : 0);
 }
 
@@ -62,6 +62,21 @@ Expected<> preload_ranges(const Cluster& cluster, const HistoryPlan& plan,
     KEELHOLD_TRY(seal_range(*past, {range.first, next}, threads, sink));
   }
   return {};
+}
+
+InventedEntryCheck::InventedEntryCheck(const Cluster& cluster) : cluster_(cluster) {
+  if (cluster.invented_entries() == 0) return;
+  outcome_ = Past::begin(cluster, *cluster.genesis().invented).map([&](Past past) { past_.emplace(std::move(past)); });
+}
+
+void InventedEntryCheck::add(Position position, const JournalEntry& entry) {
+  if (!outcome_ || position >= cluster_.invented_entries()) return;
+  const u64 index = position % cluster_.segment_entries();
+  if (index == 0) segment_ = past_->next_segment();
+  std::array<u8, JournalEntry::encoded_bytes> encoded{};
+  encode_at(encoded.data(), entry);
+  if (std::ranges::equal(encoded, ByteView(segment_).subspan(index * encoded.size(), encoded.size()))) return;
+  outcome_ = failure("the journal entry at position {} is not the one that the genesis file invents", position);
 }
 
 }  // namespace keelhold

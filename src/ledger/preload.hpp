@@ -10,7 +10,7 @@
 namespace keelhold {
 
 // The fewest segments whose entries take at least `bytes`.
-u64 segments_for(const Cluster& cluster, u64 bytes);
+u64 segments_for(u8 segment_bits, u64 bytes);
 
 // Gets the segments in order, on the caller's thread. An error ends the preload.
 using SegmentSink = std::function<Expected<>(const SealedSegment&)>;
@@ -25,5 +25,22 @@ Expected<Ledger> preload_history(const Cluster& cluster, std::span<const PublicK
 // machine. Segments between them are executed but not hashed, and later ones are not made.
 Expected<> preload_ranges(const Cluster& cluster, const HistoryPlan& plan,
                           const std::vector<SegmentRange>& ranges, unsigned threads, const SegmentSink& sink);
+
+// Invents the genesis file's history again, and compares a journal with it.
+class InventedEntryCheck {
+ public:
+  explicit InventedEntryCheck(const Cluster& cluster);
+
+  // Every entry of the journal, in order.
+  void add(Position position, const JournalEntry& entry);
+  // Names the first that differed.
+  const Expected<>& outcome() const { return outcome_; }
+
+ private:
+  const Cluster& cluster_;
+  std::optional<Past> past_;
+  Bytes segment_;
+  Expected<> outcome_;
+};
 
 }  // namespace keelhold

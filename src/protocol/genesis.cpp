@@ -5,6 +5,13 @@
 #include "protocol/limits.hpp"
 
 namespace keelhold {
+namespace {
+
+// The gap only has to stop a faulty warden from ending epochs without pause. A long one would hold up the
+// rebuild of a seat that is known to be broken into.
+constexpr Duration handover_gap_max = 10s;
+
+}  // namespace
 
 std::string ip_to_string(u32 ip) {
   return fmt::format("{}.{}.{}.{}", ip >> 24, (ip >> 16) & 255, (ip >> 8) & 255, ip & 255);
@@ -34,13 +41,17 @@ Expected<Cluster> Cluster::from(Genesis genesis, SignedWardenList wardens) {
   }
   if (genesis.max_lease <= 0s || genesis.max_lease > 20min)
     return failure("a lease lasts at most 20 minutes");
-  if (genesis.min_handover_gap < 0s || genesis.min_handover_gap > genesis.max_lease) {
-    return failure("the gap between handovers must be shorter than a lease");
+  if (genesis.min_handover_gap < 0s || genesis.min_handover_gap > std::min(genesis.max_lease, handover_gap_max)) {
+    return failure("the gap between handovers must be shorter than a lease, and at most {} s", handover_gap_max / 1s);
   }
   if (genesis.segment_bits < 4 || genesis.segment_bits > 18) return failure("segment_bits must be 4 to 18");
   if (genesis.checkpoint_blocks == 0 || genesis.checkpoint_operations == 0) {
     return failure("checkpoint intervals must be positive");
   }
+  if (genesis.invented && genesis.invented->segments > std::numeric_limits<u32>::max())
+    return failure("the invented history is too long");
+  if (genesis.descent && genesis.descent->proved_size > genesis.descent->journal_size)
+    return failure("a recovery cannot prove more entries than it has");
   Cluster cluster(std::move(genesis));
   if (!is_authentic(cluster, wardens))
     return failure("the list of wardens is not signed by this cluster's operators");

@@ -31,6 +31,9 @@ struct SeatCharter {
   // Enough to find the seat with nothing else in hand. Hosts added later are learned from leases.
   std::vector<HostAddresses> replica_hosts;
   std::vector<Address> vault_hosts;
+  // Of those hosts' agents, the replicas' first. The seat's first warden starts with no others, since whoever
+  // holds one is given leases.
+  std::vector<PublicKey> agents;
 };
 
 // The ledger before its first journal entry: account k belongs to institution k % institutions and holds
@@ -40,7 +43,40 @@ struct Opening {
   u32 gateways = 0;
   u32 institutions = 0;
   Amount balance = 0;
+
+  bool operator==(const Opening&) const = default;
 };
+
+// For trials: invented transfers with which the journal begins. The same plan and the same Opening give the
+// same history on every machine.
+struct HistoryPlan {
+  u64 seed = 0;
+  u64 segments = 0;
+  Time ends;  // no entry is later; it must be in the past when the cluster first starts
+
+  bool operator==(const HistoryPlan&) const = default;
+};
+
+// A reason why a survivor's logs may lack a transfer that its seat helped to save.
+struct LogFlaw {
+  enum class Kind : u8 {
+    unreadable,  // a read failed, so the bytes may be intact
+    damaged,
+    torn,        // the last write is incomplete, as a power cut leaves it
+    forgetful,   // the replica itself had found that it lost votes
+    foreign,     // a log is another seat's or another cluster's
+    unseated,    // none is the log of the incarnation that held the seat at the end
+    unfollowed,  // it holds blocks beyond those that could be followed
+  };
+
+  Seat seat = 0;
+  Kind kind{};
+
+  auto operator<=>(const LogFlaw&) const = default;
+};
+constexpr LogFlaw::Kind highest(LogFlaw::Kind /*kind*/) {
+  return LogFlaw::Kind::unfollowed;
+}
 
 // Where the ledger of a recovered cluster comes from. The operators who approve its first images sign this
 // too.
@@ -54,6 +90,9 @@ struct Descent {
   u64 proved_size = 0;          // the entries below this are the parent's, whatever f seats may claim
   std::vector<Seat> survivors;  // whose logs were read
   std::optional<Seat> trusted;  // believed without proof
+  std::vector<LogFlaw> flaws;   // in increasing order
+
+  bool operator==(const Descent&) const = default;
 };
 
 // The root of all trust. The genesis file is this value's canonical encoding.
@@ -75,6 +114,7 @@ struct Genesis {
   // May bring signed orders to a door and read the journal, so that no operator's key need be online.
   PublicKey clerk{};
   std::optional<Descent> descent;
+  std::optional<HistoryPlan> invented;  // a recovered cluster keeps its parent's
 };
 
 // A genesis that has been checked, and what follows from it. Immutable, so any thread may use it.
@@ -96,6 +136,10 @@ class Cluster {
   // Two sets of 2f + 1 seats share an honest one.
   std::size_t quorum() const { return 2 * f() + 1; }
   u64 segment_entries() const { return u64{1} << genesis_.segment_bits; }
+  // The journal's entries below this position are no gateway's payments.
+  u64 invented_entries() const { return genesis_.invented ? genesis_.invented->segments * segment_entries() : 0; }
+  // What the journal holds before the first block: invented, or recovered.
+  u64 first_entries() const { return genesis_.descent ? genesis_.descent->journal_size : invented_entries(); }
 
   // Every signature covers the cluster's id and a digest_of(), so it means nothing anywhere else.
   Signature sign(const SigningKey& key, const Digest& subject) const;

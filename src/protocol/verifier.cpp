@@ -20,7 +20,9 @@ bool Verifier::is_genuine(const Lease& lease) {
 }
 
 bool Verifier::is_superseded(const Lease& lease) const {
-  return term_of(lease.terms.incarnation) < latest_[lease.terms.seat].term;
+  const Appointment& latest = latest_[lease.terms.seat];
+  const u64 term = term_of(lease.terms.incarnation);
+  return term < latest.term || (term == latest.term && latest.key == nobody);
 }
 
 bool Verifier::is_live(const Lease& lease, Time now) {
@@ -30,10 +32,10 @@ bool Verifier::is_live(const Lease& lease, Time now) {
 bool Verifier::learn(const SignedWardenList& wardens) {
   if (wardens == wardens_) return true;
   if (!check(wardens)) return false;
-  for (const Appointment& appointment : wardens.list.appointments) {
-    if (appointment.term > latest_[appointment.seat].term) latest_[appointment.seat] = appointment;
-  }
-  if (wardens.list.replacements() > wardens_.list.replacements()) wardens_ = wardens;
+  for (const Appointment& appointment : wardens.list.appointments)
+    latest_[appointment.seat] = combine(latest_[appointment.seat], appointment);
+  // This list goes into leases, so it must never forget a replacement, whatever else the other one adds.
+  if (wardens.list != wardens_.list && wardens.list.covers(wardens_.list)) wardens_ = wardens;
   return true;
 }
 

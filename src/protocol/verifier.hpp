@@ -17,7 +17,7 @@ class Verifier {
   // The seat's warden in the term of its incarnation signed it. It may have ended, and that warden may have
   // been replaced since. Learns the list that it carries.
   bool is_genuine(const Lease& lease);
-  // Its warden is known to have been replaced, which ends it.
+  // Its warden is known to have been replaced, or to have a rival for its term, which ends it.
   bool is_superseded(const Lease& lease) const;
   // It has run out, or is superseded. For a lease that has been found genuine before.
   bool has_ended(const Lease& lease, Time now) const {
@@ -29,7 +29,7 @@ class Verifier {
   // False if the list is not authentic. An older one changes nothing.
   bool learn(const SignedWardenList& wardens);
   const SignedWardenList& wardens() const { return wardens_; }
-  // The seat's latest in any list that was learned.
+  // What all the lists that were learned say of the seat, combined.
   const Appointment& warden(Seat seat) const { return latest_[seat]; }
 
   // A replica with a genuine lease signed `subject`. The lease may have ended, so this is enough only for

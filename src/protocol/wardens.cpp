@@ -6,18 +6,24 @@
 
 namespace keelhold {
 
-u64 WardenList::replacements() const {
-  u64 total = 0;
-  for (const Appointment& appointment : appointments) total += appointment.term;
-  return total;
+Appointment combine(const Appointment& one, const Appointment& other) {
+  if (one.term != other.term) return one.term > other.term ? one : other;
+  return one.key == other.key ? one : Appointment{one.seat, one.term, nobody};
 }
 
-WardenList WardenList::with_next(Seat seat, const PublicKey& key) const {
+bool WardenList::covers(const WardenList& other) const {
+  return std::ranges::all_of(other.appointments, [&](const Appointment& theirs) {
+    const auto own = std::ranges::find(appointments, theirs.seat, &Appointment::seat);
+    return own != appointments.end() && combine(*own, theirs) == *own;
+  });
+}
+
+WardenList WardenList::with_next(Seat seat, const PublicKey& key, Term abandoned) const {
   WardenList next = *this;
   auto place = std::ranges::lower_bound(next.appointments, seat, {}, &Appointment::seat);
   if (place == next.appointments.end() || place->seat != seat)
     place = next.appointments.insert(place, {seat});
-  *place = {seat, place->term + 1, key};
+  *place = {seat, std::max(place->term, abandoned) + 1, key};
   return next;
 }
 

@@ -28,6 +28,10 @@ constexpr Incarnation start_of_term(Term term) {
   return {term * incarnations_per_term};
 }
 
+// Holds a term for which the operators have signed two keys. One of those motions was abandoned, its key may
+// be a thief's, and nothing says which, so neither key counts.
+inline constexpr PublicKey nobody{};
+
 struct Appointment {
   Seat seat = 0;
   Term term = 0;
@@ -36,6 +40,10 @@ struct Appointment {
   bool operator==(const Appointment&) const = default;
 };
 
+// What is in force for whoever knows of both, which are for the same seat: the later term, and in one term
+// nobody if they differ. The order in which appointments are learned makes no difference.
+Appointment combine(const Appointment& one, const Appointment& other);
+
 struct WardenList {
   static constexpr std::string_view domain = "keelhold/warden-list";
 
@@ -43,10 +51,10 @@ struct WardenList {
 
   bool operator==(const WardenList&) const = default;
 
-  // Of two lists, the one with more is the newer.
-  u64 replacements() const;
-  // The same, but with `key` as the seat's next warden.
-  WardenList with_next(Seat seat, const PublicKey& key) const;
+  // It shuts out every key that `other` does.
+  bool covers(const WardenList& other) const;
+  // The same, but with `key` as the seat's next warden, in a term above `abandoned` too.
+  WardenList with_next(Seat seat, const PublicKey& key, Term abandoned = 0) const;
 };
 
 struct OperatorSignature {

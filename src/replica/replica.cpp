@@ -1,5 +1,6 @@
 #include "replica/replica.hpp"
 
+#include "recovery/first_disk.hpp"
 namespace keelhold {
 namespace {
 
@@ -29,7 +30,10 @@ Replica::Replica(const Cluster& cluster, Identity identity, bool first_start, Ru
       door_(process_, callers),
       supplier_(process_, peers_, log_, checkpoints_) {
   verifier_.learn(identity_.lease.terms.wardens);
-  read_disk(first_start);
+  const Expected<> screened = first_start ? screen_unused_disk(cluster, files) : Expected<>{};
+  if (!screened) runtime.warn("{}", screened.error().message);
+  // If the warden is wrong that the disk is unused, votes have just been set aside.
+  read_disk(first_start && screened);
 }
 
 Time Replica::poll() {

@@ -16,7 +16,9 @@ void WardenNews::on_shown(CallerId caller, SignedWardenList wardens) {
 
 bool WardenNews::has_news(const WardenList& list) const {
   return std::ranges::any_of(list.appointments, [&](const Appointment& one) {
-    return one.seat < verifier_.cluster().seats() && one.term > verifier_.warden(one.seat).term;
+    if (one.seat >= verifier_.cluster().seats()) return false;
+    const Appointment& known = verifier_.warden(one.seat);
+    return combine(known, one) != known;
   });
 }
 

@@ -27,7 +27,9 @@ Time Schedule::shard_turn_after(u32 shard, Time time) const {
 }
 
 Time Schedule::turn_after(Duration offset, Time time) const {
-  const Time first = origin_ + offset;
+  // No setting may put rebuilds off, so an origin in the future only fixes the phase.
+  const bool is_postdated = origin_ > time + origin_lead_max;
+  const Time first = origin_ + offset - (is_postdated ? ((origin_ - time) / period_ + 2) * period_ : 0s);
   return time < first ? first : first + ((time - first) / period_ + 1) * period_;
 }
 

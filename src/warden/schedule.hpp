@@ -25,6 +25,9 @@ class Schedule {
   Time shard_turn_after(u32 shard, Time time) const;
 
  private:
+  // A new schedule begins a moment from now, by a clock that may be ahead of this one.
+  static constexpr Duration origin_lead_max = 10s;
+
   Time turn_after(Duration offset, Time time) const;
 
   Duration period_;

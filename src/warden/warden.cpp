@@ -78,6 +78,10 @@ struct Warden::Parts {
       return failure("the operators have replaced this warden of seat {}: take it out of service",
                      settings.seat);
     }
+    if (watch.verifier().warden(settings.seat).key == nobody) {
+      return failure("the operators have signed two wardens for term {} of seat {}: they must replace it again",
+                     state.term, settings.seat);
+    }
     if (state.last_incarnation == start_of_term(state.term) && seated > state.last_incarnation) {
       return failure(
           "another warden has already served term {} of seat {}: propose the replacement again, with a new "
@@ -89,12 +93,13 @@ struct Warden::Parts {
 
   void pass_on_newest_wardens() {
     const SignedWardenList& newest = watch.verifier().wardens();
-    if (warden_of(cluster, newest.list, settings.seat).key == key.public_key()) state.wardens = newest;
+    if (warden_of(cluster, newest.list, settings.seat).key == key.public_key() && newest.list.covers(state.wardens.list))
+      state.wardens = newest;
   }
 
   void add_alarms_about_wardens(std::vector<Alarm>& alarms) const {
     for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-      if (watch.verifier().warden(seat).term <= warden_of(cluster, state.wardens.list, seat).term) continue;
+      if (watch.verifier().warden(seat) == warden_of(cluster, state.wardens.list, seat)) continue;
       alarms.push_back(
           {"warden_lists_differ",
            fmt::format("this seat's leases cannot say that seat {}'s warden is replaced", seat)});

@@ -11,6 +11,13 @@ u32 host_ip(Seat seat, Role role, u16 host) {
   return (10U << 24) | (u32{seat} << 16) | (static_cast<u32>(role) << 8) | (host + 1U);
 }
 
+std::vector<PublicKey> opening_keys(const Opening& opening) {
+  std::vector<PublicKey> keys;
+  for (GatewayId gateway = 0; gateway < opening.gateways; ++gateway)
+    keys.push_back(TestCluster::gateway_key(gateway).public_key());
+  return keys;
+}
+
 Cluster make_cluster(const ClusterShape& shape) {
   Genesis genesis{.operator_threshold = shape.operator_threshold,
                   .opening = shape.opening,
@@ -33,6 +40,7 @@ Cluster make_cluster(const ClusterShape& shape) {
       charter.vault_hosts.push_back({host_ip(seat, Role::vault, host), peer_port});
     }
   }
+  genesis.gateway_keys = sha256({encode(opening_keys(shape.opening))});
   auto cluster = Cluster::from(std::move(genesis));
   KEELHOLD_ASSERT(cluster.has_value());
   return std::move(*cluster);
@@ -47,11 +55,7 @@ SigningKey test_key(std::string_view name, u64 number) {
 TestCluster::TestCluster(const ClusterShape& shape) : cluster_(make_cluster(shape)) {}
 
 std::vector<PublicKey> TestCluster::gateway_keys() const {
-  std::vector<PublicKey> keys;
-  for (GatewayId gateway = 0; gateway < cluster_.genesis().opening.gateways; ++gateway) {
-    keys.push_back(gateway_key(gateway).public_key());
-  }
-  return keys;
+  return opening_keys(cluster_.genesis().opening);
 }
 
 Identity TestCluster::identity(Seat seat, Role role, Incarnation incarnation, Time now) const {

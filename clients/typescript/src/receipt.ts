@@ -122,9 +122,12 @@ function isAttested(genesis: Genesis, known: Wardens[], { header, endorsements }
   if (!endorsements.every((endorsement) => isGenuine(genesis, endorsement, header.digest))) return false;
   // Any of the leases may bring the news that another's warden has been replaced.
   const appointments = [...known, ...endorsements.map(({ lease }) => lease.wardens)].flatMap((one) => one.appointments);
-  return !endorsements.some(({ lease }) =>
-    appointments.some(({ seat, term }) => seat === lease.seat && term > lease.incarnation / INCARNATIONS_PER_TERM),
-  );
+  return endorsements.every(({ lease }) => {
+    const own = lease.incarnation / INCARNATIONS_PER_TERM;
+    const rivals = appointments.filter(({ seat, term }) => seat === lease.seat && term >= own);
+    // Of two keys for one term, neither counts.
+    return rivals.every(({ term }) => term <= own) && new Set(rivals.map(({ key }) => toHex(key))).size <= 1;
+  });
 }
 
 function isGenuine(genesis: Genesis, { lease, wardenSignature, signature }: Endorsement, subject: Uint8Array): boolean {

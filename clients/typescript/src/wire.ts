@@ -74,7 +74,12 @@ export function decode<T>(bytes: Uint8Array, read: (reader: Reader) => T): T {
 }
 
 function readSeatCharter(r: Reader) {
-  return { warden: r.key(), replicaHosts: r.list(() => [r.address(), r.address()]), vaultHosts: r.list(r.address) };
+  return {
+    warden: r.key(),
+    replicaHosts: r.list(() => [r.address(), r.address()]),
+    vaultHosts: r.list(r.address),
+    agents: r.list(r.key),
+  };
 }
 
 function readDescent(r: Reader) {
@@ -88,6 +93,7 @@ function readDescent(r: Reader) {
     provedSize: r.u64(),
     survivors: r.list(r.u16),
     trusted: r.optional(r.u16),
+    flaws: r.list(() => ({ seat: r.u16(), kind: r.u8() })),
   };
 }
 
@@ -106,6 +112,7 @@ export function readGenesis(r: Reader) {
     gatewayKeys: r.digest(),
     clerk: r.key(),
     descent: r.optional(() => readDescent(r)),
+    invented: r.optional(() => ({ seed: r.u64(), segments: r.u64(), ends: r.microseconds() })),
   }));
 }
 

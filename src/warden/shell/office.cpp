@@ -10,7 +10,20 @@ namespace fs = std::filesystem;
 
 constexpr const char* key_name = "key";
 
+// Whoever ran `deploy` wrote the configuration, and the operators signed only the genesis file. After the
+// first start the configuration is the seat's owner's to change.
+Expected<> check_first_agents(const Cluster& cluster, const WardenConfig& config) {
+  const std::vector<PublicKey>& signed_keys = cluster.genesis().seats[config.settings.seat].agents;
+  for (const AgentContact& agent : config.agents) {
+    if (std::ranges::count(signed_keys, agent.key) > 0) continue;
+    return failure("the genesis file does not name the host with key {}: add hosts only after the first start",
+                   to_hex(agent.key));
+  }
+  return {};
+}
+
 Expected<> begin_term(const Cluster& cluster, const WardenConfig& config, Term term, Files& files) {
+  if (term == 0) KEELHOLD_TRY(check_first_agents(cluster, config));
   KEELHOLD_TRY(term == 0 ? format_warden(config.settings, config.first_shards, files)
                          : format_later_warden(config.settings, term, cluster.wardens(), files));
   KEELHOLD_TRY(files.rename(unused_key_name, key_name));

@@ -114,6 +114,22 @@ TEST(Audit, PassesEveryHonestLedgerAndSeesEachEntryOnce) {
   EXPECT_GT(compared, 0U);
 }
 
+TEST(Audit, HoldsARecoveredJournalToTheRootInItsGenesisFile) {
+  BusyCluster cluster;
+  for (const u64 size : {5, 16, 37}) {
+    MerkleTree tree;
+    for (Position position = 0; position < size; ++position) tree.append(digest_of(cluster.journal.at(position)));
+    Genesis genesis = cluster.world.cluster().genesis();
+    const auto passes = [&] { return audit(Cluster::from(genesis).value(), cluster, {}).has_value(); };
+    genesis.descent = Descent{.journal_size = size, .journal_root = tree.root()};
+    EXPECT_TRUE(passes());
+    genesis.descent->journal_root[0] ^= 1;
+    EXPECT_FALSE(passes());
+    genesis.descent->journal_size = 1'000'000;
+    EXPECT_FALSE(passes());
+  }
+}
+
 TEST(Audit, ComparesTheAccountsThatItHasKeysFor) {
   BusyCluster cluster;
   const AuditReport all = cluster.run_audit().value();

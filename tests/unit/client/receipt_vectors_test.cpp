@@ -80,6 +80,9 @@ class Forge {
 
 Genesis genesis_of(Seat seats, std::optional<Descent> descent = {}) {
   Genesis genesis = TestCluster({.seats = seats, .replica_hosts = 1, .vault_hosts = 1}).cluster().genesis();
+  // So that the vectors have every part of the format.
+  if (descent) genesis.invented = HistoryPlan{.seed = 7};
+  genesis.seats[0].agents = {test_key("agent").public_key()};
   genesis.descent = std::move(descent);
   return genesis;
 }
@@ -230,6 +233,11 @@ class VectorWriter {
                   four_.endorse({.incarnation = start_of_term(1)}));
     add("an old warden beside a lease that knows better", flaw,
         four_.receipt({four_.seat(0), four_.endorse({.seat = 1, .wardens = wardens})}));
+    const SignedWardenList rival = four_.appoint(WardenList().with_next(0, test_key("rival").public_key()));
+    add("a new warden beside a lease that names a rival for its term", flaw,
+        four_.receipt({under(wardens), four_.endorse({.seat = 1, .wardens = rival})}));
+    add_signed_by("a new warden, for one whose list names a rival", flaw, under(wardens))["warden_list"] =
+        to_hex(encode(rival));
     add("an old warden, for one who has the list", flaw, four_.good())["warden_list"] =
         to_hex(encode(wardens));
     add_signed_by("a new warden, for one who has the list", "proved", under(wardens))["warden_list"] =
@@ -238,7 +246,7 @@ class VectorWriter {
 
   Forge four_{genesis_of(4)};
   Forge seven_{genesis_of(7)};
-  Forge recovered_{genesis_of(4, Descent{.origin = four_.cluster().id(), .survivors = {0, 2}, .trusted = 2})};
+  Forge recovered_{genesis_of(4, Descent{.origin = four_.cluster().id(), .survivors = {0, 2}, .trusted = 2, .flaws = {{0, LogFlaw::Kind::damaged}}})};
   Json receipts_ = Json::array();
 };
 

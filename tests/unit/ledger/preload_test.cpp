@@ -28,6 +28,24 @@ class Preload : public testing::Test {
   HistoryPlan plan_{.seed = 7, .segments = 40, .ends = fakes::start_of_time};
 };
 
+TEST_F(Preload, OnlyTheHistoryOfTheGenesisFilePassesForIt) {
+  std::vector<SealedSegment> segments;
+  ASSERT_TRUE(preload(1, keep_in(segments)));
+  for (const u64 seed : {plan_.seed, plan_.seed + 1}) {
+    Genesis genesis = world_.cluster().genesis();
+    genesis.invented = HistoryPlan{seed, plan_.segments, plan_.ends};
+    const Cluster cluster = Cluster::from(genesis).value();
+    InventedEntryCheck check(cluster);
+    Position position = 0;
+    for (const SealedSegment& segment : segments) {
+      codec::Reader reader(*segment.entries);
+      for (JournalEntry entry; reader.read(entry);) check.add(position++, entry);
+    }
+    check.add(position, JournalEntry{});
+    EXPECT_EQ(check.outcome().has_value(), seed == plan_.seed);
+  }
+}
+
 TEST_F(Preload, GivesTheStateThatExecutingItsTransfersWould) {
   std::vector<SealedSegment> segments;
   Ledger preloaded = preload(3, keep_in(segments)).value();

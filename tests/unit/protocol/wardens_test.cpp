@@ -99,5 +99,46 @@ TEST_F(ReplacedWardens, ASecondReplacementEndsTheFirst) {
   EXPECT_FALSE(fools_a_stranger({heirs, endorsement(2, TestCluster::warden_key(2), {1}, second)}));
 }
 
+class AbandonedWardens : public ReplacedWardens {
+ protected:
+  SignedWardenList sign(const WardenList& unsigned_list) const {
+    SignedWardenList wardens{unsigned_list};
+    for (const u16 index : {0, 1})
+      wardens.signatures.push_back({index, cluster.sign(TestCluster::operator_key(index), digest_of(unsigned_list))});
+    return wardens;
+  }
+
+  const SigningKey stolen_key = fakes::test_key("abandoned");
+  const SignedWardenList abandoned = sign(WardenList().with_next(1, stolen_key.public_key()));
+  const Endorsement forged = endorsement(1, stolen_key, first, abandoned);
+};
+
+TEST_F(AbandonedWardens, ARivalForTheSameTermEndsBothKeysInEitherOrder) {
+  EXPECT_TRUE(fools_a_stranger({forged, uninformed}));
+  EXPECT_FALSE(fools_a_stranger({forged, informed}));
+  EXPECT_FALSE(fools_a_stranger({informed, forged}));
+  const Cluster with_list = Cluster::from(cluster.genesis(), list).value();
+  Verifier verifier(with_list);
+  EXPECT_TRUE(verifier.is_live(heirs.lease, now));
+  EXPECT_FALSE(verifier.attests({forged, uninformed}, subject, 2, now));
+  EXPECT_FALSE(verifier.is_live(heirs.lease, now));
+}
+
+TEST_F(AbandonedWardens, AWithdrawalEndsOnlyTheAbandonedKey) {
+  const SignedWardenList withdrawal = sign(WardenList().with_next(1, new_key.public_key(), 1));
+  const Endorsement successor = endorsement(1, new_key, start_of_term(2) + 1, withdrawal);
+  const Endorsement other = endorsement(2, TestCluster::warden_key(2), {1}, withdrawal);
+  Verifier verifier(cluster);
+  EXPECT_FALSE(verifier.attests({forged, other}, subject, 2, now));
+  EXPECT_TRUE(verifier.attests({successor, other}, subject, 2, now));
+}
+
+TEST_F(AbandonedWardens, NoListPushesAReplacementOutOfTheLeases) {
+  Verifier verifier(cluster);
+  ASSERT_TRUE(verifier.learn(list));
+  ASSERT_TRUE(verifier.learn(sign(WardenList().with_next(2, stolen_key.public_key(), 5))));
+  EXPECT_EQ(verifier.wardens(), list);
+}
+
 }  // namespace
 }  // namespace keelhold

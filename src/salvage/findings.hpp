@@ -1,0 +1,15 @@
+#pragma once
+
+// What the flaws in the survivors' logs mean for a recovery.
+
+#include "protocol/genesis.hpp"
+
+namespace keelhold {
+
+// A clause, such as "a log of seat 2 is damaged".
+std::string to_string(const LogFlaw& flaw);
+
+// The survivors that have no flaw. Only they can vouch that nothing more was saved.
+std::vector<Seat> intact_logs(const std::vector<Seat>& survivors, const std::vector<LogFlaw>& flaws);
+
+}  // namespace keelhold

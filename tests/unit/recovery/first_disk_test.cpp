@@ -1,0 +1,105 @@
+#include "recovery/first_disk.hpp"
+
+#include <gmock/gmock.h>
+
+#include "fakes/memory_files.hpp"
+#include "fakes/test_cluster.hpp"
+#include "ledger/preload.hpp"
+#include "recovery/checkpoint_file.hpp"
+#include "recovery/log_format.hpp"
+#include "recovery/numbered_files.hpp"
+#include "recovery/state_machine.hpp"
+
+namespace keelhold {
+namespace {
+
+class FirstDisks : public testing::Test {
+ protected:
+  Cluster cluster() const { return Cluster::from(genesis).value(); }
+  Ledger opened() const { return Ledger::open(cluster(), gateway_keys); }
+
+  Ledger preloaded(u64 segments) const {
+    const auto discard = [](const SealedSegment& /*segment*/) { return Expected<>{}; };
+    return preload_history(cluster(), gateway_keys, {7, segments, fakes::start_of_time}, 1, discard).value();
+  }
+
+  void format(Ledger ledger) {
+    files.wipe();
+    ASSERT_TRUE(format_first_disk(cluster(), 0, ledger, files));
+  }
+
+  // A disk that fails must leave nothing that a later start would read.
+  bool passes() {
+    const bool passed = screen_unused_disk(cluster(), files).has_value();
+    files.cut_power();
+    EXPECT_EQ(list_numbered(files, checkpoint_prefix).value().empty(), !passed);
+    EXPECT_EQ(list_numbered(files, log_prefix).value().empty(), !passed);
+    return passed;
+  }
+
+  bool passes(Ledger ledger) {
+    format(std::move(ledger));
+    return passes();
+  }
+
+  fakes::TestCluster keys;
+  Genesis genesis = keys.cluster().genesis();
+  std::vector<PublicKey> gateway_keys = keys.gateway_keys();
+  fakes::MemoryFiles files;
+};
+
+TEST_F(FirstDisks, HoldTheOpeningOfTheGenesisFile) {
+  EXPECT_TRUE(passes(opened()));
+  ++genesis.opening.balance;
+  Ledger richer = opened();
+  --genesis.opening.balance;
+  EXPECT_FALSE(passes(std::move(richer)));
+}
+
+TEST_F(FirstDisks, HoldNoOtherGatewaysKeys) {
+  gateway_keys[1] = fakes::test_key("thief").public_key();
+  EXPECT_FALSE(passes(opened()));
+}
+
+TEST_F(FirstDisks, HoldInventedHistoryOnlyIfTheGenesisFileSaysSo) {
+  EXPECT_FALSE(passes(preloaded(2)));
+  genesis.invented = HistoryPlan{7, 2, fakes::start_of_time};
+  EXPECT_TRUE(passes(preloaded(2)));
+  EXPECT_FALSE(passes(preloaded(3)));
+}
+
+TEST_F(FirstDisks, HoldTheRecoveredLedgerThatWasSigned) {
+  Ledger recovered = preloaded(2);
+  genesis.descent = Descent{.ledger = digest_of(manifest_of(Height{}, recovered.snapshot())),
+                            .journal_size = recovered.journal().size(),
+                            .journal_root = recovered.journal().root()};
+  EXPECT_TRUE(passes(preloaded(2)));
+  gateway_keys[1] = fakes::test_key("thief").public_key();
+  EXPECT_FALSE(passes(preloaded(2)));
+}
+
+TEST_F(FirstDisks, HoldNoOtherTimeOrLaterCheckpoint) {
+  for (const Height height : {Height{0}, Height{9}}) {
+    Ledger ledger = opened();
+    format(opened());
+    Snapshot pages = StateMachine::first_snapshot(cluster(), ledger);
+    Chain chain = decode<Chain>(*pages.front()).value();
+    chain.header.height = height;
+    chain.header.time = fakes::start_of_time + 24h;
+    pages.front() = std::make_shared<const Bytes>(encode(chain));
+    ASSERT_TRUE(CheckpointFile::write(files, height, pages));
+    EXPECT_FALSE(passes());
+  }
+}
+
+TEST_F(FirstDisks, HoldNoBlockToReplay) {
+  format(opened());
+  FrameBuilder frame(1, 0);
+  frame.add(LogStart{cluster().id(), 0, first_incarnation});
+  frame.add(LoggedBlock{Block{.height = Height{1}}});
+  ASSERT_TRUE(write_atomically(files, numbered_name(log_prefix, 1), frame.finish()));
+  EXPECT_FALSE(passes());
+}
+
+}  // namespace
+}  // namespace keelhold
