@@ -44,7 +44,8 @@ class Auditor {
       first = end;
     }
     if (replay_.position() < cluster_.first_entries())
-      return failure("the journal lacks some of the {} entries that the genesis file gives it", cluster_.first_entries());
+      return failure("the journal lacks some of the {} entries that the genesis file gives it",
+                     cluster_.first_entries());
     const auto money = replay_.count_money();
     KEELHOLD_TRY(money);
     return AuditReport{header_, replay_.totals(), *money, replay_.accounts().size(), compared_};
@@ -97,11 +98,13 @@ class Auditor {
   Expected<> check_recovered_root(const HashedSlice& slice) const {
     const auto& descent = cluster_.genesis().descent;
     const Position start = slice_roots_.size() * slice_entries_;
-    if (!descent || descent->journal_size <= start || descent->journal_size - start > slice.entries.size() / entry_bytes)
+    if (!descent || descent->journal_size <= start ||
+        descent->journal_size - start > slice.entries.size() / entry_bytes)
       return {};
     const ByteView last = ByteView(slice.entries).first((descent->journal_size - start) * entry_bytes);
     if (slice_roots_.root(slice_roots_.size(), root_of_run(last)) == descent->journal_root) return {};
-    return failure("the first {} entries are not those that the genesis file says were recovered", descent->journal_size);
+    return failure("the first {} entries are not those that the genesis file says were recovered",
+                   descent->journal_size);
   }
 
   Expected<> replay_entries(ByteView encodings) {

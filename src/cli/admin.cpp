@@ -45,7 +45,9 @@ Expected<> show_file(const fs::path& file, const fs::path& directory, Output& ou
   if (looks_like_motion(file)) {
     const auto motion = load_motion(file);
     KEELHOLD_TRY(motion);
-    return check_against(directory, *motion).map([&](const auto& known) { show_checked(*motion, known, output); });
+    return check_against(directory, *motion).map([&](const auto& known) {
+      show_checked(*motion, known, output);
+    });
   }
   if (!directory.empty()) return failure("{} is not a motion, so leave --dir out", file.string());
   if (const auto key = load_single_key(file)) return say_public_key(key->public_key(), output);
@@ -73,7 +75,8 @@ Action sign_command(CLI::App& command) {
   auto key_files = std::make_shared<std::vector<fs::path>>();
   command.add_option("--key", *key_files, "An operator's key file")->required()->allow_extra_args(false);
   auto directory = std::make_shared<fs::path>();
-  command.add_option("--dir", *directory, "Sign only if the motion is for this directory's cluster, or recovers it");
+  command.add_option("--dir", *directory,
+                     "Sign only if the motion is for this directory's cluster, or recovers it");
   return [file, key_files, directory](Output& output) -> Expected<> {
     auto motion = load_motion(*file);
     KEELHOLD_TRY(motion);

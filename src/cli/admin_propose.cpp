@@ -76,7 +76,8 @@ Action drafting_action(CLI::App& command, Draft draft) {
 }
 
 // For a motion under the directory's own genesis file.
-Action motion_action(CLI::App& command, std::function<Expected<Matter>(const Cluster&, const Options&)> draft) {
+Action motion_action(CLI::App& command,
+                     std::function<Expected<Matter>(const Cluster&, const Options&)> draft) {
   return drafting_action(command, [draft = std::move(draft)](const Cluster& cluster, const Options& options) {
     return motion_for(cluster, draft(cluster, options));
   });
@@ -207,8 +208,8 @@ Expected<Matter> draft_replacement(const Cluster& cluster, const Options& option
   return appoint(cluster, options, *present, seat, named, {});
 }
 
-// Whoever holds the abandoned motion can put it in force at any time, and no earlier term outranks it. So even
-// a seat whose present warden is sound needs a new one.
+// Whoever holds the abandoned motion can put it in force at any time, and no earlier term outranks it. So
+// even a seat whose present warden is sound needs a new one.
 Expected<Matter> outbid(const Cluster& cluster, const Options& options, const WardenList& abandoned,
                         const PublicKey& named) {
   const auto present = present_wardens(cluster, options);
@@ -228,7 +229,8 @@ Expected<Matter> outbid(const Cluster& cluster, const Options& options, const Im
   if (list->version == 0 || encode(*list) == encode(abandoned))
     return failure("this directory has no other list in force to go back to: use approve-images");
   list->version = std::max(list->version, abandoned.version) + 1;
-  if (list->version == 0) return failure("no list number is left: found a new cluster with `keelhold recover`");
+  if (list->version == 0)
+    return failure("no list number is left: found a new cluster with `keelhold recover`");
   return *list;
 }
 
@@ -236,20 +238,21 @@ Expected<Motion> draft_withdrawal(const Cluster& cluster, const Options& options
                                   const PublicKey& named) {
   const auto abandoned = load_motion(file);
   KEELHOLD_TRY(abandoned);
-  const Motion motion = abandoned->is_founding() ? Motion{abandoned->genesis, FoundingWithdrawal{}} : *abandoned;
+  const Motion motion =
+      abandoned->is_founding() ? Motion{abandoned->genesis, FoundingWithdrawal{}} : *abandoned;
   KEELHOLD_TRY(check_concerns(motion, cluster, options.directory));
   if (abandoned->is_founding()) {
     // In its own directory that would stop a cluster that may be in use, and a slip of the hand is likelier.
     if (digest_of(motion.genesis) != cluster.id() || !options.motion_file.empty()) return motion;
     return failure("that motion founded the cluster in --dir: if you do mean to give it up, add --propose");
   }
-  const auto against = Overloaded{
-      [](const OperatorOrder& order) -> Expected<Matter> { return order_to_spend(order.serial); },
-      [&](const ImageList& list) { return outbid(cluster, options, list); },
-      [&](const WardenList& list) { return outbid(cluster, options, list, named); },
-      [](const FoundingWithdrawal& /*withdrawal*/) -> Expected<Matter> {
-        return failure("the withdrawal of a founding is final: found another cluster");
-      }};
+  const auto against =
+      Overloaded{[](const OperatorOrder& order) -> Expected<Matter> { return order_to_spend(order.serial); },
+                 [&](const ImageList& list) { return outbid(cluster, options, list); },
+                 [&](const WardenList& list) { return outbid(cluster, options, list, named); },
+                 [](const FoundingWithdrawal& /*withdrawal*/) -> Expected<Matter> {
+                   return failure("the withdrawal of a founding is final: found another cluster");
+                 }};
   return motion_for(cluster, std::visit(against, abandoned->matter));
 }
 

@@ -59,8 +59,8 @@ std::string describe_invalid(const RevokeGateway& revoke) {
 Expected<> report_withdrawal(u64 serial, Position position, Output& output) {
   output.json["outcome"] = "withdrawn";
   output.json["position"] = position;
-  output.say("Serial {} is spent, so no other order with it can ever be carried out (journal position {}).", serial,
-             position);
+  output.say("Serial {} is spent, so no other order with it can ever be carried out (journal position {}).",
+             serial, position);
   return {};
 }
 
@@ -119,7 +119,10 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
                  },
                  [&](const SerialTaken& /*taken*/) -> Expected<> {
                    if (only_spends_serial(request.order)) {
-                     return failure("too late: serial {} went to another order. To learn whether that was the abandoned one, submit it, which can do nothing now", serial);
+                     return failure(
+                         "too late: serial {} went to another order. To learn whether that was the abandoned "
+                         "one, submit it, which can do nothing now",
+                         serial);
                    }
                    return failure(
                        "serial {} went to another order, so this one did nothing: propose it again", serial);
@@ -180,8 +183,10 @@ Expected<> submit_withdrawal(const Motion& motion, const ClusterDirectory& direc
   const std::filesystem::path file = withdrawal_file(directory.root(), withdrawn);
   KEELHOLD_TRY(store_motion(motion, file));
   output.json["withdrawn"] = to_hex(withdrawn);
-  output.say("Wrote {}. Nothing in this directory will use that cluster. Have every gateway and auditor submit it too.",
-             file.string());
+  output.say(
+      "Wrote {}. Nothing in this directory will use that cluster. Have every gateway and auditor submit it "
+      "too.",
+      file.string());
   return {};
 }
 
@@ -212,7 +217,9 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
                  [&](const WardenList& list) {
                    return submit_wardens(*cluster, {list, motion.signatures}, directory, output);
                  },
-                 [&](const FoundingWithdrawal& /*withdrawal*/) { return submit_withdrawal(motion, directory, output); }},
+                 [&](const FoundingWithdrawal& /*withdrawal*/) {
+                   return submit_withdrawal(motion, directory, output);
+                 }},
       motion.matter);
 }
 

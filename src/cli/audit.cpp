@@ -159,8 +159,9 @@ Expected<> run_audit(const Options& options, Output& output) {
   print(*report, output);
   output.json["invented"] = cluster->invented_entries();
   if (cluster->invented_entries() > 0) {
-    output.say("  TRIAL     the first {} entries are invented, as the genesis file says: no gateway signed them",
-               cluster->invented_entries());
+    output.say(
+        "  TRIAL     the first {} entries are invented, as the genesis file says: no gateway signed them",
+        cluster->invented_entries());
   }
   print(positions, is_closed(*range, report->header), output);
   return {};

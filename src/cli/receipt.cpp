@@ -147,7 +147,8 @@ Expected<> verify(const VerifyOptions& options, Output& output) {
     return failure("{}", advice(receipt.error()));
   }
   const bool is_invented = receipt->proven.position < cluster->invented_entries();
-  if (is_invented) output.say("INVENTED for a trial, as the genesis file says: no gateway signed this transfer.");
+  if (is_invented)
+    output.say("INVENTED for a trial, as the genesis file says: no gateway signed this transfer.");
   report(*receipt, *at, output);
   output.json["invented"] = is_invented;
   return {};

@@ -8,6 +8,7 @@
 #include "cluster/local.hpp"
 #include "cluster/plain_words.hpp"
 #include "io/random.hpp"
+#include "salvage/findings.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -21,7 +22,9 @@ struct Options {
   std::vector<std::string> survivors;
   std::optional<Seat> trusted;
   std::vector<Seat> ignored;
+  bool accept_damage = false;
   bool only_examine = false;
+  fs::path motion;
   fs::path into;
   fs::path plan;
   std::optional<fs::path> images;
@@ -42,6 +45,7 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
       return failure("--ignore-seat: seat {} is not among the survivors", seat);
   }
   survivors->trusted = options.trusted;
+  survivors->accept_damage = options.accept_damage || options.only_examine;
   return survivors;
 }
 
@@ -51,6 +55,7 @@ void report(const Descent& descent, std::size_t seats, Output& output) {
                  {"ledger", to_hex(descent.ledger)},
                  {"proved_entries", descent.proved_size},
                  {"surviving_logs", descent.survivors},
+                 {"intact_logs", intact_logs(descent.survivors, descent.flaws)},
                  {"trusted_seat", descent.trusted ? nlohmann::ordered_json(*descent.trusted) : nullptr},
                  {"text", describe(descent, seats)}};
   for (const std::string& line : describe(descent, seats)) output.say("{}", line);
@@ -109,9 +114,17 @@ Expected<> recover(const Options& options, Output& output) {
   const auto survivors = gather(options, lost);
   KEELHOLD_TRY(survivors);
   if (!options.only_examine) return recover_elsewhere(options, *cluster, lost, *survivors, output);
-  return examine(lost, *survivors).map([&](const Descent& descent) {
-    report(descent, cluster->seats(), output);
-  });
+  const auto descent = examine(lost, *survivors);
+  KEELHOLD_TRY(descent);
+  report(*descent, cluster->seats(), output);
+  if (options.motion.empty()) return {};
+  const auto motion = load_motion(options.motion);
+  KEELHOLD_TRY(motion);
+  KEELHOLD_TRY(check_concerns(*motion, *cluster, lost.root()));
+  if (!motion->is_founding() || motion->genesis.descent != *descent)
+    return failure("{} does not found a cluster on these findings: do not sign it", options.motion.string());
+  output.say("{} has exactly these findings.", options.motion.string());
+  return {};
 }
 
 }  // namespace
@@ -131,6 +144,10 @@ Action recover_command(CLI::App& command) {
       command.add_option("--plan", options->plan, "The new cluster's machines and keys, as for `deploy`")
           ->needs(into));
   command.add_flag("--examine", options->only_examine, "Only say what would be recovered")->excludes(into);
+  command.add_option("--motion", options->motion, "Fail unless this founding motion has the same findings")
+      ->needs("--examine");
+  command.add_flag("--accept-damage", options->accept_damage,
+                   "Go on although a damaged log may hide a saved transfer");
   command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");
   return [options](Output& output) { return recover(*options, output); };
 }

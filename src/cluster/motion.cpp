@@ -26,11 +26,11 @@ bool have_same_operators(const Genesis& one, const Genesis& other) {
 bool carries_on(const Genesis& genesis, const Cluster& known) {
   // What every replay of the journal starts from.
   const auto lasting = [](const Genesis& one) {
-    return std::tie(one.opening, one.gateway_keys, one.invented,
-                    one.segment_bits);
+    return std::tie(one.opening, one.gateway_keys, one.invented, one.segment_bits);
   };
   return genesis.descent && genesis.descent->parent == known.id() &&
-         genesis.descent->origin == known.ledger_id() && have_same_operators(genesis, known.genesis()) && lasting(genesis) == lasting(known.genesis());
+         genesis.descent->origin == known.ledger_id() && have_same_operators(genesis, known.genesis()) &&
+         lasting(genesis) == lasting(known.genesis());
 }
 
 }  // namespace
@@ -46,12 +46,15 @@ bool only_spends_serial(const OperatorOrder& order) {
 Expected<> check_concerns(const Motion& motion, const Cluster& known, const fs::path& directory) {
   const Genesis& moved = motion.genesis;
   if (digest_of(moved) == known.id()) return {};
-  if (std::holds_alternative<FoundingWithdrawal>(motion.matter) && have_same_operators(moved, known.genesis()))
+  if (std::holds_alternative<FoundingWithdrawal>(motion.matter) &&
+      have_same_operators(moved, known.genesis()))
     return {};
   // Signatures on any other kind of motion must not pass for the operators' word on a new genesis file.
-  if (motion.is_founding() && carries_on(moved, known)) return check_not_withdrawn(directory, digest_of(moved));
-  return failure("this motion is for another cluster than the one in {}, and not its recovery: do not act on it",
-                 directory.string());
+  if (motion.is_founding() && carries_on(moved, known))
+    return check_not_withdrawn(directory, digest_of(moved));
+  return failure(
+      "this motion is for another cluster than the one in {}, and not its recovery: do not act on it",
+      directory.string());
 }
 
 void Motion::sign(const OperatorKeys& keys) {

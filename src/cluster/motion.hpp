@@ -37,8 +37,8 @@ struct Motion {
   void sign(const OperatorKeys& keys);
 };
 
-// Fails unless the motion is for `known`, the cluster in `directory`; or founds a recovery of its ledger that has
-// not been withdrawn; or withdraws a founding under the same operators.
+// Fails unless the motion is for `known`, the cluster in `directory`; or founds a recovery of its ledger that
+// has not been withdrawn; or withdraws a founding under the same operators.
 Expected<> check_concerns(const Motion& motion, const Cluster& known, const std::filesystem::path& directory);
 
 // Refuses what is malformed. Every signature in what it returns is good.

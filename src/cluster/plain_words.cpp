@@ -32,7 +32,8 @@ void warn_if_unusual(Lines& lines, u64 number) {
 std::string words_for(Time time) {
   const Duration since = time.time_since_epoch();
   if (!is_date(time)) return fmt::format("the impossible date {}", since.count());
-  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", fmt::gmtime(std::time_t{since / 1s}), (since % 1s).count());
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:06}Z", fmt::gmtime(std::time_t{since / 1s}),
+                     (since % 1s).count());
 }
 
 std::string words_for(Duration duration) {
@@ -46,7 +47,8 @@ std::string words_for(const Address& address) {
 
 std::string words_for(const OpenAccounts& open) {
   const auto& [institution, count, reference] = open;
-  return fmt::format("Open {} empty accounts for institution {}, under reference {}.", count, institution, to_hex(reference));
+  return fmt::format("Open {} empty accounts for institution {}, under reference {}.", count, institution,
+                     to_hex(reference));
 }
 
 std::string words_for(const FundAccount& fund) {
@@ -77,7 +79,8 @@ std::string words_for(const SetTime& set) {
 Lines describe(const OperatorOrder& order) {
   const auto& [serial, action] = order;
   if (only_spends_serial(order))
-    return {fmt::format("WITHDRAW any other order with number {}, by using that number for nothing.", serial)};
+    return {
+        fmt::format("WITHDRAW any other order with number {}, by using that number for nothing.", serial)};
   return {std::visit([](const auto& kind) { return words_for(kind); }, action),
           fmt::format("It is order number {}, and can be carried out only once.", serial)};
 }
@@ -111,7 +114,9 @@ Lines describe(const WardenList& list) {
 
 Lines describe(const FoundingWithdrawal& withdrawal) {
   static_assert(std::is_empty_v<std::remove_cvref_t<decltype(withdrawal)>>);
-  return {"WITHDRAW the founding of that cluster. Whoever is given this motion refuses its genesis file for good."};
+  return {
+      "WITHDRAW the founding of that cluster. Whoever is given this motion refuses its genesis file for "
+      "good."};
 }
 
 Lines describe(const SeatCharter& charter, Seat seat) {
@@ -132,27 +137,31 @@ Lines describe(const HistoryPlan& history, const Cluster& cluster) {
       "FOR TRIALS ONLY: the journal begins with {} INVENTED transfers, which MOVE the opening balances. No "
       "gateway signed them.",
       cluster.invented_entries());
-  add(lines, "  They fill {} segments, are made from seed {}, and end at {}.", segments, seed, words_for(ends));
+  add(lines, "  They fill {} segments, are made from seed {}, and end at {}.", segments, seed,
+      words_for(ends));
   return lines;
 }
 
 }  // namespace
 
 Lines describe(const Descent& descent, std::size_t seats) {
-  const auto& [origin, parent, ledger, time, journal_size, journal_root, proved_size, survivors, trusted, flaws] =
-      descent;
+  const auto& [origin, parent, ledger, time, journal_size, journal_root, proved_size, survivors, trusted,
+               flaws] = descent;
   const std::size_t f = (seats - 1) / 3;
   Lines lines;
-  add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(parent), journal_size,
-      to_hex(journal_root));
+  add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(parent),
+      journal_size, to_hex(journal_root));
   add(lines, "  It began in cluster {}.", to_hex(origin));
-  add(lines, "  Its time is {}. If that is in the future, every new entry is misdated until `admin set-time`.", words_for(time));
+  add(lines,
+      "  Its time is {}. If that is in the future, every new entry is misdated until `admin set-time`.",
+      words_for(time));
   add(lines, "  Its balances, keys and ids have digest {}: compare that with your own `recover --examine`.",
       to_hex(ledger));
   add(lines, "  Replicas' logs of {} of {} seats survived: {}.", survivors.size(), seats, survivors);
   for (const auto& [seat, kind] : flaws) add(lines, "  NOT intact: {}.", to_string(LogFlaw{seat, kind}));
   add(lines, "  Proved: the first {} entries, on which {} seats agree.", proved_size, f + 1);
-  if (trusted) add(lines, "  Seat {} is TRUSTED: it is believed without proof, and overrules the others.", *trusted);
+  if (trusted)
+    add(lines, "  Seat {} is TRUSTED: it is believed without proof, and overrules the others.", *trusted);
   if (const u64 rest = journal_size - proved_size; rest > 0) {
     add(lines, "  NOT proved: the last {}. {}", rest,
         trusted ? "They rest on the word of that seat, which could have forged them."
@@ -160,7 +169,9 @@ Lines describe(const Descent& descent, std::size_t seats) {
   }
   // To trust one seat is to overrule any other that is ahead of it.
   if (const std::vector<Seat> intact = intact_logs(survivors, flaws); intact.size() > f && !trusted) {
-    add(lines, "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is here.",
+    add(lines,
+        "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is "
+        "here.",
         f + 1, intact);
   } else {
     add(lines,
@@ -184,12 +195,12 @@ Lines describe(const Cluster& cluster) {
     add(lines, "  operator {}: key {}", index, to_hex(operators[index]));
   add(lines, "Its clerk, who may read the whole journal, has key {}.", to_hex(clerk));
   for (Seat seat = 0; seat < cluster.seats(); ++seat) append(lines, describe(seats[seat], seat));
-  add(lines, "A lease lasts at most {}. Two rebuilds of one seat are at least {} apart.", words_for(max_lease),
-      words_for(min_handover_gap));
+  add(lines, "A lease lasts at most {}. Two rebuilds of one seat are at least {} apart.",
+      words_for(max_lease), words_for(min_handover_gap));
   add(lines, "A segment has {} entries. A checkpoint is made at least every {} blocks or {} operations.",
       u64{1} << segment_bits, checkpoint_blocks, checkpoint_operations);
-  add(lines, "The ledger opened with {} accounts of {} institutions, each holding {}.", accounts, institutions,
-      balance);
+  add(lines, "The ledger opened with {} accounts of {} institutions, each holding {}.", accounts,
+      institutions, balance);
   add(lines, "It opened with {} gateways, whose gateway-public-keys has sha256sum {}.", gateways,
       to_hex(gateway_keys));
   append(lines, invented ? describe(*invented, cluster) : Lines{"Its journal began empty."});

@@ -1,7 +1,7 @@
 #pragma once
 
-// What an operator reads before signing. It is made from the signed bytes and nothing else, and leaves none of
-// them out.
+// What an operator reads before signing. It is made from the signed bytes and nothing else, and leaves none
+// of them out.
 
 #include "cluster/motion.hpp"
 

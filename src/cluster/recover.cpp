@@ -63,7 +63,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   OpenDisks open;
   for (const auto& [seat, folder] : survivors.directories)
     KEELHOLD_TRY(open_disks_under(seat, folder, 0, open));
-  return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted}, sink);
+  return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted, !survivors.accept_damage}, sink);
 }
 
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {

@@ -11,6 +11,7 @@ struct Survivors {
   // Each is searched for replicas' and vaults' disks.
   std::multimap<Seat, std::filesystem::path> directories;
   std::optional<Seat> trusted;
+  bool accept_damage = false;
 };
 
 // The hosts' homes that are in the directory.

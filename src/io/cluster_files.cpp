@@ -59,7 +59,8 @@ std::filesystem::path withdrawal_file(const std::filesystem::path& directory, co
 Expected<> check_not_withdrawn(const std::filesystem::path& directory, const Digest& cluster) {
   const std::filesystem::path file = withdrawal_file(directory, cluster);
   if (access(file.c_str(), F_OK) != 0) return {};
-  return failure("the operators have withdrawn this cluster's founding, so do not use it: see {}", file.string());
+  return failure("the operators have withdrawn this cluster's founding, so do not use it: see {}",
+                 file.string());
 }
 
 Expected<Cluster> load_cluster(const std::filesystem::path& genesis_file) {

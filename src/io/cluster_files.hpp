@@ -22,8 +22,8 @@ inline constexpr const char* warden_list_name = "warden-list";
 // Empty if there is no such file. Its signatures are not checked.
 Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directory);
 
-// While this file is beside a genesis file, load_cluster() refuses that cluster. Its signatures are checked when
-// it is put there: whoever could plant one could replace the genesis file as well.
+// While this file is beside a genesis file, load_cluster() refuses that cluster. Its signatures are checked
+// when it is put there: whoever could plant one could replace the genesis file as well.
 std::filesystem::path withdrawal_file(const std::filesystem::path& directory, const Digest& cluster);
 Expected<> check_not_withdrawn(const std::filesystem::path& directory, const Digest& cluster);
 

@@ -66,7 +66,9 @@ Expected<> preload_ranges(const Cluster& cluster, const HistoryPlan& plan,
 
 InventedEntryCheck::InventedEntryCheck(const Cluster& cluster) : cluster_(cluster) {
   if (cluster.invented_entries() == 0) return;
-  outcome_ = Past::begin(cluster, *cluster.genesis().invented).map([&](Past past) { past_.emplace(std::move(past)); });
+  outcome_ = Past::begin(cluster, *cluster.genesis().invented).map([&](Past past) {
+    past_.emplace(std::move(past));
+  });
 }
 
 void InventedEntryCheck::add(Position position, const JournalEntry& entry) {
@@ -76,7 +78,8 @@ void InventedEntryCheck::add(Position position, const JournalEntry& entry) {
   std::array<u8, JournalEntry::encoded_bytes> encoded{};
   encode_at(encoded.data(), entry);
   if (std::ranges::equal(encoded, ByteView(segment_).subspan(index * encoded.size(), encoded.size()))) return;
-  outcome_ = failure("the journal entry at position {} is not the one that the genesis file invents", position);
+  outcome_ =
+      failure("the journal entry at position {} is not the one that the genesis file invents", position);
 }
 
 }  // namespace keelhold

@@ -41,8 +41,10 @@ Expected<Cluster> Cluster::from(Genesis genesis, SignedWardenList wardens) {
   }
   if (genesis.max_lease <= 0s || genesis.max_lease > 20min)
     return failure("a lease lasts at most 20 minutes");
-  if (genesis.min_handover_gap < 0s || genesis.min_handover_gap > std::min(genesis.max_lease, handover_gap_max)) {
-    return failure("the gap between handovers must be shorter than a lease, and at most {} s", handover_gap_max / 1s);
+  if (genesis.min_handover_gap < 0s ||
+      genesis.min_handover_gap > std::min(genesis.max_lease, handover_gap_max)) {
+    return failure("the gap between handovers must be shorter than a lease, and at most {} s",
+                   handover_gap_max / 1s);
   }
   if (genesis.segment_bits < 4 || genesis.segment_bits > 18) return failure("segment_bits must be 4 to 18");
   if (genesis.checkpoint_blocks == 0 || genesis.checkpoint_operations == 0) {

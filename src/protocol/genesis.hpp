@@ -137,7 +137,9 @@ class Cluster {
   std::size_t quorum() const { return 2 * f() + 1; }
   u64 segment_entries() const { return u64{1} << genesis_.segment_bits; }
   // The journal's entries below this position are no gateway's payments.
-  u64 invented_entries() const { return genesis_.invented ? genesis_.invented->segments * segment_entries() : 0; }
+  u64 invented_entries() const {
+    return genesis_.invented ? genesis_.invented->segments * segment_entries() : 0;
+  }
   // What the journal holds before the first block: invented, or recovered.
   u64 first_entries() const { return genesis_.descent ? genesis_.descent->journal_size : invented_entries(); }
 

@@ -13,7 +13,8 @@ std::string to_string(const LogFlaw& flaw) {
     case LogFlaw::Kind::forgetful:
       return fmt::format("seat {}'s replica had found that it lost votes", flaw.seat);
     case LogFlaw::Kind::foreign:
-      return fmt::format("a disk given as seat {}'s is another seat's or cluster's, and is left out", flaw.seat);
+      return fmt::format("a disk given as seat {}'s is another seat's or cluster's, and is left out",
+                         flaw.seat);
     case LogFlaw::Kind::unseated:
       return fmt::format("the log of the replica that last held seat {} is missing", flaw.seat);
     case LogFlaw::Kind::unfollowed:

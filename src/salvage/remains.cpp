@@ -1,8 +1,8 @@
 #include "salvage/remains.hpp"
 
 #include "base/overloaded.hpp"
-#include "recovery/log_format.hpp"
 #include "recovery/numbered_files.hpp"
+#include "salvage/log_scan.hpp"
 #include "vault/segment_file.hpp"
 
 namespace keelhold {
@@ -33,11 +33,15 @@ class Reader {
     bool is_foreign = false;
     for (const u64 number : numbers_among(*names, log_prefix))
       is_foreign = !read_log(disk, number) || is_foreign;
-    if (is_foreign) return {};
+    if (is_foreign) {
+      remains_.flaws.insert({disk.seat, LogFlaw::Kind::foreign});
+      return {};
+    }
     Load& load = loads_[disk.seat];
     for (const u64 height : numbers_among(*names, checkpoint_prefix)) {
       if (++load.checkpoints > checkpoints_per_seat) break;
       const auto file = CheckpointFile::open(*disk.files, Height{height});
+      note_reach(disk.seat, Height{height});
       if (file) remains_.checkpoints[file->name()].emplace(disk.seat, *file);
     }
     for (const std::string& name : *names) {
@@ -64,23 +68,39 @@ class Reader {
 
   // False for the log of another cluster or seat, which would let one disk speak twice.
   bool read_log(const SurvivingDisk& disk, u64 number) {
+    const Seat seat = disk.seat;
     const auto file = disk.files->open(numbered_name(log_prefix, number));
-    if (!file) return true;
-    u64& file_bytes = loads_[disk.seat].log_file_bytes;
-    if (file_bytes <= log_file_bytes_per_seat) file_bytes += (*file)->size().value_or(0);
-    if (file_bytes > log_file_bytes_per_seat) return true;
+    const auto size = file.and_then([](const auto& opened) { return opened->size(); });
+    if (!size) {
+      remains_.flaws.insert({seat, LogFlaw::Kind::unreadable});
+      return true;
+    }
+    Load& load = loads_[seat];
+    if (load.log_file_bytes <= log_file_bytes_per_seat) load.log_file_bytes += *size;
+    if (load.log_file_bytes > log_file_bytes_per_seat) return true;
     std::optional<bool> is_own;
-    read_frames(**file, [&](ByteView bytes) {
-      auto record = decode<LogRecord>(bytes);
-      if (!record) return false;
-      if (const auto* start = std::get_if<LogStart>(&*record))
-        is_own = start->cluster == cluster_.id() && start->seat == disk.seat;
-      if (!is_own.value_or(false)) return false;
-      remains_.logs.insert(disk.seat);
-      if (keep(disk.seat, *record)) loads_[disk.seat].log_bytes += bytes.size();
-      return loads_[disk.seat].log_bytes <= log_bytes_per_seat;
-    });
+    const auto flaw =
+        scan_log(**file, *size, [&](const LogRecord& record, std::size_t bytes, bool is_intact) {
+          if (const auto* start = std::get_if<LogStart>(&record); start != nullptr && is_intact)
+            is_own = start->cluster == cluster_.id() && start->seat == seat;
+          if (is_own == false) return false;
+          // A batch is checked by its hash or its signatures, and a lock by its signatures. The rest is only
+          // the seat's word, which a damaged or nameless log cannot give.
+          const bool is_seats_word =
+              std::holds_alternative<LogStart>(record) || std::holds_alternative<LoggedBlock>(record);
+          if ((!is_seats_word || (is_intact && is_own)) && keep(seat, record)) load.log_bytes += bytes;
+          return load.log_bytes <= log_bytes_per_seat;
+        });
+    if (flaw || !is_own) remains_.flaws.insert({seat, flaw.value_or(LogFlaw::Kind::damaged)});
     return is_own.value_or(true);
+  }
+
+  void note_reach(Seat seat, Height height) { remains_.reach[seat] = std::max(remains_.reach[seat], height); }
+
+  bool keep_start(Seat seat, const LogStart& start) {
+    if (start.unfit) remains_.flaws.insert({seat, LogFlaw::Kind::forgetful});
+    note_reach(seat, start.executed);
+    return remains_.logs[seat].insert(start.incarnation).second;
   }
 
   // False if it took no memory.
@@ -88,16 +108,18 @@ class Reader {
     const auto keep_batch = [&](const SharedBatch& batch) {
       return remains_.batches.try_emplace(batch->digest(), batch).second;
     };
-    const auto keep_vote = Overloaded{keep_batch,
-                                      [&](const Lock& lock) {
-                                        remains_.locks.emplace(lock.block.height, lock);
-                                        return true;
-                                      },
-                                      [](const auto& /*its own vote*/) { return false; }};
-    return std::visit(Overloaded{[](const LogStart& /*start*/) { return false; },
+    const auto keep_vote =
+        Overloaded{keep_batch,
+                   [&](const Lock& lock) {
+                     remains_.locks.emplace(lock.block.height, Remains::HeldLock{lock, seat});
+                     return true;
+                   },
+                   [](const auto& /*its own vote*/) { return false; }};
+    return std::visit(Overloaded{[&](const LogStart& start) { return keep_start(seat, start); },
                                  [&](const OrderingRecord& vote) { return std::visit(keep_vote, vote); },
                                  [&](const FetchedBatch& fetched) { return keep_batch(fetched.batch); },
                                  [&](const LoggedBlock& logged) {
+                                   note_reach(seat, logged.block.height);
                                    Remains::Claim& claim =
                                        remains_.executed[logged.block.height][digest_of(logged.block)];
                                    claim.block = logged.block;

@@ -22,16 +22,23 @@ struct Remains {
     std::set<Seat> seats;  // say that they executed it
   };
 
-  std::set<Seat> logs;  // seats with a log of this cluster
+  struct HeldLock {
+    Lock lock;
+    Seat seat = 0;
+  };
+
+  std::map<Seat, std::set<Incarnation>> logs;  // of this cluster
+  std::set<LogFlaw> flaws;
+  std::map<Seat, Height> reach;  // the last block that the seat says it executed
   std::map<CheckpointName, std::multimap<Seat, CheckpointFile>, std::greater<>>
       checkpoints;  // the newest first
   std::map<Height, std::map<Digest, Claim>> executed;
-  std::multimap<Height, Lock> locks;
+  std::multimap<Height, HeldLock> locks;
   std::map<Digest, SharedBatch> batches;
   std::map<SegmentNumber, std::vector<SurvivingDisk>> segments;
 };
 
-// Changes no disk, and skips what is damaged. The disks outlive what it returns.
+// Changes no disk, and notes every log that is not intact. The disks outlive what it returns.
 Expected<Remains> read_remains(const Cluster& cluster, const std::vector<SurvivingDisk>& disks);
 
 }  // namespace keelhold

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "salvage/findings.hpp"
 #include "salvage/reenactment.hpp"
 #include "salvage/trail.hpp"
 #include "vault/damaged_copies.hpp"
@@ -26,6 +27,40 @@ bool is_unexecuted(const Batch& batch, const Chain& chain) {
 bool pays(const GatewayOrder& order) {
   return std::ranges::any_of(order.operations,
                              [](const Operation& one) { return std::holds_alternative<Transfer>(one); });
+}
+
+std::vector<Seat> survivors_of(const Remains& remains) {
+  std::vector<Seat> seats;
+  seats.reserve(remains.logs.size());
+  for (const auto& [seat, incarnations] : remains.logs) seats.push_back(seat);
+  return seats;
+}
+
+std::vector<LogFlaw> flaws_of(const Remains& remains, const Trail& trail) {
+  std::set<LogFlaw> flaws = remains.flaws;
+  for (const Seat seat : trail.unfollowed) flaws.insert({seat, LogFlaw::Kind::unfollowed});
+  for (const auto& [seat, incarnations] : remains.logs) {
+    // Only the seated incarnation voted. A predecessor or a successor may be any distance behind.
+    if (trail.state && !incarnations.contains(trail.state->chain().terms.roster[seat]))
+      flaws.insert({seat, LogFlaw::Kind::unseated});
+  }
+  return {flaws.begin(), flaws.end()};
+}
+
+// Damage may hide a saved transfer, unless the intact logs include f + 1 honest ones. To trust a seat is to
+// give up what the others hold anyway. A torn write is what a power cut leaves, so that is only reported.
+Expected<> check_damage(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted) {
+  const std::vector<LogFlaw> flaws(remains.flaws.begin(), remains.flaws.end());
+  if (!trusted && intact_logs(survivors_of(remains), flaws).size() >= cluster.quorum()) return {};
+  for (const LogFlaw& flaw : flaws) {
+    const bool is_damage = flaw.kind == LogFlaw::Kind::unreadable || flaw.kind == LogFlaw::Kind::damaged;
+    if (!is_damage || flaw.seat != trusted.value_or(flaw.seat)) continue;
+    return failure(
+        "{}, so a saved transfer may be missing: copy that disk again or add other survivors, or else read "
+        "--examine and add --accept-damage",
+        to_string(flaw));
+  }
+  return {};
 }
 
 class Salvager {
@@ -61,8 +96,9 @@ class Salvager {
                           .journal_size = journal().size(),
                           .journal_root = journal().root(),
                           .proved_size = proved_size_,
-                          .survivors = {remains_.logs.begin(), remains_.logs.end()},
-                          .trusted = trail_needed_trust || used_trust_ ? orders_.trusted : std::nullopt};
+                          .survivors = survivors_of(remains_),
+                          .trusted = trail_needed_trust || used_trust_ ? orders_.trusted : std::nullopt,
+                          .flaws = flaws_of(remains_, trail_)};
     return {std::move(reenactment_.ledger()), descent};
   }
 
@@ -151,7 +187,10 @@ class Salvager {
     }
     std::set<Seat> ahead;
     for (const SurvivingDisk& disk : remains_.segments.rbegin()->second) ahead.insert(disk.seat);
-    if (orders_.trusted && !ahead.contains(*orders_.trusted)) return false;
+    if (orders_.trusted && !ahead.contains(*orders_.trusted)) {
+      used_trust_ = true;
+      return false;
+    }
     return disputed(fmt::format("nothing confirms {}, and seats {} claim {}", segment_name(sealed()), ahead,
                                 segment_name(remains_.segments.rbegin()->first)));
   }
@@ -227,7 +266,12 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
         "these disks hold no checkpoint or segment of this cluster: check which seat each one belongs to");
   }
   const Trail checked = follow_trail(cluster, *remains, {});
-  if (checked.dispute && !orders.trusted) return disputed(*checked.dispute);
+  if (orders.refuse_damage) KEELHOLD_TRY(check_damage(cluster, *remains, orders.trusted));
+  if (checked.dispute && !orders.trusted) {
+    std::string findings;
+    for (const LogFlaw& flaw : remains->flaws) findings += to_string(flaw) + "; ";
+    return disputed(findings + *checked.dispute);
+  }
   const Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted) : Trail{};
   if (checked.dispute && !believed.state && remains->logs.contains(*orders.trusted)) {
     return failure(

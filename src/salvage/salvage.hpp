@@ -18,6 +18,7 @@ struct SalvageOrders {
   std::vector<SurvivingDisk> disks;
   std::vector<PublicKey> opening_keys;  // of the gateways
   std::optional<Seat> trusted;          // settles what cannot be proved
+  bool refuse_damage = false;           // rather than only report it, where it may hide a saved transfer
 };
 
 struct Salvaged {

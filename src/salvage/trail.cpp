@@ -15,6 +15,22 @@ std::set<Seat> seats_of(const std::multimap<Seat, CheckpointFile>& copies) {
   return seats;
 }
 
+// All copies have one manifest, so each piece may come from whichever has it intact.
+Expected<Snapshot> pages_of(const std::multimap<Seat, CheckpointFile>& copies) {
+  const Manifest& manifest = copies.begin()->second.manifest();
+  Snapshot pages;
+  for (std::size_t index = 0; index < manifest.pieces.size(); ++index) {
+    Expected<Snapshot> run = failure("no copy has it");
+    for (auto copy = copies.begin(); !run && copy != copies.end(); ++copy) {
+      run = copy->second.read_piece(index).and_then(
+          [&](const Bytes& piece) { return open_piece(piece, manifest.pieces[index]); });
+    }
+    KEELHOLD_TRY(run);
+    pages.insert(pages.end(), run->begin(), run->end());
+  }
+  return pages;
+}
+
 class Tracker {
  public:
   Tracker(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted)
@@ -24,7 +40,7 @@ class Tracker {
     take_checkpoint();
     while (trail_.state && !trail_.dispute && step()) {
     }
-    if (!trail_.dispute) look_further();
+    look_further();
     if (trusted_) trail_.dispute.reset();
     return std::move(trail_);
   }
@@ -37,13 +53,11 @@ class Tracker {
     for (const auto& [name, copies] : remains_.checkpoints) {
       const std::set<Seat> seats = seats_of(copies);
       if (!is_proof(seats) && !is_trusted(seats)) continue;
-      for (const auto& [seat, file] : copies) {
-        auto state = file.read_pages().and_then(
-            [&](const Snapshot& pages) { return StateMachine::restore(cluster_, pages); });
-        if (!state || state->height() != name.height) continue;
-        trail_.state.emplace(std::move(*state));
-        return note_backing(seats);
-      }
+      auto state = pages_of(copies).and_then(
+          [&](const Snapshot& pages) { return StateMachine::restore(cluster_, pages); });
+      if (!state || state->height() != name.height) continue;
+      trail_.state.emplace(std::move(*state));
+      return note_backing(seats);
     }
   }
 
@@ -63,14 +77,47 @@ class Tracker {
     for (const Claim* claim : claims) {
       if (is_trusted(claim->seats)) return execute(claim->block, claim->seats);
     }
-    const Lock* lock = latest_lock();
-    if (lock == nullptr) return false;
-    const auto rival =
-        std::ranges::find_if(claims, [&](const Claim* claim) { return claim->block != lock->block; });
-    if (trusted_ || rival == claims.end()) return execute(lock->block, {});
-    trail_.dispute = fmt::format("seats {} executed another block {} than the one that is locked",
-                                 (*rival)->seats, lock->block.height);
+    return follow_lock(claims);
+  }
+
+  // In time an attacker has the keys of every past roster, so one seat's lock may be forged, whatever its
+  // view and signatures. Unless it is the trusted seat's, or f + 1 seats hold it, it is followed only if no
+  // seat contradicts it and every request in it is signed.
+  bool follow_lock(const std::vector<const Claim*>& claims) {
+    const std::map<Seat, const Lock*> locks = latest_locks();
+    if (locks.empty()) return false;
+    const auto latest =
+        std::ranges::max_element(locks, {}, [](const auto& held) { return held.second->view; });
+    const Block& block =
+        (trusted_ && locks.contains(*trusted_) ? locks.at(*trusted_) : latest->second)->block;
+    std::set<Seat> holders;
+    std::set<Seat> rivals;
+    for (const auto& [seat, lock] : locks) (lock->block == block ? holders : rivals).insert(seat);
+    if (is_proof(holders)) rivals.clear();
+    for (const Claim* claim : claims) {
+      if (claim->block != block) rivals.insert(claim->seats.begin(), claim->seats.end());
+    }
+    const auto batches = gather(block);
+    if (!batches) {
+      trail_.unfollowed = holders;
+    } else if (!is_trusted(holders) && !rivals.empty()) {
+      trail_.dispute = fmt::format("seats {} hold another block {} than the one that seats {} locked", rivals,
+                                   block.height, holders);
+    } else if (!is_trusted(holders) && !is_proof(holders) && !are_signed(*batches)) {
+      trail_.dispute = fmt::format("block {}, which only seats {} locked, has a request that nobody signed",
+                                   block.height, holders);
+    } else {
+      return execute(block, {});
+    }
     return false;
+  }
+
+  bool are_signed(const std::vector<SharedBatch>& batches) const {
+    std::map<Seat, Withdrawals> by_lane;
+    const auto is_signed = [&](const Request& request) { return is_authentic(cluster_, request); };
+    return std::all_of(batches.rbegin(), batches.rend(), [&](const SharedBatch& batch) {
+      return by_lane[batch->lane].covers(*batch) || std::ranges::all_of(batch->requests(), is_signed);
+    });
   }
 
   std::vector<const Claim*> next_claims() const {
@@ -83,13 +130,14 @@ class Tracker {
     return claims;
   }
 
-  const Lock* latest_lock() {
-    const Lock* latest = nullptr;
+  // Of each seat, for the next height.
+  std::map<Seat, const Lock*> latest_locks() {
+    std::map<Seat, const Lock*> latest;
     for (auto [next, end] = remains_.locks.equal_range(trail_.state->height() + 1); next != end; ++next) {
-      const Lock& lock = next->second;
-      if ((latest == nullptr || lock.view > latest->view) &&
+      const auto& [lock, seat] = next->second;
+      if ((!latest.contains(seat) || lock.view > latest[seat]->view) &&
           is_valid(verifier_, trail_.state->chain().terms, lock))
-        latest = &lock;
+        latest[seat] = &lock;
     }
     return latest;
   }
@@ -114,19 +162,20 @@ class Tracker {
   // To stop short of what an honest seat holds would lose saved transfers, and to follow a liar would mint
   // money.
   void look_further() {
-    const auto is_beyond = [&](Height height) { return !trail_.state || height > trail_.state->height(); };
+    std::set<Seat> ahead;
+    Height furthest;
+    for (const auto& [seat, height] : remains_.reach) {
+      if (trail_.state && height <= trail_.state->height()) continue;
+      ahead.insert(seat);
+      furthest = std::max(furthest, height);
+    }
+    if (ahead.empty()) return;
+    trail_.unfollowed.merge(std::set(ahead));
+    if (trail_.dispute) return;
     const std::string reach =
         trail_.state ? fmt::format("nothing beyond block {} can be checked", trail_.state->height())
                      : fmt::format("no {} seats have an intact checkpoint in common", cluster_.weak_quorum());
-    if (const auto last = remains_.executed.rbegin();
-        last != remains_.executed.rend() && is_beyond(last->first)) {
-      trail_.dispute = fmt::format("{}, and seats {} claim block {}", reach,
-                                   last->second.begin()->second.seats, last->first);
-    } else if (const auto top = remains_.checkpoints.begin();
-               top != remains_.checkpoints.end() && is_beyond(top->first.height)) {
-      trail_.dispute =
-          fmt::format("{}, and seats {} claim block {}", reach, seats_of(top->second), top->first.height);
-    }
+    trail_.dispute = fmt::format("{}, and seats {} claim up to block {}", reach, ahead, furthest);
   }
 
   const Cluster& cluster_;

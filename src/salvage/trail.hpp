@@ -4,7 +4,8 @@
 //
 // No signature covers a state, so a checkpoint is believed only from f + 1 seats. The block at each height is
 // then the one that f + 1 seats executed, or else the one locked in the latest view, as in a view change: it
-// may have been decided, and a gateway told so, although no survivor knew.
+// may have been decided, and a gateway told so, although no survivor knew. A lock's signatures are not
+// enough, since their leases have ended.
 
 #include "recovery/state_machine.hpp"
 #include "salvage/remains.hpp"
@@ -22,6 +23,7 @@ struct Trail {
   std::map<SegmentNumber, SharedBytes> sealed;  // on the way
   JournalPrefix proved;                         // f + 1 seats agree on all that leads here
   std::optional<Chain> certain;                 // up to here, on their word or the trusted seat's
+  std::set<Seat> unfollowed;                    // hold later blocks
   // Some seat says more, or otherwise, and only the operators can say whether it lies.
   std::optional<std::string> dispute;
 };

@@ -79,8 +79,9 @@ struct Warden::Parts {
                      settings.seat);
     }
     if (watch.verifier().warden(settings.seat).key == nobody) {
-      return failure("the operators have signed two wardens for term {} of seat {}: they must replace it again",
-                     state.term, settings.seat);
+      return failure(
+          "the operators have signed two wardens for term {} of seat {}: they must replace it again",
+          state.term, settings.seat);
     }
     if (state.last_incarnation == start_of_term(state.term) && seated > state.last_incarnation) {
       return failure(
@@ -93,7 +94,8 @@ struct Warden::Parts {
 
   void pass_on_newest_wardens() {
     const SignedWardenList& newest = watch.verifier().wardens();
-    if (warden_of(cluster, newest.list, settings.seat).key == key.public_key() && newest.list.covers(state.wardens.list))
+    if (warden_of(cluster, newest.list, settings.seat).key == key.public_key() &&
+        newest.list.covers(state.wardens.list))
       state.wardens = newest;
   }
 

@@ -60,6 +60,25 @@ def test_a_survivor_whose_log_is_a_terabyte_of_holes_is_named(new_cluster):
     assert cluster.json("recover", "--examine", "--ignore-seat", 1)["entries"] > 0
 
 
+def test_a_damaged_log_is_reported_and_the_operators_sign_for_it(cluster):
+    cluster.transfer(0, 1, 900)
+    cluster.kill_everything()
+    lose_disks(cluster, 0, 1)
+    with max(cluster.dir.glob("hosts/seat2-replica*/disks/0/log-*")).open("r+b") as log:
+        first = log.read(1)[0]
+        log.seek(0)
+        log.write(bytes([first ^ 1]))
+    assert "a log of seat 2 is damaged" in cluster.run("recover", check=False).stderr
+    accept = ["--accept-damage", "--trust-seat", 3]
+    rival = cluster.home / "rival"
+    assert cluster.json("recover", *accept, "--into", rival, "--plan", cluster.dir / "cluster.toml")["intact_logs"] == [3]
+    words = "".join(admin("show", rival / "founding.motion")["text"])
+    assert "a log of seat 2 is damaged" in words and "NOT known" in words
+    compare = ["recover", "--examine", "--trust-seat", 3, "--motion", rival / "founding.motion"]
+    cluster.run(*compare)
+    assert "do not sign it" in cluster.run(*compare, "--ignore-seat", 2, check=False).stderr
+
+
 def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
     cluster = new_cluster(rebuild_period="20s")
     assert "keelhold down" in cluster.run("recover", check=False).stderr

@@ -16,8 +16,9 @@ Expected<> check_first_agents(const Cluster& cluster, const WardenConfig& config
   const std::vector<PublicKey>& signed_keys = cluster.genesis().seats[config.settings.seat].agents;
   for (const AgentContact& agent : config.agents) {
     if (std::ranges::count(signed_keys, agent.key) > 0) continue;
-    return failure("the genesis file does not name the host with key {}: add hosts only after the first start",
-                   to_hex(agent.key));
+    return failure(
+        "the genesis file does not name the host with key {}: add hosts only after the first start",
+        to_hex(agent.key));
   }
   return {};
 }

@@ -118,7 +118,8 @@ TEST(Audit, HoldsARecoveredJournalToTheRootInItsGenesisFile) {
   BusyCluster cluster;
   for (const u64 size : {5, 16, 37}) {
     MerkleTree tree;
-    for (Position position = 0; position < size; ++position) tree.append(digest_of(cluster.journal.at(position)));
+    for (Position position = 0; position < size; ++position)
+      tree.append(digest_of(cluster.journal.at(position)));
     Genesis genesis = cluster.world.cluster().genesis();
     const auto passes = [&] { return audit(Cluster::from(genesis).value(), cluster, {}).has_value(); };
     genesis.descent = Descent{.journal_size = size, .journal_root = tree.root()};

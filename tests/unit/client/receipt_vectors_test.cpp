@@ -246,7 +246,10 @@ class VectorWriter {
 
   Forge four_{genesis_of(4)};
   Forge seven_{genesis_of(7)};
-  Forge recovered_{genesis_of(4, Descent{.origin = four_.cluster().id(), .survivors = {0, 2}, .trusted = 2, .flaws = {{0, LogFlaw::Kind::damaged}}})};
+  Forge recovered_{genesis_of(4, Descent{.origin = four_.cluster().id(),
+                                         .survivors = {0, 2},
+                                         .trusted = 2,
+                                         .flaws = {{0, LogFlaw::Kind::damaged}}})};
   Json receipts_ = Json::array();
 };
 

@@ -68,10 +68,12 @@ std::string words_of(const Motion& motion, const Cluster* known = nullptr) {
 }
 
 // `read` gives the words for a motion, or nothing if it refuses it.
-void change_each_byte(const Motion& motion, const std::function<std::optional<std::string>(const Motion&)>& read) {
+void change_each_byte(const Motion& motion,
+                      const std::function<std::optional<std::string>(const Motion&)>& read) {
   Bytes bytes = encode(motion);
   const std::string original = read(decode_motion(bytes).value()).value();
-  ASSERT_FALSE(std::regex_search(original, std::regex("[0-9a-f]{65}"))) << "a dump is not words: " << original;
+  ASSERT_FALSE(std::regex_search(original, std::regex("[0-9a-f]{65}")))
+      << "a dump is not words: " << original;
   std::set<Digest> readings{sha256({bytes_of(original)})};
   for (std::size_t index = 0; index < bytes.size(); ++index) {
     for (const u8 bit : {0x01, 0x80}) {
@@ -79,7 +81,8 @@ void change_each_byte(const Motion& motion, const std::function<std::optional<st
       const auto changed = decode_motion(bytes);
       if (const auto words = changed ? read(*changed) : std::nullopt) {
         ASSERT_TRUE(readings.insert(sha256({bytes_of(*words)})).second)
-            << "byte " << index << " of " << bytes.size() << " is not shown in:\n" << original;
+            << "byte " << index << " of " << bytes.size() << " is not shown in:\n"
+            << original;
       }
       bytes[index] ^= bit;
     }
@@ -92,7 +95,8 @@ TEST(Motions, EveryByteOfEveryKindIsShownOrRefused) {
     for (const Matter& matter : every_kind_of_matter()) {
       change_each_byte({genesis, matter}, [](const Motion& motion) { return words_of(motion); });
       change_each_byte({genesis, matter}, [&](const Motion& motion) {
-        return check_concerns(motion, own, "/nonexistent") ? std::optional(words_of(motion, &own)) : std::nullopt;
+        return check_concerns(motion, own, "/nonexistent") ? std::optional(words_of(motion, &own))
+                                                           : std::nullopt;
       });
     }
   }

@@ -104,7 +104,8 @@ class AbandonedWardens : public ReplacedWardens {
   SignedWardenList sign(const WardenList& unsigned_list) const {
     SignedWardenList wardens{unsigned_list};
     for (const u16 index : {0, 1})
-      wardens.signatures.push_back({index, cluster.sign(TestCluster::operator_key(index), digest_of(unsigned_list))});
+      wardens.signatures.push_back(
+          {index, cluster.sign(TestCluster::operator_key(index), digest_of(unsigned_list))});
     return wardens;
   }
 

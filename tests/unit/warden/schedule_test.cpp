@@ -30,7 +30,8 @@ TEST(Schedule, SeatsTakeTurnsAndEachTurnLeavesTimeWithinTheLease) {
 TEST(Schedule, AnOriginInTheFuturePutsNoTurnOff) {
   for (Seat seat = 0; seat < 4; ++seat) {
     const Schedule schedule({.seat = seat, .period = 16min, .origin = start_of_time + 1000h + 7s}, 4);
-    for (const Time turn : {schedule.replica_turn_after(start_of_time), schedule.shard_turn_after(3, start_of_time)}) {
+    for (const Time turn :
+         {schedule.replica_turn_after(start_of_time), schedule.shard_turn_after(3, start_of_time)}) {
       EXPECT_GT(turn, start_of_time);
       EXPECT_LE(turn, start_of_time + 16min);
     }
