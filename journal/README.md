@@ -44,6 +44,9 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A clock that was wrong leaves no lasting harm](wrong-clocks.md)
 - [Replacing a warden](replacing-a-warden.md)
 - [Recovering from the survivors](recovering.md)
+- [Signing all that matters, and seeing all that is signed](signed-unseen.md)
+- [Withdrawing a motion](withdrawing-a-motion.md)
+- [Recovering from damaged logs](recovering-from-damaged-logs.md)
 
 ## History
 - [What a segment's file stores besides its entries](segment-file.md)

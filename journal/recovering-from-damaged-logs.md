@@ -1,0 +1,24 @@
+# Recovering from damaged logs
+
+`recover` takes from a damaged log all that proves itself, and records every flaw in the new genesis file, which the operators sign. Only intact logs count towards "every saved
+transfer is here". It stops, until told otherwise, where damage may hide a saved transfer.
+
+**The problem.** Three seats saved a transfer of 900. Two were lost, and one bit flipped in an earlier frame of the third's log. `recover` stopped reading at that frame, ignored the
+result that said so, counted the seat as a survivor, and promised that nothing was missing.
+
+| Option | Why not |
+|---|---|
+| Refuse any damaged log | The damaged log may be the last copy |
+| Use the replica's reader, and report its result | It gives up on a bad frame, which is right for a replica. But a file's first frame holds every vote that is carried over |
+| A scanner that also looks inside bad frames | Chosen |
+
+Batches and locks are checked by hashes and signatures, so their frame's checksum adds nothing. "I executed this block" is only the seat's word, and is taken from good frames alone. A test
+flips a bit in every seventh byte before the transfer, and finds the damage reported and the transfer paid once each time.
+
+**Other silent losses,** found by asking what else lets a log count although it lacks votes: a file that cannot be opened; a replica that had found its own log damaged and begun a new one; a
+successor's or predecessor's disk standing in for the seated one; a log that begins after a gap; a locked block whose batches are gone; and a trusted seat overruling a vault that was ahead.
+
+**A forged lock.** A block was followed if one survivor held a lock with 2f+1 genuine signatures, under leases that may have ended. An attacker that moves collects those keys, so one
+hostile disk could mint money, even when the operators trusted another seat. Demanding live leases would refuse every recovery that begins 20 minutes late, and demanding f+1 holders would lose blocks
+that a single survivor had locked. So a lone lock is followed only if nobody contradicts it and all its requests are signed. Otherwise the operators choose. That can also
+happen with honest survivors, if the cluster was lost in the middle of a view change.
