@@ -44,7 +44,7 @@ bool is_first_ledger(const Cluster& cluster, Ledger& ledger) {
   return have_same_pages(ledger.snapshot(), Ledger::open(cluster, *keys).snapshot());
 }
 
-// A file that is damaged or unreadable passes these two checks, because the replica believes none of it.
+// What is damaged or unreadable passes these two checks, because the replica believes none of it.
 
 bool holds_other_state(const Cluster& cluster, Files& files) {
   const auto pages = CheckpointFile::open(files, Height{}).and_then(&CheckpointFile::read_pages);
@@ -52,6 +52,20 @@ bool holds_other_state(const Cluster& cluster, Files& files) {
   auto state = StateMachine::restore(cluster, *pages);
   return state && !(is_first_ledger(cluster, state->ledger()) &&
                     have_same_pages(*pages, StateMachine::first_snapshot(cluster, state->ledger())));
+}
+
+// Copies that are damaged in different places could be pieced together later, into a state that nobody
+// checked.
+bool has_damaged_pieces(Files& files) {
+  const auto file = CheckpointFile::open(files, Height{});
+  if (!file) return false;
+  const auto pages = file->read_pages();
+  return !pages && !is_unreadable(pages);
+}
+
+// The new name may have been blocked on purpose.
+Expected<> set_aside(Files& files, const std::string& name) {
+  return files.rename(name, std::string(set_aside_prefix) + name) ? Expected<>{} : files.remove(name);
 }
 
 bool holds_records(Files& files, const std::string& log_name) {
@@ -84,11 +98,14 @@ Expected<> screen_unused_disk(const Cluster& cluster, Files& files) {
     return number_in(name, log_prefix) && holds_records(files, name);
   };
   const auto planted = std::ranges::find_if(names, is_planted);
-  if (planted == names.end()) return {};
+  if (planted == names.end()) {
+    if (!has_damaged_pieces(files)) return {};
+    KEELHOLD_TRY(set_aside(files, numbered_name(checkpoint_prefix, 0)));
+    return files.sync_names();
+  }
   for (const std::string& name : names) {
-    if (!number_in(name, checkpoint_prefix) && !number_in(name, log_prefix)) continue;
-    // The new name may have been blocked on purpose.
-    if (!files.rename(name, std::string(set_aside_prefix) + name)) KEELHOLD_TRY(files.remove(name));
+    if (number_in(name, checkpoint_prefix) || number_in(name, log_prefix))
+      KEELHOLD_TRY(set_aside(files, name));
   }
   KEELHOLD_TRY(files.sync_names());
   return failure("{} is not what the genesis file gives a new disk, and is set aside", *planted);

@@ -92,6 +92,13 @@ TEST_F(FirstDisks, HoldNoOtherTimeOrLaterCheckpoint) {
   }
 }
 
+TEST_F(FirstDisks, KeepNoDamagedStateToBePiecedTogether) {
+  format(opened());
+  files.flip_bit(numbered_name(checkpoint_prefix, 0), 800);
+  EXPECT_TRUE(screen_unused_disk(cluster(), files));
+  EXPECT_EQ(files.peek(numbered_name(checkpoint_prefix, 0)), nullptr);
+}
+
 TEST_F(FirstDisks, HoldNoBlockToReplay) {
   format(opened());
   FrameBuilder frame(1, 0);
