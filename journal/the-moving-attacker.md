@@ -27,13 +27,34 @@ usual periods the attack cannot happen at all. Such a seed simulates about 85 s 
 gateway seldom waits that long. So the attacker shows each false header to the gateway's own verifier, with a clock that is behind by the allowed skew.
 
 ## What it finds
-Each row is one bug planted in the code. The counts are of seeds that have this attacker, so multiply the last column by ten for a range of all seeds.
+Each row is one bug planted in the code. The counts are of seeds that have this attacker, which are a tenth of all seeds. Where several checks
+noticed a bug, the table names the first.
 
 | Bug | Noticed as | Seeds that failed | Seeds run |
 |---|---|---|---|
+| A NewView counts with an ended lease | a vote for a rival of a decided block | 6 | 151 |
+| The same, with that check of the watch turned off | two headers attested at one height | 2 | 100 |
 | Of two tied locks, the first is carried over | a vote for a rival of a decided block | 7 | 301 |
 | A resumed replica gets a full lease | a gateway believes a false header | 5 | 100 |
 | The same | only a window that is too short | 22 | 100 |
+| A NewView may be one view change short | a vote for a rival of a decided block | 1 | 100 |
+| A lock may be one vote short | a vote for a rival of a decided block | 2 | 100 |
+| A view change's signature is not checked | a vote for a rival of a decided block | 8 | 31 |
+| A lock's signatures are not checked | a vote for a rival of a decided block | 2 | 31 |
+| A NewView may hold view changes of another view | a vote for a rival of a decided block | 2 | 31 |
+| Votes count from outside the roster | a commit without a quorum | 12 | 31 |
+| A certificate's signatures are not checked | a vote for a batch that nobody listed | 7 | 42 |
+| A block's tips need not match its certificate | a vote for a batch that nobody listed | 2 | 31 |
+| f seats' word decides a block | a block executed without a quorum | 18 | 31 |
+| f seats' word names a checkpoint | a block executed without a quorum | 8 | 31 |
+| One seat may attest twice | a gateway believes a false header | 25 | 31 |
+| An attestation counts under an ended lease | a gateway believes a false header | 27 | 31 |
+| A lease's signature is not checked | a gateway believes a false header | 27 | 31 |
+| A seat's word on a block counts after its lease (an earlier version found it in 1 of 31) | not found | 0 | 31 |
+| A lock's votes may come from outside the roster | not found | 0 | 31 |
+
+With no bug planted, all 990 such seeds among the first 10,000 pass. They made 1,189 moves at the end of a window, sent 37,235 NewViews for closed epochs, and had
+390 replicas resumed on forged disks. The attacker has found no fault that was not already known.
 
 ## What went wrong on the way
 - **The first version found neither the ended view change nor the tie, in 99 seeds each.** It did reopen closed epochs. But the captured replica's honest code led
@@ -41,7 +62,8 @@ Each row is one bug planted in the code. The counts are of seeds that have this 
   replica in closed epochs, and answers a view change at once.
 - **It often broke in a moment before a seat's turn,** which the test for a fresh incarnation mistook for just after. Then the window never ended behind a blockade.
 - **Mixing sound and counterfeit evidence hid bugs.** A replica takes the first NewView that passes, so a sound one used up the view, and a NewView with two flaws tests no single
-  check. Quorums that are one short survived 31 seeds. With exactly one flaw in each forgery, and no sound one beside it, each fell in 2 or 3 of 52.
+  check. Quorums that are one short survived 31 seeds. With exactly one flaw in each forgery, and no sound one beside it, each fell in 3 of 52, and in 1 or 2 of 100 in the
+  final version. Those samples are too small to prove the gain.
 - **A vote for a batch that nobody had certified went unnoticed,** because only the lagging replica cast it, and nothing was executed. The watch now checks that too.
 - **The watch counted votes by seat,** so one from outside the roster made a quorum. And it did not know that a block was decided if a faulty replica's commit came last.
 
