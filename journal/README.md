@@ -12,6 +12,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A prepare vote that waits for no sync](votes-without-syncs.md)
 - [Grouping batches, syncs and summaries](rounds.md)
 - [One log, and what a sync costs](log-writes.md)
+- [Finding out an old disk](old-disks.md)
+- [A failed read is not damage, and lost state is not lost votes](doubt-and-damage.md)
 
 ## The ledger and its gateways
 - [The live state is its own snapshot](ledger-pages.md)

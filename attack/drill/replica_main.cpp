@@ -8,8 +8,8 @@ int main(int argc, char** argv) {
   attack::BackDoor back_door(process, &shell.callers());
   attack::Interposer& attacker = back_door.attacker();
   attack::Interposer& textbook = back_door.textbook();
-  Replica replica(process.cluster(), process.identity(), process.grant().first_start, process.loop(),
-                  process.files(), textbook, textbook);
+  Replica replica(process.cluster(), process.identity(), process.grant(), process.loop(), process.files(),
+                  textbook, textbook);
   textbook.attach({&replica, &replica, [&] { return replica.report(); }});
   attacker.attach({&textbook, &textbook, [&] { return textbook.report(); }});
   shell.run(replica, attacker, attacker, [&] { return attacker.report(); });

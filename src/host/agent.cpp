@@ -29,6 +29,7 @@ void Agent::look_into(Bay bay) {
 }
 
 void Agent::on_new_warden() {
+  machine_.remember_serial(0);
   for (auto& [bay, state] : bays_) {
     state.serial = 0;
     state.pending = BayOrder{bay, 0, Kill{}};
@@ -47,6 +48,7 @@ void Agent::on_order(const BayOrder& order) {
   if (order.serial <= state.serial) return;
   state.serial = order.serial;
   state.pending = order;
+  if (order.serial > machine_.highest_serial()) machine_.remember_serial(order.serial);
   news_ = true;
 }
 
@@ -127,6 +129,11 @@ Time Agent::poll() {
     if (!state.process->killed) wake = std::min(wake, state.process->deadline);
   }
   if (std::exchange(news_, false) || now >= next_report_) {
+    // A disk that could not be read counts as full, so look again until the warden has a use for it.
+    for (const auto& [bay, state] : bays_) {
+      if (state.serial == 0 && !state.empty && !state.segment && !state.process && !state.wiping)
+        look_into(bay);
+    }
     machine_.report_to_warden(report(now));
     next_report_ = now + (running ? busy_beat : idle_beat);
   }
@@ -173,6 +180,7 @@ void Agent::carry_out(Bay bay, BayState& state) {
 
 AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}, {.clock = now}};
+  report.highest_serial = machine_.highest_serial();
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(BayReport{
         bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});

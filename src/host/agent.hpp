@@ -26,11 +26,15 @@ class Machine {
   // Nothing runs in the bay. Agent::on_wiped follows.
   virtual void wipe(Bay bay) = 0;
 
+  // The highest serial from the present warden. It outlasts the agent, but saving it delays no order.
+  virtual u64 highest_serial() = 0;
+  virtual void remember_serial(u64 serial) = 0;
+
   // Lost if the warden is not connected.
   virtual void report_to_warden(const AgentReport& report) = 0;
 };
 
-// A host's agent, without any I/O. It remembers nothing across a restart, because its processes die with it.
+// A host's agent, without any I/O. It remembers no order across a restart, because its processes die with it.
 class Agent {
  public:
   Agent(Bay bays, Runtime& runtime, Machine& machine);

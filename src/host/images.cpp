@@ -3,6 +3,7 @@
 #include <future>
 #include <set>
 
+#include "base/files.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold {
@@ -111,10 +112,20 @@ Expected<> install_approval(const Cluster& cluster, const Approval& approval, co
 
 ApprovedImages::ApprovedImages(const Cluster& cluster, fs::path store, fs::path memory)
     : cluster_(cluster), store_(std::move(store)), memory_(std::move(memory)) {
-  if (const auto remembered = load_approval(cluster_, memory_)) list_ = remembered->list;
+  (void)recall();  // refresh() tries again, and says why it fails
+}
+
+// While the remembered list is unreadable nothing is approved, since the store's may be older. One that is
+// damaged is replaced by the store's, which the operators have signed.
+Expected<> ApprovedImages::recall() {
+  const auto remembered = load_approval(cluster_, memory_);
+  if (is_unreadable(remembered)) return tl::unexpected(remembered.error());
+  if (remembered) list_ = remembered->list;
+  return {};
 }
 
 Expected<> ApprovedImages::refresh() {
+  if (list_.version == 0) KEELHOLD_TRY(recall());
   const auto approval = load_approval(cluster_, store_ / approval_name, list_.version);
   KEELHOLD_TRY(approval);
   if (approval->list.version <= list_.version) return {};

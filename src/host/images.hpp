@@ -60,6 +60,8 @@ class ApprovedImages {
   Expected<Image> load(const std::string& variant, Role role) const;
 
  private:
+  Expected<> recall();
+
   const Cluster& cluster_;
   std::filesystem::path store_;
   std::filesystem::path memory_;

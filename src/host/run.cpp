@@ -7,9 +7,11 @@
 #include "host/disks.hpp"
 #include "host/log_relay.hpp"
 #include "host/master.hpp"
+#include "host/order_record.hpp"
 #include "host/sandbox.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
+#include "io/disk_files.hpp"
 #include "io/floods.hpp"
 #include "io/link.hpp"
 #include "io/logic_loop.hpp"
@@ -28,9 +30,11 @@ constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 
 class Host final : public Machine {
  public:
   Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master,
-       LogicLoop& loop)
+       Files& home_files, u64 highest_serial, LogicLoop& loop)
       : config_(config),
         master_(std::move(master)),
+        home_files_(home_files),
+        orders_{cluster.id(), master_.warden().term, highest_serial},
         loop_(loop),
         home_(home),
         disks_(home),
@@ -129,6 +133,18 @@ class Host final : public Machine {
         [this, bay](const Expected<>& outcome) { agent_.on_wiped(bay, outcome); });
   }
 
+  u64 highest_serial() override { return orders_.serial; }
+
+  void remember_serial(u64 serial) override {
+    orders_.term = master_.warden().term;
+    orders_.serial = serial;
+    loop_.run(
+        Queue::log, [this, record = orders_] { return save_order_record(home_files_, record); },
+        [this](const Expected<>& saved) {
+          if (!saved) loop_.warn("cannot record the warden's order: {}", saved.error().message);
+        });
+  }
+
   void report_to_warden(const AgentReport& report) override {
     if (!warden_) return;
     AgentReport measured = report;
@@ -194,6 +210,8 @@ class Host final : public Machine {
 
   const AgentConfig& config_;
   Master master_;
+  Files& home_files_;
+  OrderRecord orders_;
   LogicLoop& loop_;
   const std::filesystem::path home_;
   const HostDisks disks_;
@@ -224,12 +242,16 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(key);
   auto master = Master::load(*cluster, config->seat, home);
   KEELHOLD_TRY(master);
+  const auto files = open_disk_files(home);
+  KEELHOLD_TRY(files);
+  const auto serial = load_highest_serial(**files, cluster->id(), master->warden().term);
+  KEELHOLD_TRY(serial);
 
   // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   LogicLoop loop(LogSource{"agent", {{"seat", config->seat}, {"host", config->name}}}, 1);
   Handshaker handshaker;
-  Host host(*config, home, *cluster, std::move(*master), loop);
+  Host host(*config, home, *cluster, std::move(*master), **files, *serial, loop);
   const Expected<std::unique_ptr<Listener>> listener =
       Listener::open(loop, handshaker, config->listen, {*key}, [&](Session session) {
         const u32 source = session.peer_address.ip;

@@ -20,12 +20,16 @@ constexpr std::size_t max_key_file_bytes = 256 * mib;
 
 Expected<Bytes> load_file(const std::filesystem::path& path, std::size_t max_bytes) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return system_failure("cannot open", path.native());
+  if (!file) {
+    const bool is_missing = errno == ENOENT || errno == ENOTDIR;
+    const auto error = system_failure("cannot open", path.native());
+    return is_missing ? error : unreadable(error);
+  }
   Bytes bytes;
   std::array<u8, 16 * kib> chunk{};
   while (bytes.size() <= max_bytes) {
     const ssize_t got = read(file.get(), chunk.data(), chunk.size());
-    if (got < 0) return system_failure("cannot read", path.native());
+    if (got < 0) return unreadable(system_failure("cannot read", path.native()));
     if (got == 0) return bytes;
     bytes.insert(bytes.end(), chunk.begin(), chunk.begin() + got);
   }
@@ -44,7 +48,8 @@ Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers
 
 Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directory) {
   const std::filesystem::path file = directory / warden_list_name;
-  if (access(file.c_str(), F_OK) != 0) return SignedWardenList{};
+  // Only a list that is certainly absent says that no warden was ever replaced.
+  if (access(file.c_str(), F_OK) != 0 && errno == ENOENT) return SignedWardenList{};
   const auto bytes = load_file(file, max_genesis_bytes);
   KEELHOLD_TRY(bytes);
   auto wardens = decode<SignedWardenList>(*bytes);

@@ -82,6 +82,7 @@ struct AgentReport {
   bool sandboxed = false;
   std::vector<BayReport> bays;  // leaves out empty bays that have had no order
   HostReport host;
+  u64 highest_serial = 0;  // of all orders from this warden, before the agent's restarts too
 };
 
 }  // namespace keelhold

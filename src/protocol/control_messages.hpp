@@ -14,6 +14,17 @@ struct Born {
   PublicKey key{};
 };
 
+// How far a replica's disk has got with its ordering records (batches, reservations, locks and views), across
+// restarts. The warden remembers each disk's highest, and a disk that is behind it has lost votes.
+struct VoteMark {
+  // The log file that took the last record. Every start begins a new file, so records that a power cut
+  // discarded, and a snapshot kept, cannot pass for those that were written in their place.
+  u64 file = 0;
+  u64 records = 0;
+
+  auto operator<=>(const VoteMark&) const = default;
+};
+
 // The answer to Born, once the warden has signed.
 struct Grant {
   Lease lease;
@@ -22,6 +33,8 @@ struct Grant {
   // For a vault.
   SegmentRange range;
   u64 copy_bytes_per_second = 0;
+  // For a replica: the highest that was ever reported from this disk.
+  VoteMark mark;
 };
 
 // A handover is near: send the gateways away, a few at a time. Zero calls that off.
@@ -56,6 +69,13 @@ struct DoorReport {
   Duration waiting{};   // how long one request that is still unanswered has been
 };
 
+struct DiskReport {
+  VoteMark mark;      // of the records that are synced
+  u32 bad_files = 0;  // logs and checkpoints that are damaged, or were unreadable at the start
+  // Members of the roster, this one included, that say that they have lost votes.
+  u32 unfit_seats = 0;
+};
+
 struct ReplicaReport {
   ReplicaPhase phase = ReplicaPhase::fetching;
   Epoch epoch;
@@ -73,6 +93,7 @@ struct ReplicaReport {
   std::vector<Equivocation> evidence;  // at most one for each seat
   DoorReport door;
   std::optional<u32> flooded_from;  // an IPv4 address that floods its listeners with connections
+  DiskReport disk;
 };
 
 struct VaultReport {

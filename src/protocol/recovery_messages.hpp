@@ -34,6 +34,7 @@ struct Standing {
   Time sent;
   std::optional<Height> executed;  // nothing while the sender has no state
   std::vector<CheckpointName> checkpoints;
+  bool unfit = false;  // the sender has lost votes; only an alarm rests on this
 };
 
 struct Echo {

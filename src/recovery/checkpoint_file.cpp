@@ -9,6 +9,13 @@ namespace {
 constexpr std::size_t largest_index_bytes = most_pieces * 64;
 constexpr std::size_t largest_piece_bytes = piece_bytes + 2 * limits::page_bytes;
 
+struct IndexTrailer {
+  static constexpr std::size_t encoded_bytes = sizeof(Digest) + sizeof(u32);
+
+  Digest checksum{};
+  u32 length = 0;
+};
+
 // Encodes the piece that starts at page `next`, lets go of its pages, and moves `next` past them.
 void encode_piece(Snapshot& pages, std::size_t& next, Bytes& piece) {
   Snapshot run;
@@ -54,7 +61,8 @@ Expected<std::optional<CheckpointFile>> CheckpointFile::Writer::write_piece() {
 Expected<> CheckpointFile::Writer::finish() {
   if (index_.piece_ends.size() > most_pieces) return failure("the live state has outgrown a checkpoint");
   Bytes bytes = encode(index_);
-  append_encoded(bytes, static_cast<u32>(bytes.size()));
+  const auto length = static_cast<u32>(bytes.size());
+  append_encoded(bytes, IndexTrailer{sha256({bytes}), length});
   KEELHOLD_TRY(file_->write(size_, bytes));
   return publish(files_, *file_, name());
 }
@@ -73,13 +81,16 @@ Expected<CheckpointFile> CheckpointFile::open(Files& files, Height height) {
   KEELHOLD_TRY(file);
   const auto size = (*file)->size();
   KEELHOLD_TRY(size);
-  if (*size < sizeof(u32)) return failure("it is empty");
-  const u64 index_end = *size - sizeof(u32);
-  const auto length = (*file)->read(index_end, sizeof(u32)).and_then(decode<u32>);
-  KEELHOLD_TRY(length);
-  if (*length > index_end || *length > largest_index_bytes) return failure("its index is damaged");
-  auto index = (*file)->read(index_end - *length, *length).and_then(decode<Index>);
-  if (!index || index->manifest.height != height ||
+  if (*size < IndexTrailer::encoded_bytes) return failure("it is empty");
+  const u64 index_end = *size - IndexTrailer::encoded_bytes;
+  const auto trailer = (*file)->read(index_end, IndexTrailer::encoded_bytes).and_then(decode<IndexTrailer>);
+  KEELHOLD_TRY(trailer);
+  const u32 length = trailer->length;
+  if (length > index_end || length > largest_index_bytes) return failure("its index is damaged");
+  const auto bytes = (*file)->read(index_end - length, length);
+  KEELHOLD_TRY(bytes);
+  auto index = decode<Index>(*bytes);
+  if (sha256({*bytes}) != trailer->checksum || !index || index->manifest.height != height ||
       index->manifest.pieces.size() != index->piece_ends.size()) {
     return failure("its index is damaged");
   }
@@ -91,7 +102,10 @@ Expected<Bytes> CheckpointFile::read_piece(std::size_t index) const {
   const u64 begin = index == 0 ? 0 : index_.piece_ends[index - 1];
   const u64 size = index_.piece_ends[index] - begin;
   if (size > largest_piece_bytes) return failure("its index is damaged");
-  return file_->read(begin, size);
+  auto piece = file_->read(begin, size);
+  if (piece && sha256({*piece}) != manifest().pieces[index])
+    return failure("piece {} does not match its hash", index);
+  return piece;
 }
 
 Expected<Snapshot> CheckpointFile::read_pages() const {
@@ -99,11 +113,19 @@ Expected<Snapshot> CheckpointFile::read_pages() const {
   for (std::size_t index = 0; index < manifest().pieces.size(); ++index) {
     const auto piece = read_piece(index);
     KEELHOLD_TRY(piece);
-    const auto run = open_piece(*piece, manifest().pieces[index]);
+    const auto run = decode<Snapshot>(*piece);
     KEELHOLD_TRY(run);
     pages.insert(pages.end(), run->begin(), run->end());
   }
   return pages;
+}
+
+std::vector<std::optional<Snapshot>> CheckpointFile::read_intact_pieces() const {
+  std::vector<std::optional<Snapshot>> pieces(manifest().pieces.size());
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    if (auto pages = read_piece(index).and_then(decode<Snapshot>)) pieces[index] = std::move(*pages);
+  }
+  return pieces;
 }
 
 Expected<Snapshot> open_piece(ByteView piece, const Digest& digest) {

@@ -1,7 +1,7 @@
 #pragma once
 
-// A checkpoint on disk: its pieces back to back, then an Index, then the Index's length as a u32. A piece is
-// the encoding of a run of pages, so it is served to peers exactly as it is stored.
+// A checkpoint on disk: its pieces back to back, then an Index, its checksum, and its length as a u32. A
+// piece is the encoding of a run of pages, so it is served to peers exactly as it is stored.
 
 #include "base/files.hpp"
 #include "protocol/recovery_messages.hpp"
@@ -24,10 +24,11 @@ class CheckpointFile {
   const CheckpointName& name() const { return name_; }
   const Manifest& manifest() const { return index_.manifest; }
 
-  // As stored, and so perhaps damaged.
+  // Both are checked against the manifest.
   Expected<Bytes> read_piece(std::size_t index) const;
-  // Checked against the manifest.
   Expected<Snapshot> read_pages() const;
+  // The pages of each piece that is intact.
+  std::vector<std::optional<Snapshot>> read_intact_pieces() const;
 
  private:
   struct Index {

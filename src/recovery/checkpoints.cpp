@@ -1,5 +1,7 @@
 #include "recovery/checkpoints.hpp"
 
+#include <ranges>
+
 #include "recovery/numbered_files.hpp"
 
 namespace keelhold {
@@ -9,32 +11,44 @@ constexpr Duration longest_writing_time = 3s;
 constexpr Duration longest_piece_gap = 20ms;
 constexpr std::size_t usual_page_bytes = 4 * kib;
 
+std::string file_name(Height height) {
+  return numbered_name(checkpoint_prefix, height.value);
+}
+
 }  // namespace
 
-std::optional<StateMachine> Checkpoints::read() {
+Expected<std::optional<StateMachine>> Checkpoints::read() {
+  const auto heights = list_numbered(files_, checkpoint_prefix);
+  KEELHOLD_TRY(heights);
   std::optional<StateMachine> newest;
-  const std::vector<u64> heights = list_numbered(files_, checkpoint_prefix).value_or(std::vector<u64>{});
-  for (auto number = heights.rbegin(); number != heights.rend(); ++number) {
+  for (auto number = heights->rbegin(); number != heights->rend(); ++number) {
     const Height height{*number};
+    auto& file = on_disk_[height];
     const auto usable = [&]() -> Expected<> {
-      auto file = CheckpointFile::open(files_, height);
-      KEELHOLD_TRY(file);
-      if (!newest) {
-        const auto pages = file->read_pages();
-        KEELHOLD_TRY(pages);
-        auto state = StateMachine::restore(cluster_, *pages);
-        KEELHOLD_TRY(state);
-        if (state->height() != height) return failure("it is of another height");
-        newest.emplace(std::move(*state));
-      }
-      add(std::move(*file));
+      auto opened = CheckpointFile::open(files_, height);
+      KEELHOLD_TRY(opened);
+      file = std::make_shared<const CheckpointFile>(std::move(*opened));
+      if (newest) return {};
+      const auto pages = file->read_pages();
+      KEELHOLD_TRY(pages);
+      auto state = StateMachine::restore(cluster_, *pages);
+      if (!state || state->height() != height) file.reset();  // intact, but not worth offering
+      KEELHOLD_TRY(state);
+      if (!file) return failure("it is of another height");
+      newest.emplace(std::move(*state));
       return {};
     }();
-    if (usable) continue;
-    runtime_.warn("dropping checkpoint {}: {}", height, usable.error().message);
-    remove(height, nullptr);
+    if (!usable) bad_files_.add(file_name(height), usable.error());
   }
   return newest;
+}
+
+void Checkpoints::on_damaged(Height height, const Error& error) {
+  if (on_disk_.contains(height)) bad_files_.add(file_name(height), error);
+}
+
+bool Checkpoints::is_bad(Height height) const {
+  return bad_files_.contains(file_name(height));
 }
 
 void Checkpoints::save(Height height, Snapshot pages, LogMark logged) {
@@ -89,6 +103,7 @@ void Checkpoints::install(Height height, Snapshot pages, std::function<void(Stat
 
 void Checkpoints::add(CheckpointFile file) {
   const Height height = file.name().height;
+  bad_files_.erase(file_name(height));
   on_disk_[height] = std::make_shared<const CheckpointFile>(std::move(file));
 }
 
@@ -96,7 +111,7 @@ void Checkpoints::remove(Height height, std::shared_ptr<const CheckpointFile> fi
   runtime_.submit(
       Queue::bulk_write,
       [&files = files_, height, file = std::move(file)]() mutable {
-        (void)files.remove(numbered_name(checkpoint_prefix, height.value));  // a leftover only takes room
+        (void)files.remove(file_name(height));  // a leftover only takes room
         file.reset();
       },
       [] {});
@@ -104,22 +119,30 @@ void Checkpoints::remove(Height height, std::shared_ptr<const CheckpointFile> fi
 
 std::vector<CheckpointName> Checkpoints::names() const {
   std::vector<CheckpointName> names;
-  for (auto next = on_disk_.rbegin(); next != on_disk_.rend() && names.size() < kept; ++next) {
-    names.push_back(next->second->name());
+  std::size_t intact = 0;
+  for (const auto& [height, file] : on_disk_ | std::views::reverse) {
+    if (intact == kept || names.size() == offered_max) break;
+    if (file) names.push_back(file->name());
+    if (!is_bad(height)) ++intact;
   }
   return names;
 }
 
 std::shared_ptr<const CheckpointFile> Checkpoints::find(const CheckpointName& name) const {
   const auto found = on_disk_.find(name.height);
-  return found != on_disk_.end() && found->second->name() == name ? found->second : nullptr;
+  const bool is_held = found != on_disk_.end() && found->second && found->second->name() == name;
+  return is_held ? found->second : nullptr;
 }
 
 Height Checkpoints::prune(std::optional<Height> in_use) {
-  while (on_disk_.size() > kept) {
+  auto intact = static_cast<std::size_t>(
+      std::ranges::count_if(on_disk_, [&](const auto& one) { return !is_bad(one.first); }));
+  while (intact > kept) {
     const bool is_in_use = in_use && *in_use < std::next(on_disk_.begin())->first;
-    if (is_in_use && on_disk_.size() <= kept_for_peers) break;
+    if (is_in_use && intact <= kept_for_peers) break;
     auto oldest = on_disk_.extract(on_disk_.begin());
+    if (is_bad(oldest.key())) continue;
+    --intact;
     remove(oldest.key(), std::move(oldest.mapped()));
   }
   return on_disk_.empty() ? Height{} : on_disk_.begin()->first;

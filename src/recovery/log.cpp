@@ -1,5 +1,8 @@
 #include "recovery/log.hpp"
 
+#include <ranges>
+#include <set>
+
 #include "base/overloaded.hpp"
 #include "ordering/ordering.hpp"
 #include "recovery/numbered_files.hpp"
@@ -25,12 +28,36 @@ Extent batch_in(Extent record, u32 variants) {
   return {record.offset + variants, record.size - variants};
 }
 
-// Only the last two epochs can be restored. A faulty warden can fill a file with many more.
-void keep(std::vector<OrderingRecord>& records, OrderingRecord record) {
+Height height_of(const Log::StoredBlock& stored) {
+  return stored.block.height;
+}
+
+VoteMark next_mark(VoteMark mark, u64 file) {
+  return {file, mark.records + 1};
+}
+
+void add_vote(Log::Votes& votes, OrderingRecord record, u64 file) {
+  if (votes.start.carried > 0) {
+    --votes.start.carried;
+  } else {
+    votes.start.mark = next_mark(votes.start.mark, file);
+  }
+  // Only the last two epochs can be restored. A faulty warden can fill a file with many more.
+  std::vector<OrderingRecord>& records = votes.records;
   const Epoch epoch = epoch_of(record);
   if (!records.empty() && epoch > epoch_of(records.back()))
     std::erase_if(records, [&](const OrderingRecord& old) { return epoch_of(old) + 1 < epoch; });
   records.push_back(std::move(record));
+}
+
+// The votes rest on the file's blocks, so they need none of the batches that those have executed.
+void drop_executed_batches(Log::Votes& votes, const std::map<Epoch, std::vector<Tip>>& executed) {
+  std::erase_if(votes.records, [&](const OrderingRecord& record) {
+    const auto* batch = std::get_if<SharedBatch>(&record);
+    const auto tips = executed.find(epoch_of(record));
+    return batch != nullptr && tips != executed.end() && (*batch)->lane < tips->second.size() &&
+           (*batch)->number <= tips->second[(*batch)->lane].number;
+  });
 }
 
 Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
@@ -68,6 +95,12 @@ Expected<ExecutedBlock> Log::StoredBlock::read() const {
     KEELHOLD_TRY(batch);
     executed.batches.push_back(std::move(*batch));
   }
+  std::set<Digest> vouched;
+  for (const Tip& tip : block.tips) vouched.insert(tip.digest);
+  for (const SharedBatch& batch : executed.batches | std::views::reverse) {
+    if (!vouched.contains(batch->digest())) return failure("a batch of block {} has changed", block.height);
+    vouched.insert(batch->parent);
+  }
   return executed;
 }
 
@@ -76,48 +109,81 @@ Expected<Log::Votes> Log::read() {
   KEELHOLD_TRY(numbers);
   if (numbers->empty()) return failure("there is no log");
   Votes votes;
-  LogEnd end = LogEnd::damaged;
   for (const u64 number : *numbers) {
-    auto file = files_.open(numbered_name(log_prefix, number));
-    handles_.push_back(std::make_shared<Handle>(Handle{number, file.value_or(nullptr)}));
-    end = file ? read_file(handles_.back(), number == numbers->back() ? &votes : nullptr) : LogEnd::damaged;
+    const bool is_newest = number == numbers->back();
+    handles_.push_back(std::make_shared<Handle>(Handle{number}));
+    const Expected<> read = read_file(handles_.back(), is_newest ? &votes : nullptr);
+    if (read) continue;
+    bad_files_.add(numbered_name(log_prefix, number), read.error());
+    if (is_newest)
+      return in_context(is_unreadable(read) ? "cannot read the log" : "the log is damaged", read.error());
   }
-  if (end == LogEnd::damaged) return failure("the log is damaged");
-  if (end == LogEnd::torn) runtime_.info("the log's last write was torn; nobody was told of it");
   // After a kill, what was just read may still be only in the page cache.
-  const Expected<> synced = handles_.back()->file->sync();
+  const Expected<> synced = handles_.back()->file->sync().and_then([&] { return files_.sync_names(); });
   // No vote is known to be lost, so the next start may do better. Were the replica found unfit instead, a
   // passing fault at more than f seats would leave nobody to commit their handovers.
   if (!synced) runtime_.halt({"cannot sync the log: " + synced.error().message});
   KEELHOLD_TRY(synced);
+  appended_votes_ = synced_votes_ = votes.start.mark;
   return votes;
 }
 
-LogEnd Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
-  return read_frames(*handle->file, [&](ByteView bytes) {
+Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
+  auto file = files_.open(numbered_name(log_prefix, handle->number));
+  KEELHOLD_TRY(file);
+  handle->file = std::move(*file);
+  std::map<Epoch, std::vector<Tip>> executed;
+  const LogEnd end = read_frames(*handle->file, [&](ByteView bytes) {
     if (votes == nullptr && bytes.front() != logged_block_tag) return true;
     auto record = decode<LogRecord>(bytes);
     if (!record) return false;
     std::visit(Overloaded{
                    [&](LogStart& start) { votes->start = start; },
-                   [&](OrderingRecord& vote) { keep(votes->records, std::move(vote)); },
-                   [&](LoggedBlock& block) { remember({std::move(block), handle}); },
+                   [&](OrderingRecord& vote) { add_vote(*votes, std::move(vote), handle->number); },
+                   [&](LoggedBlock& logged) {
+                     raise_tips(executed[logged.block.epoch], logged.block.tips);
+                     remember({std::move(logged), handle});
+                   },
                    [](FetchedBatch& /*found through its block*/) {},
                },
                *record);
     return true;
   });
+  if (end == LogEnd::unreadable) return unreadable(failure("a read failed"));
+  if (end == LogEnd::damaged) return failure("a frame does not match its checksum");
+  if (votes == nullptr) return {};
+  if (end == LogEnd::torn) runtime_.info("the log's last write was torn; nobody was told of it");
+  votes->start.executed = std::max(votes->start.executed, handle->highest_block);
+  drop_executed_batches(*votes, executed);
+  return {};
+}
+
+void Log::keep_old_files() {
+  if (!handles_.empty()) kept_through_ = handles_.back()->number;
+}
+
+// A read that failed may work the next time, and is not worth a rebuild.
+void Log::on_read_failed(const StoredBlock& stored, const Error& error) {
+  if (!error.unreadable) bad_files_.add(numbered_name(log_prefix, stored.handle->number), error);
 }
 
 void Log::remember(StoredBlock stored) {
-  while (!blocks_.empty() && blocks_.back().block.height >= stored.block.height) blocks_.pop_back();
-  blocks_.push_back(std::move(stored));
+  const Height height = stored.block.height;
+  stored.handle->highest_block = std::max(stored.handle->highest_block, height);
+  const auto place = std::ranges::lower_bound(blocks_, height, {}, height_of);
+  if (place != blocks_.end() && place->block.height == height) {
+    *place = std::move(stored);
+  } else {
+    blocks_.insert(place, std::move(stored));
+  }
 }
 
-void Log::start_file(const LogStart& start, const std::vector<OrderingRecord>& records) {
+void Log::start_file(LogStart start, const std::vector<OrderingRecord>& records) {
   if (open_frame_ && open_frame_->has_records()) close_frame();
   handles_.push_back(std::make_shared<Handle>(Handle{handles_.empty() ? 1 : handles_.back()->number + 1}));
   open_frame_.emplace(runtime_.random() | 1U, 0);
+  start.mark = appended_votes_;
+  start.carried = static_cast<u32>(records.size());
   open_frame_->add(start);
   batches_.clear();
   for (const OrderingRecord& record : records) add(record);
@@ -138,6 +204,7 @@ Extent Log::take_extent_of(const SharedBatch& batch) {
 
 LogMark Log::append(const OrderingRecord& record) {
   add(record);
+  appended_votes_ = next_mark(appended_votes_, handles_.back()->number);
   close_frame_at_ = Time{};
   return ++appended_;
 }
@@ -161,7 +228,8 @@ void Log::close_frame() {
   // An empty frame follows the last one soon, so that damage to that one is not taken for a torn write.
   close_frame_at_ = open_frame_->has_records() ? runtime_.now() + lazy_sync_after : never;
   FrameBuilder next = open_frame_->next();
-  writes_.push_back(std::make_shared<Write>(Write{handles_.back(), std::move(*open_frame_), appended_}));
+  writes_.push_back(
+      std::make_shared<Write>(Write{handles_.back(), std::move(*open_frame_), appended_, appended_votes_}));
   open_frame_ = std::move(next);
 }
 
@@ -180,6 +248,7 @@ void Log::write_next() {
         // After a failed sync nobody can say what the disk holds, so there is no second try.
         if (!written) return runtime_.halt({"cannot write the log: " + written.error().message});
         synced_ = writes_.front()->mark;
+        synced_votes_ = writes_.front()->votes;
         writes_.pop_front();
         writing_ = false;
         sync_time_ += (runtime_.now() - started - sync_time_) / 16;
@@ -187,8 +256,7 @@ void Log::write_next() {
 }
 
 const Log::StoredBlock* Log::find(Height height) const {
-  const auto found =
-      std::ranges::lower_bound(blocks_, height, {}, [](const StoredBlock& one) { return one.block.height; });
+  const auto found = std::ranges::lower_bound(blocks_, height, {}, height_of);
   return found != blocks_.end() && found->block.height == height ? &*found : nullptr;
 }
 
@@ -200,15 +268,20 @@ void Log::drop_through(Height height) {
   while (!blocks_.empty() && blocks_.front().block.height <= height) blocks_.pop_front();
   // Until the newest file is on disk, the one before it holds the votes.
   if (!is_synced(newest_file_mark_)) return;
-  while (handles_.size() > 1 && (blocks_.empty() || handles_.front() != blocks_.front().handle)) {
+  const auto is_needed = [&](const std::shared_ptr<Handle>& handle) {
+    return handle == handles_.back() || handle->highest_block > height || handle->number <= kept_through_ ||
+           bad_files_.contains(numbered_name(log_prefix, handle->number));
+  };
+  for (auto next = handles_.begin();
+       (next = std::find_if_not(next, handles_.end(), is_needed)) != handles_.end();) {
     runtime_.submit(
         Queue::bulk_write,
-        [&files = files_, handle = std::move(handles_.front())]() mutable {
+        [&files = files_, handle = std::move(*next)]() mutable {
           (void)files.remove(numbered_name(log_prefix, handle->number));  // a leftover only takes room
           handle.reset();
         },
         [] {});
-    handles_.pop_front();
+    next = handles_.erase(next);
   }
 }
 

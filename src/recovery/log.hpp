@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "recovery/bad_files.hpp"
 #include "recovery/log_format.hpp"
 
 namespace keelhold {
@@ -20,6 +21,7 @@ class Log {
     u64 number = 0;
     std::shared_ptr<File> file;
     u64 written_to = 0;
+    Height highest_block;
   };
 
   struct StoredBlock : LoggedBlock {
@@ -27,11 +29,11 @@ class Log {
     LogMark mark = 0;
 
     std::size_t batch_bytes() const;
-    // Blocks. The batches are not checked: whoever uses them finds them by their digests.
+    // Blocks. Fails unless the block's tips vouch for every batch.
     Expected<ExecutedBlock> read() const;
   };
 
-  // What the newest file says.
+  // What the newest file says, as the start of a new file would say it.
   struct Votes {
     LogStart start;
     std::vector<OrderingRecord> records;
@@ -39,11 +41,14 @@ class Log {
 
   Log(Runtime& runtime, Files& files) : runtime_(runtime), files_(files) {}
 
-  // Once, at start-up. Finds the blocks in all files, and fails if the newest is missing or damaged.
+  // Once, at start-up. Finds the blocks in all files, and fails if the newest is missing, damaged or
+  // unreadable.
   Expected<Votes> read();
+  // Those that read() found. For a log that has lost votes: `keelhold recover` may need what is left of them.
+  void keep_old_files();
 
-  // Must come before the first append().
-  void start_file(const LogStart& start, const std::vector<OrderingRecord>& records);
+  // Must come before the first append(). Fills in the mark.
+  void start_file(LogStart start, const std::vector<OrderingRecord>& records);
   LogMark append(const OrderingRecord& record);
   // A block is safe without this record, in the locks of f + 1 honest replicas, so it starts no sync itself.
   LogMark append(const ExecutedBlock& executed);
@@ -51,6 +56,7 @@ class Log {
   LogMark last_mark() const { return appended_; }
   LogMark synced() const { return synced_; }
   bool is_synced(LogMark mark) const { return mark != 0 && mark <= synced_; }
+  VoteMark synced_votes() const { return synced_votes_; }
   // The disk is far behind: execute no more for now.
   bool is_congested() const;
   Duration sync_time() const { return sync_time_; }
@@ -63,6 +69,10 @@ class Log {
   // Removes the files that hold nothing above `height`.
   void drop_through(Height height);
 
+  void on_read_failed(const StoredBlock& stored, const Error& error);
+  BadFiles& bad_files() { return bad_files_; }
+  const BadFiles& bad_files() const { return bad_files_; }
+
   Time poll();
 
  private:
@@ -70,9 +80,10 @@ class Log {
     std::shared_ptr<Handle> handle;
     FrameBuilder frame;
     LogMark mark = 0;
+    VoteMark votes;
   };
 
-  LogEnd read_file(const std::shared_ptr<Handle>& handle, Votes* votes);
+  Expected<> read_file(const std::shared_ptr<Handle>& handle, Votes* votes);
   void remember(StoredBlock stored);
   void add(const OrderingRecord& record);
   Extent take_extent_of(const SharedBatch& batch);
@@ -81,8 +92,10 @@ class Log {
 
   Runtime& runtime_;
   Files& files_;
+  BadFiles bad_files_{runtime_, files_};
   std::deque<std::shared_ptr<Handle>> handles_;
-  std::deque<StoredBlock> blocks_;  // by increasing height, with a gap wherever a checkpoint was installed
+  u64 kept_through_ = 0;            // no file up to this number is removed
+  std::deque<StoredBlock> blocks_;  // by increasing height, with gaps for damage and installed checkpoints
   // Those in the newest file that have not been executed.
   std::map<std::weak_ptr<const Batch>, Extent, std::owner_less<>> batches_;
 
@@ -93,6 +106,8 @@ class Log {
   LogMark appended_ = 0;
   LogMark synced_ = 0;
   LogMark newest_file_mark_ = 0;
+  VoteMark appended_votes_;
+  VoteMark synced_votes_;
   Duration sync_time_{};
 };
 

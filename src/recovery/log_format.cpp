@@ -8,47 +8,49 @@ constexpr std::size_t checked_header_bytes = FrameHeader::encoded_bytes - sizeof
 // One frame, and the zeros that are written ahead. A file of holes could otherwise be searched for ever.
 constexpr std::size_t longest_torn_bytes = largest_frame_bytes + 1 * mib;
 constexpr std::size_t scan_bytes = 1 * mib;
+constexpr std::size_t bad_frames_max = 64;
 
 Digest checksum_of(ByteView header, ByteView records) {
   return sha256({header.first(checked_header_bytes), records});
 }
 
 struct Frame {
-  u64 salt = 0;
-  Bytes records;
+  u64 salt = 0;                  // as its header has it, if there is one
+  std::optional<Bytes> records;  // nothing if the frame is bad
 };
 
-std::optional<Frame> read_frame(File& file, u64 offset, u64 file_size) {
+Expected<Frame> read_frame(File& file, u64 offset, u64 file_size) {
+  if (file_size - offset < FrameHeader::encoded_bytes) return Frame{};
   const auto header_bytes = file.read(offset, FrameHeader::encoded_bytes);
-  if (!header_bytes) return std::nullopt;
+  KEELHOLD_TRY(header_bytes);
   const FrameHeader header = *decode<FrameHeader>(*header_bytes);
   const u64 start = offset + FrameHeader::encoded_bytes;
   if (header.offset != offset || header.length > std::min<u64>(largest_frame_bytes, file_size - start)) {
-    return std::nullopt;
+    return Frame{header.salt};
   }
   auto records = file.read(start, header.length);
-  if (!records || checksum_of(*header_bytes, *records) != header.checksum) return std::nullopt;
+  KEELHOLD_TRY(records);
+  if (checksum_of(*header_bytes, *records) != header.checksum) return Frame{header.salt};
   return Frame{header.salt, std::move(*records)};
 }
 
-// A later frame was begun, so the one at `bad_offset` had been synced. The later one need not be whole: its
-// salt and its own offset say enough. What cannot be read is assumed to hide one.
-bool was_followed(File& file, u64 salt, u64 bad_offset, u64 file_size) {
-  if (file_size - bad_offset > longest_torn_bytes) return true;
+// Where a later frame was begun, which shows that the one at `bad_offset` had been synced. The later one need
+// not be whole: its salt and its own offset say enough.
+Expected<std::optional<u64>> find_frame_after(File& file, u64 salt, u64 bad_offset, u64 file_size) {
   constexpr std::size_t mark_bytes = 2 * sizeof(u64);
   const Bytes pattern = encode(salt);
   const std::boyer_moore_horspool_searcher searcher(pattern.begin(), pattern.end());
   for (u64 start = bad_offset + 1; start + mark_bytes <= file_size; start += scan_bytes) {
     const auto bytes = file.read(start, std::min<u64>(scan_bytes + mark_bytes, file_size - start));
-    if (!bytes) return true;
+    KEELHOLD_TRY(bytes);
     const auto last = bytes->end() - sizeof(u64);
     for (auto found = bytes->begin(); (found = std::search(found, last, searcher)) != last; ++found) {
       const auto index = static_cast<std::size_t>(found - bytes->begin());
       if (*decode<u64>(ByteView(*bytes).subspan(index + sizeof(u64), sizeof(u64))) == start + index)
-        return true;
+        return start + index;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 bool visit_records(ByteView records, const std::function<bool(ByteView)>& visit) {
@@ -60,6 +62,33 @@ bool visit_records(ByteView records, const std::function<bool(ByteView)>& visit)
     records = records.subspan(size);
   }
   return true;
+}
+
+Expected<LogEnd> scan_frames(File& file, const std::function<bool(ByteView)>& visit) {
+  const auto size = file.size();
+  KEELHOLD_TRY(size);
+  u64 salt = 0;
+  u64 offset = 0;
+  std::size_t bad_frames = 0;
+  do {
+    const auto frame = read_frame(file, offset, *size);
+    KEELHOLD_TRY(frame);
+    if (offset == 0) salt = frame->salt;
+    if (frame->records && frame->salt == salt) {
+      if (!visit_records(*frame->records, visit)) return LogEnd::damaged;
+      offset += FrameHeader::encoded_bytes + frame->records->size();
+      continue;
+    }
+    // Every salt is odd. One that was zeroed could be guessed, and a request made to look like a frame.
+    if (salt % 2 == 0 || *size - offset > longest_torn_bytes || bad_frames == bad_frames_max)
+      return LogEnd::damaged;
+    const auto next = find_frame_after(file, salt, offset, *size);
+    KEELHOLD_TRY(next);
+    if (!*next) return offset == 0 || bad_frames > 0 ? LogEnd::damaged : LogEnd::torn;
+    ++bad_frames;
+    offset = **next;
+  } while (offset < *size);
+  return bad_frames > 0 ? LogEnd::damaged : LogEnd::whole;
 }
 
 }  // namespace
@@ -81,20 +110,8 @@ ByteView FrameBuilder::finish() {
 }
 
 LogEnd read_frames(File& file, const std::function<bool(ByteView)>& visit) {
-  const auto size = file.size();
-  if (!size) return LogEnd::damaged;
-  std::optional<u64> salt;
-  u64 offset = 0;
-  do {
-    const auto frame = read_frame(file, offset, *size);
-    if (!frame || frame->salt != salt.value_or(frame->salt)) {
-      return !salt || was_followed(file, *salt, offset, *size) ? LogEnd::damaged : LogEnd::torn;
-    }
-    salt = frame->salt;
-    if (!visit_records(frame->records, visit)) return LogEnd::damaged;
-    offset += FrameHeader::encoded_bytes + frame->records.size();
-  } while (offset < *size);
-  return LogEnd::whole;
+  const auto end = scan_frames(file, visit);
+  return is_unreadable(end) ? LogEnd::unreadable : end.value_or(LogEnd::damaged);
 }
 
 }  // namespace keelhold

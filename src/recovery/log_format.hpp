@@ -8,6 +8,7 @@
 
 #include "base/files.hpp"
 #include "ordering/context.hpp"
+#include "protocol/control_messages.hpp"
 
 namespace keelhold {
 
@@ -26,9 +27,12 @@ struct LogStart {
   Digest cluster{};
   Seat seat = 0;
   Incarnation incarnation;
-  Height executed;
+  Height executed;  // the votes may be used only with a state that has reached this
   // This incarnation may have cast votes that no log holds.
   bool unfit = false;
+  // Where the file before ended. The first `carried` ordering records are copies, and do not move it.
+  VoteMark mark;
+  u32 carried = 0;
 };
 
 // Where an encoding lies in its file.
@@ -70,10 +74,15 @@ class FrameBuilder {
   Bytes bytes_;
 };
 
-enum class LogEnd : u8 { whole, torn, damaged };
+enum class LogEnd : u8 {
+  whole,
+  torn,
+  damaged,
+  unreadable,  // a read failed, so nothing is known of the rest
+};
 
-// Hands `visit` each record of each good frame, up to the first bad one. It returns false for a record that
-// it cannot use, which counts as damage.
+// Hands `visit` each record of each good frame, those that follow a damaged one too. It returns false for a
+// record that it cannot use, which counts as damage and ends the reading.
 LogEnd read_frames(File& file, const std::function<bool(ByteView record)>& visit);
 
 }  // namespace keelhold

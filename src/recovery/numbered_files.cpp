@@ -21,7 +21,7 @@ Expected<std::vector<u64>> list_numbered(Files& files, std::string_view prefix) 
   std::vector<u64> numbers;
   for (const std::string& name : *names) {
     if (!name.starts_with(prefix)) continue;
-    if (name.ends_with(partial_suffix)) KEELHOLD_TRY(files.remove(name));
+    if (name.ends_with(partial_suffix)) (void)files.remove(name);  // a leftover only takes room
     if (const auto number = number_in(name, prefix)) numbers.push_back(*number);
   }
   return numbers;

@@ -20,16 +20,18 @@ Height ReplicaPeers::executed() const {
   return nth_highest(std::move(by_seat), cluster_.weak_quorum());
 }
 
-std::optional<CheckpointName> ReplicaPeers::newest_checkpoint(const Verifier& verifier, Time now) const {
+std::vector<CheckpointName> ReplicaPeers::checkpoints(const Verifier& verifier, Time now,
+                                                      std::span<const CheckpointName> own) const {
   std::map<CheckpointName, std::set<Seat>, std::greater<>> vouchers;
   for (const auto& [id, peer] : peers_) {
     if (verifier.has_ended(peer.lease, now)) continue;
     for (const CheckpointName& name : peer.checkpoints) vouchers[name].insert(peer.lease.terms.seat);
   }
+  std::vector<CheckpointName> names;
   for (const auto& [name, seats] : vouchers) {
-    if (seats.size() >= cluster_.weak_quorum()) return name;
+    if (seats.size() >= cluster_.weak_quorum() || std::ranges::count(own, name) > 0) names.push_back(name);
   }
-  return std::nullopt;
+  return names;
 }
 
 }  // namespace keelhold

@@ -14,6 +14,7 @@ class ReplicaPeers {
     Lease lease;
     std::optional<Height> executed;
     std::vector<CheckpointName> checkpoints;
+    bool unfit = false;
   };
 
   ReplicaPeers(const Cluster& cluster, PeerLinks& links) : cluster_(cluster), links_(links) {}
@@ -25,9 +26,11 @@ class ReplicaPeers {
 
   // The highest block that f + 1 seats say they have executed. Some honest replica has.
   Height executed() const;
-  // The newest checkpoint that f + 1 seats vouch for, under leases that are live now. A link can outlast its
+  // The checkpoints that f + 1 seats vouch for, newest first. For one of `own`, whose manifest this replica
+  // has on its disk, a single seat will do. Only leases that are live now count: a link can outlast its
   // lease, as when this process has been paused.
-  std::optional<CheckpointName> newest_checkpoint(const Verifier& verifier, Time now) const;
+  std::vector<CheckpointName> checkpoints(const Verifier& verifier, Time now,
+                                          std::span<const CheckpointName> own) const;
 
   void send(PeerId id, const PeerMessage& message) const { links_.send_to(id, message); }
   void send_to_all(const PeerMessage& message) const {

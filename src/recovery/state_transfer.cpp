@@ -1,7 +1,5 @@
 #include "recovery/state_transfer.hpp"
 
-#include "recovery/checkpoint_file.hpp"
-
 namespace keelhold {
 namespace {
 
@@ -20,6 +18,7 @@ Duration StateTransfer::patience() const {
 void StateTransfer::aim_at(const CheckpointName& target) {
   target_ = target;
   has_manifest_ = false;
+  met_damage_ = false;
   manifest_asked_at_ = {};
   sources_.clear();
   progress_at_ = process_.now();
@@ -50,11 +49,22 @@ void StateTransfer::on_piece(PeerId from, const Piece& piece) {
     process_.runtime.warn("a source sent a false piece of checkpoint {}", target_.height);
     source->second.rests_until = process_.now() + rest_after_bad_piece;
     wanted.asked_at = {};
+    met_damage_ = true;
     return;
   }
   wanted.pages = std::move(*pages);
   ++fetched_;
   progress_at_ = process_.now();
+}
+
+void StateTransfer::on_own_pieces(const Manifest& manifest, std::vector<std::optional<Snapshot>> pieces) {
+  if (digest_of(manifest) != target_.manifest) return;
+  on_manifest(manifest);
+  for (std::size_t index = 0; has_manifest_ && index < pieces_.size(); ++index) {
+    if (pieces_[index].pages || !pieces[index]) continue;
+    pieces_[index].pages = std::move(pieces[index]);
+    ++fetched_;
+  }
 }
 
 bool StateTransfer::is_stalled() const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ordering/context.hpp"
-#include "protocol/snapshot.hpp"
+#include "recovery/checkpoint_file.hpp"
 #include "recovery/replica_peers.hpp"
 
 namespace keelhold {
@@ -20,9 +20,13 @@ class StateTransfer {
 
   void on_manifest(const Manifest& manifest);
   void on_piece(PeerId from, const Piece& piece);
+  // What is left of this replica's own copy of a checkpoint.
+  void on_own_pieces(const Manifest& manifest, std::vector<std::optional<Snapshot>> pieces);
 
   // Nothing has come for a while: the sources may have dropped this checkpoint.
   bool is_stalled() const;
+  // Some piece has come damaged, or none has come at all: an older checkpoint may be in better shape.
+  bool looks_hopeless() const { return met_damage_ || fetched_ == 0 || !has_manifest_; }
   bool is_complete() const { return has_manifest_ && fetched_ == pieces_.size(); }
   Snapshot take_pages();
 
@@ -50,6 +54,7 @@ class StateTransfer {
   const ReplicaPeers& peers_;
   CheckpointName target_;
   bool has_manifest_ = false;
+  bool met_damage_ = false;
   Time manifest_asked_at_;
   std::vector<Wanted> pieces_;
   std::size_t fetched_ = 0;

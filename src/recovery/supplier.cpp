@@ -23,16 +23,23 @@ constexpr Duration kept_after_use = 10s;
 constexpr std::size_t contents_reply_bytes = 2 * mib;
 constexpr std::size_t contents_message_bytes = 256 * kib;
 
-std::vector<PeerMessage> read_contents(const std::vector<Log::StoredBlock>& blocks) {
-  std::vector<PeerMessage> messages;
+}  // namespace
+
+Supplier::Reply Supplier::read_contents(const std::vector<Log::StoredBlock>& blocks) {
+  Reply reply;
   Contents contents;
   std::size_t bytes = 0;
   for (const Log::StoredBlock& stored : blocks) {
     auto executed = stored.read();
-    if (!executed) break;
+    if (!executed) {
+      reply.report_damage = [stored, error = executed.error()](Supplier& self) {
+        self.log_.on_read_failed(stored, error);
+      };
+      break;
+    }
     for (SharedBatch& batch : executed->batches) {
       if (bytes >= contents_message_bytes || contents.batches.size() == limits::parts_per_reply) {
-        messages.emplace_back(std::exchange(contents, {}));
+        reply.messages.emplace_back(std::exchange(contents, {}));
         bytes = 0;
       }
       bytes += encoded_size(batch);
@@ -40,14 +47,25 @@ std::vector<PeerMessage> read_contents(const std::vector<Log::StoredBlock>& bloc
     }
   }
   contents.ends_reply = true;
-  messages.emplace_back(std::move(contents));
-  return messages;
+  reply.messages.emplace_back(std::move(contents));
+  return reply;
 }
 
-}  // namespace
+Supplier::Reply Supplier::read_piece(const CheckpointFile& file, const FetchPiece& fetch) {
+  auto bytes = file.read_piece(fetch.index);
+  Reply reply;
+  if (!bytes && !is_unreadable(bytes)) {
+    reply.report_damage = [height = fetch.checkpoint.height, error = bytes.error()](Supplier& self) {
+      self.checkpoints_.on_damaged(height, error);
+    };
+  }
+  // An empty piece sends the peer to another source at once.
+  reply.messages.emplace_back(Piece{fetch.checkpoint, fetch.index, std::move(bytes).value_or(Bytes{})});
+  return reply;
+}
 
 bool Supplier::Customer::has_had(const FetchPiece& fetch, std::size_t pieces) {
-  if (fetch.checkpoint.height < newest_checkpoint || fetch.index >= pieces) return true;
+  if (fetch.checkpoint.height < newest_checkpoint) return true;
   if (fetch.checkpoint.height > newest_checkpoint) has_piece.clear();
   newest_checkpoint = fetch.checkpoint.height;
   has_piece.resize(pieces);
@@ -161,31 +179,24 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchManifest& fetch
 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchPiece& fetch) {
   auto file = checkpoints_.find(fetch.checkpoint);
-  if (!file) return;
+  if (!file || fetch.index >= file->manifest().pieces.size()) return;
   note_use(customer, fetch.checkpoint.height);
   const bool is_again = customer.has_had(fetch, file->manifest().pieces.size());
   const std::size_t price = is_again ? times_dearer_again : times_dearer_in_pieces;
   charge(customer, piece_bytes * price * process_.cluster.f());
-  read_and_send(peer, customer, [file = std::move(file), fetch] {
-    std::vector<PeerMessage> reply;
-    if (auto bytes = file->read_piece(fetch.index)) {
-      reply.emplace_back(Piece{fetch.checkpoint, fetch.index, std::move(*bytes)});
-    }
-    return reply;
-  });
+  read_and_send(peer, customer, [file = std::move(file), fetch] { return read_piece(*file, fetch); });
 }
 
-void Supplier::read_and_send(PeerId peer, Customer& customer,
-                             std::function<std::vector<PeerMessage>()> read) {
+void Supplier::read_and_send(PeerId peer, Customer& customer, std::function<Reply()> read) {
   ++customer.reading;
-  process_.runtime.run(Queue::supply, std::move(read),
-                       [this, peer, &customer](std::vector<PeerMessage> reply) {
-                         --customer.reading;
-                         const Time started = process_.now();
-                         for (const PeerMessage& message : reply) peers_.send(peer, message);
-                         reply.clear();
-                         charge_time(customer, started);
-                       });
+  process_.runtime.run(Queue::supply, std::move(read), [this, peer, &customer](Reply reply) {
+    --customer.reading;
+    const Time started = process_.now();
+    for (const PeerMessage& message : reply.messages) peers_.send(peer, message);
+    reply.messages.clear();
+    if (reply.report_damage) reply.report_damage(*this);
+    charge_time(customer, started);
+  });
 }
 
 }  // namespace keelhold

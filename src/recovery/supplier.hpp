@@ -17,7 +17,7 @@ class Supplier {
  public:
   using Fetch = std::variant<FetchBlocks, FetchContents, FetchManifest, FetchPiece>;
 
-  Supplier(const Process& process, const ReplicaPeers& peers, const Log& log, const Checkpoints& checkpoints)
+  Supplier(const Process& process, const ReplicaPeers& peers, Log& log, Checkpoints& checkpoints)
       : process_(process), peers_(peers), log_(log), checkpoints_(checkpoints) {}
 
   void on_fetch(PeerId from, const Lease& lease, const Fetch& fetch);
@@ -46,6 +46,13 @@ class Supplier {
     bool has_had(const FetchPiece& fetch, std::size_t pieces);
   };
 
+  struct Reply {
+    std::vector<PeerMessage> messages;
+    std::function<void(Supplier&)> report_damage;  // if any was met
+  };
+
+  static Reply read_contents(const std::vector<Log::StoredBlock>& blocks);
+  static Reply read_piece(const CheckpointFile& file, const FetchPiece& fetch);
   Customer& customer_of(const Lease& lease);
   bool may_serve(const Customer& customer) const;
   void charge(Customer& customer, std::size_t bytes) const;
@@ -55,12 +62,12 @@ class Supplier {
   void serve(PeerId peer, Customer& customer, const FetchContents& fetch);
   void serve(PeerId peer, Customer& customer, const FetchManifest& fetch);
   void serve(PeerId peer, Customer& customer, const FetchPiece& fetch);
-  void read_and_send(PeerId peer, Customer& customer, std::function<std::vector<PeerMessage>()> read);
+  void read_and_send(PeerId peer, Customer& customer, std::function<Reply()> read);
 
   const Process& process_;
   const ReplicaPeers& peers_;
-  const Log& log_;
-  const Checkpoints& checkpoints_;
+  Log& log_;
+  Checkpoints& checkpoints_;
   std::map<std::pair<Seat, PublicKey>, Customer> customers_;
 };
 

@@ -12,8 +12,8 @@ constexpr u64 serves_within_blocks = 256;
 
 }  // namespace
 
-Replica::Replica(const Cluster& cluster, Identity identity, bool first_start, Runtime& runtime, Files& files,
-                 PeerLinks& peers, CallerLinks& callers)
+Replica::Replica(const Cluster& cluster, Identity identity, const Grant& grant, Runtime& runtime,
+                 Files& files, PeerLinks& peers, CallerLinks& callers)
     : identity_(identity),
       verifier_(cluster),
       gauge_(cluster, identity_.seat()),
@@ -26,14 +26,15 @@ Replica::Replica(const Cluster& cluster, Identity identity, bool first_start, Ru
       archive_(cluster, identity_, runtime, files, peers, callers),
       epochs_(process_, *this),
       catch_up_(process_, peers_),
+      log_replay_(runtime, log_, catch_up_),
       attestations_(process_),
       door_(process_, callers),
       supplier_(process_, peers_, log_, checkpoints_) {
   verifier_.learn(identity_.lease.terms.wardens);
-  const Expected<> screened = first_start ? screen_unused_disk(cluster, files) : Expected<>{};
+  const Expected<> screened = grant.first_start ? screen_unused_disk(cluster, files) : Expected<>{};
   if (!screened) runtime.warn("{}", screened.error().message);
   // If the warden is wrong that the disk is unused, votes have just been set aside.
-  read_disk(first_start && screened);
+  read_disk(grant.first_start && screened, grant.mark);
 }
 
 Time Replica::poll() {
@@ -47,6 +48,7 @@ Time Replica::poll() {
       if (!tag_keys_.is_warm()) sweep_tag_keys();
       consider_voting();
       wake = order_and_execute();
+      if (unrestored_) log_replay_.poll(state_->height());
       wake = std::min(wake, catch_up_.poll());
       consider_stopping();
     }
@@ -100,7 +102,7 @@ bool Replica::finish_block() {
     peers_.send_to_all(attestations_.attestation(block.height));
   }
   door_.on_executed(block.height, execution);
-  executed_at_ = process_.now();
+  advanced_at_ = executed_at_ = process_.now();
 
   if (execution.ends_epoch) {
     if (epochs_.is_voting()) door_.on_lane_ended(epochs_.current().lanes().unexecuted_own());
@@ -109,6 +111,7 @@ bool Replica::finish_block() {
   }
   epochs_.follow(chain, execution.tips);
   catch_up_.on_executed(block.height, chain.terms.epoch);
+  restore_votes();
   if (execution.is_checkpoint) start_log_file();
   return true;
 }
@@ -116,7 +119,8 @@ bool Replica::finish_block() {
 std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
   Lanes& lanes = epochs_.current().lanes();
   auto batches = state_->machine().gather(block, [&](Seat lane, const Tip& tip) {
-    const SharedBatch found = lanes.find(lane, tip);
+    SharedBatch found = lanes.find(lane, tip);
+    if (found == nullptr) found = log_replay_.find(tip);
     return found != nullptr ? found : catch_up_.find(tip);
   });
   if (batches) {
@@ -145,6 +149,7 @@ void Replica::apply(Executor::Finished& finished, LogMark logged) {
 }
 
 void Replica::start_log_file() {
+  if (unrestored_) return log_.start_file(unrestored_->start, unrestored_->records);
   const LogStart start{process_.cluster.id(), identity_.seat(), identity_.incarnation(), state_->height(),
                        memory_ == Memory::lost};
   log_.start_file(start, epochs_.records());
@@ -154,6 +159,7 @@ void Replica::on_beat() {
   const Time now = process_.now();
   beat_at_ = now + beat;
   peers_.send_to_all(standing());
+  retry_unreadable_files();
   if (!state_) return;
   gauge_.on_ping();
   if (memory_ == Memory::in_doubt) peers_.send_to_all(RecallVote{});
@@ -187,7 +193,7 @@ std::vector<PublicKey> Replica::member_keys() const {
 Standing Replica::standing() const {
   // A successor would waste its time on checkpoints that are ever older.
   return {process_.now(), state_ ? std::optional(state_->height()) : std::nullopt,
-          follows_blocks_ ? checkpoints_.names() : std::vector<CheckpointName>()};
+          follows_blocks_ ? checkpoints_.names() : std::vector<CheckpointName>(), memory_ == Memory::lost};
 }
 
 void Replica::send(const EpochTerms& terms, Seat member, OrderingMessage message) {
@@ -232,6 +238,22 @@ DoorState Replica::door_state() const {
   return serves ? DoorState::open : DoorState::joining;
 }
 
+DiskReport Replica::disk_report() const {
+  // The log of a replica that has lost votes may be another's.
+  DiskReport report{.mark = memory_ == Memory::lost ? VoteMark{} : log_.synced_votes(),
+                    .bad_files = log_.bad_files().count() + checkpoints_.bad_files().count()};
+  std::set<Seat> unfit;
+  const auto count = [&](const Lease& lease) {
+    if (!state_ || state_->chain().terms.has_member(lease)) unfit.insert(lease.terms.seat);
+  };
+  if (memory_ == Memory::lost) count(identity_.lease);
+  for (const auto& [id, peer] : peers_.all()) {
+    if (peer.unfit) count(peer.lease);
+  }
+  report.unfit_seats = static_cast<u32>(unfit.size());
+  return report;
+}
+
 ReplicaReport Replica::report() const {
   ReplicaReport report{
       .phase = phase(),
@@ -243,6 +265,7 @@ ReplicaReport Replica::report() const {
       .archive = archive_.report(),
       .evidence = evidence_.all(),
       .door = door_.report(),
+      .disk = disk_report(),
   };
   if (!state_) return report;
   const Ordering& ordering = epochs_.current();

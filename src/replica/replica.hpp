@@ -3,6 +3,7 @@
 #include "protocol/control_messages.hpp"
 #include "protocol/evidence.hpp"
 #include "recovery/catch_up.hpp"
+#include "recovery/log_replay.hpp"
 #include "recovery/state_transfer.hpp"
 #include "recovery/supplier.hpp"
 #include "replica/archive.hpp"
@@ -21,7 +22,7 @@ namespace keelhold {
 class Replica final : public PeerLogic, public CallerLogic, private Outlet {
  public:
   // Reads the disk, as untrusted input. Everything passed by reference outlives the replica.
-  Replica(const Cluster& cluster, Identity identity, bool first_start, Runtime& runtime, Files& files,
+  Replica(const Cluster& cluster, Identity identity, const Grant& grant, Runtime& runtime, Files& files,
           PeerLinks& peers, CallerLinks& callers);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
@@ -69,12 +70,16 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   std::vector<PublicKey> member_keys() const;
   Standing standing() const;
   DoorState door_state() const;
+  DiskReport disk_report() const;
 
-  void read_disk(bool first_start);
+  void read_disk(bool first_start, VoteMark mark);
   void replay_log();
   void take_up_state();
+  void restore_votes();
   void lose_memory(std::string_view reason);
+  void retry_unreadable_files();
   Time transfer_state();
+  void choose_checkpoint();
   void on_installed(StateMachine state);
   void consider_voting();
   void consider_stopping();
@@ -106,6 +111,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
 
   Epochs epochs_;
   CatchUp catch_up_;
+  LogReplay log_replay_;
   Attestations attestations_;
   Door door_;
   Supplier supplier_;
@@ -114,9 +120,14 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   WardenNews warden_news_{verifier_, callers_};
 
   std::optional<StateTransfer> transfer_;
+  bool reading_own_pieces_ = false;
   bool installing_ = false;
   LogMark state_logged_ = 0;
   Memory memory_ = Memory::in_doubt;
+  // From the log, until the state has reached the block that they rest on.
+  std::optional<Log::Votes> unrestored_;
+  bool began_without_log_ = false;
+  std::optional<Height> must_reach_;  // what the peers had executed when this replica first came near them
   std::set<Seat> recalled_by_;
   std::vector<Lease> just_lost_;  // peers whose links have gone since the last poll
   bool caught_up_ = false;
@@ -128,6 +139,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
 
   Time beat_at_;
   Time executed_at_;
+  Time advanced_at_ = process_.now();                           // when the state last changed
   std::optional<std::pair<Time, DoorStanding>> door_standing_;  // shared by probes that come together
 };
 

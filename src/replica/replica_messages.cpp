@@ -105,6 +105,7 @@ void Replica::on_standing(PeerId from, Peer& peer, const Standing& standing) {
   if (standing.checkpoints.size() > checkpoints_per_standing) return;
   peer.executed = std::max(peer.executed, standing.executed);
   peer.checkpoints = standing.checkpoints;
+  peer.unfit = standing.unfit;
   peers_.send(from, Echo{standing.sent, log_.sync_time()});
 }
 

@@ -16,7 +16,8 @@ class Keeper {
         state_(state),
         pool_(pool),
         watch_(watch),
-        schedule_(settings, cluster.seats()) {}
+        schedule_(settings, cluster.seats()),
+        faults_(cluster.f()) {}
 
  protected:
   const WardenSettings& settings_;
@@ -25,6 +26,7 @@ class Keeper {
   Pool& pool_;
   RosterWatch& watch_;
   const Schedule schedule_;
+  const std::size_t faults_;  // f
 };
 
 }  // namespace keelhold

@@ -27,18 +27,28 @@ std::optional<u32> flood_source_in(const AgentReport& report) {
 }  // namespace
 
 Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
-           const ClockCheck& clocks, WardenState& state)
+           const ClockCheck& clocks, WardenState& state, Marks& marks)
     : cluster_(cluster),
       settings_(settings),
       key_(key),
       runtime_(runtime),
       clocks_(clocks),
       state_(state),
+      marks_(marks),
       schedule_(settings, cluster.seats()),
-      hosts_(settings.hosts.size(), Host{{}, runtime.now()}) {}
+      hosts_(settings.hosts.size(), Host{{}, runtime.now()}) {
+  state_.sent_serials.resize(std::max(state_.sent_serials.size(), hosts_.size()));
+}
 
 void Pool::on_report(HostId host, AgentReport report) {
-  if (host < hosts_.size()) hosts_[host] = {std::move(report), runtime_.now(), runtime_.now()};
+  if (host >= hosts_.size()) return;
+  if (report.highest_serial > state_.sent_serials[host] && !std::exchange(state_.is_old, true))
+    runtime_.warn("{} has had orders that this warden does not remember", settings_.hosts[host].name);
+  hosts_[host] = {std::move(report), runtime_.now(), runtime_.now()};
+  for (const ReplicaDisk& replica : state_.replicas) {
+    if (const ReplicaReport* said = replica_report(replica.disk))
+      marks_.note(replica.disk.incarnation, said->disk.mark);
+  }
 }
 
 void Pool::on_wake() {
@@ -203,13 +213,22 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
                               .starts = now,
                               .expires = record_lease(disk, role, schedule_, now),
                               .wardens = state_.wardens});
+  if (role == Role::replica) duties.mark = marks_.of(disk.incarnation);
   disk.grant = duties;
   disk.pid = report->process->pid;
+}
+
+void Pool::release_orders() {
+  WardenState::for_each_disk(state_, [&](const Disk& disk) {
+    u64& sent = state_.sent_serials[disk.place.host];
+    if (hosts_[disk.place.host].report) sent = std::max(sent, disk.order.serial);
+  });
 }
 
 void Pool::send_orders(WardenLinks& links) {
   WardenState::for_each_disk(state_, [&](const Disk& disk) {
     if (disk.order.serial == 0 || !hosts_[disk.place.host].report) return;
+    if (disk.order.serial > state_.sent_serials[disk.place.host]) return;
     const BayReport* report = bay(disk.place);
     if (report == nullptr || report->serial < disk.order.serial) {
       if (!disk.grant) send(disk, disk.order, links);

@@ -5,6 +5,7 @@
 #include "base/runtime.hpp"
 #include "warden/clock_check.hpp"
 #include "warden/links.hpp"
+#include "warden/marks.hpp"
 #include "warden/schedule.hpp"
 #include "warden/state.hpp"
 #include "warden/status.hpp"
@@ -32,7 +33,7 @@ inline bool is_lost(Condition condition) {
 class Pool {
  public:
   Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
-       const ClockCheck& clocks, WardenState& state);
+       const ClockCheck& clocks, WardenState& state, Marks& marks);
 
   void on_report(HostId host, AgentReport report);
   // The warden itself has stood still, so the silence until now says nothing about any host.
@@ -62,6 +63,10 @@ class Pool {
   void wipe(Disk& disk);
   // Signs the lease of a process that has been born, unless its order has had one. `duties` lacks just that.
   void grant(Disk& disk, Role role, Grant duties = {});
+
+  // Allows the standing orders to go to the hosts that have reported, and so have not shown the state to be
+  // old.
+  void release_orders();
 
   // These act on the state, which must be saved.
   void send_orders(WardenLinks& links);
@@ -98,6 +103,7 @@ class Pool {
   Runtime& runtime_;
   const ClockCheck& clocks_;
   WardenState& state_;
+  Marks& marks_;
   Schedule schedule_;
   std::vector<Host> hosts_;
   std::map<Place, Sent> sent_;

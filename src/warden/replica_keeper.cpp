@@ -71,6 +71,7 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   if (incumbent.order.serial != 0 && now >= next_turn(incumbent)) begin_rebuild("its turn has come");
 
   const ReplicaReport* report = pool_.replica_report(incumbent);
+  if (report != nullptr && report->disk.bad_files > 0) begin_rebuild("its disk is damaged");
   if (state_.awaits_first_vote && report != nullptr && report->phase == ReplicaPhase::voting) {
     state_.awaits_first_vote = false;
     const Time voted = std::min(report->first_vote.value_or(now), now);
@@ -327,6 +328,16 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   if (const ReplicaDisk* incumbent = state_.replica(state_.seated)) {
     status.next_turn = next_turn(incumbent->disk);
     if (const auto fault = fault_of(incumbent->disk)) alarm("replica_faulty", *fault);
+    if (const ReplicaReport* report = pool_.replica_report(incumbent->disk)) {
+      const DiskReport& disk = report->disk;
+      if (disk.bad_files > 0)
+        alarm("disk_damaged",
+              fmt::format("{} of the replica's files are damaged or unreadable", disk.bad_files));
+      if (disk.unfit_seats > faults_) {
+        alarm("votes_lost", fmt::format("the cluster has stopped: {} seats have lost votes, and it bears {}",
+                                        disk.unfit_seats, faults_));
+      }
+    }
   }
   for (const ReplicaDisk& replica : state_.replicas) {
     if (!replica.passed_by || now < replica.passed_at + schedule_.slack()) continue;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/mirrored_file.hpp"
 #include "warden/schedule.hpp"
 
 namespace keelhold {
@@ -9,11 +10,6 @@ namespace {
 
 constexpr const char* file_name = "state";
 constexpr std::size_t max_file_bytes = 16 * mib;
-
-struct Stored {
-  WardenState state;
-  Digest checksum{};
-};
 
 }  // namespace
 
@@ -44,16 +40,22 @@ void WardenState::forget_future(Time now) {
 }
 
 Expected<> save_state(const WardenState& state, Files& files) {
-  return write_atomically(files, file_name, encode(Stored{state, digest_of(state)}));
+  return write_mirrored(files, file_name, encode(state));
+}
+
+Expected<bool> repair_state(Files& files) {
+  const auto file = read_mirrored(files, file_name, max_file_bytes);
+  KEELHOLD_TRY(file);
+  if (file->needs_repair) KEELHOLD_TRY(write_mirrored(files, file_name, file->contents));
+  return file->needs_repair;
 }
 
 Expected<WardenState> load_state(const WardenSettings& settings, Files& files) {
-  const auto bytes = read_whole(files, file_name, max_file_bytes);
-  if (!bytes) return failure("cannot read the warden's state: {}", bytes.error().message);
-  auto stored = decode<Stored>(*bytes);
-  if (!stored || digest_of(stored->state) != stored->checksum)
-    return failure("the warden's state is damaged");
-  WardenState& state = stored->state;
+  const auto file = read_mirrored(files, file_name, max_file_bytes);
+  if (is_unreadable(file)) return in_context("cannot read the warden's state", file.error());
+  auto stored = file.and_then([](const Mirrored& read) { return decode<WardenState>(read.contents); });
+  if (!stored) return in_context("the warden's state is damaged", stored.error());
+  WardenState& state = *stored;
   if (state.seat != settings.seat) return failure("this is the state of seat {}'s warden", state.seat);
   if (state.shard_segments != settings.shard_segments) {
     return failure("this seat's shards keep {} segments each, which cannot be changed", state.shard_segments);

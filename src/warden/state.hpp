@@ -78,11 +78,13 @@ struct Rebuild {
 };
 
 struct WardenState {
-  static constexpr std::string_view domain = "keelhold/warden-state/1";
-
   Seat seat = 0;
   SegmentNumber shard_segments = 0;
   u64 last_serial = 0;
+  // By HostId: the highest serial that may have been sent there. An agent that remembers a higher one shows
+  // that this state is an old copy.
+  std::vector<u64> sent_serials;
+  bool is_old = false;  // shown so, for good
 
   Term term = 0;
   SignedWardenList wardens;        // for its leases; it names this warden
@@ -126,6 +128,9 @@ struct WardenState {
 };
 
 Expected<> save_state(const WardenState& state, Files& files);
+
+// The file holds the state twice. True if one copy was bad, and has been written again.
+Expected<bool> repair_state(Files& files);
 
 // Also checks that the state belongs with `settings`.
 Expected<WardenState> load_state(const WardenSettings& settings, Files& files);

@@ -57,6 +57,7 @@ struct Warden::Parts {
   Files& files;
   WardenLinks& links;
   WardenState state;
+  Marks marks;
 
   Bytes saved = encode(state);
   bool saving = false;
@@ -66,12 +67,17 @@ struct Warden::Parts {
 
   RosterWatch watch{cluster, settings.seat, runtime, links};
   ClockCheck clocks{watch.verifier(), settings.seat, runtime, links};
-  Pool pool{cluster, settings, key, runtime, clocks, state};
+  Pool pool{cluster, settings, key, runtime, clocks, state, marks};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
   Inheritance inheritance{cluster, settings, runtime, state, pool, watch};
 
   Expected<> check_still_appointed() {
+    // Its standing orders could wipe disks that are in use, and it would issue incarnations a second time.
+    if (state.is_old && encode(state) == saved) {
+      return failure("the state of seat {}'s warden is an old copy: the operators must replace this warden",
+                     settings.seat);
+    }
     const auto& header = watch.header();
     const Incarnation seated = header ? header->roster[settings.seat] : Incarnation{};
     if (std::max<u64>(watch.verifier().warden(settings.seat).term, term_of(seated)) > state.term) {
@@ -174,6 +180,7 @@ Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& file
     }
     state.shards.push_back({{++state.last_shard_incarnation, place}, shard});
   }
+  KEELHOLD_TRY(Marks::format(files));
   return save_state(state, files);
 }
 
@@ -187,6 +194,7 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
                     .last_shard_incarnation = start_of_term(term)};
   for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host)
     state.unsurveyed.push_back(host);
+  KEELHOLD_TRY(Marks::format(files));
   return save_state(state, files);
 }
 
@@ -199,10 +207,15 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   if (key.public_key() != warden_of(cluster, state->wardens.list, settings.seat).key) {
     return failure("this is not the key of seat {}'s warden", settings.seat);
   }
+  const auto repaired = repair_state(files);
+  KEELHOLD_TRY(repaired);
+  if (*repaired) runtime.warn("one copy of the warden's state was damaged, and is repaired from the other");
+  auto marks = Marks::load(runtime, files);
+  KEELHOLD_TRY(marks);
   // The last warden may have died between naming this state and making that name durable.
   KEELHOLD_TRY(files.sync_names());
-  std::unique_ptr<Parts> parts(
-      new Parts{cluster, std::move(settings), key, runtime, files, links, std::move(*state)});
+  std::unique_ptr<Parts> parts(new Parts{cluster, std::move(settings), key, runtime, files, links,
+                                         std::move(*state), std::move(*marks)});
   parts->watch.verifier().learn(parts->state.wardens);
   KEELHOLD_TRY(parts->check_still_appointed());
   return std::unique_ptr<Warden>(new Warden(std::move(parts)));
@@ -267,8 +280,10 @@ Time Warden::poll() {
     parts.inheritance.decide();
     parts.replicas.decide();
     parts.vault.decide();
+    parts.pool.release_orders();
   }
   if (!parts.saving && !is_saved()) parts.save(encode(parts.state));
+  parts.marks.poll(parts.state);
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;
   return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), wake);

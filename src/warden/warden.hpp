@@ -20,7 +20,7 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
 // the doors, while the other wardens do not confirm its clock: see ClockCheck.
 class Warden {
  public:
-  // Fails on bad settings, and on a missing or damaged state: a warden that has forgotten what it signed
+  // Fails on bad settings, and on a missing, damaged or old state: a warden that has forgotten what it signed
   // must not sign. Everything passed by reference outlives the warden. A pool without vault hosts keeps no
   // history.
   static Expected<std::unique_ptr<Warden>> open(const Cluster& cluster, WardenSettings settings,

@@ -4,12 +4,13 @@ import os
 import resource
 import shutil
 import subprocess
-from contextlib import suppress
+import time
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from harness import Row, disks, paused, wait_until
+from harness import KEELHOLD, Row, disks, paused, wait_until
 
 SEAT = 1
 
@@ -64,6 +65,69 @@ def test_replica_back_with_another_seats_disk(cluster):
     cluster.up()
     cluster.prove_that_it_votes(SEAT)
     load.finish(all_answered=False)
+    cluster.verify()
+
+
+@contextmanager
+def started_without_waiting(cluster):
+    """`up` would wait until the cluster serves."""
+    supervisor = subprocess.Popen([KEELHOLD, "supervise", "--dir", cluster.dir],
+                                  stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        yield
+    finally:
+        cluster.kill_everything()
+        supervisor.wait()
+
+
+def test_two_old_disks_stop_the_cluster_until_the_real_ones_are_back(cluster):
+    cluster.transfer(4, 5, 1)
+    harmed = [Path(cluster.seat(seat)["data_dir"]) for seat in (0, 1)]
+    marks = [cluster.dir / "wardens" / f"seat{seat}" / "marks" for seat in (0, 1)]
+    with paused([cluster.replica(0), cluster.replica(1)]):
+        for seat, disk in enumerate(harmed):
+            shutil.copytree(disk, cluster.home / f"old{seat}")
+    with paused(cluster.seat_processes(2)):
+        # Twice, since the first save of a mark may be of votes that the copies have too.
+        for _ in range(2):
+            before = time.time()
+            assert cluster.transfer(0, 1, cluster.shape.opening_balance // 2)["outcome"] == "ok"
+            wait_until("the marks are saved", lambda: all(file.stat().st_mtime > before for file in marks))
+        cluster.kill_everything()
+    for seat, disk in enumerate(harmed):
+        shutil.copytree(disk, cluster.home / f"real{seat}")
+        restore(cluster.home / f"old{seat}", disk)
+
+    with started_without_waiting(cluster):
+        wait_until("every seat says so", lambda: all("votes_lost" in cluster.log(seat) for seat in range(4)))
+        assert "position" not in cluster.transfer(0, 2, cluster.shape.opening_balance, "--timeout", 1)
+    for seat, disk in enumerate(harmed):
+        restore(cluster.home / f"real{seat}", disk)
+    cluster.up()
+    cluster.wait_until_whole()
+    cluster.verify()
+
+
+def test_failed_reads_and_flipped_checkpoints_in_two_seats_heal(cluster):
+    if any("no_sandbox" in str(seat["alarms"]) for seat in cluster.seats()):
+        pytest.skip("without a sandbox, a replica of root's could read any file")
+    cluster.transfer(0, 1, 5)
+    all_disks = [Path(seat["data_dir"]) for seat in cluster.seats()]
+    cluster.kill_everything()
+    for disk in all_disks[:2]:
+        disks.damage(disk, "checkpoint-*")
+    files = {file: file.read_bytes() for disk in all_disks for file in disk.iterdir() if file.suffix != ".partial"}
+    for file in files:
+        file.chmod(0)
+
+    with started_without_waiting(cluster):
+        wait_until("every replica has tried", lambda: all("cannot read the log" in cluster.log(seat) for seat in range(4)))
+    for file, before in files.items():
+        file.chmod(0o600)
+        assert file.read_bytes() == before
+    cluster.up()
+    cluster.wait_until_whole()
+    assert not any("unfit" in cluster.log(seat) for seat in range(4))
     cluster.verify()
 
 

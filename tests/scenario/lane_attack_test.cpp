@@ -165,6 +165,13 @@ class WithdrawnBatches : public Attacks {
  protected:
   void SetUp() override {
     begin();
+    // A gateway may have used this lane at its start, so find where the lane ends.
+    submit(owner, TestCluster::gateway_key(other_gateway),
+           stage().keys.request(other_gateway, {ReadNextId{}}));
+    const SharedBatch last = next_from<SharedBatch>(owner).value();
+    ASSERT_EQ(last->lane, owner);
+    end = {last->number, last->digest()};
+    stage().run_for(50ms);
     take_over(owner).hooks.from_caller = [](const ToDoor& /*message*/) { return false; };
   }
 
@@ -250,6 +257,9 @@ TEST_F(Attacks, AFalseComplaintOfAForgeryWithdrawsNothing) {
 
 TEST_F(Attacks, LargeBatchesGoToEveryoneButTheLeader) {
   begin();
+  // The door throttles this load while it remembers another institution, which may have called at its start.
+  ask_as_other_gateway(3, {ReadNextId{}});
+  stage().run_for(600ms);
   drop([](Seat from, Seat to, const PeerMessage& message) {
     return from == 3 && to == 0 && is<SharedBatch>(message);
   });
@@ -259,7 +269,7 @@ TEST_F(Attacks, LargeBatchesGoToEveryoneButTheLeader) {
     submit(3, TestCluster::gateway_key(other_gateway), stage().keys.request(other_gateway, reads));
     stage().run_for(2ms);
   }
-  EXPECT_GT(report(1).executed, Height{100});
+  EXPECT_GT(report(1).executed, Height{101});
   EXPECT_EQ(report(1).view, View{});
   EXPECT_LT(report(1).leader_bound, 2 * bound);
   EXPECT_TRUE(settles());

@@ -213,26 +213,29 @@ TEST_F(BorrowedAnswers, ANewWardenThatIsShownAnOldHeaderStillTakesOverEveryShard
   begin(plan);
   std::optional<AttestedHeader> old;
   bool shows_old = false;
+  Seat seat = 1;
   stage().network.tamper = [&](const FakeNode& /*door*/, const FakeNode& caller, FromDoor& message) {
     auto* standing = std::get_if<DoorStanding>(&message);
     if (standing != nullptr && !old) old = standing->attested;
-    if (standing != nullptr && shows_old && caller.site() == warden_site(1)) standing->attested = old;
+    if (standing != nullptr && shows_old && caller.site() == warden_site(seat)) standing->attested = old;
     return true;
   };
   ASSERT_TRUE(eventually([&] { return old.has_value(); }));
+  // A new warden believes no header that its predecessor's replica has signed.
+  while (std::ranges::count(old->endorsements, seat, &Endorsement::seat) > 0) ++seat;
   member().pay(std::vector(80, Payment{.debit = 0, .credit = 1, .amount = 1}));
   stage().run_for(5s);
   std::vector<Place> filled;
-  for (const DiskStatus& copy : machines(1).warden()->status().shards) {
+  for (const DiskStatus& copy : machines(seat).warden()->status().shards) {
     if (copy.vault && copy.vault->held_below > copy.vault->range.first) filled.push_back(copy.place);
   }
   ASSERT_EQ(filled.size(), 3U);
 
   shows_old = true;
-  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
+  machines(seat).replace_warden(TestCluster::later_warden_key(seat, 1), stage().keys.replace_warden(seat));
   stage().run_for(3s);
   stage().network.tamper = nullptr;
-  const std::vector<DiskStatus> shards = machines(1).warden()->status().shards;
+  const std::vector<DiskStatus> shards = machines(seat).warden()->status().shards;
   for (const Place& place : filled) EXPECT_EQ(std::ranges::count(shards, place, &DiskStatus::place), 1);
 }
 

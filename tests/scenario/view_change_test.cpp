@@ -332,7 +332,8 @@ TEST_F(ViewChanges, NorDoesOneThatHasCaughtUpSince) {
   EXPECT_TRUE(settles());
 }
 
-// One log file holds the votes of several epochs. Those of an epoch that the replay does not reach are lost.
+// One log file holds the votes of several epochs. Those of an epoch that the replay does not reach must wait
+// for it.
 TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   begin();
   rebuild(3);
@@ -357,8 +358,14 @@ TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   stage().run_for(200ms);
 
   leader.node().send(leader.node().peers(), rival_of(first, stage().cluster(), leader.identity()));
+  stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
+    const Prepare* vote = as<Prepare>(message);
+    if (vote == nullptr || from.lease().terms.seat != 1) return;
+    EXPECT_FALSE(vote->ballot.view == first.view && vote->ballot.height == first.block.height);
+  };
   stage().run_for(100ms);
-  EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
+  stage().on_send = nullptr;
+  EXPECT_EQ(report(1).phase, ReplicaPhase::voting);
 }
 
 }  // namespace

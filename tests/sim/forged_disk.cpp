@@ -23,8 +23,10 @@ void forge_log(Stage& stage, Forger& forger, const FalseState& state, MemoryFile
   const u64 kept_percent = random.one_of<u64>({0, 50, 100});
   EnteredView latest{state.block.epoch};
   read_frames(**disk.open(numbered_name(log_prefix, *newest)), [&](ByteView bytes) {
-    const auto record = decode<LogRecord>(bytes);
+    auto record = decode<LogRecord>(bytes);
     if (!record) return false;
+    // Ahead of any mark that the warden has, whichever votes are left out.
+    if (auto* start = std::get_if<LogStart>(&*record)) start->mark = {*newest + 1, 0};
     const auto* vote = std::get_if<OrderingRecord>(&*record);
     if (const auto* entered = std::get_if<EnteredView>(vote)) latest = *entered;
     if (std::holds_alternative<LogStart>(*record) || (vote != nullptr && random.percent(kept_percent)))

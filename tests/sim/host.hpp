@@ -59,6 +59,8 @@ class Host final : Machine {
   void tell(Bay bay, const ToProcess& message) override;
   void kill(Bay bay) override { crash(bay, "killed"); }
   void wipe(Bay bay) override;
+  u64 highest_serial() override { return highest_serial_; }
+  void remember_serial(u64 serial) override { highest_serial_ = serial; }
   void report_to_warden(const AgentReport& report) override { to_warden_(report); }
 
   // Runs `event` on the agent's thread, unless the bay's present process is gone by then.
@@ -76,6 +78,7 @@ class Host final : Machine {
   std::vector<Slot> slots_;
   std::unique_ptr<FakeRuntime> runtime_;
   std::unique_ptr<Agent> agent_;
+  u64 highest_serial_ = 0;
 };
 
 // As it arrives at the other end of a stream.

@@ -47,6 +47,7 @@ void Nemesis::calm() {
   ambush_ = nullptr;
   stage_.remove_cuts();
   losses_.clear();
+  disks_.calm();
   stage_.network.weather = world_.plan.weather;
   for (const auto& seat : world_.seats) {
     for (const auto& host : seat->hosts()) {
@@ -111,6 +112,12 @@ void Nemesis::strike(Fault fault) {
       return lay_ambush();
     case Fault::attack:
       return attack();
+    case Fault::fail_reads:
+      return disks_.fail_reads();
+    case Fault::flip_bits:
+      return disks_.flip_bits();
+    case Fault::old_disks:
+      return disks_.roll_back_later();
   }
 }
 

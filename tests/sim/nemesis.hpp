@@ -1,11 +1,12 @@
 #pragma once
 
 #include "sim/attacker.hpp"
+#include "sim/disk_faults.hpp"
 
 namespace keelhold::sim {
 
-// Deals out the plan's faults. Crashes, pauses and partitions may hit any number of seats; lost data and
-// attackers never more than f.
+// Deals out the plan's faults. Crashes, pauses and partitions may hit any number of seats; attackers, and
+// lost data that nothing can detect, never more than f.
 class Nemesis {
  public:
   explicit Nemesis(World& world);
@@ -57,6 +58,7 @@ class Nemesis {
   Stage& stage_;
   Random& random_;
   Attacker attacker_;
+  DiskFaults disks_{world_, [this] { crash_seats(100, any_duration()); }};
   bool storming_ = true;
   bool attacking_ = true;
   Time dark_until_;

@@ -67,6 +67,12 @@ Plan draw_plan(u64 seed) {
   // Long enough for a stolen lease to end, and the attacker to move on.
   if (random.percent(plan.is_siege ? 40 : 3)) plan.storm += plan.shape.max_lease;
   draw_moving_attacker(seed, plan);
+  // Most of them cut all power, which leaves other faults little time to go deep.
+  if (!plan.is_siege && plan.break_ins == 0 && random.percent(30)) {
+    for (const Fault fault : {Fault::fail_reads, Fault::flip_bits, Fault::old_disks}) {
+      if (random.percent(60)) plan.faults.insert(plan.faults.end(), random.between(1, 6), fault);
+    }
+  }
   plan.has_operators = plan.break_ins == 0 && random.percent(33);
   plan.has_careless_member = !plan.is_siege && plan.break_ins == 0 && Random(seed).percent(25);
   if (plan.has_careless_member) ++plan.shape.opening.gateways;

@@ -25,6 +25,10 @@ enum class Fault : u8 {
   force_handover,
   ambush,
   attack,
+  // Beyond highest(): draw_plan() adds these to some runs.
+  fail_reads,
+  flip_bits,
+  old_disks,
 };
 constexpr Fault highest(Fault /*fault*/) {
   return Fault::attack;

@@ -16,8 +16,7 @@ Process::Process(Stage& stage, const SigningKey& key, const Grant& grant, Memory
   PeerLinks& peers = *this;
   CallerLinks& callers = *this;
   if (lease().terms.role == Role::replica) {
-    replica_ = std::make_unique<Replica>(stage.cluster(), identity_, grant.first_start, runtime_, disk, peers,
-                                         callers);
+    replica_ = std::make_unique<Replica>(stage.cluster(), identity_, grant, runtime_, disk, peers, callers);
     logic_ = replica_.get();
     node_.open_door(*this);
   } else {

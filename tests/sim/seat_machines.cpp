@@ -6,6 +6,7 @@ namespace keelhold::sim {
 namespace {
 
 constexpr Duration stream_delay = 200us;
+constexpr Duration restart_delay = 300ms;
 constexpr Bay vault_bays = 8;
 
 std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat) {
@@ -63,6 +64,12 @@ void SeatMachines::boot_warden() {
   auto warden = Warden::open(stage_.cluster(), settings_, key_, running_->runtime, warden_disk_, *this);
   if (!warden) {
     running_.reset();
+    // As its supervisor would. After a power cut, whoever restores the power starts it.
+    if (is_unreadable(warden)) {
+      return stage_.scheduler.after(restart_delay, [this, cuts = power_cuts_] {
+        if (cuts == power_cuts_) boot_warden();
+      });
+    }
     return stage_.fail("warden {} cannot start: {}", seat(), warden.error().message);
   }
   running_->warden = std::move(*warden);
@@ -86,6 +93,7 @@ void SeatMachines::set_warden_clock(Duration skew) {
 }
 
 void SeatMachines::cut_power() {
+  ++power_cuts_;
   for (const auto& host : hosts_) host->cut_power();
   stop_warden();
   warden_disk_.cut_power(stage_.random());

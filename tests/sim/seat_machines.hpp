@@ -68,6 +68,7 @@ class SeatMachines final : WardenLinks {
   WardenSettings settings_;
   SigningKey key_;
   Term term_ = 0;
+  u64 power_cuts_ = 0;
   Duration warden_skew_;
   MemoryFiles warden_disk_;
   std::vector<std::unique_ptr<Host>> hosts_;

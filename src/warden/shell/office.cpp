@@ -39,6 +39,7 @@ Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& con
   const Seat seat = config.settings.seat;
   const Appointment appointed = warden_of(cluster, cluster.wardens().list, seat);
   auto used = load_key(home / key_name);
+  if (is_unreadable(used)) return used;
   if (fs::exists(home / unused_key_name) && (!used || used->public_key() != appointed.key)) {
     auto unused = load_key(home / unused_key_name);
     KEELHOLD_TRY(unused);

@@ -23,6 +23,8 @@ struct Agents : testing::Test, Machine {
   void tell(Bay /*bay*/, const ToProcess& /*message*/) override { acts.emplace_back("tell"); }
   void kill(Bay /*bay*/) override { acts.emplace_back("kill"); }
   void wipe(Bay /*bay*/) override { acts.emplace_back("wipe"); }
+  u64 highest_serial() override { return 0; }
+  void remember_serial(u64 /*serial*/) override {}
   void report_to_warden(const AgentReport& report) override {
     if (!report.bays.empty()) bay = report.bays.front();
   }

@@ -71,5 +71,23 @@ TEST_F(ImagesTest, AHostNeverGoesBackToAnOlderList) {
   EXPECT_TRUE(images.load("new", Role::replica));
 }
 
+TEST_F(ImagesTest, AHostThatCannotReadItsLastListTakesNoOlderOne) {
+  ASSERT_TRUE(approve("old"));
+  fs::copy(store_ / "approved", scratch_.path / "earlier");
+  ASSERT_TRUE(approve("new"));
+  ASSERT_TRUE(start_host().refresh());
+  fs::copy(scratch_.path / "earlier", store_ / "approved", fs::copy_options::overwrite_existing);
+  // A link to itself cannot be opened, even by root.
+  const fs::path memory = scratch_.path / "memory";
+  fs::rename(memory, scratch_.path / "away");
+  fs::create_symlink(memory, memory);
+  ApprovedImages images = start_host();
+  EXPECT_FALSE(images.refresh());
+  EXPECT_TRUE(images.list().variants.empty());
+  fs::rename(scratch_.path / "away", memory);
+  ASSERT_TRUE(images.refresh());
+  EXPECT_TRUE(images.load("new", Role::replica));
+}
+
 }  // namespace
 }  // namespace keelhold

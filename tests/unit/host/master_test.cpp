@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fakes/test_cluster.hpp"
+#include "io/cluster_files.hpp"
 #include "unit/host/scratch.hpp"
 
 namespace keelhold {
@@ -31,6 +32,14 @@ TEST(Masters, AHostFollowsOnlyTheOperatorsAndNeverGoesBack) {
   EXPECT_FALSE(admits(TestCluster::warden_key(1), {}));
   EXPECT_TRUE(admits(TestCluster::later_warden_key(1, 2), second));
   EXPECT_FALSE(admits(TestCluster::later_warden_key(1, 1), first));
+}
+
+TEST(Masters, AnUnreadableListDoesNotBringBackTheFirstWarden) {
+  const Scratch scratch;
+  const TestCluster keys;
+  // A link to itself cannot be examined, even by root.
+  std::filesystem::create_symlink(scratch.path / warden_list_name, scratch.path / warden_list_name);
+  EXPECT_FALSE(Master::load(keys.cluster(), 1, scratch.path));
 }
 
 }  // namespace

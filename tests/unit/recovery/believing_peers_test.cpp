@@ -73,7 +73,10 @@ TEST_F(Laggards, FindAFetchedBatchOnlyByItsDigest) {
 
 TEST_F(Laggards, TakeAHeightOrACheckpointOnTheWordOfFPlusOneDistinctSeats) {
   const CheckpointName name{Height{50}, Digest{1}};
-  const auto newest = [&] { return peers.newest_checkpoint(verifier, runtime.now()); };
+  const auto newest = [&] {
+    const auto names = peers.checkpoints(verifier, runtime.now(), {});
+    return names.empty() ? std::nullopt : std::optional(names.front());
+  };
   for (const Identity& peer : {member(0), member(2), successor(2)}) connect(peer, name.height, {name, name});
   EXPECT_EQ(peers.executed(), Height{});
   connect(member(3), name.height, {{name.height, Digest{2}}});

@@ -29,14 +29,14 @@ class CheckpointVouchers : public testing::Test, PeerLinks {
 TEST_F(CheckpointVouchers, TwoProcessesOfOneSeatAreOneVoucher) {
   vouch(1, fakes::start_of_time);
   vouch(1, fakes::start_of_time);
-  EXPECT_EQ(peers.newest_checkpoint(verifier, fakes::start_of_time), std::nullopt);
+  EXPECT_TRUE(peers.checkpoints(verifier, fakes::start_of_time, {}).empty());
 }
 
 TEST_F(CheckpointVouchers, ALinkThatHasOutlastedItsLeaseVouchesForNothing) {
   const Time first_ends = vouch(1, fakes::start_of_time);
   vouch(2, first_ends - 1min);
-  EXPECT_EQ(peers.newest_checkpoint(verifier, first_ends - 1us), name);
-  EXPECT_EQ(peers.newest_checkpoint(verifier, first_ends), std::nullopt);
+  EXPECT_EQ(peers.checkpoints(verifier, first_ends - 1us, {}), std::vector{name});
+  EXPECT_TRUE(peers.checkpoints(verifier, first_ends, {}).empty());
 }
 
 }  // namespace

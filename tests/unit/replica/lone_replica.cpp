@@ -17,7 +17,8 @@ void LoneReplica::restart(const std::optional<Identity>& as, bool first_start) {
   links.clear();
   peers.messages.clear();
   runtime.emplace(scheduler);
-  replica.emplace(cluster, as.value_or(member(own_seat)), first_start, *runtime, files, peers, *this);
+  replica.emplace(cluster, as.value_or(member(own_seat)), Grant{.first_start = first_start}, *runtime, files,
+                  peers, *this);
   runtime->drive([this] { return replica->poll(); });
   settle();
 }

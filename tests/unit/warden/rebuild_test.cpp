@@ -304,6 +304,7 @@ TEST(Warden, WillNotRunOnADamagedOrMissingState) {
   const SigningKey key = fakes::TestCluster::warden_key(0);
   Bytes state = *rig.files.peek("state");
   state[10] ^= 1;
+  state[state.size() / 2 + 10] ^= 1;  // the second copy
   rig.files.put("state", state);
   EXPECT_FALSE(Warden::open(rig.cluster.cluster(), rig.settings, key, runtime, rig.files, rig));
   rig.files.wipe();

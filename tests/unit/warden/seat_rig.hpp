@@ -54,6 +54,8 @@ class RigHost final : public Machine {
   void tell(Bay bay, const ToProcess& message) override;
   void kill(Bay bay) override;
   void wipe(Bay bay) override;
+  u64 highest_serial() override { return highest_serial_; }
+  void remember_serial(u64 serial) override { highest_serial_ = serial; }
   void report_to_warden(const AgentReport& report) override;
 
   std::map<Bay, Disk> disks;
@@ -66,6 +68,7 @@ class RigHost final : public Machine {
   HostId id_;
   std::unique_ptr<fakes::FakeRuntime> runtime_;
   std::unique_ptr<Agent> agent_;
+  u64 highest_serial_ = 0;
 };
 
 class SeatRig final : public WardenLinks {

@@ -1,0 +1,20 @@
+#pragma once
+
+// A small file that nobody else has a copy of, such as a warden's state. It holds its contents twice, each
+// time with a checksum and in sectors of its own, so that a flipped bit or a bad sector costs nothing.
+
+#include "base/files.hpp"
+
+namespace keelhold {
+
+struct Mirrored {
+  Bytes contents;
+  bool needs_repair = false;  // one copy is damaged or unreadable: write the file again
+};
+
+// Atomic, as write_atomically() is.
+Expected<> write_mirrored(Files& files, const std::string& name, ByteView contents);
+
+Expected<Mirrored> read_mirrored(Files& files, const std::string& name, std::size_t max_bytes);
+
+}  // namespace keelhold

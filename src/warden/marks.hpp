@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "base/runtime.hpp"
+#include "warden/state.hpp"
+
+namespace keelhold {
+
+// The highest VoteMark that each replica disk has reported. It goes into the next grant on that disk and no
+// other, so a replica that lies about its mark harms only its own incarnation.
+//
+// Marks change with every block. So they are kept apart from WardenState, which must be on disk before the
+// warden acts, and are saved in the background about once a second.
+class Marks {
+ public:
+  // For a warden that has no disks yet.
+  static Expected<> format(Files& files);
+  // Fails only if the file is unreadable. One that is lost leaves the disks unprotected until they report
+  // again.
+  static Expected<Marks> load(Runtime& runtime, Files& files);
+
+  void note(Incarnation incarnation, VoteMark mark);
+  VoteMark of(Incarnation incarnation) const;
+
+  // Forgets the disks that `state` no longer has, and saves if that is due.
+  void poll(const WardenState& state);
+
+ private:
+  Marks(Runtime& runtime, Files& files) : runtime_(runtime), files_(files) {}
+
+  Runtime& runtime_;
+  Files& files_;
+  std::map<Incarnation, VoteMark> marks_;
+  bool changed_ = false;
+  bool saving_ = false;
+  Time next_save_;
+};
+
+}  // namespace keelhold
