@@ -108,7 +108,7 @@ TEST_F(OldAnswers, OfTwoMotionsWithOneSerialOnlyOneIsReportedAsDone) {
 
 TEST_F(OldAnswers, AnAuditCoversEveryTransferThatWasSavedBeforeItBegan) {
   for (Seat seat = 0; seat < 4; ++seat) {
-    const HostileDoors doors(stage(), {seat}, {.old_answer = 100, .old_header = 100});
+    const HostileDoors doors(stage(), {seat}, {.old_read = 100, .old_header = 100});
     for (int round = 0; round < 3; ++round) {
       stage().run_for(1s);
       pay();

@@ -36,6 +36,7 @@ HostileDoors::Tactics HostileDoors::draw_tactics(Random& random) {
   const auto often = [&] { return random.one_of<u64>({0, 50, 50, 100}); };
   return {.withhold = random.one_of<u64>({0, 0, 0, 20, 100}),
           .old_answer = often(),
+          .old_read = often(),
           .old_header = often(),
           .relay = often()};
 }
@@ -87,7 +88,9 @@ bool HostileDoors::tamper(const FakeNode& door, const FakeNode& caller, FromDoor
 void HostileDoors::replace(Answer& answer) {
   const Digest awaited = answer.result.request;
   const auto order = orders_.find(awaited);
-  if (order == orders_.end() || !random_.percent(tactics_.old_answer)) return;
+  if (order == orders_.end()) return;
+  const bool is_read = order->second == digest_of(ledger_read({}).order);
+  if (!random_.percent(is_read ? tactics_.old_read : tactics_.old_answer)) return;
   // The last is this very answer.
   const std::vector<Answer>& seen = answers_.at(order->second);
   if (seen.size() < 2) return;

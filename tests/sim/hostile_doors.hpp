@@ -16,6 +16,7 @@ class HostileDoors {
   struct Tactics {
     u64 withhold = 0;
     u64 old_answer = 0;  // the result of another execution of the same order
+    u64 old_read = 0;    // of the ledger. A tool that notices leaves the door before it sends its order
     u64 old_header = 0;
     u64 relay = 0;  // another seat's signature, as its word on what it has on disk
   };
