@@ -47,7 +47,7 @@ The script is not kept: without a reader its result means nothing.
 - We expected to find checks that were missing. We found none: every gap was in the tests.
 - The warden's tests cut its power after every order, and we believed that this showed it saves before it acts. A warden that did not wait passed them all. The new test
   stalls the save.
-- Nothing tested that a running agent refuses a stranger, or that a warden checks its agent's key. The functions that decide were tested, and the lines that call them were not.
+- No unit test showed that a running agent refuses a stranger, or that a warden checks its agent's key. The functions that decide were tested, and the lines that call them were not.
 - A fake log that syncs at once must also wake the logic, as a real one does. Until ours did, a vote could be missing merely because nobody had polled. The accepted twin
   showed this: it failed too.
 
