@@ -29,9 +29,28 @@ class OldAnswers : public Scenario {
   template <class Kind>
   std::optional<Kind> outcome_of(const OperatorOrder& order) {
     operators->submit(operators->sign(order), 30s);
+    return outcome<Kind>();
+  }
+
+  // Whichever door the tool chooses answers with the result of an earlier execution. Then all turn honest.
+  std::optional<Executed> outcome_after_a_replay(const OperatorOrder& order,
+                                                 std::optional<HostileDoors>& doors) {
+    operators->submit(operators->sign(order), 30s);
+    EXPECT_TRUE(eventually([&] { return stage().counts().contains("old answers replayed"); }));
+    doors.reset();
+    return outcome<Executed>();
+  }
+
+  std::optional<HostileDoors> replaying_doors() {
+    return std::make_optional<HostileDoors>(stage(), std::set<Seat>{0, 1, 2, 3},
+                                            HostileDoors::Tactics{.old_answer = 100});
+  }
+
+  template <class Kind>
+  std::optional<Kind> outcome() {
     if (!eventually([&] { return operators->are_idle(); })) return std::nullopt;
-    const auto* outcome = std::get_if<Kind>(&operators->record().orders.back().outcome);
-    return outcome != nullptr ? std::optional(*outcome) : std::nullopt;
+    const auto* told = std::get_if<Kind>(&operators->record().orders.back().outcome);
+    return told != nullptr ? std::optional(*told) : std::nullopt;
   }
 
   std::size_t entries_audited() {
@@ -52,19 +71,14 @@ class OldAnswers : public Scenario {
   std::optional<Operators> operators;
 };
 
-// The tools choose their own door, so each seat takes a turn at being the hostile one.
 TEST_F(OldAnswers, AFundingThatADoorHadExecutedTooEarlyIsStillReportedAsDone) {
-  for (Seat seat = 0; seat < 4; ++seat) {
-    HostileDoors doors(stage(), {seat}, {.old_answer = 100});
-    const u64 first = 2U * seat + 1;
-    doors.execute(operators->sign(funding(first + 1)));
-    stage().run_for(1s);
-    ASSERT_TRUE(outcome_of<Executed>(funding(first)));
-    const auto second = outcome_of<Executed>(funding(first + 1));
-    ASSERT_TRUE(second) << "seat " << seat;
-    EXPECT_EQ(second->verdict.outcome, Outcome::ok);
-  }
-  EXPECT_TRUE(stage().counts().contains("old answers replayed"));
+  auto doors = replaying_doors();
+  doors->execute(operators->sign(funding(2)));
+  stage().run_for(1s);
+  ASSERT_TRUE(outcome_of<Executed>(funding(1)));
+  const auto second = outcome_after_a_replay(funding(2), doors);
+  ASSERT_TRUE(second);
+  EXPECT_EQ(second->verdict.outcome, Outcome::ok);
 }
 
 TEST_F(OldAnswers, ARevocationIsReportedAsInForceOnlyWhileItIs) {
@@ -89,14 +103,10 @@ TEST_F(OldAnswers, AnAdmissionIsUndoneByAnotherKeyButNotByAnInvalidOrder) {
 }
 
 TEST_F(OldAnswers, ADoorCannotPassOffTheFirstVerdictOfARevocationThatWasUndone) {
-  for (Seat seat = 0; seat < 4; ++seat) {
-    const HostileDoors doors(stage(), {seat}, {.old_answer = 100});
-    const u64 first = 2U * seat + 1;
-    ASSERT_TRUE(outcome_of<Executed>(revocation(first)));
-    ASSERT_TRUE(outcome_of<Executed>(admission(first + 1, seat)));
-    EXPECT_TRUE(outcome_of<Executed>(revocation(first)).value().undone_by);
-  }
-  EXPECT_TRUE(stage().counts().contains("old answers replayed"));
+  auto doors = replaying_doors();
+  ASSERT_TRUE(outcome_of<Executed>(revocation(1)));
+  ASSERT_TRUE(outcome_of<Executed>(admission(2, 1)));
+  EXPECT_TRUE(outcome_after_a_replay(revocation(1), doors).value().undone_by);
 }
 
 TEST_F(OldAnswers, OfTwoMotionsWithOneSerialOnlyOneIsReportedAsDone) {
@@ -106,6 +116,7 @@ TEST_F(OldAnswers, OfTwoMotionsWithOneSerialOnlyOneIsReportedAsDone) {
   EXPECT_EQ(outcome_of<NotDue>(funding(3)).value().next_serial, 2U);
 }
 
+// The tool chooses its own door, so each seat takes a turn at being the hostile one.
 TEST_F(OldAnswers, AnAuditCoversEveryTransferThatWasSavedBeforeItBegan) {
   for (Seat seat = 0; seat < 4; ++seat) {
     const HostileDoors doors(stage(), {seat}, {.old_read = 100, .old_header = 100});
