@@ -58,6 +58,7 @@ class WrongClocks : public Scenario {
 
   Outcome order(const OperatorOrder& order) {
     const Request request = stage().keys.request(order);
+    world().record.signed_serials.insert(order.serial);
     EXPECT_TRUE(eventually([&] { return machines(0).is_voting(); }));
     submit(0, TestCluster::operator_key(0), request);
     EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
