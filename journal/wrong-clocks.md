@@ -68,3 +68,11 @@ postdated too, and every warden would have had to be replaced for nothing. So it
 One seed in six now steps clocks, by 1 s to 50 years in either direction: one machine, one seat, any set of seats, or everything, gateways too. A lease that is postdated while
 at most 2f wardens are wrong fails the run, whether or not an attacker has its key. Afterwards every replica and shard must be rebuilt, and each window must return to its usual
 length. The simulated operators replace each warden that raises `postdated_lease`.
+
+| Fix taken out | First seed that finds it |
+|---|---|
+| Wardens compare clocks | 5 |
+| Handovers do not wait for the ledger's time | 34 |
+
+On real processes with a 20 s period, all clocks ran a year ahead for 15 s. Every seat went on being rebuilt, the wardens raised `ledger_time_ahead` and
+`postdated_lease`, and after `admin set-time` the audit was clean and `recover --examine` accepted the ledger.

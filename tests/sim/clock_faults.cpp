@@ -172,6 +172,8 @@ bool ClockFaults::has_healed(SeatMachines& seat) {
   }
   const Schedule schedule(seat.settings(), stage_.cluster().seats());
   const auto is_fresh = [&](const SeatMachines::Room& room) {
+    // A new warden has nothing to wipe where the last one's vault never wrote a file.
+    if (room.process() == nullptr && room.disk().files.names().empty()) return true;
     const LeaseTerms& terms = room.disk().last_lease->terms;
     return record.first_fresh[static_cast<std::size_t>(terms.role)] <= terms.incarnation;
   };
