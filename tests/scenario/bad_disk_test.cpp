@@ -298,6 +298,8 @@ TEST_F(BadDisks, VotesOutlastARestartWithoutTheirState) {
   const Height locked = report(1).executed + 1;
   cut_power();
   flip_block(1, Height{5});
+  // A warden grants nothing until others confirm its clock. Their replicas stay down.
+  for (const Seat seat : all_seats) machines(seat).boot_warden();
   for (int start = 0; start < 2; ++start) {
     machines(1).boot();
     stage().run_for(1s);
