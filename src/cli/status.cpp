@@ -177,8 +177,12 @@ std::string next_step(const Json& seat) {
 }
 
 void print_table(const Json& cluster, const Output& output) {
-  Json window;
-  for (const Json& seat : cluster["seats"]) window = std::max(window, seat["window_of_vulnerability_s"]);
+  // A silent warden may be keeping a disk of any age, so then the window is unknown.
+  Json window = 0;
+  for (const Json& seat : cluster["seats"]) {
+    const Json& own = seat["window_of_vulnerability_s"];
+    window = own.is_null() || window.is_null() ? Json() : std::max(window, own);
+  }
   output.say("epoch {}, leader {}, {} journal entries, window of vulnerability {}\n",
              text_of(cluster["epoch"]), text_of(cluster["leader"]), text_of(cluster["journal_size"]),
              text_of(window));

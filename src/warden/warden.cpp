@@ -59,6 +59,7 @@ struct Warden::Parts {
   WardenState state;
   Marks marks;
 
+  WardenState saved_state = state;
   Bytes saved = encode(state);
   bool saving = false;
   Time unconfirmed_until = runtime.now();  // when the clock was last seen not to be confirmed
@@ -145,8 +146,9 @@ struct Warden::Parts {
     saving = true;
     runtime.run(
         Queue::log, [&disk = files, copy = state] { return save_state(copy, disk); },
-        [this, encoded = std::move(encoded)](const Expected<>& outcome) {
+        [this, copy = state, encoded = std::move(encoded)](const Expected<>& outcome) {
           if (!outcome) return runtime.halt(outcome.error());
+          saved_state = copy;
           saved = encoded;
           saving = false;
         });
@@ -291,7 +293,11 @@ Time Warden::poll() {
 
 Duration Warden::window_of_vulnerability() const {
   const Schedule schedule(parts_->settings, parts_->cluster.seats());
-  return keelhold::window_of_vulnerability(parts_->state, schedule, parts_->runtime.now());
+  const auto window_of = [&, now = parts_->runtime.now()](const WardenState& state) {
+    return keelhold::window_of_vulnerability(state, schedule, now);
+  };
+  // A restart may find either state. If it loses an order to wipe a disk, that disk can be leased again.
+  return std::max(window_of(parts_->state), window_of(parts_->saved_state));
 }
 
 WardenStatus Warden::status() const {

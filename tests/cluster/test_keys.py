@@ -73,6 +73,7 @@ def test_a_warden_that_lost_its_state_signs_nothing_until_it_is_replaced(new_clu
     (home / "state").unlink()
     warden.kill()
     wait_until("it says what to do", lambda: "admin replace-warden" in cluster.log(1))
+    assert "window of vulnerability -\n" in cluster.run("status", check=False).stdout
 
     old_key = admin("show", home / "key")["public_key"]
     replace = ["replace-warden", "--dir", cluster.dir, "--seat", 1]

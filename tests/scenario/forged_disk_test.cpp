@@ -47,10 +47,11 @@ class MovingForgers : public MovingAttacker {
 
   // Returns what the resumed process attests. The simulator's checks would hold that process to be honest,
   // and end the run at its first word, so they do not see it.
-  std::optional<Endorsement> crash_and_overhear(const SeatMachines::Room& room, const BlockHeader& forged) {
+  std::shared_ptr<std::optional<Endorsement>> overhear(const SeatMachines::Room& room,
+                                                       const BlockHeader& forged) {
     auto overheard = std::make_shared<std::optional<Endorsement>>();
     stage().network.on_peer_send = [watch = stage().network.on_peer_send, overheard, forged,
-                                    disk = room.process()->lease().terms](const FakeNode& from,
+                                    disk = room.disk().last_lease->terms](const FakeNode& from,
                                                                           const PeerMessage& message) {
       const LeaseTerms& terms = from.lease().terms;
       if (terms.seat != disk.seat || terms.role != disk.role || terms.incarnation != disk.incarnation)
@@ -58,6 +59,11 @@ class MovingForgers : public MovingAttacker {
       if (const auto* said = as<Attestation>(message); said != nullptr && said->header == forged)
         *overheard = Endorsement{from.lease(), said->signature};
     };
+    return overheard;
+  }
+
+  std::optional<Endorsement> crash_and_overhear(const SeatMachines::Room& room, const BlockHeader& forged) {
+    const auto overheard = overhear(room, forged);
     // A successor needs a little over 2 s, as it does with two million accounts, so the warden resumes too.
     delivers = [ready = stage().now() + 2200ms, this](const Lease& /*from*/, const Lease& /*to*/,
                                                       const PeerMessage& message) {
@@ -103,6 +109,51 @@ TEST_P(MovingForgers, AResumedReplicaSignsNothingThatOutlastsTheWindow) {
       << "the gateway accepts an answer that is in no ledger";
   if (Process* alive = process_of(second)) alive->hooks = {};
   stage().remove_cut(cut);
+  EXPECT_TRUE(settles());
+}
+
+// The warden decides to wipe the forged disk, but its own disk hangs, and then it loses power. It comes back
+// without that decision, and resumes a replica on the forged disk.
+TEST_P(MovingForgers, AWipeThatTheWardenHasNotSavedDoesNotCloseTheWindow) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_fresh_seat_zero());
+  const SeatMachines::Room room = machines(0).incumbent().value();
+  break_into(0);
+  const Time broken_into = stage().now();
+  const auto has_window_passed = [&] {
+    return stage().now() > broken_into + machines(0).warden()->window_of_vulnerability();
+  };
+
+  bool has_decided = false;
+  FakeRuntime& warden = *machines(0).warden_runtime();
+  warden.options().log = [&](Severity /*severity*/, std::string_view line) {
+    if (line != "wiping incarnation 2") return;
+    has_decided = true;
+    warden.stall_log(2 * lease());
+  };
+  ASSERT_TRUE(until([&] { return has_decided; }, lease()));
+  const BlockHeader header = forge_checkpoint(room.disk().files, {});
+  if (room.process() != nullptr) room.host->crash(room.bay, "it crashed");
+  pass(broken_into + lease() + 20s - stage().now());
+  const bool may_move = has_window_passed();
+
+  // The network keeps the other seats' doors from the warden, so it cannot decide the same again.
+  const auto by_clean_process = overhear(room, header);
+  const u64 cut = stage().add_cut([](Site from, Site to) {
+    return from == warden_site(0) && to != warden_site(seat_of(to)) && seat_of(to) != 0;
+  });
+  machines(0).stop_warden();
+  machines(0).warden_disk().cut_power(stage().random());
+  machines(0).boot_warden();
+  ASSERT_TRUE(until([&] { return by_clean_process->has_value(); }, 20s))
+      << "the script no longer gets the forgery signed, so it tests nothing";
+  stage().remove_cut(cut);
+  ASSERT_TRUE(may_move || until(has_window_passed, 2 * lease()));
+
+  const Cluster& cluster = stage().cluster();
+  const Identity second = break_into(3);
+  const AttestedHeader forged{header, {**by_clean_process, second.endorse(cluster, digest_of(header))}};
+  EXPECT_FALSE(verify_receipt(cluster, to_text({cluster.id(), {0, never_paid}, forged}), stage().now()))
+      << "a receipt for money that was never paid verifies";
   EXPECT_TRUE(settles());
 }
 

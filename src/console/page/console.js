@@ -68,7 +68,8 @@ function figures({ seats, f, points, journal_size, epoch }) {
   const figure = (title, value, note) =>
     html("div", "panel", html("h2", "quiet", title), html("strong", "", value), html("p", "quiet", note));
   const { rate, p99_ms } = points.at(-1);
-  const windows = seats.filter((seat) => seat.answers).map((seat) => seat.window_of_vulnerability_s);
+  // A silent warden may be keeping a disk of any age, so then the window is unknown.
+  const windows = seats.every((seat) => seat.answers) ? seats.map((seat) => seat.window_of_vulnerability_s) : [];
   return [
     figure("Transfers a second", number(rate), `${number(journal_size)} in the journal`),
     figure("Slowest 1%", p99_ms === null ? UNKNOWN : `${number(p99_ms, 1)} ms`, "from a door's receipt to its answer"),
