@@ -51,6 +51,7 @@ Damaged files are not renamed, because `recover` and peers find them by name. Th
 
 ## What we got wrong
 The simulator's first version of these faults harmed so much that only 3 of 300 runs had to heal a flipped bit unaided; the others were repaired by hand. Most runs with disk faults
-now refuse harm that would leave the bounds.
+now refuse harm that would leave the bounds, and 31 of 600 must. The simulator finds a failed read taken for damage at seed 12, lost state taken for lost
+votes at seed 31, and a deleted unreadable checkpoint at seed 125.
 
 Saving marks draws from the simulator's one stream of random numbers. That broke four scenarios, which had silently relied on where a gateway's first request went, or on which seats signed a header.

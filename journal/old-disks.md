@@ -50,3 +50,7 @@ a few blocks before its own handover. It must now first reach the height that it
 ## In the simulator
 `disk_faults.cpp` rolls back any number of disks behind their saved marks, and excuses none of them from the checks on votes and locks. When more than f are old the cluster
 must not answer wrongly; 10 s after the storm the real disks are put back, so the run is audited like any other. Old wardens are covered only by scenarios.
+With the comparison against the mark taken out, seed 31 found a replica that had forgotten its lock.
+
+**A test that passed without the fix.** The scenario of a disk that lacks only a lock still passed when the warden saved no marks. The view had changed meanwhile, so
+a peer's recalled vote gave the old disk away. The scenario now keeps the view from changing.

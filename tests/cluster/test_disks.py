@@ -76,8 +76,9 @@ def started_without_waiting(cluster):
     try:
         yield
     finally:
-        cluster.kill_everything()
+        supervisor.terminate()
         supervisor.wait()
+        cluster.kill_everything()
 
 
 def test_two_old_disks_stop_the_cluster_until_the_real_ones_are_back(cluster):

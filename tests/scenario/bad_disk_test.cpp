@@ -152,7 +152,12 @@ TEST_F(BadDisks, ADiskThatLacksOnlyALockIsOldAndIsReplacedUnaided) {
   old.copy_from(disk(1));
   may_lock = true;
   heal();
+  // No view may change, or its later votes would give it away.
   drop([](Seat, Seat, const PeerMessage& message) { return is<Commit>(message); });
+  drop([](Seat, Seat, const PeerMessage& message) {
+    const Progress* progress = as<Progress>(message);
+    return progress != nullptr && progress->wish > View{};
+  });
   ASSERT_TRUE(next_from<Commit>(1));
   stage().run_for(marks_saved);
   cut_power();
