@@ -332,7 +332,7 @@ components:
     Unknown:
       description: >
         `unknown`: it may have settled, or yet settle. `held`: nothing has moved. It was taken in before the gateway
-        was admitted anew or resumed, and waits for `keelhold outbox release` or `discard`.
+        was admitted anew or resumed, or another process spent its id. It waits for `keelhold outbox release` or `discard`.
       type: object
       additionalProperties: false
       required: [id, status, detail]

@@ -37,7 +37,7 @@ an id to an equal payment could never learn whose payment that was. A digest of 
 A backup that lacks only unexecuted payments passes any check against the ledger. But their signed orders may wait at a door. The restored gateway pays the retry as id 1,
 the door then lets the old order through as id 2, and the key is paid twice. Skipping a window of ids at each start would void those orders, but not those of a twin that is
 still running. So a start opens a **session**, a fencing token as in Chubby or Kafka's producer epochs. It costs a second round trip at the start, 8 bytes in each order,
-and no write. Sessions are numbered, not random, so that a door cannot replay an old opening.
+and one write. Sessions are numbered, not random, so that a door cannot replay an old opening.
 
 A refused process says `unknown` about a payment whose id the other has taken. We first meant to say `void`, which is true of the id. But a load balancer may have sent the same key to
 both, and `void` tells the caller to pay again.
@@ -66,7 +66,19 @@ So a damaged old key is found when its bucket is next read, not at the start. Un
 a word; that is a rollback, and the ledger finds it. One surprise: SQLite reports `EIO` from a read as a corrupt database. Taken at its word, a disk that failed for a second
 would have had its outbox set aside, so we look at `errno` too.
 
+## What a review found
+Five more wrong answers, four of them where an id was read without its history.
+
+| Fault | Cure |
+|---|---|
+| `transfer --id` said of a released payment "it moved nothing and never will" | It asks through `KeyedTransfers`, as HTTP does |
+| The record of a release expired with the keys, and the old id then read `void` | Such records never expire |
+| One process's floor voided the other's id. That one said `void`, and the first paid the key | After another's session, a spent id holds its payment. This is the write at each start. Holding every voided id is simpler, but would need a person after each `bench` |
+| `resume` kept a key whose transfer was damaged, and gave its id out again. The key then read `settled` for another payment's release | A key's ids count as taken |
+| The opening of a session took a future date from the ledger, so a clock that leapt expired fresh keys | Every answer's time is capped in one place |
+
 ## What is left
+- A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.
 - Once a held payment is released or discarded, the receipt for its old id is the ledger's entry for that id, which may be another process's payment.
 - A payment that names no gateway pays again through another.

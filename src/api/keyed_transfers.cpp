@@ -8,7 +8,8 @@ bool is_same(const Payment& payment, const Transfer& transfer) {
                   payment.amount, payment.reference, transfer.origin} == transfer;
 }
 
-// No request can name these, since an idempotency key has no spaces.
+// No request can name these, since an idempotency key has no spaces. They never expire, since an id can be
+// looked up for ever.
 std::string release_key(TransferId id) {
   return fmt::format("release of {}", id);
 }
@@ -73,6 +74,20 @@ void KeyedTransfers::look_up(TransferId id, Time deadline, Gateway::OnTransfer d
   });
 }
 
+void KeyedTransfers::ask_again(TransferId id, const Payment& payment, Time deadline,
+                               std::function<void(Expected<TransferReply>)> done) {
+  const Transfer asked{id, payment.debit, payment.credit, payment.amount, payment.reference};
+  outbox_.find(held_key(id), [=, this](const Expected<std::vector<Transfer>>& held) {
+    if (!held) return done(TransferReply{asked});
+    if (!held->empty() && is_same(payment, held->front())) return follow(id, held->front(), deadline, done);
+    const auto taken = gateway_.ask_again(asked, deadline, [=, this](const TransferReply& reply) {
+      const bool may_lack_release = reply.fate != Fate::decided && gateway_.refusal();
+      done(may_lack_release ? TransferReply{asked} : reply);
+    });
+    if (!taken) done(tl::unexpected(taken.error()));
+  });
+}
+
 void KeyedTransfers::follow(TransferId id, const std::optional<Transfer>& asked, Time deadline,
                             Gateway::OnTransfer done) {
   const TransferReply unknown{asked.value_or(Transfer{.id = id})};
@@ -93,8 +108,8 @@ void KeyedTransfers::follow(TransferId id, const std::optional<Transfer>& asked,
 
 Expected<> KeyedTransfers::release(TransferId id, Time deadline, Gateway::OnTransfers done) {
   note_held(id);
-  return outbox_.save_under(release_key(id), gateway_.ledger_time(),
-                            [&] { return gateway_.release(id, deadline, std::move(done)); });
+  return outbox_.save_for_ever_under(release_key(id),
+                                     [&] { return gateway_.release(id, deadline, std::move(done)); });
 }
 
 Expected<> KeyedTransfers::discard(TransferId id) {
@@ -104,7 +119,7 @@ Expected<> KeyedTransfers::discard(TransferId id) {
 
 void KeyedTransfers::note_held(TransferId id) {
   const auto held = gateway_.held().find(id);
-  if (held != gateway_.held().end()) outbox_.note(held_key(id), gateway_.ledger_time(), held->second);
+  if (held != gateway_.held().end()) outbox_.note(held_key(id), held->second);
 }
 
 void KeyedTransfers::retry(const std::vector<Transfer>& saved, const Call& call) {

@@ -27,6 +27,9 @@ class KeyedTransfers {
   // Gateway::look_up(), but for a payment that was once held back it answers about that payment, whoever has
   // its id now.
   void look_up(TransferId id, Time deadline, Gateway::OnTransfer done);
+  // The same for Gateway::ask_again().
+  void ask_again(TransferId id, const Payment& payment, Time deadline,
+                 std::function<void(Expected<TransferReply>)> done);
   // As the gateway's, and remembered so that the payment's key and its old id lead to what became of it.
   Expected<> release(TransferId id, Time deadline, Gateway::OnTransfers done);
   // On disk with the outbox's next save.

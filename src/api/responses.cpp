@@ -37,8 +37,9 @@ Json to_json(const TransferReply& reply, std::string_view trouble) {
         fmt::format("It may have settled, or yet settle ({}). Ask again; never use a new key.", trouble);
   } else if (reply.fate == Fate::held) {
     json["detail"] =
-        "Nothing has moved. It was taken in before the gateway was admitted anew or resumed, and waits for "
-        "`keelhold outbox release` or `discard`. Do not use a new key meanwhile.";
+        "Nothing has moved. It was taken in before the gateway was admitted anew or resumed, or another "
+        "process spent its id. It waits for `keelhold outbox release` or `discard`. Do not use a new key "
+        "meanwhile.";
   } else {
     json["detail"] = "Nothing moved, or ever will. To pay, send it under a new key.";
   }

@@ -1,3 +1,4 @@
+#include "api/keyed_transfers.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
 
@@ -14,8 +15,9 @@ std::string_view outcome_of(const TransferReply& reply) {
   return reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate);
 }
 
-Expected<TransferReply> send(const TransferOptions& options, const Payment& payment, ClientLoop& client,
-                             Gateway& gateway) {
+Expected<TransferReply> send(const TransferOptions& options, const Payment& payment, PayingGateway& paying) {
+  ClientLoop& client = paying.client;
+  Gateway& gateway = *paying.gateway;
   const Time deadline = client.now() + options.timeout();
   gateway.start(
       never, [](const auto& /*header*/) {},
@@ -30,10 +32,13 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
     if (options.id) return TransferReply{again};
     return failure("the transfer was not sent, and never will be: {}", gateway.courier().trouble());
   }
-  std::optional<TransferReply> reply;
-  KEELHOLD_TRY(options.id
-                   ? gateway.ask_again(again, deadline, [&](TransferReply told) { reply = told; })
-                   : gateway.transfer({&payment, 1}, deadline, [&](auto told) { reply = told.front(); }));
+  std::optional<Expected<TransferReply>> reply;
+  KeyedTransfers keyed(gateway, *paying.outbox);
+  if (options.id) {
+    keyed.ask_again(*options.id, payment, deadline, [&](Expected<TransferReply> told) { reply = told; });
+  } else {
+    KEELHOLD_TRY(gateway.transfer({&payment, 1}, deadline, [&](auto told) { reply = told.front(); }));
+  }
   client.run_until(gateway, [&] { return reply.has_value(); });
   return *reply;
 }
@@ -79,7 +84,7 @@ Expected<> run(const TransferOptions& options, Output& output) {
   const auto paying = PayingGateway::open(*local, *id, options.timeout());
   KEELHOLD_TRY(paying);
   Gateway& gateway = *(*paying)->gateway;
-  const auto reply = send(options, payment, (*paying)->client, gateway);
+  const auto reply = send(options, payment, **paying);
   KEELHOLD_TRY(reply);
   return report(*reply, *id, gateway.trouble(), output);
 }

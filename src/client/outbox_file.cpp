@@ -154,6 +154,8 @@ Expected<> OutboxFile::write(const Changes& changes) {
     const u32 bucket = bucket_of(keyed.key);
     KEELHOLD_TRY(run("INSERT INTO keys VALUES (?1, ?2)", bucket, row.bytes));
     KEELHOLD_TRY(add_to_bucket(bucket, row.checksum));
+    // A key that is rescued from a damaged file may have lost its transfers' rows. Their ids are still taken.
+    for (const Transfer& named : keyed.transfers) record_.next_id = std::max(record_.next_id, named.id + 1);
     // A damaged old key stops later payments. These ones have been checked, and may go ahead.
     if (auto expired = expire_two_keys(changes.oldest_kept); !expired && !damage_) return expired;
   }
@@ -177,6 +179,9 @@ Expected<> OutboxFile::expire_two_keys(Time oldest_kept) {
   const auto oldest = select<Keyed>("SELECT rowid, record FROM keys ORDER BY rowid LIMIT 2");
   KEELHOLD_TRY(oldest);
   for (const auto& [rowid, checksum, keyed] : *oldest) {
+    // To the end of the queue, or two of these would stop all others from expiring.
+    if (keyed.saved == never)
+      KEELHOLD_TRY(run("UPDATE keys SET rowid = (SELECT max(rowid) + 1 FROM keys) WHERE rowid = ?1", rowid));
     if (keyed.saved >= oldest_kept) continue;
     KEELHOLD_TRY(run("DELETE FROM keys WHERE rowid = ?1", rowid));
     KEELHOLD_TRY(add_to_bucket(bucket_of(keyed.key), -checksum));

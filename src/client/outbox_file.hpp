@@ -20,7 +20,7 @@ class OutboxFile {
  public:
   struct Keyed {
     std::string key;
-    Time saved;
+    Time saved;  // `never` for one that does not expire
     std::vector<Transfer> transfers;
   };
 

@@ -97,15 +97,23 @@ void SqliteOutbox::forget(TransferId id) {
 Expected<> SqliteOutbox::save_under(std::string key, Time ledger_time,
                                     const std::function<Expected<>()>& call) {
   const Time now = runtime_.now();
-  keyed_ = OutboxFile::Keyed{std::move(key), std::max(now, ledger_time)};
   changes_.oldest_kept = std::min(now, ledger_time) - key_lifetime;
+  return save_as({std::move(key), std::max(now, ledger_time)}, call);
+}
+
+Expected<> SqliteOutbox::save_for_ever_under(std::string key, const std::function<Expected<>()>& call) {
+  return save_as({std::move(key), never}, call);
+}
+
+Expected<> SqliteOutbox::save_as(OutboxFile::Keyed keyed, const std::function<Expected<>()>& call) {
+  keyed_ = std::move(keyed);
   auto called = call();
   keyed_.reset();
   return called;
 }
 
-void SqliteOutbox::note(std::string key, Time ledger_time, const Transfer& transfer) {
-  changes_.keys.push_back({std::move(key), std::max(runtime_.now(), ledger_time), {transfer}});
+void SqliteOutbox::note(std::string key, const Transfer& transfer) {
+  changes_.keys.push_back({std::move(key), never, {transfer}});
 }
 
 template <class Work, class Done>

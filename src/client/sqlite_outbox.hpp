@@ -34,8 +34,10 @@ class SqliteOutbox final : public Outbox {
   // both the key and its ids, or neither. `ledger_time` is the latest that was attested: a clock that leaps
   // ahead must not make a retry pay again, so old keys go only when that agrees.
   Expected<> save_under(std::string key, Time ledger_time, const std::function<Expected<>()>& call);
-  // Keeps a transfer under a key, for find() alone. It goes to disk with the next save.
-  void note(std::string key, Time ledger_time, const Transfer& transfer);
+  // The same, under a key that never expires.
+  Expected<> save_for_ever_under(std::string key, const std::function<Expected<>()>& call);
+  // Keeps a transfer under such a key, for find() alone. It goes to disk with the next save.
+  void note(std::string key, const Transfer& transfer);
   // The transfers of a save under `key` that has finished, forgotten or not. None if there was no such save,
   // and an error if that cannot be told.
   void find(std::string key, std::function<void(Expected<std::vector<Transfer>>)> found);
@@ -46,6 +48,7 @@ class SqliteOutbox final : public Outbox {
   SqliteOutbox(Runtime& runtime, std::shared_ptr<Shared> shared)
       : runtime_(runtime), shared_(std::move(shared)) {}
 
+  Expected<> save_as(OutboxFile::Keyed keyed, const std::function<Expected<>()>& call);
   // Runs `work` on the file, on another thread.
   template <class Work, class Done>
   void with_file(Work work, Done done);

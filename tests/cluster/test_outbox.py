@@ -68,6 +68,9 @@ def test_what_a_revoked_gateway_took_in_is_held_back(cluster, new_gateway):
     assert "Id 3 is held back: 500 from account 0" in outbox(home, "list", *identity)
     assert "Id 2 is released as id 5, which is settled" in outbox(home, "release", "--id", 2, *identity)
     outbox(home, "discard", "--all", *identity)
+    ask_again = ["transfer", "--dir", home, *identity, "--timeout", PATIENCE_S, 0, 1]
+    assert "Moved 20 from account 0 to account 1 (gateway 0, id 5," in keelhold(*ask_again, 20, "--id", 2).stdout
+    assert "id 3 is void" in keelhold(*ask_again, 500, "--id", 3, check=False).stderr
     new.start()
     assert [answer(new, *one) for one in keys.items()] == ["settled", "settled", "void", "settled"]
     assert new.get("/v1/transfers/2").body["id"] == "5"

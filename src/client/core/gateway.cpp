@@ -54,7 +54,7 @@ void Gateway::send_session_order() {
   auto operations = session_.take_question();
   if (!operations) return;
   courier_.submit(sign(std::move(*operations)), [this](const Answer& answer) {
-    ledger_time_ = std::max(ledger_time_, answer.attested->header.time);
+    note_ledger_time(answer);
     const OperationResult& next_id = answer.result.operations.front();
     if (next_id.outcome != Outcome::ok) {
       hold_back();
@@ -64,6 +64,11 @@ void Gateway::send_session_order() {
     session_.on_answer(answer.result.operations, next_id_,
                        [this, attested = answer.attested] { on_session_settled(attested); });
   });
+}
+
+// The leases have just shown that this clock is nearly right. The ledger's may be dated in the future.
+void Gateway::note_ledger_time(const Answer& answer) {
+  ledger_time_ = std::max(ledger_time_, std::min(answer.attested->header.time, runtime_.now()));
 }
 
 void Gateway::on_session_settled(const Attested& attested) {
@@ -169,7 +174,7 @@ void Gateway::settle(TransferId id, const TransferReply& last_word) {
   if (!found) return;  // each session looks for the verdicts of what is held back
   const Unsettled settled = std::move(found.mapped());
   TransferReply reply = reply_to(settled.transfer, last_word);
-  const bool is_held = id < session_.held_below() && reply.fate != Fate::decided;
+  const bool is_held = session_.holds_if_unpaid(id) && reply.fate != Fate::decided;
   if (is_held) {
     reply = {settled.transfer, Fate::held};
     held_.emplace(id, settled.transfer);
@@ -204,7 +209,7 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
   auto waiter = Waiter<TransferReply>::make(deadlines_, deadline, unknown, std::move(done));
   OnTransfer found = [=, this](TransferReply last_word) {
     // It may have been held back while the question was under way.
-    const bool is_held = held_.contains(id) || (id < session_.held_below() && unsettled_.contains(id));
+    const bool is_held = held_.contains(id) || (session_.holds_if_unpaid(id) && unsettled_.contains(id));
     if (is_held && last_word.fate == Fate::void_id) last_word.fate = Fate::held;
     if (!contents) return waiter->tell(last_word);
     Transfer asked = *contents;
@@ -223,7 +228,7 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
     };
     ask_about(id, std::nullopt, std::move(if_executed), std::move(is_wanted));
   } else if (pending != unsettled_.end() &&
-             (contents != pending->second.transfer || id < session_.held_below() ||
+             (contents != pending->second.transfer || session_.holds_if_unpaid(id) ||
               std::ranges::binary_search(unsent_, id))) {
     // Or a caller that retries all through a stall would make them pile up.
     std::erase_if(pending->second.askers, [](const Asker& asker) { return !asker.is_wanted(); });
@@ -387,8 +392,7 @@ bool Gateway::send_order() {
 
   auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids),
                     session = session_.number()](const Answer& answer) {
-    // The leases have just shown that this clock is nearly right. The ledger's may be dated in the future.
-    ledger_time_ = std::max(ledger_time_, std::min(answer.attested->header.time, runtime_.now()));
+    note_ledger_time(answer);
     if (std::ranges::count(answer.result.operations, Outcome::fenced, &OperationResult::outcome) > 0)
       session_.on_ended(session);
     auto result = answer.result.operations.begin();

@@ -56,8 +56,9 @@ class Gateway final : public DoorLogic {
   // if the cluster has seen no id as high, and nothing if the deadline passed.
   Expected<> receipt(TransferId id, Time deadline, OnReceipt done);
 
-  // Transfers that were taken in under an earlier admission and never executed. Their ids are void, so they
-  // block nothing. They stay in the outbox until one of the next two is called.
+  // Transfers that never executed, and were taken in under an earlier admission or lost their ids to another
+  // process. The ids are spent, so they block nothing. They stay in the outbox until one of the next two is
+  // called.
   const std::map<TransferId, Transfer>& held() const { return held_; }
   // Pays it under a new id.
   Expected<> release(TransferId id, Time deadline, OnTransfers done);
@@ -119,6 +120,7 @@ class Gateway final : public DoorLogic {
   };
 
   void send_session_order();
+  void note_ledger_time(const Answer& answer);
   void on_session_settled(const Attested& attested);
   void resolve_held();
   Expected<> check_can_pay(std::size_t payments) const;

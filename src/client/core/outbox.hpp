@@ -22,6 +22,11 @@ struct OutboxState {
   u64 admissions = 0;
   // No transfer with a lower id is ever sent again.
   TransferId held_below = 0;
+  // The last session that was opened with this outbox.
+  SessionNumber session = ended_session;
+  // Another process has had a session since the lower ids were given out. It may have voided one of them, and
+  // have the same payment waiting under an id of its own.
+  TransferId contested_below = 0;
 
   bool operator==(const OutboxState&) const = default;
 

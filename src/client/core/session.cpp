@@ -65,7 +65,6 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     return ask_again();
   }
 
-  const OutboxState before = state_;
   if_behind_ = IfBehind::refuse;
   if (is_behind) state_.add(last_paid);
   if (is_behind || state_.key != key_ || state_.admissions != read(GatewayField::admissions)) {
@@ -73,15 +72,14 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     state_.admissions = read(GatewayField::admissions);
     state_.held_below = next_id;
   }
+  if (std::exchange(state_.session, *wanted_) + 1 != *wanted_) state_.contested_below = next_id;
   while (state_.runs.size() > runs_kept && state_.runs.front().end < last_paid.end) {
     state_.runs.erase(state_.runs.begin());
   }
-  auto open = [this, done = std::move(done)] {
+  outbox_.save_state(state_, [this, done = std::move(done)] {
     number_ = *wanted_;
     done();
-  };
-  if (state_ == before) return open();
-  outbox_.save_state(state_, std::move(open));
+  });
 }
 
 void GatewaySession::refuse_as_behind(TransferId kept_below) {

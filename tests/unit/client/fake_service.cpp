@@ -146,7 +146,7 @@ void FakeService::make_block() {
     tree.append(digest_of(results.back()));
   }
   AttestedHeader attested{{.height = newest ? newest->header.height + 1 : Height{1},
-                           .time = scheduler.now(),
+                           .time = scheduler.now() + dated_ahead,
                            .result_count = static_cast<u32>(results.size()),
                            .results_root = tree.root(),
                            .journal_size = ledger.journal().size(),

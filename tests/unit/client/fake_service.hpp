@@ -79,6 +79,7 @@ class FakeService {
   bool is_stalled = false;
   bool has_other_traffic = true;  // without it, there are blocks only when a test's gateways send
   Duration block_time = 4ms;
+  Duration dated_ahead{};  // of the headers
   std::size_t requests_per_block = ~std::size_t{0};
   // Handshakes take turns on one processor, as those of `bench` do. One that is given up on still has its
   // turn.

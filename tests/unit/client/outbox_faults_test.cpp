@@ -118,6 +118,17 @@ class Machine {
     return said;
   }
 
+  // Of a stopped gateway. Keys expire only as new ones are saved.
+  void save_keys_after(Duration time, TransferId first_id) const {
+    OutboxFile file(path(), service_.cluster().ledger_id(), 0);
+    ASSERT_TRUE(file.open());
+    const Time now = service_.scheduler.now() + time;
+    for (TransferId id = first_id; id < first_id + 10; ++id) {
+      ASSERT_TRUE(file.commit(
+          {.keys = {{fmt::format("later-{}", id), now}}, .oldest_kept = now - SqliteOutbox::key_lifetime}));
+    }
+  }
+
   fs::path path() const { return directory_ / "outbox"; }
   Backup back_up() const { return {read_file(path()), read_file(directory_ / "outbox-wal")}; }
   void restore(const Backup& backup) const {
@@ -126,9 +137,9 @@ class Machine {
   }
 
   // Of a stopped gateway.
-  void flip_a_bit_in(std::string_view text) const {
+  void flip_a_bit_in(std::string_view text, bool is_first = false) const {
     std::string bytes = read_file(path());
-    bytes.at(bytes.rfind(text)) ^= 1;
+    bytes.at(is_first ? bytes.find(text) : bytes.rfind(text)) ^= 1;
     write_file(path(), bytes);
   }
 
@@ -368,6 +379,60 @@ TEST_F(OutboxFaults, WhatARevokedKeyTookInIsHeldUntilItIsReleasedOrDiscarded) {
   EXPECT_EQ(machine.post("honest", 20), "settled");
   EXPECT_EQ(machine.post("loot", 5000), "void");
   EXPECT_EQ(paid(), 321U);
+}
+
+TEST_F(OutboxFaults, AReleasedPaymentsOldIdLeadsToItAfterKeysHaveExpired) {
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.start();
+  EXPECT_TRUE(machine.release(1));
+  EXPECT_EQ(machine.post("water", 1), "settled");
+  machine.stop();
+  machine.save_keys_after(SqliteOutbox::key_lifetime + 24h, 100);
+  machine.start();
+  EXPECT_EQ(machine.look_up(1), "settled");
+  EXPECT_EQ(machine.post("water", 2), "settled") << "the keys behind it still expire";
+}
+
+TEST_F(OutboxFaults, AnIdThatAnotherProcessVoidedIsNotCalledVoidSinceThatOneMayPayTheKey) {
+  leave_unsent(machine, "rent");
+  twin.least_id = 1000;
+  twin.start();
+  ASSERT_TRUE((*twin.process)->fresh_header(never, [](const auto& /*header*/) {}));
+  leave_unsent(twin, "rent");
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "held");
+  twin.start();
+  EXPECT_EQ(twin.post("rent"), "settled");
+  EXPECT_TRUE(machine.release(1));
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, TheIdOfADamagedTransferIsNotGivenToAnotherPayment) {
+  const Amount amount = 0x4142;
+  leave_unsent(machine, "rent", amount);
+  machine.flip_a_bit_in(std::string("BA\0\0\0\0\0\0", 8), /*is_first=*/true);
+  machine.resume();
+  leave_unsent(machine, "water", 1);
+  admit(old_key);
+  machine.start();
+  ASSERT_EQ((*machine.process)->held().size(), 1U);
+  EXPECT_TRUE(machine.release((*machine.process)->held().begin()->first));
+  EXPECT_EQ(paid(), 1U);
+  EXPECT_EQ(machine.post("rent", amount), "void");
+  EXPECT_EQ(machine.look_up(1), "void");
+}
+
+TEST_F(OutboxFaults, ALedgerDatedInTheFutureCannotHelpAWrongClockToExpireKeys) {
+  EXPECT_EQ(machine.post("first"), "settled");
+  service.dated_ahead = 2 * SqliteOutbox::key_lifetime;
+  machine.start();
+  service.dated_ahead = {};
+  ASSERT_TRUE(machine.process->runtime.set_clock(SqliteOutbox::key_lifetime + 24h));
+  machine.post("second", 1);
+  machine.start();
+  EXPECT_EQ(machine.post("first"), "settled");
+  EXPECT_EQ(paid(), 101U);
 }
 
 TEST_F(OutboxFaults, TheSameKeyAdmittedAgainPaysNothingFromBeforeEvenWithoutARestart) {
