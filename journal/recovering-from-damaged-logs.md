@@ -22,3 +22,12 @@ successor's or predecessor's disk standing in for the seated one; a log that beg
 hostile disk could mint money, even when the operators trusted another seat. Demanding live leases would refuse every recovery that begins 20 minutes late, and demanding f+1 holders would lose blocks
 that a single survivor had locked. So a lone lock is followed only if nobody contradicts it and all its requests are signed. Otherwise the operators choose. That can also
 happen with honest survivors, if the cluster was lost in the middle of a view change.
+
+**Where `recover` goes beyond the blocks,** it had stated the rules a third time, and differently. A review reproduced four faults there.
+
+| What it did | Now |
+|---|---|
+| It took a trusted seat's segment, for which no log had a root, as it lay. One flipped bit made a transfer of 1 into one of 257, and broke no rule | Without a root, every entry must have its checksum |
+| It executed a waiting `set-time` order at the last entry's time, which can be before the order's floor. Every later `audit` failed at that entry | It asks the ledger for the order's time, as a replica does |
+| It dated waiting requests like the last entry, which could be in a day that `audit` had since called closed | They get the last block's time |
+| It checked sessions before it executed waiting admissions, and so paid what was signed before a revocation | It checks afterwards, and an admission ends the sessions that the survivors' state knows |

@@ -38,6 +38,8 @@ class Ledger {
   u64 gateway_count() const { return gateways_.size(); }
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> gateway(GatewayId gateway) const { return gateways_.find(gateway); }
+  // For a gateway below gateway_count(), revoked or not.
+  u64 read(GatewayId gateway, GatewayField field) const { return gateways_.read(gateway, field); }
   // The order's session has ended, so it can never move money.
   bool is_fenced(const GatewayOrder& order) const {
     return order.gateway < gateways_.size() && gateways_.has_ended(order.gateway, order.session);

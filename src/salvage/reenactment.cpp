@@ -12,16 +12,19 @@ Expected<> Reenactment::apply(ByteView entries) {
       execute(entry);
     if (ledger_.journal().size() != position + 1)
       return failure("entry {} breaks the ledger's rules", position);
-    time_ = entry.time;
   }
   return {};
 }
 
+void Reenactment::execute(const OperatorOrder& order) {
+  time_ = ledger_.time_set_by(order, time_).value_or(time_);
+  ledger_.execute(order, time_);
+}
+
 void Reenactment::execute(const JournalEntry& entry) {
+  time_ = entry.time;
   const auto institution = static_cast<InstitutionId>(entry.debit);
-  const auto order = [&](OperatorAction action) {
-    ledger_.execute(OperatorOrder{entry.id, action}, entry.time);
-  };
+  const auto order = [&](OperatorAction action) { execute(OperatorOrder{entry.id, action}); };
   switch (entry.kind) {
     case EntryKind::transfer:
       // The journal does not show the floor. It was at least this, and all that it voided came before.

@@ -16,8 +16,12 @@ class Reenactment {
   // Whole encodings, back to back, untrusted. After a failure the ledger is of no further use.
   Expected<> apply(ByteView entries);
 
+  // For what follows the journal. The time stands in for the seats' clocks, so no order sets it back.
+  void advance_to(Time time) { time_ = std::max(time_, time); }
+  void execute(const OperatorOrder& order);
+
   Ledger& ledger() { return ledger_; }
-  // Of the last entry.
+  // No earlier than the last entry's.
   Time time() const { return time_; }
 
  private:

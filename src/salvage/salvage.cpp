@@ -68,6 +68,7 @@ class Salvager {
   Salvager(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink,
            const Remains& remains, const Trail& trail, JournalPrefix proved)
       : cluster_(cluster),
+        layout_(cluster),
         orders_(orders),
         sink_(sink),
         remains_(remains),
@@ -84,6 +85,9 @@ class Salvager {
       if (!*taken) break;
     }
     if (journal().size() < proved_.size) return contradiction("it ends too soon");
+    // A block without entries moves the time too, and `audit` may have called all before it closed.
+    if (trail_.state && trail_.state->ledger().era() == reenactment_.ledger().era())
+      reenactment_.advance_to(trail_.state->chain().header.time);
     take_stragglers();
     for (const SealedSegment& segment : journal().take_sealed()) KEELHOLD_TRY(sink_(segment));
     return {};
@@ -125,14 +129,15 @@ class Salvager {
     const auto found = remains_.segments.find(number);
     if (found == remains_.segments.end()) return copies;
     for (const SurvivingDisk& disk : found->second) {
-      auto entries = disk.files->open(segment_name(number)).and_then([&](const auto& file) {
-        return file->read(0, cluster_.segment_entries() * entry_bytes);
-      });
-      if (!entries) continue;
-      const Digest root = root_of_entries(*entries);
+      const auto file = disk.files->open(segment_name(number));
+      if (!file) continue;
+      DamagedCopy stored = read_as_is(layout_, SegmentReader(layout_, number, *file), disk.seat);
+      // With no root to compare, a flipped bit in an amount would obey every rule of the ledger.
+      if (!wanted && !is_intact(stored)) continue;
+      const Digest root = root_of_entries(stored.entries);
       if (root != wanted.value_or(root)) continue;
       Copy& copy = copies[root];
-      copy.entries = std::move(*entries);
+      copy.entries = std::move(stored.entries);
       copy.seats.insert(disk.seat);
       if (wanted && copy.seats.size() >= needed) break;
     }
@@ -142,13 +147,12 @@ class Salvager {
   std::optional<Bytes> pieced_together(SegmentNumber number, const Digest& root) const {
     const auto found = remains_.segments.find(number);
     if (found == remains_.segments.end()) return std::nullopt;
-    const SegmentLayout layout(cluster_);
     std::vector<DamagedCopy> copies;
     for (const SurvivingDisk& disk : found->second) {
       if (const auto file = disk.files->open(segment_name(number)))
-        copies.push_back(read_as_is(layout, SegmentReader(layout, number, *file), disk.seat));
+        copies.push_back(read_as_is(layout_, SegmentReader(layout_, number, *file), disk.seat));
     }
-    return piece_together(layout, root, copies, cluster_.f());
+    return piece_together(layout_, root, copies, cluster_.f());
   }
 
   Expected<> take_journal(const Journal& followed) {
@@ -186,13 +190,22 @@ class Salvager {
       }
     }
     std::set<Seat> ahead;
-    for (const SurvivingDisk& disk : remains_.segments.rbegin()->second) ahead.insert(disk.seat);
-    if (orders_.trusted && !ahead.contains(*orders_.trusted)) {
-      used_trust_ = true;
-      return false;
+    for (auto later = remains_.segments.lower_bound(sealed()); later != remains_.segments.end(); ++later) {
+      for (const SurvivingDisk& disk : later->second) ahead.insert(disk.seat);
     }
-    return disputed(fmt::format("nothing confirms {}, and seats {} claim {}", segment_name(sealed()), ahead,
-                                segment_name(remains_.segments.rbegin()->first)));
+    if (!orders_.trusted) {
+      return disputed(fmt::format("nothing confirms {}, and seats {} claim segments up to {}",
+                                  segment_name(sealed()), ahead,
+                                  segment_name(remains_.segments.rbegin()->first)));
+    }
+    if (ahead.contains(*orders_.trusted)) {
+      return failure(
+          "seat {} has no intact {}: copy its disks again, or add or trust another survivor. To give up the "
+          "journal from there on, remove that segment and the later ones from the copy",
+          *orders_.trusted, segment_name(sealed()));
+    }
+    used_trust_ = true;
+    return false;
   }
 
   Expected<> take_segment(const Digest& root, const Copy& copy) {
@@ -218,9 +231,17 @@ class Salvager {
     return applied ? applied : contradiction(applied.error().message);
   }
 
-  // The journal does not show sessions, so only a survivor's state can tell.
-  bool was_fenced(const GatewayOrder& order) const {
-    return trail_.state && trail_.state->ledger().is_fenced(order);
+  // The journal does not show sessions, so only a survivor's state can tell. But it shows admissions, and
+  // one that came after that state has ended every session that the state knows.
+  bool was_fenced(const GatewayOrder& order) {
+    if (!trail_.state || order.session == no_session) return false;
+    const Ledger& seen = trail_.state->ledger();
+    const Ledger& now = reenactment_.ledger();
+    if (order.gateway >= std::min(seen.gateway_count(), now.gateway_count())) return false;
+    const bool is_admitted_anew = now.read(order.gateway, GatewayField::admissions) >
+                                  seen.read(order.gateway, GatewayField::admissions);
+    return is_admitted_anew ? order.session <= seen.read(order.gateway, GatewayField::session)
+                            : seen.is_fenced(order);
   }
 
   // Any door could have ordered these at any time, and an id that has a verdict does nothing, so none can do
@@ -234,18 +255,20 @@ class Salvager {
       for (const Request& request : batch->requests()) {
         const auto* gateways = std::get_if<GatewayRequest>(&request);
         const auto* operators = std::get_if<OperatorRequest>(&request);
-        if (gateways != nullptr && pays(gateways->order) && !was_fenced(gateways->order) &&
-            is_authentic(cluster_, request))
+        if (gateways != nullptr && pays(gateways->order) && is_authentic(cluster_, request))
           by_floor.emplace(gateways->order.floor, gateways->order);
         if (operators != nullptr && is_authentic(cluster_, request))
           by_serial.emplace(operators->order.serial, operators->order);
       }
     }
-    for (const auto& [serial, order] : by_serial) reenactment_.ledger().execute(order, reenactment_.time());
-    for (const auto& [floor, order] : by_floor) reenactment_.ledger().execute(order, reenactment_.time());
+    for (const auto& [serial, order] : by_serial) reenactment_.execute(order);
+    for (const auto& [floor, order] : by_floor) {
+      if (!was_fenced(order)) reenactment_.ledger().execute(order, reenactment_.time());
+    }
   }
 
   const Cluster& cluster_;
+  const SegmentLayout layout_;
   const SalvageOrders& orders_;
   const SegmentSink& sink_;
   const Remains& remains_;

@@ -111,6 +111,14 @@ DamagedCopy read_as_is(const SegmentLayout& layout, const SegmentReader& reader,
   return copy;
 }
 
+bool is_intact(const DamagedCopy& copy) {
+  const HashedCopy hashed(copy);
+  for (u64 offset = 0; offset < copy.entries.size() / JournalEntry::encoded_bytes; ++offset) {
+    if (!hashed.is_intact(offset)) return false;
+  }
+  return true;
+}
+
 std::optional<Bytes> piece_together(const SegmentLayout& layout, const Digest& root,
                                     std::span<const DamagedCopy> copies, std::size_t liars) {
   return Search(layout, root, copies).without({}, liars);

@@ -16,6 +16,9 @@ struct DamagedCopy {
 
 DamagedCopy read_as_is(const SegmentLayout& layout, const SegmentReader& reader, Seat seat);
 
+// Every entry has its checksum. That rules out damage, but not forgery.
+bool is_intact(const DamagedCopy& copy);
+
 // The entries that have `root`, pieced together from copies that may all be damaged. It succeeds if each
 // entry is intact, with its checksum, in some honest seat's copy, and at most `liars` seats have forged
 // checksums.

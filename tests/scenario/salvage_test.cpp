@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "audit/replay.hpp"
 #include "ordering/view_change.hpp"
 #include "recovery/log_format.hpp"
 #include "recovery/numbered_files.hpp"
@@ -70,6 +71,13 @@ class Salvages : public Scenario {
   // Gateway 1 is otherwise idle, and may spend from account 1.
   GatewayRequest order(TransferId id, Amount amount) {
     return stage().keys.request(1, {Transfer{id, 1, 3, amount}}, id);
+  }
+
+  GatewayRequest order_in(SessionNumber session, const Operation& operation) {
+    GatewayRequest request = stage().keys.request(1, {operation});
+    request.order.session = session;
+    request.signature = stage().cluster().sign(TestCluster::gateway_key(1), digest_of(request.order));
+    return request;
   }
 
   Outcome settle_at_seat_0(const Request& request, const SigningKey& key = TestCluster::gateway_key(1)) {
@@ -164,10 +172,7 @@ TEST_F(Salvages, TransfersThatTheOnlySurvivorHeldOutsideAnyBlockAreKept) {
 TEST_F(Salvages, ATransferOutsideAnyBlockIsKeptUnlessItsSessionHadEnded) {
   begin();
   const auto settle = [&](SessionNumber session, const Operation& operation) {
-    GatewayRequest request = stage().keys.request(1, {operation});
-    request.order.session = session;
-    request.signature = stage().cluster().sign(TestCluster::gateway_key(1), digest_of(request.order));
-    return settle_at_seat_0(request);
+    return settle_at_seat_0(order_in(session, operation));
   };
   const SessionNumber first = ended_session + 2;  // the idle gateway has opened one
   ASSERT_EQ(settle(ended_session, OpenSession{first, 7}), Outcome::ok);
@@ -184,6 +189,73 @@ TEST_F(Salvages, ATransferOutsideAnyBlockIsKeptUnlessItsSessionHadEnded) {
   EXPECT_EQ(ledger.accounts()[3].balance, 1021U);
   const auto read = stage().keys.request(1, {ReadGateway{GatewayField::last_origin}});
   EXPECT_EQ(ledger.execute(read.order, stage().now()).at(0).value, 5U) << "a lost outbox is still found out";
+}
+
+// Every seat's log is intact, and holds requests that no block took in.
+class SalvagedStragglers : public Salvages {
+ protected:
+  void SetUp() override {
+    begin();
+    ASSERT_EQ(settle_at_seat_0(order(1, 1)), Outcome::ok);
+  }
+
+  void stop_ordering() {
+    stage().run_for(50ms);
+    drop([](Seat, Seat, const PeerMessage& message) { return !is<SharedBatch>(message); });
+  }
+
+  Salvaged lose_cluster() {
+    stage().run_for(50ms);
+    cut_all_power();
+    return salvage_from(disks_of({0, 1, 2, 3})).value();
+  }
+
+  JournalEntry last_entry() const {
+    return decode<JournalEntry>(ByteView(entries).last(JournalEntry::encoded_bytes)).value();
+  }
+};
+
+TEST_F(SalvagedStragglers, AnOrderToSetTheTimeLeavesAJournalThatPassesTheAudit) {
+  stop_ordering();
+  stage().run_for(200ms);
+  submit(0, TestCluster::operator_key(0), stage().keys.request(OperatorOrder{1, SetTime{stage().now()}}));
+  const Salvaged salvaged = lose_cluster();
+  ASSERT_TRUE(last_entry().begins_era());
+  EXPECT_EQ(salvaged.descent.time, last_entry().time);
+  Replay replay(stage().cluster().genesis().opening);
+  for (codec::Reader reader(entries); !reader.at_end();) {
+    JournalEntry entry;
+    ASSERT_TRUE(reader.read(entry));
+    const auto applied = replay.apply(entry);
+    ASSERT_TRUE(applied) << applied.error().message;
+  }
+}
+
+// `audit` calls a range closed once a block is dated after it, even a block without entries.
+TEST_F(SalvagedStragglers, NoneIsDatedBeforeTheLastBlock) {
+  stage().run_for(2s);
+  ASSERT_EQ(settle_at_seat_0(stage().keys.request(1, {ReadNextId{}})), Outcome::ok);
+  const Time closed = last_header().time;
+  stop_ordering();
+  submit(0, TestCluster::gateway_key(1), order(2, 5));
+  lose_cluster();
+  ASSERT_TRUE(last_entry().decides(1, 2));
+  EXPECT_GE(last_entry().time, closed);
+}
+
+TEST_F(SalvagedStragglers, WhatWasSignedBeforeARevocationIsNotPaidAfterAnAdmissionWithTheSameKey) {
+  const SessionNumber session = ended_session + 2;  // the idle gateway has opened one
+  ASSERT_EQ(settle_at_seat_0(order_in(ended_session, OpenSession{session, 7})), Outcome::ok);
+  stop_ordering();
+  submit(0, TestCluster::gateway_key(1), order_in(session, Transfer{2, 1, 3, 500}));
+  stage().run_for(50ms);
+  const AdmitGateway admission{1, 1, TestCluster::gateway_key(1).public_key()};
+  for (const OperatorOrder& given : {OperatorOrder{1, RevokeGateway{1}}, OperatorOrder{2, admission}})
+    submit(1, TestCluster::operator_key(0), stage().keys.request(given));
+  const Salvaged salvaged = lose_cluster();
+  ASSERT_TRUE(salvaged.ledger.gateway(1));
+  EXPECT_EQ(last_entry().kind, EntryKind::admission);
+  EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1001U);
 }
 
 TEST_F(Salvages, VaultsAloneGiveEverySealedSegment) {
@@ -215,6 +287,36 @@ TEST_F(Salvages, VaultsThatAreAheadOfTheOnlyLogCarryItOn) {
   std::vector<SurvivingDisk> disks = disks_of({1, 2}, Role::vault);
   disks.push_back(disks_of({3}, Role::replica).at(0));
   EXPECT_GT(salvage_from(disks, 3).value().descent.proved_size, behind + 32);
+}
+
+// No log gives the segment's root, and the damaged entry obeys the ledger's rules.
+TEST_F(Salvages, ATrustedSeatsDamagedSegmentIsNeitherBelievedNorPassedOver) {
+  begin();
+  ASSERT_EQ(settle_at_seat_0(order(1, 1)), Outcome::ok);
+  pay_for(100ms);
+  stage().run_for(2s);
+  cut_all_power();
+  ASSERT_EQ(salvage_from(disks_of({1}, Role::vault), 1).value().ledger.accounts()[3].balance, 1001U);
+  for (const SeatMachines::Room& room : machines(1).rooms()) {
+    const Bytes* stored = room.disk().files.peek(segment_name(0));
+    if (stored == nullptr) continue;
+    Bytes bytes = *stored;
+    JournalEntry entry = decode<JournalEntry>(ByteView(bytes).first(JournalEntry::encoded_bytes)).value();
+    entry.amount ^= 256;
+    encode_at(bytes.data(), entry);
+    room.disk().files.put(segment_name(0), bytes);
+  }
+  const auto expect_refused = [&](const std::vector<SurvivingDisk>& disks) {
+    const auto salvaged = salvage_from(disks, 1);
+    ASSERT_FALSE(salvaged) << "account 3 has " << salvaged->ledger.accounts()[3].balance;
+    EXPECT_THAT(salvaged.error().message, HasSubstr("no intact " + segment_name(0)));
+  };
+  std::vector<SurvivingDisk> disks = disks_of({1}, Role::vault);
+  expect_refused(disks);
+  fakes::MemoryFiles liars_disk;
+  liars_disk.put(segment_name(1'000'000), {});
+  disks.push_back({2, &liars_disk});
+  expect_refused(disks);
 }
 
 TEST_F(Salvages, DamagedHistoryComesFromAnotherSeatOrIsMissed) {
