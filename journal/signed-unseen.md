@@ -23,8 +23,21 @@ The options were weighed on paper.
 | Each replica derives the first state, and compares | Chosen. A recovery does use a digest, because there each signer can work it out with `--examine` |
 
 Checking only the checkpoint of height 0 was the first idea, and is useless: a planted checkpoint of height 9, or a planted block in the log, goes round it. So the rule is
-about the disk. One on which no lease was ever granted may hold the first state and nothing else. Its files are renamed rather than deleted, and the replica does not
-vote, in case it is the warden's memory that is wrong. The check runs at the first lease only, so a process that is killed before it has checked leaves the disk unchecked.
+about the disk. One on which no lease was ever granted may hold the first state and nothing else. 
+A second review broke that check twice. It ran just after the first lease, so one early crash got the disk resumed unchecked: with the peers' port held for a moment
+in each seat, a gateway read a planted balance of 777,777,777. And it looked only at logs and checkpoints, so a planted `dropped-below-*` file made replicas drop
+segments that no vault held.
+
+| Option | Why not |
+|---|---|
+| Check again until the warden has heard from the replica | A replica may vote before that, and its votes would then pass for planted |
+| A note on the disk that it was checked | It must be unforgeable, and losing it would condemn a good disk |
+| Check before asking for a lease, at every start on a disk that never had one | Chosen. A leased disk is a checked disk, and a failed check need change no file |
+
+The check now names the two files that may be there, and a failed read fails it.
+
+The same review pointed `genesis` in each `agent.toml` at a file with the true wardens and the deployer's own operators. All four seats leased a program that the
+true operators had never seen. A warden now shows its cluster's id to each agent. Listing the deployer's files one by one, and asking what each field can do, is what found this.
 
 For a trial, a replica checks the number of invented entries, the money and the keys, but not each balance: at 180 GB it would have to execute over two billion
 transfers before its first vote. `audit` reads them all anyway, so it invents them again and compares.

@@ -161,7 +161,7 @@ void Agent::carry_out(Bay bay, BayState& state) {
   state.trouble.clear();
   news_ = true;
   if (const auto* start = std::get_if<Start>(&order.action)) {
-    const auto image = machine_.start(bay, start->variant);
+    const auto image = machine_.start(bay, *start);
     if (!image) {
       state.trouble = image.error().message;
       return runtime_.warn("cannot start {} in bay {}: {}", start->variant, bay, state.trouble);

@@ -18,7 +18,7 @@ class Machine {
   virtual std::optional<SegmentNumber> any_segment(Bay bay) = 0;
 
   // Nothing runs in the bay. Returns the image's digest. Agent::on_exit follows, sooner or later.
-  virtual Expected<Digest> start(Bay bay, const std::string& variant) = 0;
+  virtual Expected<Digest> start(Bay bay, const Start& order) = 0;
   // Of a process that has been born.
   virtual u32 pid(Bay bay) = 0;
   virtual void tell(Bay bay, const ToProcess& message) = 0;

@@ -1,6 +1,7 @@
 #include "host/master.hpp"
 
 #include "io/cluster_files.hpp"
+#include "protocol/agent_messages.hpp"
 
 namespace keelhold {
 
@@ -18,13 +19,14 @@ Expected<Master> Master::load(const Cluster& cluster, Seat seat, std::filesystem
 }
 
 Expected<bool> Master::admits(const PublicKey& key, ByteView hello) {
-  const auto shown = decode<SignedWardenList>(hello);
-  if (!shown) return false;
-  const Appointment claimed = warden_of(cluster_, shown->list, warden_.seat);
+  const auto said = decode<WardenHello>(hello);
+  if (!said || said->cluster != cluster_.id()) return false;
+  const SignedWardenList& shown = said->wardens;
+  const Appointment claimed = warden_of(cluster_, shown.list, warden_.seat);
   if (claimed.key != key) return false;
   if (claimed == warden_) return true;
-  if (claimed.term <= warden_.term || !is_authentic(cluster_, *shown)) return false;
-  KEELHOLD_TRY(store_file(home_ / warden_list_name, hello, Readers::everyone));
+  if (claimed.term <= warden_.term || !is_authentic(cluster_, shown)) return false;
+  KEELHOLD_TRY(store_file(home_ / warden_list_name, encode(shown), Readers::everyone));
   warden_ = claimed;
   return true;
 }

@@ -81,9 +81,9 @@ class Host final : public Machine {
   bool is_empty(Bay bay) override { return disks_.is_empty(bay); }
   std::optional<SegmentNumber> any_segment(Bay bay) override { return disks_.any_segment(bay); }
 
-  Expected<Digest> start(Bay bay, const std::string& variant) override {
+  Expected<Digest> start(Bay bay, const Start& order) override {
     refresh_approval();
-    const auto image = images_.load(variant, config_.role);
+    const auto image = images_.load(order.variant, config_.role);
     KEELHOLD_TRY(image);
     const auto lock = disks_.claim(bay);
     KEELHOLD_TRY(lock);
@@ -95,7 +95,8 @@ class Host final : public Machine {
     KEELHOLD_TRY(errors);
     const Cell cell{config_.genesis,     disks_.path(bay), input->read.get(),
                     output->write.get(), lock->get(),      errors->write.get()};
-    auto inmate = sandbox_.start(*image, {"--genesis", cell.genesis, "--dir", cell.disk}, cell);
+    auto inmate = sandbox_.start(
+        *image, {"--genesis", cell.genesis, order.is_unused ? "--unused-dir" : "--dir", cell.disk}, cell);
     KEELHOLD_TRY(inmate);
 
     Process& process = processes_.try_emplace(bay, std::move(*inmate)).first->second;
@@ -105,7 +106,7 @@ class Host final : public Machine {
         loop_, std::move(output->read), std::move(input->write),
         [this, bay](FromProcess message) { agent_.on_process_message(bay, std::move(message)); },
         [](const Error& /*reason*/) {});
-    process.log_fields = {{"bay", bay}, {"variant", variant}};
+    process.log_fields = {{"bay", bay}, {"variant", order.variant}};
     process.log.emplace(loop_, std::move(errors->read), [this, &process](std::string_view line) {
       loop_.logger().relay(config_.role == Role::replica ? "replica" : "vault", line, process.log_fields);
     });

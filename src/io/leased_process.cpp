@@ -26,13 +26,15 @@ constexpr int exit_misused = 2;
 struct Arguments {
   std::filesystem::path genesis;
   std::filesystem::path directory;
+  bool is_unused = false;
 };
 
 Expected<Arguments> parse_arguments(std::span<char*> words) {
   Arguments arguments;
   for (; words.size() >= 2; words = words.subspan(2)) {
     const std::string_view flag = words[0];
-    if (flag != "--genesis" && flag != "--dir") break;
+    if (flag != "--genesis" && flag != "--dir" && flag != "--unused-dir") break;
+    arguments.is_unused = arguments.is_unused || flag == "--unused-dir";
     (flag == "--genesis" ? arguments.genesis : arguments.directory) = words[1];
   }
   if (words.empty() && !arguments.genesis.empty() && !arguments.directory.empty()) return arguments;
@@ -51,10 +53,14 @@ Expected<> check_lease(const Cluster& cluster, const Lease& lease, Role role, co
 }  // namespace
 
 struct LeasedProcess::State {
-  Expected<> start(Role role, const Arguments& arguments) {
+  Expected<> start(Role role, const Arguments& arguments, Screen screen) {
     auto loaded = load_cluster(arguments.genesis);
     KEELHOLD_TRY(loaded);
     cluster = std::move(*loaded);
+    auto directory = open_disk_files(arguments.directory);
+    KEELHOLD_TRY(directory);
+    files = std::move(*directory);
+    if (arguments.is_unused && screen != nullptr) KEELHOLD_TRY(screen(*cluster, *files));
 
     const SigningKey key = fresh_key();
     grant = await_grant(key.public_key());
@@ -62,9 +68,6 @@ struct LeasedProcess::State {
     identity = Identity{key, grant.lease};
     guard.loop().post([this] { watch_lease(); });
 
-    auto directory = open_disk_files(arguments.directory);
-    KEELHOLD_TRY(directory);
-    files = std::move(*directory);
     auto opened = Mesh::open(loop, *cluster, *identity);
     KEELHOLD_TRY(opened);
     mesh = std::move(*opened);
@@ -121,7 +124,7 @@ struct LeasedProcess::State {
   std::optional<Timer> lease_timer;
 };
 
-std::unique_ptr<LeasedProcess> LeasedProcess::start(Role role, int argc, char** argv) {
+std::unique_ptr<LeasedProcess> LeasedProcess::start(Role role, int argc, char** argv, Screen screen) {
   // Before the key exists: no core dump, and no debugger of the same user, may read it.
   prctl(PR_SET_DUMPABLE, 0);
   std::signal(SIGPIPE, SIG_IGN);
@@ -131,7 +134,7 @@ std::unique_ptr<LeasedProcess> LeasedProcess::start(Role role, int argc, char** 
   auto state = std::make_unique<State>();
   const auto arguments = parse_arguments({argv + 1, argv + argc});
   if (!arguments) state->loop.exit(exit_misused, arguments.error().message);
-  if (const auto started = state->start(role, *arguments); !started)
+  if (const auto started = state->start(role, *arguments, screen); !started)
     state->loop.exit(exit_failed, started.error().message);
   const LeaseTerms& terms = state->grant.lease.terms;
   state->loop.info("seat {}, incarnation {}, at {}, leased for {:.1f} s", terms.seat, terms.incarnation,

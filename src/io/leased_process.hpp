@@ -23,9 +23,11 @@ class LeasedProcess {
     std::function<void(const Drain&)> on_drain;
   };
 
+  using Screen = Expected<> (*)(const Cluster&, Files&);
+
   // Reads --genesis and --dir, sends Born, and waits for a valid Grant. If any of that fails, it says why and
-  // exits.
-  static std::unique_ptr<LeasedProcess> start(Role role, int argc, char** argv);
+  // exits. A disk that is named by --unused-dir instead must pass `screen` first.
+  static std::unique_ptr<LeasedProcess> start(Role role, int argc, char** argv, Screen screen = nullptr);
   ~LeasedProcess();
 
   const Cluster& cluster() const;

@@ -10,9 +10,19 @@ namespace keelhold {
 // A bay is room on a host for one disk and the one process that runs on it.
 using Bay = u16;
 
+// What a warden shows an agent in the handshake.
+struct WardenHello {
+  // An agent with another genesis file would run what other operators approve, and have it leased in this
+  // one.
+  Digest cluster{};
+  SignedWardenList wardens;
+};
+
 // Kills what runs in the bay, then starts an approved image on the disk as it is.
 struct Start {
   std::string variant;
+  // No lease was ever granted on this disk, so a replica must screen it before it asks for one.
+  bool is_unused = false;
 };
 
 struct Kill {};

@@ -10,6 +10,10 @@ namespace {
 
 constexpr std::string_view set_aside_prefix = "rejected-";
 
+Expected<> planted(const std::string& name) {
+  return failure("{} is not what the genesis file gives a new disk", name);
+}
+
 std::optional<std::vector<PublicKey>> opening_keys_in(const Cluster& cluster, const Ledger& ledger) {
   const Opening& opening = cluster.genesis().opening;
   std::vector<PublicKey> keys;
@@ -44,40 +48,34 @@ bool is_first_ledger(const Cluster& cluster, Ledger& ledger) {
   return have_same_pages(ledger.snapshot(), Ledger::open(cluster, *keys).snapshot());
 }
 
-// What is damaged or unreadable passes these two checks, because the replica believes none of it.
-
-bool holds_other_state(const Cluster& cluster, Files& files) {
+Expected<> check_first_state(const Cluster& cluster, Files& files) {
+  const std::string name = numbered_name(checkpoint_prefix, 0);
   const auto pages = CheckpointFile::open(files, Height{}).and_then(&CheckpointFile::read_pages);
-  if (!pages) return false;
-  auto state = StateMachine::restore(cluster, *pages);
-  return state && !(is_first_ledger(cluster, state->ledger()) &&
-                    have_same_pages(*pages, StateMachine::first_snapshot(cluster, state->ledger())));
-}
-
-// Copies that are damaged in different places could be pieced together later, into a state that nobody
-// checked.
-bool has_damaged_pieces(Files& files) {
-  const auto file = CheckpointFile::open(files, Height{});
-  if (!file) return false;
-  const auto pages = file->read_pages();
-  return !pages && !is_unreadable(pages);
-}
-
-// The new name may have been blocked on purpose.
-Expected<> set_aside(Files& files, const std::string& name) {
-  return files.rename(name, std::string(set_aside_prefix) + name) ? Expected<>{} : files.remove(name);
-}
-
-bool holds_records(Files& files, const std::string& log_name) {
-  bool found = false;
-  if (const auto file = files.open(log_name)) {
-    read_frames(**file, [&](ByteView bytes) {
-      const auto record = decode<LogRecord>(bytes);
-      found = record && !std::holds_alternative<LogStart>(*record);
-      return !found;
-    });
+  if (is_unreadable(pages)) return tl::unexpected(pages.error());
+  if (!pages) {
+    // Copies that are damaged in different places could be pieced together later, into a state that nobody
+    // checked. The replica fetches its state instead.
+    KEELHOLD_TRY(files.rename(name, std::string(set_aside_prefix) + name));
+    return files.sync_names();
   }
-  return found;
+  auto state = StateMachine::restore(cluster, *pages);
+  if (state && is_first_ledger(cluster, state->ledger()) &&
+      have_same_pages(*pages, StateMachine::first_snapshot(cluster, state->ledger())))
+    return {};
+  return planted(name);
+}
+
+Expected<> check_has_no_records(Files& files, const std::string& log_name) {
+  const auto file = files.open(log_name);
+  KEELHOLD_TRY(file);
+  bool found = false;
+  const LogEnd end = read_frames(**file, [&](ByteView bytes) {
+    const auto record = decode<LogRecord>(bytes);
+    found = found || (record && !std::holds_alternative<LogStart>(*record));
+    return true;
+  });
+  if (end == LogEnd::unreadable) return unreadable(failure("cannot read {}", log_name));
+  return found ? planted(log_name) : Expected<>{};
 }
 
 }  // namespace
@@ -91,24 +89,19 @@ Expected<> format_first_disk(const Cluster& cluster, Seat seat, Ledger& ledger, 
 }
 
 Expected<> screen_unused_disk(const Cluster& cluster, Files& files) {
-  const std::vector<std::string> names = files.list().value_or(std::vector<std::string>{});
-  const auto is_planted = [&](const std::string& name) {
-    if (const auto height = number_in(name, checkpoint_prefix))
-      return *height > 0 || holds_other_state(cluster, files);
-    return number_in(name, log_prefix) && holds_records(files, name);
-  };
-  const auto planted = std::ranges::find_if(names, is_planted);
-  if (planted == names.end()) {
-    if (!has_damaged_pieces(files)) return {};
-    KEELHOLD_TRY(set_aside(files, numbered_name(checkpoint_prefix, 0)));
-    return files.sync_names();
+  const auto names = files.list();
+  KEELHOLD_TRY(names);
+  for (const std::string& name : *names) {
+    if (name == numbered_name(checkpoint_prefix, 0)) {
+      KEELHOLD_TRY(check_first_state(cluster, files));
+    } else if (name == numbered_name(log_prefix, 1)) {
+      KEELHOLD_TRY(check_has_no_records(files, name));
+    } else if (name != std::string(set_aside_prefix) + numbered_name(checkpoint_prefix, 0)) {
+      // Even an empty file can mean something, such as that vaults hold segments which they do not.
+      return planted(name);
+    }
   }
-  for (const std::string& name : names) {
-    if (number_in(name, checkpoint_prefix) || number_in(name, log_prefix))
-      KEELHOLD_TRY(set_aside(files, name));
-  }
-  KEELHOLD_TRY(files.sync_names());
-  return failure("{} is not what the genesis file gives a new disk, and is set aside", *planted);
+  return {};
 }
 
 }  // namespace keelhold

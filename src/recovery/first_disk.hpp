@@ -11,9 +11,9 @@ inline constexpr Incarnation first_incarnation{1};
 // Writes the disk of a seat's first incarnation: `ledger` as the checkpoint of height 0, and an empty log.
 Expected<> format_first_disk(const Cluster& cluster, Seat seat, Ledger& ledger, Files& files);
 
-// For the first process that is leased on a disk. Whoever prepared the disk is not trusted, so it may hold
-// nothing but the state that the genesis file decides. If it holds more, or another state, this renames its
-// logs and checkpoints so that no start reads them, and says why.
+// Whoever prepared a disk is not trusted, so it may hold nothing but the state that the genesis file decides.
+// This fails if it holds more, or another state, or cannot be read. Until a disk has been leased, every
+// process on it must pass this before it asks for a lease. So no crash can get a disk past it.
 Expected<> screen_unused_disk(const Cluster& cluster, Files& files);
 
 }  // namespace keelhold

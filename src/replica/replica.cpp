@@ -1,6 +1,5 @@
 #include "replica/replica.hpp"
 
-#include "recovery/first_disk.hpp"
 namespace keelhold {
 namespace {
 
@@ -31,10 +30,7 @@ Replica::Replica(const Cluster& cluster, Identity identity, const Grant& grant, 
       door_(process_, callers),
       supplier_(process_, peers_, log_, checkpoints_) {
   verifier_.learn(identity_.lease.terms.wardens);
-  const Expected<> screened = grant.first_start ? screen_unused_disk(cluster, files) : Expected<>{};
-  if (!screened) runtime.warn("{}", screened.error().message);
-  // If the warden is wrong that the disk is unused, votes have just been set aside.
-  read_disk(grant.first_start && screened, grant.mark);
+  read_disk(grant.first_start, grant.mark);
 }
 
 Time Replica::poll() {

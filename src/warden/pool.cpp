@@ -167,7 +167,7 @@ void Pool::order(Disk& disk, decltype(BayOrder::action) action) {
 void Pool::start(Disk& disk, const std::string& variant) {
   if (disk.order.serial == 0) disk.created = runtime_.now();
   disk.variant = variant;
-  order(disk, Start{variant});
+  order(disk, Start{variant, !disk.leased});
 }
 
 bool Pool::restart(Disk& disk) {

@@ -257,6 +257,10 @@ const SignedWardenList& Warden::wardens() const {
   return parts_->state.wardens;
 }
 
+WardenHello Warden::hello() const {
+  return {parts_->cluster.id(), wardens()};
+}
+
 void Warden::rebuild_now() {
   parts_->replicas.begin_rebuild("an operator asked for it");
 }

@@ -39,6 +39,7 @@ class Warden {
   void learn(const SignedWardenList& wardens);
   // Shows its agents who it is.
   const SignedWardenList& wardens() const;
+  WardenHello hello() const;
 
   // Brings the seat's rebuild forward. It is on disk once is_saved().
   void rebuild_now();

@@ -43,6 +43,9 @@ def test_whoever_deploys_decides_nothing_that_the_founding_motion_does_not_show(
     cluster.up()
     wait_until("the planted disk is replaced", lambda: cluster.seat(1)["incarnation"] > 1)
     assert "is not what the genesis file gives a new disk" in cluster.log(1)
+    # Once it had been leased, a crash would have been enough to get it resumed unchecked.
+    leases = "".join(line for line in cluster.log(1).splitlines() if '"process":"replica"' in line and "leased for" in line)
+    assert "incarnation 1," not in leases and "incarnation 2," in leases
     assert cluster.json("audit")["entries"] == 0
 
 

@@ -1,5 +1,6 @@
 #include "sim/host.hpp"
 
+#include "recovery/first_disk.hpp"
 #include "vault/segment_file.hpp"
 
 namespace keelhold::sim {
@@ -95,13 +96,18 @@ void Host::crash(Bay bay, std::string reason) {
   runtime_->post(pipe_delay, [this, bay, reason = std::move(reason)] { agent_->on_exit(bay, reason); });
 }
 
-Expected<Digest> Host::start(Bay bay, const std::string& variant) {
+Expected<Digest> Host::start(Bay bay, const Start& order) {
   Slot& slot = slots_[bay];
   KEELHOLD_ASSERT(!slot.key);
   slot.key.emplace(stage_.random().bytes<32>());
   while_alive(bay, stage_.random().between(1ms, longest_start),
-              [this, bay] { agent_->on_process_message(bay, Born{slots_[bay].key->public_key()}); });
-  return sha256({bytes_of(variant)});
+              [this, bay, screens = order.is_unused && role_ == Role::replica] {
+                const Expected<> screened =
+                    screens ? screen_unused_disk(stage_.cluster(), disk(bay).files) : Expected<>{};
+                if (!screened) return crash(bay, screened.error().message);
+                agent_->on_process_message(bay, Born{slots_[bay].key->public_key()});
+              });
+  return sha256({bytes_of(order.variant)});
 }
 
 void Host::tell(Bay bay, const ToProcess& message) {

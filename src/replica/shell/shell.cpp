@@ -1,5 +1,7 @@
 #include "replica/shell/shell.hpp"
 
+#include "recovery/first_disk.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -8,7 +10,7 @@ constexpr std::size_t max_door_threads = 4;
 }  // namespace
 
 ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thread)
-    : process_(LeasedProcess::start(Role::replica, argc, argv)) {
+    : process_(LeasedProcess::start(Role::replica, argc, argv, screen_unused_disk)) {
   const Identity& identity = process_->identity();
   const DoorLimits limits{
       .threads = std::clamp<std::size_t>(available_cores() / cores_per_door_thread, 1, max_door_threads)};

@@ -95,7 +95,7 @@ void WardenNetwork::dial_agent(HostId host) {
                                .on_down = [&line](const Error& /*reason*/) { line.link.reset(); }};
   line.heard = loop_.now();
   line.link = std::make_unique<AgentLink>(loop_, handshaker_, contacts_[host].address, key_, agent_limits,
-                                          std::move(handlers), encode(warden_->wardens()));
+                                          std::move(handlers), encode(warden_->hello()));
 }
 
 void WardenNetwork::dial_door(const Address& door) {

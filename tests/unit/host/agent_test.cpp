@@ -15,7 +15,7 @@ struct Agents : testing::Test, Machine {
   bool has_sandbox() override { return true; }
   bool is_empty(Bay /*bay*/) override { return true; }
   std::optional<SegmentNumber> any_segment(Bay /*bay*/) override { return std::nullopt; }
-  Expected<Digest> start(Bay /*bay*/, const std::string& /*variant*/) override {
+  Expected<Digest> start(Bay /*bay*/, const Start& /*order*/) override {
     acts.emplace_back("start");
     return Digest{};
   }

@@ -4,6 +4,7 @@
 
 #include "fakes/test_cluster.hpp"
 #include "io/cluster_files.hpp"
+#include "protocol/agent_messages.hpp"
 #include "unit/host/scratch.hpp"
 
 namespace keelhold {
@@ -17,7 +18,7 @@ TEST(Masters, AHostFollowsOnlyTheOperatorsAndNeverGoesBack) {
   const auto admits = [&](const SigningKey& key, const SignedWardenList& shown) {
     return Master::load(keys.cluster(), 1, scratch.path)
         .value()
-        .admits(key.public_key(), encode(shown))
+        .admits(key.public_key(), encode(WardenHello{keys.cluster().id(), shown}))
         .value();
   };
   const SignedWardenList first = keys.replace_warden(1);

@@ -9,6 +9,7 @@
 #include "host/config.hpp"
 #include "io/cluster_files.hpp"
 #include "io/link.hpp"
+#include "protocol/agent_messages.hpp"
 #include "unit/io/loop_helpers.hpp"
 
 namespace keelhold {
@@ -34,7 +35,7 @@ struct RunningAgents : testing::Test {
   }
 
   // The agent reports to whomever it obeys, and hangs up on anybody else.
-  bool obeys(const SigningKey& key) const {
+  bool obeys(const SigningKey& key, const Cluster& cluster) const {
     using AgentLink = Link<AgentReport, ToAgent>;
     EventLoop loop;
     Handshaker handshaker;
@@ -51,7 +52,7 @@ struct RunningAgents : testing::Test {
     EXPECT_TRUE(run_until(loop, [&] {
       if (!link)
         link.emplace(loop, handshaker, address, key, FrameLimits{mib, mib}, handlers,
-                     encode(SignedWardenList{}));
+                     encode(WardenHello{cluster.id()}));
       return reports.has_value();
     }));
     return reports == true;
@@ -64,8 +65,16 @@ struct RunningAgents : testing::Test {
 };
 
 TEST_F(RunningAgents, ObeyTheirOwnSeatsWardenAndNobodyElse) {
-  EXPECT_FALSE(obeys(keys.warden_key(2)));
-  EXPECT_TRUE(obeys(keys.warden_key(1)));
+  EXPECT_FALSE(obeys(keys.warden_key(2), keys.cluster()));
+  EXPECT_TRUE(obeys(keys.warden_key(1), keys.cluster()));
+}
+
+// Whoever deploys writes agent.toml, and could name a genesis file with the true wardens and its own
+// operators.
+TEST_F(RunningAgents, ObeyNoWardenThatHasAnotherGenesisFile) {
+  Genesis other = keys.cluster().genesis();
+  other.operators[0] = fakes::test_key("another operator").public_key();
+  EXPECT_FALSE(obeys(keys.warden_key(1), Cluster::from(other).value()));
 }
 
 }  // namespace

@@ -28,12 +28,13 @@ class FirstDisks : public testing::Test {
     ASSERT_TRUE(format_first_disk(cluster(), 0, ledger, files));
   }
 
-  // A disk that fails must leave nothing that a later start would read.
+  // A disk that fails must fail at every later start too.
   bool passes() {
     const bool passed = screen_unused_disk(cluster(), files).has_value();
     files.cut_power();
-    EXPECT_EQ(list_numbered(files, checkpoint_prefix).value().empty(), !passed);
-    EXPECT_EQ(list_numbered(files, log_prefix).value().empty(), !passed);
+    EXPECT_EQ(screen_unused_disk(cluster(), files).has_value(), passed);
+    EXPECT_FALSE(list_numbered(files, checkpoint_prefix).value().empty());
+    EXPECT_FALSE(list_numbered(files, log_prefix).value().empty());
     return passed;
   }
 
@@ -97,6 +98,21 @@ TEST_F(FirstDisks, KeepNoDamagedStateToBePiecedTogether) {
   files.flip_bit(numbered_name(checkpoint_prefix, 0), 800);
   EXPECT_TRUE(screen_unused_disk(cluster(), files));
   EXPECT_EQ(files.peek(numbered_name(checkpoint_prefix, 0)), nullptr);
+}
+
+TEST_F(FirstDisks, HoldNoOtherFile) {
+  format(opened());
+  ASSERT_TRUE(write_atomically(files, "dropped-below-1000000-00000000", {}));
+  EXPECT_FALSE(passes());
+}
+
+TEST_F(FirstDisks, DoNotPassUnread) {
+  gateway_keys[1] = fakes::test_key("thief").public_key();
+  format(opened());
+  for (int failing = 0; failing < 50; ++failing) {
+    files.set_unreadable([failing, reads = 0]() mutable { return reads++ == failing; });
+    EXPECT_FALSE(screen_unused_disk(cluster(), files)) << failing;
+  }
 }
 
 TEST_F(FirstDisks, HoldNoBlockToReplay) {

@@ -31,11 +31,12 @@ std::vector<std::string> RigHost::approved_variants() {
   return rig_.variants;
 }
 
-Expected<Digest> RigHost::start(Bay bay, const std::string& variant) {
+Expected<Digest> RigHost::start(Bay bay, const Start& order) {
   EXPECT_FALSE(processes.contains(bay)) << "two processes on one disk";
   const PublicKey key = fakes::test_key("process", runtime_->random()).public_key();
-  processes[bay] = {key, variant};
-  disks.try_emplace(bay);
+  processes[bay] = {key, order.variant};
+  // A lease may have been signed and never delivered, so the converse does not hold.
+  EXPECT_FALSE(disks[bay].grant && order.is_unused) << "a disk that was used would be refused";
   runtime_->post(latency, [this, bay, key] { agent_->on_process_message(bay, Born{key}); });
   return Digest{};
 }

@@ -49,7 +49,7 @@ class RigHost final : public Machine {
   bool has_sandbox() override { return true; }
   bool is_empty(Bay bay) override { return !disks.contains(bay); }
   std::optional<SegmentNumber> any_segment(Bay /*bay*/) override { return {}; }
-  Expected<Digest> start(Bay bay, const std::string& variant) override;
+  Expected<Digest> start(Bay bay, const Start& order) override;
   u32 pid(Bay /*bay*/) override { return 1; }
   void tell(Bay bay, const ToProcess& message) override;
   void kill(Bay bay) override;
