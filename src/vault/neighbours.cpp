@@ -47,7 +47,8 @@ Duration Reputations::expected(const Neighbour& source, Time now) const {
 }
 
 void Reputations::on_answered(const Neighbour& source, Duration took, Time now) {
-  records_[slot(source)] = {(expected(source, now) + took) / 2, now + memory};
+  // A slow answer counts in full at once, or a source that dawdles would be asked again meanwhile.
+  records_[slot(source)] = {std::max(took, (expected(source, now) + took) / 2), now + memory};
 }
 
 void Reputations::on_failed(const Neighbour& source, Duration cost, Time now) {
