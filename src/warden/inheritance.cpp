@@ -7,11 +7,19 @@ namespace keelhold {
 void Inheritance::decide() {
   if (!watch_.header()) return;
   std::erase_if(state_.unsurveyed, [&](HostId host) { return survey(host); });
-  std::erase_if(state_.inherited,
-                [&](const Disk& disk) { return pool_.condition(disk) == Condition::wiped; });
+  std::erase_if(state_.inherited, [&](const Disk& disk) { return is_gone(disk); });
   for (Disk& disk : state_.inherited) {
     if (disk.is_ordered_to<Wipe>() || is_whole_without_them()) pool_.wipe(disk);
   }
+}
+
+// Wiped, or moved aside by an operator because the last warden left no host free.
+bool Inheritance::is_gone(const Disk& disk) const {
+  if (disk.is_ordered_to<Wipe>()) return pool_.condition(disk) == Condition::wiped;
+  const AgentReport* report = pool_.report(disk.place.host);
+  return report != nullptr && std::ranges::all_of(report->bays, [&](const BayReport& bay) {
+           return bay.bay != disk.place.bay || bay.empty;
+         });
 }
 
 // False until the host has ended all that the last warden started.

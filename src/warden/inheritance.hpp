@@ -16,6 +16,7 @@ class Inheritance : Keeper {
   void describe(WardenStatus& status) const;
 
  private:
+  bool is_gone(const Disk& disk) const;
   bool survey(HostId host);
   bool is_whole_without_them() const;
 

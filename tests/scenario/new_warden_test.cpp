@@ -56,6 +56,22 @@ TEST_P(NewWardensMidRebuild, TakeTheLeadersSeatOverAndItCountsAgain) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(NewWardens, FindingEveryHostFullKeepEachDiskUntilAnOperatorMovesOneAside) {
+  begin();
+  machines(1).stop_warden();
+  for (const auto& host : machines(1).hosts()) {
+    if (host->role() == Role::replica) ASSERT_TRUE(write_atomically(host->disk(0).files, "junk", Bytes{1}));
+  }
+  replace(1);
+  stage().run_for(10s);
+  const WardenStatus status = machines(1).warden()->status();
+  ASSERT_EQ(status.kept.size(), 3U);
+  EXPECT_EQ(std::ranges::count(status.alarms, "no_free_host", &Alarm::name), 1);
+  machines(1).hosts()[2]->move_disk_aside(0);
+  ASSERT_TRUE(takes_over(1));
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {
   begin();
   const auto thief_hands_over = [&](Incarnation from, Incarnation to) {

@@ -118,6 +118,12 @@ void Host::tell(Bay bay, const ToProcess& message) {
   });
 }
 
+void Host::move_disk_aside(Bay bay) {
+  stop();
+  disk(bay).empty();
+  boot();
+}
+
 void Host::wipe(Bay bay) {
   runtime_->post(stage_.random().between(1ms, longest_wipe), [this, bay] {
     BayDisk& wiped = disk(bay);
@@ -125,9 +131,7 @@ void Host::wipe(Bay bay) {
       stage_.watch.note_wiped(wiped.last_lease->terms.seat, wiped.last_lease->terms.incarnation);
     }
     if (wiped.last_lease) stage_.count(role_ == Role::replica ? "replica disks wiped" : "vault disks wiped");
-    wiped.files.wipe();
-    wiped.last_lease.reset();
-    wiped.spoiled = wiped.forged = false;
+    wiped.empty();
     agent_->on_wiped(bay, {});
   });
 }

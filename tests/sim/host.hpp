@@ -13,6 +13,12 @@ struct BayDisk {
   bool spoiled = false;             // damaged or in an attacker's hands, since it was wiped
   bool forged = false;              // an attacker wrote it, so a clean process on it may sign anything
   bool failing = false;             // a process on it has reason to halt
+
+  void empty() {
+    files.wipe();
+    last_lease.reset();
+    spoiled = forged = false;
+  }
 };
 
 // One machine of a seat's pool, run by the real Agent.
@@ -35,6 +41,8 @@ class Host final : Machine {
   bool obeys(Term term);
   void deliver(const ToAgent& message, Duration delay);
   void crash(Bay bay, std::string reason);
+  // As an operator does, who then restarts the agent.
+  void move_disk_aside(Bay bay);
 
   Site site() const { return site_; }
   Role role() const { return role_; }
