@@ -269,7 +269,7 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
   };
   for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {
     if (const auto source = report(host) != nullptr ? flood_source_in(*report(host)) : std::nullopt)
-      alarms.push_back(flood_alarm(*source, settings_.hosts[host].name));
+      add_flood_alarm(alarms, *source, settings_.hosts[host].name);
   }
   raise_for_hosts("host_silent", "the agent does not answer", [&](HostId host) { return is_silent(host); });
   for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {

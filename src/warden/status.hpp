@@ -30,9 +30,7 @@ struct Alarm {
   std::string detail;
 };
 
-inline Alarm flood_alarm(u32 source, std::string_view victim) {
-  return {"connection_flood", fmt::format("{} floods {} with connections", ip_to_string(source), victim)};
-}
+void add_flood_alarm(std::vector<Alarm>& alarms, u32 source, std::string_view victim);
 
 struct WardenStatus {
   Seat seat = 0;

@@ -11,7 +11,7 @@ constexpr Duration look_beat = 100ms;
 
 WardenStatus full_status(const Warden& warden, Time now) {
   WardenStatus status = warden.status();
-  if (const auto source = flood_source(now)) status.alarms.push_back(flood_alarm(*source, "the warden"));
+  if (const auto source = flood_source(now)) add_flood_alarm(status.alarms, *source, "the warden");
   return status;
 }
 
