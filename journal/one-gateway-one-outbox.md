@@ -77,6 +77,9 @@ Five more wrong answers, four of them where an id was read without its history.
 | `resume` kept a key whose transfer was damaged, and gave its id out again. The key then read `settled` for another payment's release | A key's ids count as taken |
 | The opening of a session took a future date from the ledger, so a clock that leapt expired fresh keys | Every answer's time is capped in one place |
 
+Our first advice was to check open orders against the statement and then run `resume`. The simulator paid a key twice that way, in 2 seeds of 20,000: a payment
+executed between the two steps, and `resume` waived it unseen. Only a statement that is read after the fence is final, so the steps are now the other way round.
+
 ## What is left
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.

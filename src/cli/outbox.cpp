@@ -137,7 +137,7 @@ Action outbox_command(CLI::App& command) {
       "Give up held payments for good. A retry of their Idempotency-Key gets `void`");
   add(Verb::resume, "resume",
       "Take payments again with a lost, old or damaged outbox. A key that it lacks will PAY AGAIN if it is "
-      "retried, so first check open orders against the statement");
+      "retried, so afterwards check open orders against the statement");
   return [=](Output& output) { return run(*options, *chosen, output); };
 }
 

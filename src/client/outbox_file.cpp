@@ -285,8 +285,8 @@ tl::unexpected<Error> OutboxFile::last_error() {
 
 tl::unexpected<Error> OutboxFile::damaged(std::string_view how) {
   damage_ = Error{fmt::format(
-      "outbox {} is damaged ({}). Stop the gateway and put an intact copy back; if there is none, check open "
-      "orders against the statement and run `keelhold outbox resume`",
+      "outbox {} is damaged ({}). Stop the gateway and put an intact copy back; if there is none, run "
+      "`keelhold outbox resume`, and after that check open orders against the statement",
       path_.string(), how)};
   return tl::unexpected(*damage_);
 }

@@ -17,6 +17,7 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
       : owner_(owner),
         stage_(owner.world_.stage),
         disk_(disk),
+        is_resuming_(if_behind == IfBehind::resume),
         runtime_(stage_.scheduler, stage_.runtime_options(fmt::format("gateway {}", owner.id_), 0s)),
         node_(stage_.network, runtime_, first_outside_site + owner.id_ * sites_per_seat),
         trust_(stage_.cluster()),
@@ -77,7 +78,12 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
   }
 
   void save_state(const OutboxState& state, std::function<void()> saved) override {
-    runtime_.submit(Queue::log, [this, state] { disk_.state = state; }, std::move(saved));
+    const auto write = [this, state] {
+      disk_.state = state;
+      // As the guide says, the member checks its orders against the statement once `resume` has taken effect.
+      if (std::exchange(is_resuming_, false)) owner_.first_open_key_ = owner_.next_key_;
+    };
+    runtime_.submit(Queue::log, write, std::move(saved));
   }
 
   void forget(TransferId id) override {
@@ -91,6 +97,7 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
   GatewayFaults& owner_;
   Stage& stage_;
   Disk& disk_;
+  bool is_resuming_;
   FakeRuntime runtime_;
   FakeNode node_;
   Trust trust_;
@@ -162,7 +169,6 @@ void GatewayFaults::resume(Machine& machine) {
   // As the guide says, every other process is stopped first.
   for (Machine& one : machines_) one.process.reset();
   if (machine.disk.is_damaged) machine.disk = {};
-  first_open_key_ = next_key_;
   start(machine, IfBehind::resume);
 }
 

@@ -86,8 +86,9 @@ void GatewaySession::refuse_as_behind(TransferId kept_below) {
   refusal_ = Error{fmt::format(
       "the ledger has payments of gateway {0}, up to id {1}, that this outbox lacks, so a retry could pay "
       "again. Either another process runs as gateway {0}, or the outbox was lost or restored. Stop every "
-      "other such process and put the newest outbox back; if there is none, check open orders against the "
-      "statement and run `keelhold outbox resume`",
+      "other such process and put the newest outbox back; if there is none, run `keelhold outbox resume`, "
+      "and "
+      "after that check open orders against the statement",
       gateway_, kept_below - 1)};
 }
 

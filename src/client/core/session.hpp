@@ -14,7 +14,7 @@ class GatewaySession {
   // What start() does if the ledger has payments that the outbox lacks.
   enum class IfBehind : u8 {
     refuse,
-    resume,  // the member has reconciled its orders by hand. All that waits in the outbox is held back
+    resume,  // the member will reconcile its orders by hand. All that waits in the outbox is held back
   };
 
   GatewaySession(GatewayId gateway, const PublicKey& key, Runtime& runtime, Outbox& outbox);
