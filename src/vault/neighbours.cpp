@@ -64,7 +64,10 @@ Duration Reputations::usual(Time now) const {
 }
 
 Duration Reputations::cost(const Neighbour& source, Time now) const {
-  return (expected(source, now) + 1us) * (source.seat == own_seat_ ? 1 : other_seat_factor) *
+  const Duration time = expected(source, now);
+  // Being near excuses only so much. A source that is slower still would win whenever the others are busy.
+  const bool is_favoured = source.seat == own_seat_ && time <= other_seat_factor * usual(now);
+  return (time + 1us) * (is_favoured ? 1 : other_seat_factor) *
          (source.role == Role::vault ? 1 : replica_factor);
 }
 
