@@ -60,7 +60,10 @@ TEST_F(NewWardens, FindingEveryHostFullKeepEachDiskUntilAnOperatorMovesOneAside)
   begin();
   machines(1).stop_warden();
   for (const auto& host : machines(1).hosts()) {
-    if (host->role() == Role::replica) ASSERT_TRUE(write_atomically(host->disk(0).files, "junk", Bytes{1}));
+    if (host->role() != Role::replica) continue;
+    host->stop();
+    ASSERT_TRUE(write_atomically(host->disk(0).files, "junk", Bytes{1}));
+    host->boot();
   }
   replace(1);
   stage().run_for(10s);
