@@ -47,6 +47,16 @@ If the telling host is down, the old warden may issue an incarnation a second ti
 that begins with no log and finds itself in the roster already is unfit. Our first version of that check failed its test: the second disk counted as caught up while it was still
 a few blocks before its own handover. It must now first reach the height that its peers had when it came near them.
 
+## A disk from before the wipe
+Bays are used again, so a backup can bring back the disk of an earlier incarnation, which an attacker may have held. The replica found the log to be another's and did not vote, but
+it attested the forged checkpoint under a live lease, long after the seat was called whole. Beside one hostile seat, or a second such disk, that makes f+1. An attacker could also
+have written a log with the right incarnation and a high mark. So the disk must hold something that could not be known then: a lease of the present incarnation, in the file
+`lease`, which has two copies. A disk without one must be as good as unused, or all its files are set aside. The price is that losing that file costs the votes, as losing the newest log does.
+
+## A warden whose clock is ahead
+At first the warden took marks only from a replica that it considered running. With its clock an hour ahead, it considered the lease ended, and ignored the reports of a replica
+that went on voting. Two such wardens, and then two old disks, lost a saved transfer's locks unnoticed. It now takes the mark from whatever runs in the disk's bay.
+
 ## In the simulator
 `disk_faults.cpp` rolls back any number of disks behind their saved marks, and excuses none of them from the checks on votes and locks. When more than f are old the cluster
 must not answer wrongly; 10 s after the storm the real disks are put back, so the run is audited like any other. Old wardens are covered only by scenarios.

@@ -8,8 +8,6 @@
 namespace keelhold {
 namespace {
 
-constexpr std::string_view set_aside_prefix = "rejected-";
-
 Expected<> planted(const std::string& name) {
   return failure("{} is not what the genesis file gives a new disk", name);
 }
@@ -71,7 +69,8 @@ Expected<> check_has_no_records(Files& files, const std::string& log_name) {
   bool found = false;
   const LogEnd end = read_frames(**file, [&](ByteView bytes) {
     const auto record = decode<LogRecord>(bytes);
-    found = found || (record && !std::holds_alternative<LogStart>(*record));
+    const auto* start = record ? std::get_if<LogStart>(&*record) : nullptr;
+    found = found || (record && (start == nullptr || start->mark != VoteMark{}));
     return true;
   });
   if (end == LogEnd::unreadable) return unreadable(failure("cannot read {}", log_name));

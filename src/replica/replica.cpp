@@ -1,5 +1,7 @@
 #include "replica/replica.hpp"
 
+#include "recovery/disk_claim.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -20,6 +22,7 @@ Replica::Replica(const Cluster& cluster, Identity identity, const Grant& grant, 
       process_{cluster, identity_, runtime, verifier_, gauge_, tag_keys_},
       callers_(callers),
       peers_(cluster, peers),
+      disk_claimed_(claim_disk(verifier_, identity_.lease, grant.first_start, runtime, files)),
       log_(runtime, files),
       checkpoints_(cluster, runtime, files),
       archive_(cluster, identity_, runtime, files, peers, callers),
@@ -30,7 +33,11 @@ Replica::Replica(const Cluster& cluster, Identity identity, const Grant& grant, 
       door_(process_, callers),
       supplier_(process_, peers_, log_, checkpoints_) {
   verifier_.learn(identity_.lease.terms.wardens);
-  read_disk(grant.first_start, grant.mark);
+  if (disk_claimed_) {
+    read_disk(grant.first_start, grant.mark);
+  } else {
+    runtime.halt({"cannot tell whose disk this is: " + disk_claimed_.error().message});
+  }
 }
 
 Time Replica::poll() {

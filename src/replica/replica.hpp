@@ -104,6 +104,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   CallerLinks& callers_;
   ReplicaPeers peers_;
 
+  Expected<> disk_claimed_;  // before all that reads the disk
   Log log_;
   Checkpoints checkpoints_;
   std::optional<Executor> state_;

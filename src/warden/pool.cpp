@@ -45,9 +45,11 @@ void Pool::on_report(HostId host, AgentReport report) {
   if (report.highest_serial > state_.sent_serials[host] && !std::exchange(state_.is_old, true))
     runtime_.warn("{} has had orders that this warden does not remember", settings_.hosts[host].name);
   hosts_[host] = {std::move(report), runtime_.now(), runtime_.now()};
+  // Whatever runs on a disk may be voting, even if this warden's clock or orders say that it has ended.
   for (const ReplicaDisk& replica : state_.replicas) {
-    if (const ReplicaReport* said = replica_report(replica.disk))
-      marks_.note(replica.disk.incarnation, said->disk.mark);
+    const BayReport* said = replica.disk.leased ? bay(replica.disk.place) : nullptr;
+    if (said != nullptr && said->process && said->process->replica)
+      marks_.note(replica.disk.incarnation, said->process->replica->disk.mark);
   }
 }
 

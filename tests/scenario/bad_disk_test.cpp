@@ -137,6 +137,30 @@ TEST_F(BadDisks, TwoOldDisksStopTheClusterAndItSaysSo) {
   EXPECT_TRUE(heals());
 }
 
+// By their clocks the replicas' leases have ended, but the replicas go on voting.
+TEST_F(BadDisks, WardensWhoseClocksAreAheadStillKeepMarks) {
+  begin_with_accounts();
+  stage().run_for(marks_saved);
+  std::array<MemoryFiles, 2> old;
+  for (const Seat seat : {0, 1}) {
+    old[seat].copy_from(disk(seat));
+    machines(seat).set_warden_clock(1h);
+  }
+  drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
+  ASSERT_TRUE(settles());
+  stage().run_for(10s);
+  cut_power();
+  heal();
+  for (const Seat seat : {0, 1}) {
+    machines(seat).set_warden_clock(0s);
+    disk(seat).copy_from(old[seat]);
+  }
+  for (const Seat seat : {0, 1, 2}) machines(seat).boot();
+  pay();
+  stage().run_for(10s);
+  EXPECT_TRUE(is_unfit(0) && is_unfit(1));
+}
+
 // No height has moved, and its prepare vote is within its reservation, so no peer can tell it either.
 TEST_F(BadDisks, ADiskThatLacksOnlyALockIsOldAndIsReplacedUnaided) {
   begin_with_accounts();
@@ -390,6 +414,43 @@ TEST_F(BadDisks, AWardenWithAnOldStateStopsBeforeItWipesAnything) {
   machines(1).warden_disk().copy_from(newest);
   machines(1).boot();
   EXPECT_TRUE(heals());
+}
+
+// The attacker held one seat after the other, and left the same false state on both disks. Those were wiped
+// long ago, and their bays have been used again, when they come back from a backup.
+TEST_F(BadDisks, AnOldDiskThatAnAttackerOnceHeldIsNotBelieved) {
+  begin_with_accounts();
+  constexpr Height far_ahead{1'000'000};
+  Snapshot pages = CheckpointFile::open(disk(0), Height{})->read_pages().value();
+  Chain chain = decode<Chain>(*pages.front()).value();
+  chain.header.height = far_ahead;
+  chain.header.journal_root = sha256({bytes_of("invented transfers")});
+  pages.front() = std::make_shared<const Bytes>(encode(chain));
+  std::array<MemoryFiles, 2> old;
+  for (const Seat seat : {0, 1}) {
+    const Host* first_host = machines(seat).incumbent()->host;
+    old[seat].copy_from(disk(seat));
+    ASSERT_TRUE(CheckpointFile::write(old[seat], far_ahead, pages));
+    do {
+      const Incarnation before = seated(seat);
+      stage().run_for(2s);
+      rebuild(seat);
+      ASSERT_TRUE(eventually([&] { return seated(seat) > before && machines(seat).is_voting(); }));
+    } while (machines(seat).incumbent()->host != first_host);
+  }
+  stage().run_for(2s);
+  cut_power();
+  for (const Seat seat : {0, 1}) disk(seat).copy_from(old[seat]);
+  std::set<Seat> attesters;
+  stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
+    if (const auto* said = as<Attestation>(message); said != nullptr && said->header.height == far_ahead)
+      attesters.insert(from.lease().terms.seat);
+  };
+  boot();
+  stage().run_for(5s);
+  stage().on_send = nullptr;
+  ASSERT_EQ(attesters, std::set<Seat>{});
+  EXPECT_TRUE(is_unfit(0) && is_unfit(1));
 }
 
 // As when the warden's state is old, and the one host that could tell it so is down.

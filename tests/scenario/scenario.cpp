@@ -16,6 +16,13 @@ void Scenario::begin(Seat seats, Duration period, GatewayId gateways) {
 }
 
 void Scenario::begin(const Plan& plan) {
+  prepare(plan);
+  stage().run_for(1s);
+  KEELHOLD_ASSERT(member().gateway()->is_started() && world().leader() == 0);
+}
+
+void Scenario::prepare(const Plan& plan) {
+  outsider_.reset();
   world_ = std::make_unique<World>(seed, plan, verbosity_from_environment());
   outsider_ = std::make_unique<FakeRuntime>(stage().scheduler);
   stage().network.lets_through = [this](const FakeNode& from, const FakeNode& to,
@@ -25,8 +32,6 @@ void Scenario::begin(const Plan& plan) {
       return rule(sender, to.lease().terms.seat, message);
     });
   };
-  stage().run_for(1s);
-  KEELHOLD_ASSERT(member().gateway()->is_started() && world().leader() == 0);
 }
 
 void Scenario::TearDown() {

@@ -15,6 +15,8 @@ class Scenario : public testing::Test {
   // Returns once the cluster serves. With the default period, no seat's turn comes.
   void begin(Seat seats = 4, Duration period = 16min, GatewayId gateways = 2);
   void begin(const Plan& plan);
+  // Returns before any process has started.
+  void prepare(const Plan& plan);
   void TearDown() override;
 
   World& world() { return *world_; }

@@ -1,0 +1,18 @@
+#pragma once
+
+// Bays are used again, so a backup can bring back the disk of an earlier incarnation, which an attacker may
+// have held. Nothing that the attacker could foresee tells the two apart. So a replica leaves its lease on
+// its disk: no lease of an incarnation is signed until all earlier disks in its bay are gone.
+
+#include "base/files.hpp"
+#include "base/runtime.hpp"
+#include "protocol/verifier.hpp"
+
+namespace keelhold {
+
+// For every start, before anything else reads the disk. If that is neither unused nor this incarnation's, all
+// its files are renamed so that no start reads them. If this fails, the disk must not be used.
+Expected<> claim_disk(Verifier& verifier, const Lease& lease, bool first_start, Runtime& runtime,
+                      Files& files);
+
+}  // namespace keelhold
