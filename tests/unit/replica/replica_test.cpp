@@ -120,6 +120,18 @@ TEST(OneReplicaOnAWrongDisk, NeverVotes) {
   EXPECT_EQ(phase_after([](LoneReplica& lone) { lone.resume(lone.successor(1)); }), ReplicaPhase::unfit);
   EXPECT_EQ(phase_after(with_log_of_another_cluster), ReplicaPhase::unfit);
   EXPECT_EQ(phase_after(without_log), ReplicaPhase::unfit);
+  // The disk's lease is its own, and only the log is not.
+  for (const bool is_other_seats : {false, true}) {
+    const auto with_anothers_log = [&](LoneReplica& lone) {
+      FrameBuilder frame(1, 0);
+      frame.add(LogStart{lone.cluster.id(), is_other_seats ? Seat{6} : LoneReplica::own_seat,
+                         lone.incarnation + (is_other_seats ? 0 : 1)});
+      const ByteView bytes = frame.finish();
+      lone.files.put(lone.files.names().back(), Bytes(bytes.begin(), bytes.end()));
+      lone.resume();
+    };
+    EXPECT_EQ(phase_after(with_anothers_log), ReplicaPhase::unfit);
+  }
 }
 
 TEST_F(OneReplica, DoesNotVoteFromAStateBeforeTheOneThatItsVotesReferTo) {
