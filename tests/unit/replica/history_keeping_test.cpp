@@ -5,9 +5,12 @@
 namespace keelhold::history_test {
 namespace {
 
-std::size_t segments_on(const fakes::MemoryFiles& disk) {
-  return std::ranges::count_if(disk.names(),
-                               [](const std::string& name) { return name.starts_with("segment-"); });
+// All files but the one marker that a disk may have, so that a stray file or a leaked marker counts.
+std::size_t files_on(const fakes::MemoryFiles& disk) {
+  const std::vector<std::string> names = disk.names();
+  const bool has_marker = std::ranges::any_of(
+      names, [](const std::string& name) { return Shelf::dropped_below(name).has_value(); });
+  return names.size() - (has_marker ? 1 : 0);
 }
 
 class Keeping : public HistoryWorld {
@@ -41,7 +44,7 @@ TEST_F(Keeping, AReplicaKeepsASegmentUntilAQuorumOfSeatsHoldsIt) {
   start_vault(2);
   scheduler.run_for(2s);
   EXPECT_EQ(archive(0).safe_below, 20U);
-  EXPECT_EQ(segments_on(replica_disks[0]), 4U);
+  EXPECT_EQ(files_on(replica_disks[0]), 4U);
   expect_whole(replica_disks[0], {16, 20});
 }
 
@@ -79,11 +82,11 @@ TEST_F(Keeping, ASuccessorDoesNotCopyAllHistoryBecauseVaultsAreDown) {
   replace_replica(0);
   scheduler.run_for(10s);
   EXPECT_FALSE(archive(0).holds_the_rest);
-  EXPECT_EQ(segments_on(replica_disks[0]), 16U);
+  EXPECT_EQ(files_on(replica_disks[0]), 16U);
   start_vault(2);
   scheduler.run_for(2s);
   EXPECT_TRUE(archive(0).holds_the_rest);
-  EXPECT_EQ(segments_on(replica_disks[0]), 4U);
+  EXPECT_EQ(files_on(replica_disks[0]), 4U);
 }
 
 TEST_F(Keeping, ASuccessorTakesTheWordOfEnoughReplicasForWhatVaultsHaveNotCheckedAgain) {
