@@ -23,6 +23,10 @@ hostile disk could mint money, even when the operators trusted another seat. Dem
 that a single survivor had locked. So a lone lock is followed only if nobody contradicts it and all its requests are signed. Otherwise the operators choose. That can also
 happen with honest survivors, if the cluster was lost in the middle of a view change.
 
+That rule first had two holes. A forged lock whose batches nobody had ended the trail before rivals were considered. And f+1 holders overruled every rival, although one
+holder could be a liar and the other an honest seat with a lock from before the rival was decided. Both times a saved 900 gave way to another payment under the same id, and
+nobody was asked. Now rivals are considered first, and only locks that are no older than a rival count against it.
+
 **Where `recover` goes beyond the blocks,** it had stated the rules a third time, and differently. A review reproduced four faults there.
 
 | What it did | Now |

@@ -74,6 +74,12 @@ bool begins_span(Time before, Time after) {
   return after.time_since_epoch() / checkpoint_span > before.time_since_epoch() / checkpoint_span;
 }
 
+// No earlier than the journal's last entry, whatever the clocks say by now.
+Time first_time(const Genesis& genesis) {
+  if (genesis.descent) return genesis.descent->time;
+  return genesis.invented ? genesis.invented->ends : Time{};
+}
+
 Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
   Snapshot pages = ledger.snapshot();
   pages.insert(pages.begin(), std::make_shared<const Bytes>(encode(chain)));
@@ -84,11 +90,10 @@ Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
 
 Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
   const Roster roster(cluster.seats(), first_incarnation);
-  const auto& descent = cluster.genesis().descent;
   const Chain chain{
       .header = {.parent = cluster.id(),
                  .era = ledger.era(),
-                 .time = descent ? descent->time : Time{},
+                 .time = first_time(cluster.genesis()),
                  .journal_size = ledger.journal().size(),
                  .journal_root = ledger.journal().root(),
                  .roster = roster},

@@ -31,6 +31,14 @@ Expected<Snapshot> pages_of(const std::multimap<Seat, CheckpointFile>& copies) {
   return pages;
 }
 
+std::set<Seat> holders_since(const std::map<Seat, const Lock*>& locks, const Block& block, View view) {
+  std::set<Seat> seats;
+  for (const auto& [seat, lock] : locks) {
+    if (lock->block == block && lock->view >= view) seats.insert(seat);
+  }
+  return seats;
+}
+
 class Tracker {
  public:
   Tracker(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted)
@@ -81,8 +89,9 @@ class Tracker {
   }
 
   // In time an attacker has the keys of every past roster, so one seat's lock may be forged, whatever its
-  // view and signatures. Unless it is the trusted seat's, or f + 1 seats hold it, it is followed only if no
-  // seat contradicts it and every request in it is signed.
+  // view and signatures. Unless it is the trusted seat's, it is followed only if no seat contradicts it,
+  // and f + 1 seats hold it or every request in it is signed. Another seat's lock is overruled only by f + 1
+  // that are no older, since an honest holder's lock may be from before the rival was decided.
   bool follow_lock(const std::vector<const Claim*>& claims) {
     const std::map<Seat, const Lock*> locks = latest_locks();
     if (locks.empty()) return false;
@@ -92,17 +101,22 @@ class Tracker {
         (trusted_ && locks.contains(*trusted_) ? locks.at(*trusted_) : latest->second)->block;
     std::set<Seat> holders;
     std::set<Seat> rivals;
-    for (const auto& [seat, lock] : locks) (lock->block == block ? holders : rivals).insert(seat);
-    if (is_proof(holders)) rivals.clear();
+    for (const auto& [seat, lock] : locks) {
+      if (lock->block == block) {
+        holders.insert(seat);
+      } else if (!is_proof(holders_since(locks, block, lock->view))) {
+        rivals.insert(seat);
+      }
+    }
     for (const Claim* claim : claims) {
       if (claim->block != block) rivals.insert(claim->seats.begin(), claim->seats.end());
     }
     const auto batches = gather(block);
-    if (!batches) {
-      trail_.unfollowed = holders;
-    } else if (!is_trusted(holders) && !rivals.empty()) {
+    if (!is_trusted(holders) && !rivals.empty()) {
       trail_.dispute = fmt::format("seats {} hold another block {} than the one that seats {} locked", rivals,
                                    block.height, holders);
+    } else if (!batches) {
+      trail_.unfollowed = holders;
     } else if (!is_trusted(holders) && !is_proof(holders) && !are_signed(*batches)) {
       trail_.dispute = fmt::format("block {}, which only seats {} locked, has a request that nobody signed",
                                    block.height, holders);

@@ -516,6 +516,68 @@ TEST_F(HostileSalvages, ALockThatIsForgedWithAWholeRostersKeysMintsNothing) {
   expect_nothing_minted(salvage_from(disks_of({liar, honest}), honest));
 }
 
+// An honest survivor has locked a block that may have been decided. Another payment has the same id, and
+// would go first outside any block, so the balance shows whether that block was followed.
+class RivalLocks : public HostileSalvages {
+ protected:
+  void SetUp() override {
+    HostileSalvages::SetUp();
+    const Remains remains = read_remains(stage().cluster(), disks_of({liar, honest})).value();
+    chain = follow_trail(stage().cluster(), remains, {}).state->chain();
+    saved = batch_in(0, order(1, 900));
+    rival = batch_in(1, stage().keys.request(1, {Transfer{1, 1, 3, 5}}, 0));
+    forge_log(honest, {OrderingRecord{saved}, OrderingRecord{rival}, lock_on(saved, View{2})});
+  }
+
+  SharedBatch batch_in(Seat lane, const GatewayRequest& request) const {
+    return make_batch({Epoch{}, lane, chain.tips[lane].number + 1}, {request});
+  }
+
+  OrderingRecord lock_on(const SharedBatch& batch, View view) {
+    Lock lock{view, {.height = chain.header.height + 1, .tips = chain.tips}};
+    lock.block.tips[batch->lane] = {batch->number, batch->digest()};
+    for (const Seat seat : {0, 1, 2}) {
+      const Identity member = stage().keys.identity(seat);
+      lock.prepares.push_back(member.endorse(stage().cluster(), digest_of(ballot_of(view, lock.block))));
+    }
+    return lock;
+  }
+
+  Expected<Amount> balance(std::optional<Seat> trusted = {}) {
+    return salvage_from(disks_of({liar, honest, 3}), trusted).map([](const Salvaged& salvaged) {
+      return salvaged.ledger.accounts()[3].balance;
+    });
+  }
+
+  void expect_disputed() {
+    const auto refused = balance();
+    ASSERT_FALSE(refused) << "account 3 has " << *refused;
+    EXPECT_THAT(refused.error().message, HasSubstr("hold another block"));
+    EXPECT_EQ(balance(honest).value(), 1900U);
+  }
+
+  Chain chain;
+  SharedBatch saved;
+  SharedBatch rival;
+};
+
+TEST_F(RivalLocks, AForgedOneWithoutItsBatchesDoesNotHideAnHonestOne) {
+  forge_log(liar, {lock_on(batch_in(2, order(2, 1)), View{9})});
+  expect_disputed();
+}
+
+TEST_F(RivalLocks, AForgedOneDoesNotReviveAnHonestSeatsOlderOne) {
+  forge_log(3, {lock_on(rival, View{1})});
+  forge_log(liar, {lock_on(rival, View{9})});
+  expect_disputed();
+}
+
+TEST_F(RivalLocks, EnoughLaterOnesOverruleAnOlderOne) {
+  forge_log(3, {lock_on(rival, View{1})});
+  forge_log(liar, {lock_on(saved, View{3})});
+  EXPECT_EQ(balance().value(), 1900U);
+}
+
 TEST_F(HostileSalvages, ASeatThatHidesItsLogsLosesNothingThatAnotherHolds) {
   Files& files = machines(liar).incumbent()->disk().files;
   const std::vector<u64> logs = list_numbered(files, log_prefix).value();

@@ -69,6 +69,17 @@ TEST_F(FirstDisks, HoldInventedHistoryOnlyIfTheGenesisFileSaysSo) {
   EXPECT_FALSE(passes(preloaded(3)));
 }
 
+// Whoever deployed had a clock that was ahead. `audit` and `recover` refuse a journal whose time goes back.
+TEST_F(FirstDisks, DateNoEntryBeforeTheInventedOnes) {
+  genesis.invented = HistoryPlan{7, 2, fakes::start_of_time};
+  const Cluster trial = cluster();
+  Ledger ledger = preloaded(2);
+  StateMachine state = StateMachine::restore(trial, StateMachine::first_snapshot(trial, ledger)).value();
+  const SharedBatch batch = make_batch({Epoch{}, 0, 1}, {OperatorRequest{{1, FundAccount{0, 1}}}});
+  state.execute(Block{.height = Height{1}, .time = fakes::start_of_time - 1h}, {batch});
+  EXPECT_GE(state.ledger().journal().entry(trial.invented_entries()).time, fakes::start_of_time);
+}
+
 TEST_F(FirstDisks, HoldTheRecoveredLedgerThatWasSigned) {
   Ledger recovered = preloaded(2);
   genesis.descent = Descent{.ledger = digest_of(manifest_of(Height{}, recovered.snapshot())),
