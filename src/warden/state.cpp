@@ -31,6 +31,7 @@ void WardenState::forget_future(Time now) {
     limit(disk.ordered);
   });
   for (ReplicaDisk& one : replicas) limit(one.passed_at);
+  if (took_over) limit(*took_over);
   if (!rebuild) return;
   limit(rebuild->since);
   limit(rebuild->last_start);

@@ -46,6 +46,10 @@ Duration window_of_vulnerability(const WardenState& state, const Schedule& sched
   for (const WipedDisk& one : state.wiped) {
     if (one.harmless_at > now) longest = std::max(longest, one.exposure);
   }
+  // A new warden knows neither how old the last one's disks are, nor what it signed. So no break-in is too
+  // old to count until every lease that does not carry the news of the replacement has ended.
+  if (state.term > 0 && (!state.took_over || now <= *state.took_over + schedule.lease() + skew_allowance))
+    longest = std::max<Duration>(longest, now.time_since_epoch());
   if (state.postdating) longest += state.postdating->ends - state.postdating->noticed;
   return longest + skew_allowance;
 }

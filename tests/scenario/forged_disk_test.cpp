@@ -157,6 +157,36 @@ TEST_P(MovingForgers, AWipeThatTheWardenHasNotSavedDoesNotCloseTheWindow) {
   EXPECT_TRUE(settles());
 }
 
+// No handover commits, so the forged disk is kept and leased again. Then its warden is lost, and replaced.
+TEST_P(MovingForgers, ANewWardensWindowCoversTheLeasesOfTheLast) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_fresh_seat_zero());
+  const Cluster& cluster = stage().cluster();
+  const SeatMachines::Room room = machines(0).incumbent().value();
+  const Identity first = break_into(0);
+  const Time broken_into = stage().now();
+  delivers = [](const Lease& /*from*/, const Lease& to, const PeerMessage& message) {
+    return to.terms.seat != 0 || !is<Piece>(message);
+  };
+  pass(first.lease.terms.expires - 100ms - stage().now());
+  const BlockHeader header = forge_checkpoint(room.disk().files, {});
+  const auto by_clean_process = overhear(room, header);
+  ASSERT_TRUE(until([&] { return by_clean_process->has_value(); }, 20s));
+  pass(broken_into + lease() + 5s - stage().now());
+  const auto has_window_passed = [&] {
+    return stage().now() > broken_into + machines(0).warden()->window_of_vulnerability();
+  };
+  ASSERT_FALSE(has_window_passed());
+
+  delivers = {};
+  machines(0).replace_warden(TestCluster::later_warden_key(0, 1), stage().keys.replace_warden(0, {}));
+  ASSERT_TRUE(until([&] { return term_of(seated(0)) == 1 && machines(0).is_voting(); }, 20s));
+  ASSERT_TRUE(until(has_window_passed, 2 * lease()));
+  const Identity second = take_over(3).identity();
+  const AttestedHeader forged{header, {**by_clean_process, second.endorse(cluster, digest_of(header))}};
+  EXPECT_FALSE(verify_receipt(cluster, to_text({cluster.id(), {0, never_paid}, forged}), stage().now()))
+      << "a receipt for money that was never paid verifies";
+}
+
 INSTANTIATE_TEST_SUITE_P(PeriodInSeconds, MovingForgers, moving_attacker_periods,
                          testing::PrintToStringParamName());
 

@@ -166,6 +166,9 @@ TEST_F(WrongClocks, AWardenThatPostdatedALeaseSaysSoUntilItIsReplaced) {
   machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
   ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1; }));
   EXPECT_EQ(alarm(1, "postdated_lease"), "");
+  // Until the other seats' leases all carry the news, the postdated ones still count beside them.
+  EXPECT_GT(machines(1).warden()->window_of_vulnerability(), year - 1h);
+  stage().run_for(lease() + 5s);
   EXPECT_LT(machines(1).warden()->window_of_vulnerability(), 2 * lease());
 }
 
