@@ -321,13 +321,15 @@ components:
         reference: { $ref: "#/components/schemas/Reference" }
         position: { $ref: "#/components/schemas/Number" }
     Void:
-      description: Nothing moved, or ever will. It was held back and discarded, or another program voided its id.
+      description: >
+        `void`: nothing moved, or ever will, since another program voided its id. `discarded`: this outbox has given it up
+        and will never send it. Another process with this gateway's number, or a restored backup, may have paid it or may yet.
       type: object
       additionalProperties: false
       required: [id, status, detail]
       properties:
         id: { $ref: "#/components/schemas/Number" }
-        status: { const: void }
+        status: { enum: [void, discarded] }
         detail: { type: string }
     Unknown:
       description: >

@@ -80,8 +80,22 @@ Five more wrong answers, four of them where an id was read without its history.
 Our first advice was to check open orders against the statement and then run `resume`. The simulator paid a key twice that way, in 2 seeds of 20,000: a payment
 executed between the two steps, and `resume` waived it unseen. Only a statement that is read after the fence is final, so the steps are now the other way round.
 
+A second review found that `void`, which tells the caller to pay again, was said too easily.
+
+| Fault | Cure |
+|---|---|
+| A discarded key read `void`, and a second process that had it waiting paid it | It reads `discarded`, which speaks for this outbox alone |
+| Damage took the record of a release, and after `resume` the paid key read `void` | The same |
+| `bench` voided an id, and a process whose session was *earlier* paid the key | An outbox that has ever seen another's session holds every spent id |
+| A sender without an outbox took an id for an equal payment. The key read `void`, and the id `settled` | That payment is held too |
+| `resume` met a full disk after it had renamed the damaged file. Run again, it kept no key, and they paid twice | The copy is finished first |
+
+We weighed making a discard execute an order that moves nothing, so that every other copy is behind. But after `resume` the usual reason to discard is that
+the other process has paid the key already, and `void` would be false even then.
+
 ## What is left
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
+- Nor does a `void` after `bench`. Until the outbox pays again, a copy whose sessions it has never seen can still pay that key, if it is retried or released there, or waits there under an id that `bench` did not void.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.
 - Once a held payment is released or discarded, the receipt for its old id is the ledger's entry for that id, which may be another process's payment.
 - A payment that names no gateway pays again through another.

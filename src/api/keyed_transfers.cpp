@@ -98,8 +98,11 @@ void KeyedTransfers::follow(TransferId id, const std::optional<Transfer>& asked,
     if (gateway_.refusal()) return done(unknown);
     outbox_.find(release_key(id), [=, this](const Expected<std::vector<Transfer>>& released) {
       if (!released) return done(unknown);
-      if (released->empty()) return done(reply);
-      follow(released->front().id, released->front(), deadline, done);
+      if (!released->empty()) return follow(released->front().id, released->front(), deadline, done);
+      // `void` tells the caller to pay again. But a discard leaves no trace in the ledger, so it does not
+      // stop another copy of the outbox, and the record of a release may have been lost to damage.
+      const bool was_held = reply.fate == Fate::id_conflict || gateway_.holds_if_unpaid(id);
+      done(was_held ? TransferReply{unknown.transfer, Fate::discarded} : reply);
     });
   };
   // An earlier life may have sent it, so whatever stands in the way, the outcome is unknown.

@@ -40,6 +40,11 @@ Json to_json(const TransferReply& reply, std::string_view trouble) {
         "Nothing has moved. It was taken in before the gateway was admitted anew or resumed, or another "
         "process spent its id. It waits for `keelhold outbox release` or `discard`. Do not use a new key "
         "meanwhile.";
+  } else if (reply.fate == Fate::discarded) {
+    json["detail"] =
+        "This outbox has given it up, and will never send it. Another process with this gateway's number, or "
+        "a restored backup, may have paid it or may yet. Ask whoever runs the gateway before using a new "
+        "key.";
   } else {
     json["detail"] = "Nothing moved, or ever will. To pay, send it under a new key.";
   }
@@ -56,8 +61,7 @@ Json to_json(AccountId account, const AccountReply& reply) {
 
 std::string_view status_of(const TransferReply& reply) {
   if (reply.fate == Fate::decided) return reply.outcome == Outcome::ok ? "settled" : "declined";
-  if (reply.fate == Fate::held) return "held";
-  return reply.fate == Fate::unknown ? "unknown" : "void";
+  return reply.fate == Fate::id_conflict ? "void" : to_string(reply.fate);
 }
 
 HttpResponse transfer_response(const TransferReply& reply, std::string_view trouble) {

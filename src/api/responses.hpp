@@ -7,7 +7,7 @@
 
 namespace keelhold {
 
-// "settled", "declined", "unknown", "held" or "void".
+// "settled", "declined", "unknown", "held", "discarded" or "void".
 std::string_view status_of(const TransferReply& reply);
 
 // 200 if every outcome is final, else 202. `trouble` is a hint at why one is unknown.

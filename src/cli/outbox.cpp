@@ -134,7 +134,7 @@ Action outbox_command(CLI::App& command) {
   add(Verb::list, "list", "Show the payments that are held back since the gateway was admitted anew");
   add(Verb::release, "release", "Pay held payments. A retry of their Idempotency-Key then gets the outcome");
   add(Verb::discard, "discard",
-      "Give up held payments for good. A retry of their Idempotency-Key gets `void`");
+      "Give up held payments for good. A retry of their Idempotency-Key gets `discarded`");
   add(Verb::resume, "resume",
       "Take payments again with a lost, old or damaged outbox. A key that it lacks will PAY AGAIN if it is "
       "retried, so afterwards check open orders against the statement");

@@ -59,6 +59,10 @@ Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_vie
   if (reply.fate == Fate::held) {
     return failure("id {} is held back, and has moved nothing: see `keelhold outbox list`", transfer.id);
   }
+  if (reply.fate == Fate::discarded) {
+    return failure("id {} is discarded: this outbox will never send it, though another copy of it might",
+                   transfer.id);
+  }
   if (reply.fate == Fate::void_id) {
     return failure("id {} is void: it moved nothing and never will, so send the transfer without --id",
                    transfer.id);

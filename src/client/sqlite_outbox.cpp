@@ -53,13 +53,26 @@ Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::p
   if (!old.damage()) return checked.map([] { return std::optional<fs::path>(); });
   const OutboxFile::Changes intact = old.intact_rows();
   old.close();
-  const auto aside = move_aside(path);
-  KEELHOLD_TRY(aside);
-  OutboxFile fresh(path, cluster.ledger_id(), gateway);
+  // The copy is finished under another name, so that after a crash or on a full disk this can be run again.
+  const fs::path copy = path.string() + ".rescued";
+  const fs::path copys_log = copy.string() + "-wal";
+  std::error_code error;
+  for (const fs::path& left_over : {copys_log, copy}) {
+    fs::remove(left_over, error);
+    if (error) return failure("cannot remove {}: {}", left_over.string(), error.message());
+  }
+  OutboxFile fresh(copy, cluster.ledger_id(), gateway);
   KEELHOLD_TRY(fresh.open());
   KEELHOLD_TRY(fresh.commit(intact));
   // Keys may be missing, so it must not pass for an outbox that knows all of some process's payments.
-  KEELHOLD_TRY(fresh.commit({.state = OutboxState{}}));
+  KEELHOLD_TRY(fresh.commit({.state = OutboxState{.is_contested = true}}));
+  fresh.close();
+  if (fs::exists(copys_log, error) || error)
+    return failure("cannot finish {}: check its disk", copy.string());
+  const auto aside = move_aside(path);
+  KEELHOLD_TRY(aside);
+  fs::rename(copy, path, error);
+  if (error) return failure("cannot rename {}: {}", copy.string(), error.message());
   return *aside;
 }
 

@@ -70,9 +70,9 @@ def test_what_a_revoked_gateway_took_in_is_held_back(cluster, new_gateway):
     outbox(home, "discard", "--all", *identity)
     ask_again = ["transfer", "--dir", home, *identity, "--timeout", PATIENCE_S, 0, 1]
     assert "Moved 20 from account 0 to account 1 (gateway 0, id 5," in keelhold(*ask_again, 20, "--id", 2).stdout
-    assert "id 3 is void" in keelhold(*ask_again, 500, "--id", 3, check=False).stderr
+    assert "id 3 is discarded" in keelhold(*ask_again, 500, "--id", 3, check=False).stderr
     new.start()
-    assert [answer(new, *one) for one in keys.items()] == ["settled", "settled", "void", "settled"]
+    assert [answer(new, *one) for one in keys.items()] == ["settled", "settled", "discarded", "settled"]
     assert new.get("/v1/transfers/2").body["id"] == "5"
     assert new.balance(0) == 679
 

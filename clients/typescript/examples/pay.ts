@@ -26,6 +26,7 @@ switch (outcome.status) {
     console.log(`Declined: ${outcome.reason}.`);
     break;
   case "void":
+  case "discarded":
   case "held":
   case "unknown":
     console.log(`${outcome.status}: ${outcome.detail}`);

@@ -19,6 +19,8 @@ export type Outcome =
   | ({ status: "declined"; reason: "invalid" | "forbidden" | "insufficient_funds" } & Decided)
   /** Nothing moved, or ever will. To pay, use a new key. */
   | { status: "void"; id: bigint; detail: string }
+  /** This outbox will never send it, but another copy may have, or may yet. Ask the gateway's owner before using a new key. */
+  | { status: "discarded"; id: bigint; detail: string }
   /** Nothing has moved. It waits for the gateway's owner to release or discard it; ask again after that. */
   | { status: "held"; id: bigint; detail: string }
   /** No failure: it may have settled, or yet settle. Call again with the same key. */

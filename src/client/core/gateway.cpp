@@ -174,7 +174,9 @@ void Gateway::settle(TransferId id, const TransferReply& last_word) {
   if (!found) return;  // each session looks for the verdicts of what is held back
   const Unsettled settled = std::move(found.mapped());
   TransferReply reply = reply_to(settled.transfer, last_word);
-  const bool is_held = session_.holds_if_unpaid(id) && reply.fate != Fate::decided;
+  // Were it forgotten, a look-up of the id would show the other payment, which may be an equal one.
+  const bool has_lost_id = reply.fate == Fate::id_conflict && outbox_.is_durable();
+  const bool is_held = has_lost_id || (session_.holds_if_unpaid(id) && reply.fate != Fate::decided);
   if (is_held) {
     reply = {settled.transfer, Fate::held};
     held_.emplace(id, settled.transfer);

@@ -24,9 +24,9 @@ struct OutboxState {
   TransferId held_below = 0;
   // The last session that was opened with this outbox.
   SessionNumber session = ended_session;
-  // Another process has had a session since the lower ids were given out. It may have voided one of them, and
-  // have the same payment waiting under an id of its own.
-  TransferId contested_below = 0;
+  // Another outbox has had a session, at any time. It may have the same payment waiting under an id of its
+  // own.
+  bool is_contested = false;
 
   bool operator==(const OutboxState&) const = default;
 

@@ -3,7 +3,8 @@
 namespace keelhold {
 
 std::string_view to_string(Fate fate) {
-  constexpr std::array<std::string_view, 5> names{"unknown", "decided", "id_conflict", "void", "held"};
+  constexpr std::array<std::string_view, 6> names{"unknown", "decided", "id_conflict",
+                                                  "void",    "held",    "discarded"};
   return names[static_cast<std::size_t>(fate)];
 }
 

@@ -20,6 +20,7 @@ enum class Fate : u8 {
   id_conflict,  // the id was decided for other contents, at `position`; these moved nothing
   void_id,      // the id never had a verdict and never will; nothing moved
   held,         // it was taken in under an earlier key. Nothing moved, or will unless the member releases it
+  discarded,    // this outbox will never send it. Another copy may have paid it, or may yet
 };
 
 std::string_view to_string(Fate fate);

@@ -72,7 +72,7 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     state_.admissions = read(GatewayField::admissions);
     state_.held_below = next_id;
   }
-  if (std::exchange(state_.session, *wanted_) + 1 != *wanted_) state_.contested_below = next_id;
+  if (std::exchange(state_.session, *wanted_) + 1 != *wanted_) state_.is_contested = true;
   while (state_.runs.size() > runs_kept && state_.runs.front().end < last_paid.end) {
     state_.runs.erase(state_.runs.begin());
   }
@@ -87,8 +87,7 @@ void GatewaySession::refuse_as_behind(TransferId kept_below) {
       "the ledger has payments of gateway {0}, up to id {1}, that this outbox lacks, so a retry could pay "
       "again. Either another process runs as gateway {0}, or the outbox was lost or restored. Stop every "
       "other such process and put the newest outbox back; if there is none, run `keelhold outbox resume`, "
-      "and "
-      "after that check open orders against the statement",
+      "and after that check open orders against the statement",
       gateway_, kept_below - 1)};
 }
 

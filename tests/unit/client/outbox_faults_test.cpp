@@ -5,6 +5,7 @@
 #include <sqlite3.h>
 
 #include <fstream>
+#include <random>
 
 #include "api/keyed_transfers.hpp"
 #include "api/responses.hpp"
@@ -245,14 +246,15 @@ TEST_F(OutboxFaults, AskedByIdTheLoserOfAnIdNeverShowsTheWinnersPayment) {
   EXPECT_EQ(twin.look_up(1), "held");
   EXPECT_TRUE(twin.discard(1));
   twin.start();
-  EXPECT_EQ(twin.look_up(1), "void");
+  EXPECT_EQ(twin.look_up(1), "discarded");
 }
 
 TEST_F(OutboxFaults, AnEqualPaymentFromASenderWithoutAnOutboxIsNotTakenForOurs) {
   leave_unsent(machine, "rent");
   pay_without_an_outbox(1);
   machine.start();
-  EXPECT_EQ(machine.post("rent"), "void");
+  EXPECT_EQ(machine.post("rent"), "held");
+  EXPECT_EQ(machine.look_up(1), "held");
 }
 
 TEST_F(OutboxFaults, ACopyThatHasGivenOutAsManyIdsIsStillBehind) {
@@ -377,7 +379,7 @@ TEST_F(OutboxFaults, WhatARevokedKeyTookInIsHeldUntilItIsReleasedOrDiscarded) {
   EXPECT_TRUE(machine.discard(3));
   machine.start();
   EXPECT_EQ(machine.post("honest", 20), "settled");
-  EXPECT_EQ(machine.post("loot", 5000), "void");
+  EXPECT_EQ(machine.post("loot", 5000), "discarded");
   EXPECT_EQ(paid(), 321U);
 }
 
@@ -419,8 +421,8 @@ TEST_F(OutboxFaults, TheIdOfADamagedTransferIsNotGivenToAnotherPayment) {
   ASSERT_EQ((*machine.process)->held().size(), 1U);
   EXPECT_TRUE(machine.release((*machine.process)->held().begin()->first));
   EXPECT_EQ(paid(), 1U);
-  EXPECT_EQ(machine.post("rent", amount), "void");
-  EXPECT_EQ(machine.look_up(1), "void");
+  EXPECT_EQ(machine.post("rent", amount), "discarded");
+  EXPECT_EQ(machine.look_up(1), "discarded");
 }
 
 TEST_F(OutboxFaults, ALedgerDatedInTheFutureCannotHelpAWrongClockToExpireKeys) {
@@ -516,6 +518,136 @@ TEST_F(OutboxFaults, OnAFullDiskNothingIsSentAndTheOutboxStaysSound) {
   EXPECT_EQ(machine.post("rent"), "settled");
   EXPECT_EQ(paid(), 200U);
 }
+
+TEST_F(OutboxFaults, ADiscardedKeyIsNotCalledVoidSinceAnotherProcessMayPayIt) {
+  leave_unsent(machine, "rent");
+  twin.least_id = 1000;
+  twin.start();
+  ASSERT_TRUE((*twin.process)->fresh_header(never, [](const auto& /*header*/) {}));
+  leave_unsent(twin, "rent");
+  machine.start();
+  EXPECT_TRUE(machine.discard(1));
+  EXPECT_EQ(machine.post("rent"), "discarded");
+  twin.start();
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, AKeyThatAnEarlierProcessHasWaitingIsNotCalledVoidAfterBench) {
+  twin.least_id = 1000;
+  twin.start();
+  leave_unsent(twin, "rent");
+  machine.start();
+  leave_unsent(machine, "rent");
+  pay_without_an_outbox(500);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "held");
+  twin.start();
+  EXPECT_EQ(twin.post("rent"), "settled");
+}
+
+TEST_F(OutboxFaults, APaymentWhoseReleaseWasLostToDamageIsNotCalledVoid) {
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.start();
+  EXPECT_TRUE(machine.release(1));
+  machine.stop();
+  machine.flip_a_bit_in("release of 1");
+  machine.flip_a_bit_in("held as 1");
+  machine.resume();
+  EXPECT_EQ(paid(), 100U);
+  EXPECT_EQ(machine.post("rent"), "discarded");
+}
+
+TEST_F(OutboxFaults, AResumeThatMeetsAFullDiskLosesNoIntactKey) {
+  EXPECT_EQ(machine.post("order-4711"), "settled");
+  EXPECT_EQ(machine.post("intact", 1), "settled");
+  machine.stop();
+  machine.flip_a_bit_in("order-4711");
+  {
+    const FailingCall failing("pwrite64", ENOSPC);
+    EXPECT_FALSE(SqliteOutbox::set_aside_if_damaged(machine.path(), service.cluster(), 0));
+  }
+  machine.resume();
+  EXPECT_EQ(machine.post("intact", 1), "settled");
+  EXPECT_EQ(paid(), 101U);
+}
+
+// Two machines with one number, which a member's programs and its staff treat carelessly. Each key has an
+// amount of its own, by which the journal shows how often it was paid.
+class CarelessStaff : public OutboxFaults, public testing::WithParamInterface<u64> {
+ protected:
+  std::size_t times_paid(Amount key) const {
+    std::size_t times = 0;
+    for (Position position = 0; position < service.ledger.journal().size(); ++position) {
+      const JournalEntry entry = service.ledger.journal().entry(position);
+      if (entry.kind == EntryKind::transfer && entry.amount == key) ++times;
+    }
+    return times;
+  }
+
+  void post(Machine& at, Amount key) {
+    const std::string said = at.post(std::to_string(key), key);
+    EXPECT_NE(said, "void") << "no id was lost to a sender without an outbox";
+    if (said == "settled") EXPECT_EQ(times_paid(key), 1U) << key;
+  }
+
+  // As the guide says. Keys that were open before are checked against the statement, and not retried.
+  void resume(Machine& at) {
+    machine.stop();
+    twin.stop();
+    at.resume();
+    first_open_key = next_key;
+  }
+
+  void decide_on_held(Machine& at, bool releases) {
+    if ((*at.process)->held().empty() || (*at.process)->refusal()) return;
+    const Transfer held = (*at.process)->held().begin()->second;
+    const bool is_known_paid = held.amount < first_open_key && times_paid(held.amount) > 0;
+    EXPECT_TRUE(releases && !is_known_paid ? at.release(held.id) : at.discard(held.id));
+  }
+
+  Amount first_open_key = 1;
+  Amount next_key = 1;
+};
+
+TEST_P(CarelessStaff, NoKeyIsPaidTwiceAndNothingFalseIsTold) {
+  std::mt19937_64 random(GetParam());
+  std::vector<Machine::Backup> backups;
+  for (int step = 0; step < 60 && !HasFailure(); ++step) {
+    Machine& at = random() % 2 == 0 ? machine : twin;
+    if (!at.process) at.start();
+    const u64 choice = random() % 100;
+    if (choice < 15) {
+      post(at, next_key++);
+    } else if (choice < 35) {
+      if (next_key > first_open_key)
+        post(at, next_key - 1 - random() % std::min<u64>(3, next_key - first_open_key));
+    } else if (choice < 50) {
+      stop_withholding();
+      if (choice < 45) withhold_payments();
+    } else if (choice < 53) {
+      if (!withheld.empty())
+        service.ledger.execute(withheld[random() % withheld.size()], service.scheduler.now());
+    } else if (choice < 60) {
+      admit(old_key);
+    } else if (choice < 68) {
+      at.start();
+    } else if (choice < 76) {
+      backups.push_back(at.back_up());
+    } else if (choice < 82) {
+      at.stop();
+      if (!backups.empty())
+        at.restore(backups[backups.size() - 1 - random() % std::min<u64>(2, backups.size())]);
+    } else if (choice < 86) {
+      if ((*at.process)->refusal()) resume(at);
+    } else {
+      decide_on_held(at, choice < 95);
+    }
+    for (Amount key = 1; key < next_key; ++key) EXPECT_LE(times_paid(key), 1U) << key << " at step " << step;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CarelessStaff, testing::Range<u64>(0, 10));
 
 // A file with three keys, of which one still has its transfer, and an older version that lacks the last key.
 class DamagedFile : public OutboxFaults {
