@@ -218,17 +218,18 @@ Expected<> OutboxFile::check() {
   return {};
 }
 
-OutboxFile::Changes OutboxFile::intact_rows() {
+Expected<OutboxFile::Changes> OutboxFile::intact_rows() {
   const auto gather = [this]<class T>(const char* sql, std::vector<T>& values) {
-    // An error ends the scan, and what came before it is kept.
-    (void)run(sql, 0, {}, [&](sqlite3_stmt* statement) {
+    // Damage ends the scan, and what came before it is kept.
+    const auto scanned = run(sql, 0, {}, [&](sqlite3_stmt* statement) {
       if (auto row = unseal<T>(statement)) values.push_back(std::move(row->first));
       return Expected<>();
     });
+    return has_read_failed_ ? scanned : Expected<>();
   };
   Changes rows;
-  gather("SELECT rowid, record FROM transfers", rows.to_save);
-  gather("SELECT rowid, record FROM keys", rows.keys);
+  KEELHOLD_TRY(gather("SELECT rowid, record FROM transfers", rows.to_save));
+  KEELHOLD_TRY(gather("SELECT rowid, record FROM keys", rows.keys));
   std::ranges::sort(rows.to_save, {}, &Transfer::id);
   rows.to_save.erase(std::ranges::unique(rows.to_save, {}, &Transfer::id).begin(), rows.to_save.end());
   return rows;
@@ -274,13 +275,14 @@ Expected<std::vector<OutboxFile::Row<T>>> OutboxFile::select(const char* sql, u6
 
 tl::unexpected<Error> OutboxFile::last_error() {
   // SQLite reports EIO from a read as a corrupt database.
-  const bool read_failed = errno == EIO;
+  has_read_failed_ = errno == EIO;
   const std::string said = sqlite3_errmsg(handle_);
   constexpr std::array signs_of_damage{SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR,   SQLITE_CONSTRAINT,
                                        SQLITE_TOOBIG,  SQLITE_SCHEMA, SQLITE_MISMATCH};
-  if (!read_failed && std::ranges::count(signs_of_damage, sqlite3_errcode(handle_)) > 0) return damaged(said);
+  if (!has_read_failed_ && std::ranges::count(signs_of_damage, sqlite3_errcode(handle_)) > 0)
+    return damaged(said);
   return failure("outbox {}: {}. Check its disk and its owner, and that no other process has it open",
-                 path_.string(), read_failed ? "a read failed" : said);
+                 path_.string(), has_read_failed_ ? "a read failed" : said);
 }
 
 tl::unexpected<Error> OutboxFile::damaged(std::string_view how) {

@@ -45,8 +45,8 @@ class OutboxFile {
   Expected<std::vector<Transfer>> find(std::string_view key);
   // Reads every key.
   Expected<> check();
-  // The transfers and keys that can still be read and are intact.
-  Changes intact_rows();
+  // The transfers and keys that are intact. Fails if a read does, since that is no damage.
+  Expected<Changes> intact_rows();
 
   // Set once a call has failed because of what is stored, and not because the disk would not answer.
   const std::optional<Error>& damage() const { return damage_; }
@@ -92,6 +92,7 @@ class OutboxFile {
   std::map<const char*, sqlite3_stmt*> statements_;  // by the literal that each was prepared from
   std::optional<Error> damage_;
   bool has_failed_ = false;
+  bool has_read_failed_ = false;  // whether that caused the last error
 };
 
 }  // namespace keelhold

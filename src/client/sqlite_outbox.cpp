@@ -51,7 +51,8 @@ Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::p
   OutboxFile old(path, cluster.ledger_id(), gateway);
   const auto checked = old.open().and_then([&](const OutboxContents& /*contents*/) { return old.check(); });
   if (!old.damage()) return checked.map([] { return std::optional<fs::path>(); });
-  const OutboxFile::Changes intact = old.intact_rows();
+  const auto intact = old.intact_rows();
+  KEELHOLD_TRY(intact);
   old.close();
   // The copy is finished under another name, so that after a crash or on a full disk this can be run again.
   const fs::path copy = path.string() + ".rescued";
@@ -63,7 +64,7 @@ Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::p
   }
   OutboxFile fresh(copy, cluster.ledger_id(), gateway);
   KEELHOLD_TRY(fresh.open());
-  KEELHOLD_TRY(fresh.commit(intact));
+  KEELHOLD_TRY(fresh.commit(*intact));
   // Keys may be missing, so it must not pass for an outbox that knows all of some process's payments.
   KEELHOLD_TRY(fresh.commit({.state = OutboxState{.is_contested = true}}));
   fresh.close();

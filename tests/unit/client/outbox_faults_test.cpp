@@ -572,6 +572,18 @@ TEST_F(OutboxFaults, AResumeThatMeetsAFullDiskLosesNoIntactKey) {
   EXPECT_EQ(paid(), 101U);
 }
 
+TEST_F(OutboxFaults, ARescueDoesNotLeaveOutKeysThatItFailedToRead) {
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.stop();
+  OutboxFile file(machine.path(), service.cluster().ledger_id(), 0);
+  ASSERT_TRUE(file.open());
+  {
+    const FailingCall failing("pread64", EIO);
+    EXPECT_FALSE(file.intact_rows());
+  }
+  EXPECT_EQ(file.intact_rows().value().keys.size(), 1U);
+}
+
 // Two machines with one number, which a member's programs and its staff treat carelessly. Each key has an
 // amount of its own, by which the journal shows how often it was paid.
 class CarelessStaff : public OutboxFaults, public testing::WithParamInterface<u64> {
