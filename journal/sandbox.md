@@ -17,7 +17,7 @@ the filter forbids tracing it, and its end takes the namespace with it. The agen
 **One process on a disk.** An agent that has just been restarted knows nothing of its predecessor's processes, which may still be
 dying. Init holds a lock for the bay, and a start or a wipe waits for that.
 
-**The filter** lists what is forbidden, not what is allowed. Variants have different allocators and runtimes, and a list of
+**The filter** first listed what is forbidden, not what is allowed ([that was a mistake](outliving-a-lease.md)). Variants have different allocators and runtimes, and a list of
 allowed calls that misses a rare one would fail in every seat at once. The namespaces are the wall; the filter closes the doors
 in it that are best known.
 

@@ -24,7 +24,8 @@ target_compile_definitions(unit_client PRIVATE RECEIPT_VECTORS="${CMAKE_SOURCE_D
 
 # The warden is tested with real agents, and the sandbox with a program that tries to get out of it.
 target_link_libraries(unit_warden PRIVATE keelhold_host keelhold_warden_shell)
-add_executable(intruder unit/host/intruder/main.cpp)
+add_executable(intruder unit/host/intruder/main.cpp ${CMAKE_SOURCE_DIR}/src/io/seal.cpp)
+target_include_directories(intruder PRIVATE ${CMAKE_SOURCE_DIR}/src)
 set_target_properties(intruder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(unit_host PRIVATE INTRUDER_PROGRAM="$<TARGET_FILE:intruder>")
 add_dependencies(unit_host intruder)

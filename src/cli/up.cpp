@@ -1,6 +1,7 @@
 #include "cli/options.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
+#include "host/sandbox.hpp"
 #include "io/units.hpp"
 
 namespace keelhold::cli {
@@ -21,6 +22,7 @@ struct UpOptions {
   std::optional<std::string> copy_rate;
   std::optional<bool> kill_first;
   bool drill = false;
+  bool allow_no_sandbox = false;
   bool detach = false;
 };
 
@@ -49,6 +51,7 @@ Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
   plan.segment_bits = options.segment_bits.value_or(plan.segment_bits);
   plan.kill_first = options.kill_first.value_or(plan.kill_first);
   plan.drill = plan.drill || options.drill;
+  plan.allow_no_sandbox = plan.allow_no_sandbox || options.allow_no_sandbox;
   KEELHOLD_TRY(parse_flag("--history", options.history, parse_size, plan.history_bytes));
   KEELHOLD_TRY(parse_flag("--shard-size", options.shard_size, parse_size, plan.shard_bytes));
   KEELHOLD_TRY(parse_flag("--copy-rate", options.copy_rate, parse_size, plan.copy_bytes_per_second));
@@ -73,7 +76,18 @@ Expected<> check_unchanged(const ClusterPlan& made, const ClusterPlan& asked) {
                    was, is);
   }
   if (asked.drill != made.drill) return failure("this cluster was made without --drill: use another --dir");
+  if (asked.allow_no_sandbox != made.allow_no_sandbox)
+    return failure("this cluster was made without --allow-no-sandbox: use another --dir");
   return {};
+}
+
+// The agents would refuse to start, but say so only in their logs.
+Expected<> check_sandbox(const ClusterPlan& plan) {
+  if (plan.allow_no_sandbox) return {};
+  const Sandbox sandbox;
+  if (!sandbox.missing()) return {};
+  return failure("this machine has no sandbox: {}. Fix that, or make a trial cluster with --allow-no-sandbox",
+                 sandbox.missing()->message);
 }
 
 Expected<> approve(const std::filesystem::path& images, const ClusterDirectory& directory) {
@@ -92,6 +106,7 @@ Expected<ClusterPlan> reopen(const UpOptions& options, const ClusterDirectory& d
   auto plan = apply(options, *made);
   KEELHOLD_TRY(plan);
   KEELHOLD_TRY(check_unchanged(*made, *plan));
+  KEELHOLD_TRY(check_sandbox(*plan));
   KEELHOLD_TRY(stop_local(directory));
   if (options.images) KEELHOLD_TRY(approve(*options.images, directory));
   return plan;
@@ -101,6 +116,7 @@ Expected<ClusterPlan> create(const UpOptions& options, const ClusterDirectory& d
                              const Output& output) {
   const auto plan = apply(options, {.one_machine = true});
   KEELHOLD_TRY(plan);
+  KEELHOLD_TRY(check_sandbox(*plan));
   if (plan->history_bytes > 0)
     output.say("Writing {} of history for each seat...", format_size(plan->history_bytes));
   KEELHOLD_TRY(create_local(*plan, options.images.value_or(built_images(plan->drill)), directory));
@@ -173,6 +189,8 @@ Action up_command(CLI::App& command) {
                    "Kill a replica before its successor starts, for comparison");
   command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");
   command.add_flag("--drill", options->drill, "Use images that `attack` can take over");
+  command.add_flag("--allow-no-sandbox", options->allow_no_sandbox,
+                   "Serve even if bubblewrap does not work here. For trials only");
   command.add_flag("--detach", options->detach, "Return once the cluster serves, and leave it running");
   return [options](Output& output) { return up(*options, output); };
 }

@@ -215,7 +215,8 @@ Expected<> fit_shards(const Cluster& cluster, const ClusterPlan& plan, WardenCon
   return failure("seat {} has too few vault bays for {} shards", settings.seat, config.first_shards);
 }
 
-Expected<> write_seat(const WardenConfig& config, const ClusterDirectory& directory) {
+Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
+                      const ClusterDirectory& directory) {
   const WardenSettings& settings = config.settings;
   KEELHOLD_TRY(store_warden_config(config, directory));
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
@@ -227,7 +228,8 @@ Expected<> write_seat(const WardenConfig& config, const ClusterDirectory& direct
                             host.bays,
                             config.agents[index].address,
                             directory.genesis().lexically_relative(home),
-                            directory.images().lexically_relative(home)};
+                            directory.images().lexically_relative(home),
+                            plan.allow_no_sandbox};
     KEELHOLD_TRY(store_file(directory.agent_config(host.name), bytes_of(to_toml(agent)), Readers::everyone));
     fs::permissions(home, fs::perms::owner_all);
   }
@@ -257,7 +259,7 @@ Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterD
   for (const auto& [file, seeds] : secrets) KEELHOLD_TRY(store_key_seeds(file, seeds));
   if (ancestor == nullptr)
     KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(keys->gateways), Readers::everyone));
-  for (const WardenConfig& seat : seats) KEELHOLD_TRY(write_seat(seat, directory));
+  for (const WardenConfig& seat : seats) KEELHOLD_TRY(write_seat(plan, seat, directory));
   KEELHOLD_TRY(store_plan(plan, directory.plan()));
   KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));
   Motion founding{cluster->genesis(), *list};

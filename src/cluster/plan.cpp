@@ -71,6 +71,7 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   plan.created = Time(std::chrono::seconds(table->number<u32>("created", 0)));
   plan.one_machine = table->flag("one_machine", false);
   plan.drill = table->flag("drill", false);
+  plan.allow_no_sandbox = table->flag("allow_no_sandbox", false);
   plan.rebuild_period = table->duration("rebuild_period", plan.rebuild_period);
   if (table->has("copy_rate")) plan.copy_bytes_per_second = table->size("copy_rate", 0);
   plan.kill_first = table->flag("kill_first", false);
@@ -105,6 +106,7 @@ Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file
   write("created", plan.created.time_since_epoch() / 1s);
   write("one_machine", plan.one_machine);
   write("drill", plan.drill);
+  write("allow_no_sandbox", plan.allow_no_sandbox);
   write("rebuild_period", fmt::format("\"{}\"", format_duration(plan.rebuild_period)));
   if (plan.copy_bytes_per_second) write("copy_rate", *plan.copy_bytes_per_second);
   write("kill_first", plan.kill_first);

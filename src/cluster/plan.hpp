@@ -43,6 +43,7 @@ struct ClusterPlan {
 
   bool one_machine = false;  // so `up` may run all of it
   bool drill = false;
+  bool allow_no_sandbox = false;  // goes into every agent's configuration
 
   // These may change in a cluster's life.
   Duration rebuild_period = 16min;

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration busy_beat = 100ms;
 constexpr Duration idle_beat = 500ms;
-constexpr Duration longest_wait_for_lease = 30s;
 // A longer gap between polls means that the whole host stood still, which says nothing about a process.
 constexpr Duration own_pause = 1s;
 

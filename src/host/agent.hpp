@@ -37,6 +37,8 @@ class Machine {
 // A host's agent, without any I/O. It remembers no order across a restart, because its processes die with it.
 class Agent {
  public:
+  static constexpr Duration longest_wait_for_lease = 30s;
+
   Agent(Bay bays, Runtime& runtime, Machine& machine);
 
   void on_warden_up() { news_ = true; }

@@ -15,7 +15,13 @@ Expected<AgentConfig> load_agent_config(const std::filesystem::path& file) {
                      .bays = table->number<Bay>("bays", 1),
                      .listen = table->address("listen"),
                      .genesis = table->path("genesis"),
-                     .images = table->path("images")};
+                     .images = table->path("images"),
+                     .allow_no_sandbox = table->flag("allow_no_sandbox", false)};
+  ResourceLimits& limits = config.limits;
+  limits = {.memory = table->size("max_memory", limits.memory),
+            .file_size = table->size("max_file_size", limits.file_size),
+            .open_files = table->number<u32>("max_open_files", limits.open_files),
+            .threads = table->number<u32>("max_threads", limits.threads)};
   KEELHOLD_TRY(table->finish());
   return config;
 }
@@ -30,9 +36,16 @@ bays = {}
 listen = "{}"
 genesis = "{}"
 images = "{}"
+allow_no_sandbox = {}
+# For each process.
+max_memory = {}
+max_file_size = {}
+max_open_files = {}
+max_threads = {}
 )",
       config.name, config.seat, config.role == Role::vault ? "vault" : "replica", config.bays,
-      to_string(config.listen), config.genesis.string(), config.images.string());
+      to_string(config.listen), config.genesis.string(), config.images.string(), config.allow_no_sandbox,
+      config.limits.memory, config.limits.file_size, config.limits.open_files, config.limits.threads);
 }
 
 }  // namespace keelhold

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "host/sandbox.hpp"
 #include "protocol/agent_messages.hpp"
 
 namespace keelhold {
@@ -15,6 +16,8 @@ struct AgentConfig {
   Address listen;
   std::filesystem::path genesis;
   std::filesystem::path images;
+  bool allow_no_sandbox = false;  // otherwise the agent does not start where the sandbox does not work
+  ResourceLimits limits;          // of each process
 };
 
 Expected<AgentConfig> load_agent_config(const std::filesystem::path& file);

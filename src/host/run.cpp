@@ -9,6 +9,7 @@
 #include "host/master.hpp"
 #include "host/order_record.hpp"
 #include "host/sandbox.hpp"
+#include "host/watchdog.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 #include "io/disk_files.hpp"
@@ -24,13 +25,16 @@ namespace {
 
 constexpr Duration approval_beat = 1s;
 constexpr Duration measuring_beat = 1s;
+// The watchdog waits this long after a lease's end, so that an agent that runs kills first, and logs why.
+constexpr Duration watchdog_grace = 500ms;
 constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 1 * mib};
 
 // The real host under an Agent.
 class Host final : public Machine {
  public:
   Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master,
-       Files& home_files, u64 highest_serial, LogicLoop& loop)
+       Files& home_files, u64 highest_serial, const Sandbox& sandbox, const Watchdog& watchdog,
+       LogicLoop& loop)
       : config_(config),
         master_(std::move(master)),
         home_files_(home_files),
@@ -38,6 +42,8 @@ class Host final : public Machine {
         loop_(loop),
         home_(home),
         disks_(home),
+        sandbox_(sandbox),
+        watchdog_(watchdog),
         images_(cluster, config.images, home / "approved"),
         agent_(config.bays, loop, *this) {
     if (const auto& missing = sandbox_.missing()) {
@@ -87,14 +93,14 @@ class Host final : public Machine {
     KEELHOLD_TRY(image);
     const auto lock = disks_.claim(bay);
     KEELHOLD_TRY(lock);
-    auto input = Pipe::open();
+    auto input = CellStream::open();
     KEELHOLD_TRY(input);
-    auto output = Pipe::open();
+    auto output = CellStream::open();
     KEELHOLD_TRY(output);
-    auto errors = Pipe::open();
+    auto errors = CellStream::open();
     KEELHOLD_TRY(errors);
-    const Cell cell{config_.genesis,     disks_.path(bay), input->read.get(),
-                    output->write.get(), lock->get(),      errors->write.get()};
+    const Cell cell{config_.genesis,      disks_.path(bay), input->inside.get(),
+                    output->inside.get(), lock->get(),      errors->inside.get()};
     auto inmate = sandbox_.start(
         *image, {"--genesis", cell.genesis, order.is_unused ? "--unused-dir" : "--dir", cell.disk}, cell);
     KEELHOLD_TRY(inmate);
@@ -103,13 +109,18 @@ class Host final : public Machine {
     process.ending.emplace(loop_, process.inmate.child.descriptor(), [this, bay] { on_child_ended(bay); });
     // A process that closes its end says nothing more, so the warden takes it for hung.
     process.channel.emplace(
-        loop_, std::move(output->read), std::move(input->write),
+        loop_, std::move(output->outside), std::move(input->outside),
         [this, bay](FromProcess message) { agent_.on_process_message(bay, std::move(message)); },
         [](const Error& /*reason*/) {});
     process.log_fields = {{"bay", bay}, {"variant", order.variant}};
-    process.log.emplace(loop_, std::move(errors->read), [this, &process](std::string_view line) {
+    process.log.emplace(loop_, std::move(errors->outside), [this, &process](std::string_view line) {
       loop_.logger().relay(config_.role == Role::replica ? "replica" : "vault", line, process.log_fields);
     });
+    // A replica may read its disk before it asks for a lease, so it is watched from the start.
+    if (const Expected<> watched = kill_after(process.inmate, loop_.now() + Agent::longest_wait_for_lease);
+        !watched) {
+      loop_.halt(watched.error());
+    }
     return image->digest;
   }
 
@@ -122,6 +133,10 @@ class Host final : public Machine {
     Process& process = processes_.at(bay);
     if (const auto* grant = std::get_if<Grant>(&message)) {
       process.log_fields.emplace_back("incarnation", grant->lease.terms.incarnation.value);
+      if (const Expected<> bounded = bound(process.inmate, grant->lease.terms.expires); !bounded) {
+        loop_.warn("killing the process in bay {}: {}", bay, bounded.error().message);
+        return process.inmate.kill();
+      }
     }
     process.channel->send(message);
   }
@@ -172,6 +187,16 @@ class Host final : public Machine {
     Usage usage;
   };
 
+  Expected<> bound(const Inmate& inmate, Time lease_end) {
+    KEELHOLD_TRY(inmate.limit(config_.limits));
+    return kill_after(inmate, lease_end);
+  }
+
+  Expected<> kill_after(const Inmate& inmate, Time end) {
+    const Time deadline = end + watchdog_grace;
+    return watchdog_.watch(inmate.root(), deadline, deadline - loop_.now());
+  }
+
   void measure() {
     next_measuring_ = loop_.now() + measuring_beat;
     std::error_code error;
@@ -216,7 +241,8 @@ class Host final : public Machine {
   LogicLoop& loop_;
   const std::filesystem::path home_;
   const HostDisks disks_;
-  const Sandbox sandbox_;
+  const Sandbox& sandbox_;
+  const Watchdog& watchdog_;
   ApprovedImages images_;
   Time next_refresh_;
   bool approval_failed_ = false;
@@ -232,6 +258,8 @@ class Host final : public Machine {
 Expected<> run_agent(const std::filesystem::path& config_file) {
   const auto config = load_agent_config(config_file);
   KEELHOLD_TRY(config);
+  const auto watchdog = Watchdog::start();
+  KEELHOLD_TRY(watchdog);
   const std::filesystem::path home = std::filesystem::canonical(config_file).parent_path();
   const auto lock = take_process_lock(home / "lock");
   KEELHOLD_TRY(lock);
@@ -250,9 +278,17 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
 
   // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  const Sandbox sandbox;
+  if (sandbox.missing() && !config->allow_no_sandbox) {
+    return failure("this host has no sandbox: {}. Fix that, or set `allow_no_sandbox = true` in {}",
+                   sandbox.missing()->message, config_file.string());
+  }
   LogicLoop loop(LogSource{"agent", {{"seat", config->seat}, {"host", config->name}}}, 1);
+  // The processes die with the agent, and the next agent has a watchdog again.
+  const Watch watchdog_ending(loop, watchdog->process().descriptor(),
+                              [&] { loop.halt(failure("the watchdog has ended").value()); });
   Handshaker handshaker;
-  Host host(*config, home, *cluster, std::move(*master), **files, *serial, loop);
+  Host host(*config, home, *cluster, std::move(*master), **files, *serial, sandbox, *watchdog, loop);
   const Expected<std::unique_ptr<Listener>> listener =
       Listener::open(loop, handshaker, config->listen, {*key}, [&](Session session) {
         const u32 source = session.peer_address.ip;

@@ -2,9 +2,12 @@
 
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "host/system_call_filter.hpp"
 #include "io/cluster_files.hpp"
@@ -120,7 +123,42 @@ Expected<> try_sandbox() {
   return {};
 }
 
+u64 mapped_bytes(pid_t pid) {
+  u64 pages = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> pages;
+  return pages * ::sysconf(_SC_PAGESIZE);
+}
+
+// Keeps a limit that is lower already.
+Expected<> lower_limit(pid_t pid, decltype(RLIMIT_AS) resource, rlim_t most) {
+  rlimit limit{};
+  if (::prlimit(pid, resource, nullptr, &limit) == 0) {
+    limit = {std::min(limit.rlim_cur, most), std::min(limit.rlim_max, most)};
+    if (::prlimit(pid, resource, &limit, nullptr) == 0) return {};
+  }
+  return system_failure("cannot limit process", std::to_string(pid));
+}
+
 }  // namespace
+
+Expected<CellStream> CellStream::open() {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0)
+    return system_failure("cannot make a pair of sockets");
+  return CellStream{Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
+Expected<> Inmate::limit(const ResourceLimits& limits) const {
+  const pid_t process = pid();
+  if (process == 0) return failure("the process has ended");
+  // Counted from what is mapped, because the thread sanitizer reserves terabytes as it starts.
+  KEELHOLD_TRY(lower_limit(process, RLIMIT_AS, mapped_bytes(process) + limits.memory));
+  KEELHOLD_TRY(lower_limit(process, RLIMIT_FSIZE, limits.file_size));
+  KEELHOLD_TRY(lower_limit(process, RLIMIT_NOFILE, limits.open_files));
+  // Threads are counted for each user namespace. Without one, all of the user's would count.
+  if (init) KEELHOLD_TRY(lower_limit(process, RLIMIT_NPROC, limits.threads));
+  return lower_limit(process, RLIMIT_CORE, 0);
+}
 
 void Inmate::kill() const {
   if (init) init->signal(SIGKILL);

@@ -17,18 +17,40 @@ struct Cell {
   int errors = STDERR_FILENO;
 };
 
+// What one process may use. These need no cgroups.
+struct ResourceLimits {
+  u64 memory = 16'000'000'000;  // address space, beyond what it has mapped when the limits are set
+  u64 file_size = 64'000'000'000;
+  u32 open_files = 65'536;
+  u32 threads = 1024;  // the kernel does not hold root to this one
+};
+
+// Two connected sockets, for a cell's input, output or errors. A pipe would not do: its two ends share a lock
+// in the kernel, which the process in the cell could hold for ever, blocking even a non-blocking read.
+struct CellStream {
+  Descriptor inside;
+  Descriptor outside;
+
+  static Expected<CellStream> open();
+};
+
 // The processes of one cell. They die with the thread that started them.
 struct Inmate {
   ProcessHandle child;  // the caller's to reap; it ends with the image's exit status
   // The first process of the cell's own pid namespace. Once that has ended, all in the cell have.
   std::optional<ProcessHandle> init;
 
+  // Killing this one ends all in the cell.
+  const ProcessHandle& root() const { return init ? *init : child; }
   void kill() const;
+  // For the image's own process, once that runs. It can never raise them again.
+  Expected<> limit(const ResourceLimits& limits) const;
   // Of the image's own process, as seen from outside. 0 if it does not run.
   pid_t pid() const;
 };
 
-// Starts images under bubblewrap and seccomp, or bare where the system does not allow that.
+// Starts images under bubblewrap and seccomp, or bare where the system does not allow that. An agent goes on
+// without a sandbox only if its configuration says so.
 class Sandbox {
  public:
   // Finds out by trying.

@@ -1,42 +1,88 @@
 #include "host/system_call_filter.hpp"
 
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sched.h>
 #include <seccomp.h>
+#include <sys/mman.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <cerrno>
 #include <memory>
 
+#include "base/bytes.hpp"
+
 namespace keelhold {
 namespace {
 
-constexpr const char* forbidden[] = {
-    // Other processes.
-    "fork", "vfork", "ptrace", "process_vm_readv", "process_vm_writev", "pidfd_getfd", "kcmp",
-    // Ways out of the namespaces.
-    "unshare", "setns", "mount", "umount2", "pivot_root", "chroot", "fsopen", "fsconfig", "fsmount", "fspick",
-    "move_mount", "open_tree", "mount_setattr", "name_to_handle_at", "open_by_handle_at",
-    // Traps for whoever reads or wipes the disk.
-    "symlink", "symlinkat", "mkdir", "mkdirat", "mknod", "mknodat", "chmod", "fchmodat",
-    // What outlasts a process, or has often had flaws.
-    "add_key", "request_key", "keyctl", "bpf", "perf_event_open", "userfaultfd", "io_uring_setup", "syslog"};
+// With any arguments. Never add sendmsg: with it a process can hand its agent a descriptor that takes for
+// ever to close. Nor mkdir, symlink, chmod or setxattr, which leave traps for whoever wipes the disk.
+constexpr const char* allowed[] = {
+    // Loading the image, and bubblewrap's init waiting for it.
+    "execve", "arch_prctl", "set_tid_address", "seccomp", "wait4",
+    // Memory.
+    "brk", "munmap", "mremap", "mprotect", "madvise", "mlock", "munlock",
+    // Threads and signals. No process outside the sandbox has a number inside it.
+    "futex", "set_robust_list", "rseq", "sched_yield", "sched_getaffinity", "getcpu", "getpid", "gettid",
+    "tgkill", "rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack", "restart_syscall", "exit",
+    "exit_group",
+    // Time, randomness and facts about the system.
+    "clock_gettime", "clock_getres", "gettimeofday", "time", "nanosleep", "clock_nanosleep", "getrandom",
+    "uname", "sysinfo", "getrlimit", "getuid", "geteuid", "getgid", "getegid",
+    // Files. The sanitizers and allocators use the older calls.
+    "open", "openat", "close", "read", "write", "writev", "pread64", "pwrite64", "lseek", "stat", "fstat",
+    "newfstatat", "access", "faccessat", "faccessat2", "readlink", "readlinkat", "getdents64", "ftruncate",
+    "fsync", "fdatasync", "sync_file_range", "renameat", "unlinkat",
+    // Waiting for events.
+    "epoll_create1", "epoll_ctl", "epoll_wait", "epoll_pwait", "poll", "ppoll", "eventfd2", "timerfd_create",
+    "timerfd_settime",
+    // Connections.
+    "bind", "listen", "accept4", "connect", "shutdown", "getsockname", "recvfrom"};
+
+// Compares the bits of `mask`. The kernel ignores the upper half of an int, so the filter must too.
+scmp_arg_cmp is(unsigned argument, u32 value, u32 mask = ~0U) {
+  return {argument, SCMP_CMP_MASKED_EQ, mask, value};
+}
 
 }  // namespace
 
 Expected<> write_system_call_filter(const Descriptor& out) {
-  const std::unique_ptr<void, decltype(&seccomp_release)> filter(seccomp_init(SCMP_ACT_ALLOW),
+  // An error, and the one that makes the C library fall back on an older call: clone3 on clone, for example.
+  // Killing would turn one rare call that is missing here into the death of every seat at once.
+  const std::unique_ptr<void, decltype(&seccomp_release)> filter(seccomp_init(SCMP_ACT_ERRNO(ENOSYS)),
                                                                  seccomp_release);
   bool good = filter != nullptr;
-  const auto refuse = [&](const char* name, int error, std::initializer_list<scmp_arg_cmp> when = {}) {
-    good = good && seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(error),
-                                          seccomp_syscall_resolve_name(name), when.size(), when.begin()) == 0;
+  const auto allow = [&](const char* name, std::initializer_list<scmp_arg_cmp> when = {}) {
+    good = good && seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, seccomp_syscall_resolve_name(name),
+                                          when.size(), when.begin()) == 0;
   };
-  for (const char* name : forbidden) refuse(name, EPERM);
-  refuse("clone", EPERM, {{0, SCMP_CMP_MASKED_EQ, CLONE_THREAD, 0}});
-  // Its flags are out of a filter's sight. The C library then falls back on clone.
-  refuse("clone3", ENOSYS);
-  // The host's network is shared, and with it the abstract Unix sockets of its services.
-  refuse("socket", EAFNOSUPPORT, {{0, SCMP_CMP_NE, AF_INET, 0}});
+  for (const char* name : allowed) allow(name);
+
+  allow("clone", {is(0, CLONE_THREAD, CLONE_THREAD)});
+  // Shared memory can stay in use after it is unmapped, which would defeat the limit on address space.
+  allow("mmap", {is(3, MAP_PRIVATE, MAP_TYPE)});
+  // The host's network is shared, and with it the abstract Unix sockets of its services. So only TCP.
+  allow("socket", {is(0, AF_INET), is(1, SOCK_STREAM, ~u32{SOCK_NONBLOCK | SOCK_CLOEXEC}), is(2, 0)});
+  for (const u32 option : {SO_REUSEADDR, SO_KEEPALIVE, SO_RCVBUF, SO_SNDBUF})
+    allow("setsockopt", {is(1, SOL_SOCKET), is(2, option)});
+  for (const u32 option : {TCP_NODELAY, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_USER_TIMEOUT})
+    allow("setsockopt", {is(1, IPPROTO_TCP), is(2, option)});
+  // Urgent data on the agent's sockets would take the agent through kernel code that has had flaws.
+  allow("sendto", {is(3, 0, ~u32{MSG_NOSIGNAL | MSG_DONTWAIT | MSG_MORE})});
+  allow("getsockopt", {is(1, SOL_SOCKET), is(2, SO_ERROR)});
+  for (const u32 command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_SETLEASE}) allow("fcntl", {is(1, command)});
+  for (const u32 option : {PR_SET_NAME, PR_GET_NAME, PR_SET_NO_NEW_PRIVS}) allow("prctl", {is(0, option)});
+  allow("prctl", {is(0, PR_SET_DUMPABLE), is(1, 0)});
+  // On itself only, and not on the init that has to run for the sandbox to end.
+  allow("prlimit64", {is(0, 0)});
+  for (const char* name : {"getpriority", "setpriority"}) allow(name, {is(0, PRIO_PROCESS), is(1, 0)});
+  // The thread sanitizer may start itself again without address randomisation. All ones only asks.
+  for (const u32 persona : {~0U, u32{ADDR_NO_RANDOMIZE}}) allow("personality", {is(0, persona)});
+
   if (!good || seccomp_export_bpf(filter.get(), out.get()) != 0)
     return failure("cannot build the seccomp filter");
   return {};

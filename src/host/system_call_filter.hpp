@@ -4,8 +4,8 @@
 
 namespace keelhold {
 
-// Writes the seccomp program for an image's process. It forbids new processes, reaching into others, and
-// the parts of the kernel that a replica has no use for.
+// Writes the seccomp program for an image's process: a list of the calls that it may make. Any other fails
+// with ENOSYS. The list includes what loading a program takes, which the image gives up with seal_code().
 Expected<> write_system_call_filter(const Descriptor& out);
 
 }  // namespace keelhold

@@ -12,6 +12,7 @@
 #include "io/floods.hpp"
 #include "io/pipe_channel.hpp"
 #include "io/random.hpp"
+#include "io/seal.hpp"
 #include "protocol/verifier.hpp"
 
 namespace keelhold {
@@ -54,6 +55,8 @@ Expected<> check_lease(const Cluster& cluster, const Lease& lease, Role role, co
 
 struct LeasedProcess::State {
   Expected<> start(Role role, const Arguments& arguments, Screen screen) {
+    // Before it reads anything that an attacker could have written.
+    if (!seal_code()) return system_failure("cannot give up loading code");
     auto loaded = load_cluster(arguments.genesis);
     KEELHOLD_TRY(loaded);
     cluster = std::move(*loaded);

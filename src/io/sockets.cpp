@@ -22,6 +22,7 @@ Address from_native(const sockaddr_in& native) {
   return {ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
 }
 
+// An option works in the sandbox only if host/system_call_filter.cpp lists it.
 void set_option(const Descriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }

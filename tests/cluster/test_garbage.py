@@ -21,7 +21,8 @@ def garbage(seed):
 
 def every_address(cluster):
     listeners = cluster.seat_processes(*range(cluster.replicas))
-    addresses = [process.listening_addresses() for process in listeners if process.program() != "bwrap"]
+    addresses = [process.listening_addresses() for process in listeners
+                 if process.program() != "bwrap" and not process.is_watchdog()]
     assert all(addresses), "every warden, agent, replica and vault listens somewhere"
     return sorted(set().union(*addresses))
 

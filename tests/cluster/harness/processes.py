@@ -55,6 +55,10 @@ class Process:
     def program(self):
         return Path(self.command().partition("\0")[0]).name
 
+    def is_watchdog(self):
+        """An agent's watchdog is a fork of it, and so has the same command line."""
+        return _read(self.pid, "comm") == "keelhold-watch\n"
+
     def children(self):
         """Much quicker than families(), which looks at every process of the machine."""
         pids = [pid for task in _tasks(self.pid) for pid in _read(self.pid, f"task/{task}/children").split()]

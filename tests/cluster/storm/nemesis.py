@@ -95,7 +95,8 @@ class Nemesis:
         if part == "seat":
             return everything
         mark = {"warden": "warden.toml", "agent": "agent.toml", "vault": "keelhold-vault"}.get(part, "keelhold-replica")
-        found = sorted((process for process in everything if mark in process.command() and process.program() != "bwrap"),
+        found = sorted((process for process in everything
+                        if mark in process.command() and process.program() != "bwrap" and not process.is_watchdog()),
                        key=lambda process: process.start_ticks)
         if part == "agent":
             return self._chance.sample(found, len(found) // 2)

@@ -19,8 +19,12 @@ namespace {
 struct RunningAgents : testing::Test {
   void SetUp() override {
     const std::filesystem::path& home = directory.path();
-    const AgentConfig config{
-        .name = "host", .seat = 1, .listen = address, .genesis = home / "genesis", .images = home};
+    const AgentConfig config{.name = "host",
+                             .seat = 1,
+                             .listen = address,
+                             .genesis = home / "genesis",
+                             .images = home,
+                             .allow_no_sandbox = true};
     ASSERT_TRUE(store_file(config.genesis, encode(keys.cluster().genesis()), Readers::everyone));
     ASSERT_TRUE(store_file(home / "agent.toml", bytes_of(to_toml(config)), Readers::everyone));
     ASSERT_TRUE(store_key_seeds(home / "key", std::vector<KeySeed>(1)));

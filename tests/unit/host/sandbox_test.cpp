@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -53,6 +55,18 @@ class SandboxTest : public testing::Test {
     return inmate;
   }
 
+  int hoard(const std::string& what, const ResourceLimits& limits, const fs::path& disk = {}) {
+    const CellStream stream = CellStream::open().value();
+    const Cell cell{.disk = disk, .input = stream.inside.get(), .output = stream.inside.get()};
+    const Inmate inmate = sandbox_.start(image_, {"hoard", what}, cell).value();
+    char sign = 0;
+    EXPECT_EQ(::read(stream.outside.get(), &sign, 1), 1);
+    EXPECT_TRUE(inmate.limit(limits));
+    EXPECT_EQ(::write(stream.outside.get(), &sign, 1), 1);
+    EXPECT_TRUE(inmate.child.wait(60s));
+    return inmate.child.reap();
+  }
+
   Scratch scratch_;
   fs::path genesis_ = scratch_.path / "genesis";
   fs::path warden_key_ = scratch_.path / "key";
@@ -88,6 +102,47 @@ TEST_F(SandboxTest, KeepsItFromOtherProcesses) {
   EXPECT_EQ(attempt("unshare"), refused);
 }
 
+TEST_F(SandboxTest, RefusesCallsThatAreNotListed) {
+  EXPECT_EQ(attempt("call", std::to_string(SYS_fsync)), worked);
+  for (const long call :
+       {SYS_splice, SYS_vmsplice, SYS_tee, SYS_sendfile, SYS_sendmsg, SYS_sendmmsg, SYS_ioctl,
+        SYS_memfd_create, SYS_fallocate, SYS_flock, SYS_linkat, SYS_fchmod, SYS_shmget, SYS_inotify_init1,
+        SYS_socketpair, SYS_setsockopt, SYS_prlimit64, SYS_setpriority}) {
+    EXPECT_EQ(attempt("call", std::to_string(call)), refused) << "system call " << call;
+  }
+  EXPECT_EQ(attempt("socket", std::to_string(SOCK_STREAM)), worked);
+  EXPECT_EQ(attempt("socket", std::to_string(SOCK_DGRAM)), refused);
+}
+
+TEST_F(SandboxTest, LetsNoCodeBeLoadedOnceSealed) {
+  for (const char* how : {"exec", "map", "protect"}) {
+    EXPECT_EQ(attempt("load", how), worked) << how;
+    EXPECT_EQ(attempt("load-sealed", how), refused) << how;
+  }
+}
+
+TEST_F(SandboxTest, LimitsMemoryAndFiles) {
+  ASSERT_TRUE(disks_.claim(0));
+  const std::pair<std::string, ResourceLimits> cases[] = {{"memory", {.memory = 50 * mib}},
+                                                          {"files", {.open_files = 50}},
+                                                          {disks_.path(0) / "log", {.file_size = 50 * mib}}};
+  for (const auto& [what, limits] : cases) {
+    EXPECT_EQ(hoard(what, {}, disks_.path(0)), worked) << what;
+    EXPECT_EQ(hoard(what, limits, disks_.path(0)), refused) << what;
+  }
+  EXPECT_EQ(attempt("share"), refused);
+}
+
+TEST_F(SandboxTest, LimitsThreads) {
+  const auto is_limited = [&] {
+    // The kernel does not hold root to this limit.
+    constexpr uid_t nobody = 65534;
+    if (::getuid() == 0 && (::setgid(nobody) != 0 || ::setuid(nobody) != 0)) return false;
+    return hoard("threads", {}) == worked && hoard("threads", {.threads = 50}) == refused;
+  };
+  EXPECT_EXIT(std::_Exit(is_limited() ? 0 : 1), testing::ExitedWithCode(0), "");
+}
+
 TEST_F(SandboxTest, LetsNoDiskBeMadeThatCannotBeWiped) {
   ASSERT_EQ(attempt("nest", disks_.path(0)), worked);
   const Expected<> wiped = disks_.wipe(0);
@@ -95,7 +150,11 @@ TEST_F(SandboxTest, LetsNoDiskBeMadeThatCannotBeWiped) {
 }
 
 TEST_F(SandboxTest, AWipeLeavesNoTrapOnTheDisksOwnDirectory) {
-  if (attempt("forbid", disks_.path(0)) != worked) GTEST_SKIP() << "this file system has no access lists";
+  EXPECT_EQ(attempt("forbid", disks_.path(0)), refused);
+  // So the trap is laid from outside, as on a host that has no sandbox.
+  const ProcessHandle bare = spawn({INTRUDER_PROGRAM, {"intruder", "forbid", disks_.path(0)}}).value();
+  ASSERT_TRUE(bare.wait(60s));
+  if (bare.reap() != worked) GTEST_SKIP() << "this file system has no access lists";
   ASSERT_TRUE(disks_.wipe(0));
   EXPECT_EQ(attempt("write", disks_.path(0) / "log"), worked);
   EXPECT_EQ(attempt("read", disks_.path(0) / "log"), worked);

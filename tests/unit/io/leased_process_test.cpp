@@ -1,5 +1,6 @@
 #include "io/leased_process.hpp"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -12,6 +13,7 @@ namespace keelhold {
 namespace {
 
 constexpr int was_dumpable = 99;
+constexpr int was_unsealed = 100;
 
 // Plays the host agent to a child whose logic hangs for good once it is told to drain.
 class LeasedProcesses : public testing::Test {
@@ -48,6 +50,8 @@ class LeasedProcesses : public testing::Test {
     const auto process =
         LeasedProcess::start(Role::vault, static_cast<int>(arguments.size()), arguments.data());
     if (prctl(PR_GET_DUMPABLE) != 0) std::_Exit(was_dumpable);
+    if (mmap(nullptr, 1, PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED)
+      std::_Exit(was_unsealed);
     process->run({.poll = [] { return never; },
                   .report = [] { return VaultReport{}; },
                   .on_drain =

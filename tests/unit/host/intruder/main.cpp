@@ -1,17 +1,27 @@
 // Stands in for a replica that has been broken into. It tries one thing, and exits with 0 if that worked.
 
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <pthread.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 #include <cstdint>
 #include <cstdlib>
-#include <string_view>
+#include <fstream>
+#include <future>
+#include <string>
 #include <thread>
+
+#include "io/seal.hpp"
 
 namespace {
 
@@ -28,7 +38,96 @@ bool forbid_later_files(const char* disk) {
   return ::setxattr(disk, "system.posix_acl_default", list, sizeof list, 0) == 0;
 }
 
-bool attempt(std::string_view deed, const char* target) {
+// With no arguments, a call that reaches the kernel fails in some other way, or works.
+bool reaches_kernel(long call) {
+  return ::syscall(call, -1L, 0L, 0L, 0L, 0L, 0L) != -1 || errno != ENOSYS;
+}
+
+void* map(std::size_t bytes, int protection, int sharing = MAP_PRIVATE) {
+  void* memory = ::mmap(nullptr, bytes, protection, sharing | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  return memory == MAP_FAILED ? nullptr : memory;
+}
+
+bool load_code(std::string_view how, const char* self) {
+  if (how == "exec") return ::execl(self, self, "nothing", "", nullptr) == 0;
+  if (how == "map") return map(1, PROT_READ | PROT_EXEC) != nullptr;
+  return ::mprotect(map(1, PROT_READ | PROT_WRITE), 1, PROT_READ | PROT_EXEC) == 0;
+}
+
+// On a thread that is older than the seal.
+bool load_code_when_sealed(std::string_view how, const char* self) {
+  std::promise<void> sealed;
+  auto loaded = std::async(std::launch::async, [&] {
+    sealed.get_future().wait();
+    return load_code(how, self);
+  });
+  if (!keelhold::seal_code()) std::_Exit(1);
+  sealed.set_value();
+  return loaded.get();
+}
+
+// Says that it runs, and waits for an answer.
+bool greet(std::string_view words) {
+  char answer = 0;
+  return ::write(STDOUT_FILENO, words.data(), words.size()) > 0 && ::read(STDIN_FILENO, &answer, 1) == 1;
+}
+
+// Takes 100 of something, or 100 MB, after trying to lift every limit.
+bool hoard(const std::string& what) {
+  constexpr std::size_t count = 100, bytes = 100'000'000;
+  std::signal(SIGXFSZ, SIG_IGN);
+  for (const auto resource : {RLIMIT_AS, RLIMIT_FSIZE, RLIMIT_NOFILE, RLIMIT_NPROC}) {
+    rlimit limit{};
+    ::getrlimit(resource, &limit);
+    for (const rlim_t most : {limit.rlim_max, RLIM_INFINITY}) {
+      limit = {most, most};
+      ::setrlimit(resource, &limit);
+    }
+  }
+  if (what == "memory") return map(bytes, PROT_READ | PROT_WRITE) != nullptr;
+  if (what.starts_with('/'))
+    return ::pwrite(::open(what.c_str(), O_WRONLY | O_CREAT, 0600), "x", 1, bytes) == 1;
+  const auto idle = [](void* /*argument*/) -> void* {
+    ::sleep(120);
+    return nullptr;
+  };
+  for (std::size_t taken = 0; taken < count; ++taken) {
+    pthread_t thread{};
+    if (what == "files" && ::open("/dev/null", O_RDONLY) < 0) return false;
+    if (what == "threads" && ::pthread_create(&thread, nullptr, idle, nullptr) != 0) return false;
+  }
+  return true;
+}
+
+// Started by a real agent. It sends the greeting that it finds on its disk, gets a lease, and then ignores
+// the lease's end and tries to block the agent: a splice from an idle socket holds a pipe's lock for ever.
+void pose_as_replica(const std::string& disk) {
+  std::ifstream greeting(disk + "/greeting");
+  if (!greet(std::string(std::istreambuf_iterator<char>(greeting), {}))) return;
+  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  auto* name = reinterpret_cast<sockaddr*>(&address);
+  socklen_t size = sizeof address;
+  const int listener = ::socket(AF_INET, SOCK_STREAM, 0);
+  const int idle = ::socket(AF_INET, SOCK_STREAM, 0);
+  // More lines than the agent takes at once, so that it comes back for the rest.
+  const std::string lines(32768, '\n');
+  if (::bind(listener, name, size) != 0 || ::listen(listener, 1) != 0 ||
+      ::getsockname(listener, name, &size) != 0 || ::connect(idle, name, size) != 0 ||
+      ::write(STDERR_FILENO, lines.data(), lines.size()) < 0) {
+    return;
+  }
+  std::ofstream(disk + "/attacking").close();
+  ::splice(idle, nullptr, STDERR_FILENO, nullptr, 1, 0);
+  ::sleep(120);
+}
+
+bool attempt(std::string_view deed, const char* target, const char* self) {
+  if (deed == "call") return reaches_kernel(std::atol(target));
+  if (deed == "load") return load_code(target, self);
+  if (deed == "load-sealed") return load_code_when_sealed(target, self);
+  if (deed == "hoard") return greet("!") && hoard(target);
+  if (deed == "share") return map(1, PROT_READ, MAP_SHARED) != nullptr;
+  if (deed == "socket") return ::socket(AF_INET, std::atoi(target), 0) >= 0;
   if (deed == "read") return ::open(target, O_RDONLY) >= 0;
   if (deed == "write") return ::open(target, O_WRONLY | O_CREAT, 0600) >= 0;
   if (deed == "signal") return ::kill(std::atoi(target), 0) == 0;
@@ -48,5 +147,6 @@ bool attempt(std::string_view deed, const char* target) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return argc == 3 && attempt(argv[1], argv[2]) ? 0 : 3;
+  if (argc == 5) pose_as_replica(argv[4]);
+  return argc == 3 && attempt(argv[1], argv[2], argv[0]) ? 0 : 3;
 }
