@@ -15,11 +15,11 @@ std::optional<Ballot> ballot_prepared_in(const PeerMessage& message) {
 
 }  // namespace
 
-void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message) {
+void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message, Duration host_lag) {
   tally(sender, message);
   note_contents(sender, message);
   if (stolen_.contains(sender.terms.key)) return;
-  if (stage_.now() > sender.terms.expires + limits::clock_skew + clocks_behind_by_) {
+  if (stage_.now() > sender.terms.expires + limits::clock_skew + host_lag) {
     stage_.fail("{} outlived its lease", name_of(sender));
   }
   if (const auto* attestation = as<Attestation>(message)) {

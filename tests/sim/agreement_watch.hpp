@@ -18,7 +18,8 @@ class AgreementWatch {
  public:
   explicit AgreementWatch(Stage& stage) : stage_(stage) {}
 
-  void on_send(const Lease& sender, const PeerMessage& message);
+  // The sender may outlive its lease by `host_lag`, the most that its own host's clock has been behind.
+  void on_send(const Lease& sender, const PeerMessage& message, Duration host_lag = {});
   // Only counts a vote. A replica counts its own even if it had no link to send it on.
   void tally(const Lease& sender, const PeerMessage& message);
   // An attacker has the message, and may withhold it. If it is a commit, only its own seat may rely on it.
@@ -30,8 +31,6 @@ class AgreementWatch {
   // The incarnation may have forgotten votes. What it attests must still be right.
   void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
   // Rule 3: from now on the incarnation must never fill its seat.
-  // A process may outlive its lease by as much as a clock has been behind.
-  void allow_clocks_behind_by(Duration lag) { clocks_behind_by_ = std::max(clocks_behind_by_, lag); }
   void note_wiped(Seat seat, Incarnation incarnation);
   std::function<void(Seat, Incarnation)> on_wiped;
 
@@ -67,7 +66,6 @@ class AgreementWatch {
   void check_roster();
 
   Stage& stage_;
-  Duration clocks_behind_by_{};
   std::set<PublicKey> stolen_;
   std::set<Voter> forgetful_;
   std::set<Voter> wiped_;

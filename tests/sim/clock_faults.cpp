@@ -31,8 +31,10 @@ ClockFaults::ClockFaults(World& world)
     seat->on_lease = [this](const Lease& lease) { on_lease(lease); };
     clocks_.push_back(
         {[&seat](Duration skew) { seat->set_warden_clock(skew); }, seat->warden_skew(), seat->seat(), true});
-    for (const auto& host : seat->hosts())
-      clocks_.push_back({[&host](Duration skew) { host->set_clock(skew); }, host->skew(), seat->seat()});
+    for (const auto& host : seat->hosts()) {
+      clocks_.push_back({[&host](Duration skew) { host->set_clock(skew); }, host->skew(), seat->seat(), false,
+                         host->site()});
+    }
   }
   for (const auto& member : world.members)
     clocks_.push_back({[&member](Duration skew) { member->set_clock(skew); }, member->skew()});
@@ -54,11 +56,11 @@ void ClockFaults::step_clocks() {
   const Duration lasts = random_.between(1ms, random_.one_of<Duration>({300ms, 3s, 10s, 30s}));
   stage_.note("some clocks are off by {:.3f} s, for {:.3f} s", in_seconds(step), in_seconds(lasts));
   stage_.count("clock steps");
-  stage_.watch.allow_clocks_behind_by(-step);
   const std::size_t tolerated = 2 * stage_.cluster().f();
   for (Clock* clock : choose_clocks()) {
     if (has_attacker_ && (clock->seat ? clock->is_wardens && wrong_wardens() >= tolerated : step < 0s))
       continue;
+    if (clock->host) stage_.note_clock_behind(*clock->host, -step);
     clock->set(clock->usual_skew + step);
     clock->wrong_until = never;
     may_postdate_ = may_postdate_ || wrong_wardens() > tolerated;

@@ -38,6 +38,28 @@ TEST(Simulator, ALostSegmentIsNoticedThoughEverySeatWasOnceFaulty) {
   EXPECT_NE(world.stage.failure().value_or("").find("was called safe"), std::string::npos);
 }
 
+// The clocks of all seat 0's hosts are far behind. Then seat `sender`'s replica sends after its lease's end.
+bool may_outlive_its_lease(Seat sender) {
+  World world(1, calm_plan({}), Verbosity::quiet);
+  Stage& stage = world.stage;
+  stage.run_for(1s);
+  for (const auto& host : world.seats[0]->hosts()) stage.note_clock_behind(host->site(), 24h);
+  Process& replica = *world.seats[sender]->incumbent()->process();
+  for (const auto& seat : world.seats) {
+    seat->stop_warden();
+    for (const auto& host : seat->hosts()) host->freeze();
+  }
+  stage.run_for(replica.lease().terms.expires + 2 * limits::clock_skew - stage.now());
+  EXPECT_EQ(stage.failure(), std::nullopt);
+  stage.network.on_peer_send(replica.node(), RecoveryMessage(RecallVote{}));
+  return stage.failure().value_or("").find("outlived its lease") == std::string::npos;
+}
+
+TEST(Simulator, OnlyItsOwnHostsClockExcusesAProcessThatOutlivesItsLease) {
+  EXPECT_TRUE(may_outlive_its_lease(0));
+  EXPECT_FALSE(may_outlive_its_lease(1));
+}
+
 // Seat 0 attests block 1 after these seats' commits.
 bool passes_after_commits(std::initializer_list<Seat> sent, std::initializer_list<Seat> unsent = {},
                           std::initializer_list<Seat> withheld = {}) {

@@ -18,7 +18,8 @@ Stage::Stage(u64 seed, const ClusterShape& shape, Verbosity verbosity)
   };
   network.on_peer_send = [this](const FakeNode& from, const PeerMessage& message) {
     if (verbosity_ == Verbosity::messages) print(name_of(from.lease()), "sends " + describe(message));
-    watch.on_send(from.lease(), message);
+    const auto lag = host_lags_.find(from.site());
+    watch.on_send(from.lease(), message, lag != host_lags_.end() ? lag->second : Duration{});
     if (on_send) on_send(from, message);
   };
   if (verbosity_ != Verbosity::messages) return;

@@ -114,9 +114,13 @@ class Stage {
 
   const std::optional<std::string>& failure() const { return failure_; }
 
+  // The processes of this host, and no others, may outlive their leases by as much.
+  void note_clock_behind(Site host, Duration lag) { host_lags_[host] = std::max(host_lags_[host], lag); }
+
  private:
   void print(std::string_view who, std::string_view line) const;
 
+  std::map<Site, Duration> host_lags_;
   Verbosity verbosity_;
   std::map<u64, Cut> cuts_;
   u64 last_cut_ = 0;
