@@ -26,7 +26,7 @@ class ClockFaults {
     std::optional<Seat> seat;  // nothing for a gateway's
     bool is_wardens = false;
     std::optional<Site> host;  // if it ends that host's leases
-    Time wrong_until;  // as far as others can tell
+    Time wrong_until;          // as far as others can tell
     u64 steps = 0;
   };
 
