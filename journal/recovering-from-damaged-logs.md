@@ -35,3 +35,8 @@ nobody was asked. Now rivals are considered first, and only locks that are no ol
 | It executed a waiting `set-time` order at the last entry's time, which can be before the order's floor. Every later `audit` failed at that entry | It asks the ledger for the order's time, as a replica does |
 | It dated waiting requests like the last entry, which could be in a day that `audit` had since called closed | They get the last block's time |
 | It checked sessions before it executed waiting admissions, and so paid what was signed before a revocation | It checks afterwards, and an admission ends the sessions that the survivors' state knows |
+
+**An old disk spoke for its seat.** `recover` takes every disk under a seat's directories. A disk that the attacker once held, and that outlived its wipe, made f+1 with the seat that it holds
+now. With all four seats' logs intact, a funding of 1,000,000 that nobody had signed came out as proved, through a forged checkpoint or a forged block. The incarnation in a log is no help, since
+the attacker writes it. Comparing each seat's journal with the result would miss a block that is added at the end. The lease on the disk is signed by the warden, so that now names the author, whose word ends
+at its handover. The false claims then show as a dispute, and trusting any honest seat settles it, even the one that the old disk belongs to.

@@ -33,6 +33,16 @@ Expected<> set_all_aside(Files& files) {
 
 }  // namespace
 
+Expected<std::optional<Incarnation>> claimant_of(Verifier& verifier, Seat seat, Files& files) {
+  const auto file = read_mirrored(files, file_name, file_bytes_max);
+  if (is_unreadable(file)) return tl::unexpected(file.error());
+  const auto lease = file.and_then([](const Mirrored& read) { return decode<Lease>(read.contents); });
+  if (!lease || lease->terms.seat != seat || lease->terms.role != Role::replica ||
+      !verifier.is_genuine(*lease))
+    return std::nullopt;
+  return lease->terms.incarnation;
+}
+
 Expected<> claim_disk(Verifier& verifier, const Lease& lease, bool first_start, Runtime& runtime,
                       Files& files) {
   if (!first_start) {

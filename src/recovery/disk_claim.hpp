@@ -10,6 +10,9 @@
 
 namespace keelhold {
 
+// The incarnation of that seat whose lease is on the disk, if any is.
+Expected<std::optional<Incarnation>> claimant_of(Verifier& verifier, Seat seat, Files& files);
+
 // For every start, before anything else reads the disk. If that is neither unused nor this incarnation's, all
 // its files are renamed so that no start reads them. If this fails, the disk must not be used.
 Expected<> claim_disk(Verifier& verifier, const Lease& lease, bool first_start, Runtime& runtime,

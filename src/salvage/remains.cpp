@@ -1,7 +1,10 @@
 #include "salvage/remains.hpp"
 
 #include "base/overloaded.hpp"
+#include "recovery/disk_claim.hpp"
+#include "recovery/first_disk.hpp"
 #include "recovery/numbered_files.hpp"
+#include "recovery/state_machine.hpp"
 #include "salvage/log_scan.hpp"
 #include "vault/segment_file.hpp"
 
@@ -23,6 +26,15 @@ std::vector<u64> numbers_among(const std::vector<std::string>& names, std::strin
   return numbers;
 }
 
+std::optional<Roster> roster_in(const CheckpointFile& file) {
+  if (file.manifest().pieces.empty()) return std::nullopt;
+  const auto pages = file.read_piece(0).and_then(
+      [&](const Bytes& piece) { return open_piece(piece, file.manifest().pieces.front()); });
+  if (!pages || pages->empty()) return std::nullopt;
+  const auto chain = decode<Chain>(*pages->front());
+  return chain ? std::optional(chain->terms.roster) : std::nullopt;
+}
+
 class Reader {
  public:
   explicit Reader(const Cluster& cluster) : cluster_(cluster), loads_(cluster.seats()) {}
@@ -30,9 +42,13 @@ class Reader {
   Expected<> read(const SurvivingDisk& disk) {
     const auto names = disk.files->list();
     KEELHOLD_TRY(names);
+    Verifier verifier(cluster_);
+    const auto claimant = claimant_of(verifier, disk.seat, *disk.files);
+    if (!claimant) remains_.flaws.insert({disk.seat, LogFlaw::Kind::unreadable});
+    const Author author{disk.seat, claimant.value_or(std::nullopt).value_or(first_incarnation)};
     bool is_foreign = false;
     for (const u64 number : numbers_among(*names, log_prefix))
-      is_foreign = !read_log(disk, number) || is_foreign;
+      is_foreign = !read_log(disk, author, number) || is_foreign;
     if (is_foreign) {
       remains_.flaws.insert({disk.seat, LogFlaw::Kind::foreign});
       return {};
@@ -42,7 +58,10 @@ class Reader {
       if (++load.checkpoints > checkpoints_per_seat) break;
       const auto file = CheckpointFile::open(*disk.files, Height{height});
       note_reach(disk.seat, Height{height});
-      if (file) remains_.checkpoints[file->name()].emplace(disk.seat, *file);
+      if (!file) continue;
+      remains_.checkpoints[file->name()].emplace(author, *file);
+      if (auto roster = roster_in(*file); roster && roster->size() == cluster_.seats())
+        remains_.rosters.push_back({std::move(*roster), Height{height}, disk.seat});
     }
     for (const std::string& name : *names) {
       const auto number = segment_number(name);
@@ -67,7 +86,7 @@ class Reader {
   };
 
   // False for the log of another cluster or seat, which would let one disk speak twice.
-  bool read_log(const SurvivingDisk& disk, u64 number) {
+  bool read_log(const SurvivingDisk& disk, Author author, u64 number) {
     const Seat seat = disk.seat;
     const auto file = disk.files->open(numbered_name(log_prefix, number));
     const auto size = file.and_then([](const auto& opened) { return opened->size(); });
@@ -88,7 +107,7 @@ class Reader {
           // the seat's word, which a damaged or nameless log cannot give.
           const bool is_seats_word =
               std::holds_alternative<LogStart>(record) || std::holds_alternative<LoggedBlock>(record);
-          if ((!is_seats_word || (is_intact && is_own)) && keep(seat, record)) load.log_bytes += bytes;
+          if ((!is_seats_word || (is_intact && is_own)) && keep(author, record)) load.log_bytes += bytes;
           return load.log_bytes <= log_bytes_per_seat;
         });
     if (flaw || !is_own) remains_.flaws.insert({seat, flaw.value_or(LogFlaw::Kind::damaged)});
@@ -104,7 +123,8 @@ class Reader {
   }
 
   // False if it took no memory.
-  bool keep(Seat seat, const LogRecord& record) {
+  bool keep(Author author, const LogRecord& record) {
+    const Seat seat = author.seat;
     const auto keep_batch = [&](const SharedBatch& batch) {
       return remains_.batches.try_emplace(batch->digest(), batch).second;
     };
@@ -123,7 +143,7 @@ class Reader {
                                    Remains::Claim& claim =
                                        remains_.executed[logged.block.height][digest_of(logged.block)];
                                    claim.block = logged.block;
-                                   return claim.seats.insert(seat).second;
+                                   return claim.authors.insert(author).second;
                                  }},
                       record);
   }

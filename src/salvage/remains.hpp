@@ -16,10 +16,19 @@ struct SurvivingDisk {
   Files* files = nullptr;
 };
 
+// Whose word a disk holds. A seat's earlier disks may be among the survivors, and an attacker that has since
+// moved on may have written them. It could write any incarnation into a log, but had no lease of a later one.
+struct Author {
+  Seat seat = 0;
+  Incarnation incarnation;  // by the lease on the disk, or else the first
+
+  auto operator<=>(const Author&) const = default;
+};
+
 struct Remains {
   struct Claim {
     Block block;
-    std::set<Seat> seats;  // say that they executed it
+    std::set<Author> authors;  // say that they executed it
   };
 
   struct HeldLock {
@@ -27,11 +36,19 @@ struct Remains {
     Seat seat = 0;
   };
 
+  // What a seat's checkpoint says.
+  struct HeldRoster {
+    Roster roster;
+    Height height;
+    Seat seat = 0;
+  };
+
   std::map<Seat, std::set<Incarnation>> logs;  // of this cluster
   std::set<LogFlaw> flaws;
   std::map<Seat, Height> reach;  // the last block that the seat says it executed
-  std::map<CheckpointName, std::multimap<Seat, CheckpointFile>, std::greater<>>
+  std::map<CheckpointName, std::multimap<Author, CheckpointFile>, std::greater<>>
       checkpoints;  // the newest first
+  std::vector<HeldRoster> rosters;
   std::map<Height, std::map<Digest, Claim>> executed;
   std::multimap<Height, HeldLock> locks;
   std::map<Digest, SharedBatch> batches;

@@ -9,14 +9,8 @@ namespace {
 
 using Claim = Remains::Claim;
 
-std::set<Seat> seats_of(const std::multimap<Seat, CheckpointFile>& copies) {
-  std::set<Seat> seats;
-  for (const auto& [seat, file] : copies) seats.insert(seat);
-  return seats;
-}
-
 // All copies have one manifest, so each piece may come from whichever has it intact.
-Expected<Snapshot> pages_of(const std::multimap<Seat, CheckpointFile>& copies) {
+Expected<Snapshot> pages_of(const std::multimap<Author, CheckpointFile>& copies) {
   const Manifest& manifest = copies.begin()->second.manifest();
   Snapshot pages;
   for (std::size_t index = 0; index < manifest.pieces.size(); ++index) {
@@ -57,9 +51,43 @@ class Tracker {
   bool is_proof(const std::set<Seat>& seats) const { return seats.size() >= cluster_.weak_quorum(); }
   bool is_trusted(const std::set<Seat>& seats) const { return trusted_ && seats.contains(*trusted_); }
 
+  // A checkpoint's own roster may be forged with it, so this asks the earlier checkpoints and locks. A seat
+  // that lies here can only make a checkpoint count for less, and the trusted seat overrules it.
+  bool was_replaced(Author author, Height before) const {
+    const auto is_heard = [&](Seat seat) { return seat == trusted_.value_or(seat); };
+    const auto is_successor = [&](const Endorsement& vote) {
+      return vote.seat() == author.seat && vote.lease.terms.incarnation > author.incarnation;
+    };
+    const auto seats_successor = [&](const Remains::HeldRoster& held) {
+      return is_heard(held.seat) && held.height < before && held.roster[author.seat] > author.incarnation;
+    };
+    const auto has_successors_vote = [&](const auto& held) {
+      return is_heard(held.second.seat) && std::ranges::any_of(held.second.lock.prepares, is_successor);
+    };
+    return std::ranges::any_of(remains_.rosters, seats_successor) ||
+           std::any_of(remains_.locks.begin(), remains_.locks.lower_bound(before), has_successors_vote);
+  }
+
+  // A replica's word counts only for the heights up to its handover.
+  std::set<Seat> backers_of(const std::multimap<Author, CheckpointFile>& copies, Height height) const {
+    std::set<Seat> seats;
+    for (const auto& [author, file] : copies) {
+      if (!was_replaced(author, height)) seats.insert(author.seat);
+    }
+    return seats;
+  }
+
+  std::set<Seat> backers_of(const Claim& claim) const {
+    std::set<Seat> seats;
+    for (const Author& author : claim.authors) {
+      if (author.incarnation >= trail_.state->chain().terms.roster[author.seat]) seats.insert(author.seat);
+    }
+    return seats;
+  }
+
   void take_checkpoint() {
     for (const auto& [name, copies] : remains_.checkpoints) {
-      const std::set<Seat> seats = seats_of(copies);
+      const std::set<Seat> seats = backers_of(copies, name.height);
       if (!is_proof(seats) && !is_trusted(seats)) continue;
       auto state = pages_of(copies).and_then(
           [&](const Snapshot& pages) { return StateMachine::restore(cluster_, pages); });
@@ -80,10 +108,10 @@ class Tracker {
   bool step() {
     const std::vector<const Claim*> claims = next_claims();
     for (const Claim* claim : claims) {
-      if (is_proof(claim->seats)) return execute(claim->block, claim->seats);
+      if (const auto seats = backers_of(*claim); is_proof(seats)) return execute(claim->block, seats);
     }
     for (const Claim* claim : claims) {
-      if (is_trusted(claim->seats)) return execute(claim->block, claim->seats);
+      if (const auto seats = backers_of(*claim); is_trusted(seats)) return execute(claim->block, seats);
     }
     return follow_lock(claims);
   }
@@ -109,7 +137,7 @@ class Tracker {
       }
     }
     for (const Claim* claim : claims) {
-      if (claim->block != block) rivals.insert(claim->seats.begin(), claim->seats.end());
+      if (claim->block != block) rivals.merge(backers_of(*claim));
     }
     const auto batches = gather(block);
     if (!is_trusted(holders) && !rivals.empty()) {
