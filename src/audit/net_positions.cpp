@@ -1,5 +1,7 @@
 #include "audit/net_positions.hpp"
 
+#include "protocol/limits.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -9,6 +11,13 @@ bool is_before(Position position, const JournalEntry& entry, const JournalMark& 
 }
 
 }  // namespace
+
+bool is_closed(const JournalRange& range, const BlockHeader& header, Time now) {
+  const auto* time = std::get_if<Time>(&range.to);
+  if (time == nullptr) return std::get<Position>(range.to) <= header.journal_size;
+  // A time that is in the future will be set back, and the auditor's clock does not say how far.
+  return *time <= std::min(header.time, now) && header.time <= now + 2 * limits::clock_skew;
+}
 
 void NetPositions::add(Position position, const JournalEntry& entry) {
   const bool took_effect = entry.outcome == Outcome::ok;

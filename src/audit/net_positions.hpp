@@ -16,6 +16,9 @@ struct JournalRange {
   JournalMark to = no_position;  // not included
 };
 
+// No entry can be added to the range any more. `now` is by the auditor's clock.
+bool is_closed(const JournalRange& range, const BlockHeader& header, Time now);
+
 class NetPositions {
  public:
   // The same money may go to and fro, so 64 bits are too few.

@@ -95,14 +95,6 @@ void print(const NetPositions& positions, bool is_closed, Output& output) {
       {"from", positions.first()}, {"to", positions.end()}, {"closed", is_closed}, {"institutions", rows}};
 }
 
-// No entry can be added to the range any more.
-bool is_closed(const JournalRange& range, const BlockHeader& header) {
-  const auto* time = std::get_if<Time>(&range.to);
-  // A ledger's time that is in the future will be set back.
-  return time != nullptr ? *time <= std::min(header.time, Clock().now())
-                         : std::get<Position>(range.to) <= header.journal_size;
-}
-
 void print(const AuditReport& report, Output& output) {
   const BlockHeader& header = report.header;
   const ReplayTotals& totals = report.totals;
@@ -163,7 +155,7 @@ Expected<> run_audit(const Options& options, Output& output) {
         "  TRIAL     the first {} entries are invented, as the genesis file says: no gateway signed them",
         cluster->invented_entries());
   }
-  print(positions, is_closed(*range, report->header), output);
+  print(positions, is_closed(*range, report->header, Clock().now()), output);
   return {};
 }
 

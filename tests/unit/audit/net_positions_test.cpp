@@ -65,6 +65,22 @@ TEST(NetPositions, CountMisdatedEntriesAtTheTimeWhenThatWasPutRight) {
   EXPECT_EQ(paid_in_ten_seconds_from(20s), 1000U);
 }
 
+// The order is dated by the seats' clocks, which may be behind the auditor's, or be quoted late.
+TEST(NetPositions, NoRangeOfDatesIsClosedWhileTheTimeIsYetToBeSetBack) {
+  const JournalRange range{Time(0s), Time(10s)};
+  NetPositions positions(opening, range);
+  positions.add(0, {.debit = 0, .credit = 1, .amount = 1, .time = Time(5s)});
+  positions.add(1, {.debit = 0, .credit = 1, .amount = 10, .time = Time(1000h)});
+  ASSERT_TRUE(positions.flows().at(0).paid == 1);
+  const BlockHeader misdated{.time = Time(1000h), .journal_size = 2};
+  EXPECT_FALSE(is_closed(range, misdated, Time(11s)));
+  EXPECT_TRUE(is_closed({Position{0}, Position{2}}, misdated, Time(11s)));
+  positions.add(2, {.kind = EntryKind::set_time, .time = Time(9s)});
+  ASSERT_TRUE(positions.flows().at(0).paid == 11);
+  EXPECT_FALSE(is_closed(range, {.time = Time(9s)}, Time(11s)));
+  EXPECT_TRUE(is_closed(range, {.time = Time(12s)}, Time(11s)));
+}
+
 TEST(NetPositions, DoNotOverflow) {
   std::vector<JournalEntry> journal;
   for (AccountId turn = 0; turn < 8; ++turn) {
