@@ -288,7 +288,7 @@ components:
       oneOf:
         - $ref: "#/components/schemas/Settled"
         - $ref: "#/components/schemas/Declined"
-        - $ref: "#/components/schemas/Void"
+        - $ref: "#/components/schemas/Discarded"
     Settled:
       description: The money moved.
       type: object
@@ -320,21 +320,21 @@ components:
         amount: { $ref: "#/components/schemas/Number" }
         reference: { $ref: "#/components/schemas/Reference" }
         position: { $ref: "#/components/schemas/Number" }
-    Void:
+    Discarded:
       description: >
-        `void`: nothing moved, or ever will, since another program voided its id. `discarded`: this outbox has given it up
-        and will never send it. Another process with this gateway's number, or a restored backup, may have paid it or may yet.
+        This outbox has given it up, or has no payment under this id, and will never send it.
+        Another process with this gateway's number, or a restored backup, may have paid it or may yet.
       type: object
       additionalProperties: false
       required: [id, status, detail]
       properties:
         id: { $ref: "#/components/schemas/Number" }
-        status: { enum: [void, discarded] }
+        status: { const: discarded }
         detail: { type: string }
     Unknown:
       description: >
         `unknown`: it may have settled, or yet settle. `held`: nothing has moved. It was taken in before the gateway
-        was admitted anew or resumed, or another process spent its id. It waits for `keelhold outbox release` or `discard`.
+        was admitted anew or resumed, or another program spent its id. It waits for `keelhold outbox release` or `discard`.
       type: object
       additionalProperties: false
       required: [id, status, detail]

@@ -93,9 +93,12 @@ A second review found that `void`, which tells the caller to pay again, was said
 We weighed making a discard execute an order that moves nothing, so that every other copy is behind. But after `resume` the usual reason to discard is that
 the other process has paid the key already, and `void` would be false even then.
 
+A third review took `void` away from keys altogether. After `bench`, an outbox that had seen no other session still said it, and a backup that had never run
+could then pay the key. No test of "am I the only copy?" can work, since a copy leaves no trace until it runs. So every payment that loses its id is held, which is
+the simple rule that we had turned down. It costs a `release` for what was waiting when `bench` ran, and it deleted the outbox's record of sessions and three special cases.
+
 ## What is left
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
-- Nor does a `void` after `bench`. Until the outbox pays again, a copy whose sessions it has never seen can still pay that key, if it is retried or released there, or waits there under an id that `bench` did not void.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.
 - Once a held payment is released or discarded, the receipt for its old id is the ledger's entry for that id, which may be another process's payment.
 - A payment that names no gateway pays again through another.

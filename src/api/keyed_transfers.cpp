@@ -99,10 +99,9 @@ void KeyedTransfers::follow(TransferId id, const std::optional<Transfer>& asked,
     outbox_.find(release_key(id), [=, this](const Expected<std::vector<Transfer>>& released) {
       if (!released) return done(unknown);
       if (!released->empty()) return follow(released->front().id, released->front(), deadline, done);
-      // `void` tells the caller to pay again. But a discard leaves no trace in the ledger, so it does not
-      // stop another copy of the outbox, and the record of a release may have been lost to damage.
-      const bool was_held = reply.fate == Fate::id_conflict || gateway_.holds_if_unpaid(id);
-      done(was_held ? TransferReply{unknown.transfer, Fate::discarded} : reply);
+      // Never `void`, which would tell the caller to pay again: another copy of the outbox may pay it, and
+      // the record of a release may have been lost.
+      done({unknown.transfer, Fate::discarded});
     });
   };
   // An earlier life may have sent it, so whatever stands in the way, the outcome is unknown.

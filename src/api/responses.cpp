@@ -38,15 +38,13 @@ Json to_json(const TransferReply& reply, std::string_view trouble) {
   } else if (reply.fate == Fate::held) {
     json["detail"] =
         "Nothing has moved. It was taken in before the gateway was admitted anew or resumed, or another "
-        "process spent its id. It waits for `keelhold outbox release` or `discard`. Do not use a new key "
+        "program spent its id. It waits for `keelhold outbox release` or `discard`. Do not use a new key "
         "meanwhile.";
-  } else if (reply.fate == Fate::discarded) {
+  } else {
     json["detail"] =
         "This outbox has given it up, and will never send it. Another process with this gateway's number, or "
         "a restored backup, may have paid it or may yet. Ask whoever runs the gateway before using a new "
         "key.";
-  } else {
-    json["detail"] = "Nothing moved, or ever will. To pay, send it under a new key.";
   }
   return json;
 }
@@ -61,7 +59,7 @@ Json to_json(AccountId account, const AccountReply& reply) {
 
 std::string_view status_of(const TransferReply& reply) {
   if (reply.fate == Fate::decided) return reply.outcome == Outcome::ok ? "settled" : "declined";
-  return reply.fate == Fate::id_conflict ? "void" : to_string(reply.fate);
+  return to_string(reply.fate);
 }
 
 HttpResponse transfer_response(const TransferReply& reply, std::string_view trouble) {

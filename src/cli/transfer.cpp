@@ -64,8 +64,10 @@ Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_vie
                    transfer.id);
   }
   if (reply.fate == Fate::void_id) {
-    return failure("id {} is void: it moved nothing and never will, so send the transfer without --id",
-                   transfer.id);
+    return failure(
+        "id {} is void: it moved nothing and never will. Send the transfer without --id, unless a "
+        "lost or other copy of the outbox had it, which may have released it under another id",
+        transfer.id);
   }
   if (reply.outcome != Outcome::ok) {
     return failure("declined: {} (id {}, journal position {})", outcome_of(reply), transfer.id,

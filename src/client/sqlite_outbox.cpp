@@ -66,7 +66,7 @@ Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::p
   KEELHOLD_TRY(fresh.open());
   KEELHOLD_TRY(fresh.commit(*intact));
   // Keys may be missing, so it must not pass for an outbox that knows all of some process's payments.
-  KEELHOLD_TRY(fresh.commit({.state = OutboxState{.is_contested = true}}));
+  KEELHOLD_TRY(fresh.commit({.state = OutboxState{}}));
   fresh.close();
   if (fs::exists(copys_log, error) || error)
     return failure("cannot finish {}: check its disk", copy.string());

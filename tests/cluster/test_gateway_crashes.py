@@ -133,7 +133,8 @@ def test_other_programs_that_act_as_the_gateway_meanwhile_cannot_confuse_a_key(c
 
     leave_unsent("before-bench", 7)
     cluster.ask([Row(0, 0, "transfer", 0, 1, 100)])
-    assert outcome("before-bench", 7)["status"] == "void"
+    gateway.start()
+    wait_until("it is held back", lambda: gateway.pay("before-bench", 0, 1, 7).body.get("status") == "held")
     assert sorted(int(row[5]) for row in journal(cluster)) == [10, 10, 100]
 
 

@@ -25,7 +25,6 @@ switch (outcome.status) {
   case "declined":
     console.log(`Declined: ${outcome.reason}.`);
     break;
-  case "void":
   case "discarded":
   case "held":
   case "unknown":

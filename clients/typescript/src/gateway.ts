@@ -17,8 +17,6 @@ interface Decided extends Required<Payment> {
 export type Outcome =
   | ({ status: "settled" } & Decided)
   | ({ status: "declined"; reason: "invalid" | "forbidden" | "insufficient_funds" } & Decided)
-  /** Nothing moved, or ever will. To pay, use a new key. */
-  | { status: "void"; id: bigint; detail: string }
   /** This outbox will never send it, but another copy may have, or may yet. Ask the gateway's owner before using a new key. */
   | { status: "discarded"; id: bigint; detail: string }
   /** Nothing has moved. It waits for the gateway's owner to release or discard it; ask again after that. */

@@ -174,9 +174,9 @@ void Gateway::settle(TransferId id, const TransferReply& last_word) {
   if (!found) return;  // each session looks for the verdicts of what is held back
   const Unsettled settled = std::move(found.mapped());
   TransferReply reply = reply_to(settled.transfer, last_word);
-  // Were it forgotten, a look-up of the id would show the other payment, which may be an equal one.
-  const bool has_lost_id = reply.fate == Fate::id_conflict && outbox_.is_durable();
-  const bool is_held = has_lost_id || (session_.holds_if_unpaid(id) && reply.fate != Fate::decided);
+  // A spent id says nothing about a copy of the outbox, which may pay the same payment under another. So the
+  // caller must not pay anew; a release is safe, since it is fenced and checked like any payment.
+  const bool is_held = outbox_.is_durable() && reply.fate != Fate::decided;
   if (is_held) {
     reply = {settled.transfer, Fate::held};
     held_.emplace(id, settled.transfer);
@@ -209,10 +209,7 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
   KEELHOLD_TRY(check_room_to_ask());
   const TransferReply unknown{contents.value_or(Transfer{.id = id})};
   auto waiter = Waiter<TransferReply>::make(deadlines_, deadline, unknown, std::move(done));
-  OnTransfer found = [=, this](TransferReply last_word) {
-    // It may have been held back while the question was under way.
-    const bool is_held = held_.contains(id) || (session_.holds_if_unpaid(id) && unsettled_.contains(id));
-    if (is_held && last_word.fate == Fate::void_id) last_word.fate = Fate::held;
+  OnTransfer found = [=](const TransferReply& last_word) {
     if (!contents) return waiter->tell(last_word);
     Transfer asked = *contents;
     if (asked.origin == 0) asked.origin = last_word.transfer.origin;
@@ -229,9 +226,7 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
       if (last_word.fate == Fate::decided && last_word.transfer == own) found(last_word);
     };
     ask_about(id, std::nullopt, std::move(if_executed), std::move(is_wanted));
-  } else if (pending != unsettled_.end() &&
-             (contents != pending->second.transfer || session_.holds_if_unpaid(id) ||
-              std::ranges::binary_search(unsent_, id))) {
+  } else if (pending != unsettled_.end()) {
     // Or a caller that retries all through a stall would make them pile up.
     std::erase_if(pending->second.askers, [](const Asker& asker) { return !asker.is_wanted(); });
     pending->second.askers.push_back({std::move(found), std::move(is_wanted)});

@@ -57,11 +57,9 @@ class Gateway final : public DoorLogic {
   Expected<> receipt(TransferId id, Time deadline, OnReceipt done);
 
   // Transfers that never executed, and were taken in under an earlier admission or lost their ids to another
-  // process. The ids are spent, so they block nothing. They stay in the outbox until one of the next two is
+  // program. The ids are spent, so they block nothing. They stay in the outbox until one of the next two is
   // called.
   const std::map<TransferId, Transfer>& held() const { return held_; }
-  // Whether a payment that had this id, and did not execute, would have been held back.
-  bool holds_if_unpaid(TransferId id) const { return session_.holds_if_unpaid(id); }
   // Pays it under a new id.
   Expected<> release(TransferId id, Time deadline, OnTransfers done);
   Expected<> discard(TransferId id);

@@ -22,11 +22,6 @@ struct OutboxState {
   u64 admissions = 0;
   // No transfer with a lower id is ever sent again.
   TransferId held_below = 0;
-  // The last session that was opened with this outbox.
-  SessionNumber session = ended_session;
-  // Another outbox has had a session, at any time. It may have the same payment waiting under an id of its
-  // own.
-  bool is_contested = false;
 
   bool operator==(const OutboxState&) const = default;
 

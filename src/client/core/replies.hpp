@@ -19,8 +19,8 @@ enum class Fate : u8 {
   decided,      // `outcome` is the id's one verdict, and `position` its journal entry
   id_conflict,  // the id was decided for other contents, at `position`; these moved nothing
   void_id,      // the id never had a verdict and never will; nothing moved
-  held,         // it was taken in under an earlier key. Nothing moved, or will unless the member releases it
-  discarded,    // this outbox will never send it. Another copy may have paid it, or may yet
+  held,       // its id is spent, but the outbox keeps it. It is not sent again unless the member releases it
+  discarded,  // this outbox will never send it. Another copy may have paid it, or may yet
 };
 
 std::string_view to_string(Fate fate);

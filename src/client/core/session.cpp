@@ -72,7 +72,6 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     state_.admissions = read(GatewayField::admissions);
     state_.held_below = next_id;
   }
-  if (std::exchange(state_.session, *wanted_) + 1 != *wanted_) state_.is_contested = true;
   while (state_.runs.size() > runs_kept && state_.runs.front().end < last_paid.end) {
     state_.runs.erase(state_.runs.begin());
   }

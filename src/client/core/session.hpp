@@ -28,8 +28,6 @@ class GatewaySession {
   // For the transfers that this process takes in.
   Origin origin() const { return origin_; }
   TransferId held_below() const { return state_.held_below; }
-  // Whether a transfer is held back, and not called void, if its id is spent without it.
-  bool holds_if_unpaid(TransferId id) const { return id < state_.held_below || state_.is_contested; }
   // Why the gateway takes no payment until somebody acts, and what to do.
   std::optional<Error> refusal() const { return refusal_ ? refusal_ : outbox_.damage(); }
 

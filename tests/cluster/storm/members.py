@@ -78,7 +78,7 @@ class Members:
     def _pay(self, number, op, key, order):
         sent_us = now_us()
         said = self._insist(lambda: self.gateways[number].post("/v1/transfers", key, order))
-        assert said["status"] != "void" and said.items() >= order.items(), said
+        assert said["status"] in ("settled", "declined") and said.items() >= order.items(), said
         self._rows.append([sent_us, now_us(), number, op, said["id"], *order.values(), said.get("reason", "ok"),
                            said["position"], ""])
         if op == "transfer":

@@ -342,7 +342,7 @@ TEST_F(OutboxFaults, RestoredUnderARunningGatewayItStillPaysEachKeyOnce) {
 TEST_F(OutboxFaults, ARunOfBenchNeitherCausesTheRefusalNorHidesALoss) {
   EXPECT_EQ(machine.post("rent"), "settled");
   pay_without_an_outbox(1000);
-  EXPECT_EQ(machine.post("during"), "void");
+  EXPECT_EQ(machine.post("during"), "held");
   EXPECT_EQ(machine.post("after"), "settled") << "it has learned which ids are free";
   pay_without_an_outbox(2000);
   machine.least_id = 3000;
@@ -545,6 +545,20 @@ TEST_F(OutboxFaults, AKeyThatAnEarlierProcessHasWaitingIsNotCalledVoidAfterBench
   EXPECT_EQ(twin.post("rent"), "settled");
 }
 
+TEST_F(OutboxFaults, AKeyIsNotCalledVoidAfterBenchSinceACopyThatWasNeverSeenMayPayIt) {
+  twin.restore(machine.back_up());
+  leave_unsent(machine, "rent");
+  pay_without_an_outbox(500);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "held");
+  EXPECT_EQ(machine.look_up(1), "held");
+  twin.start();
+  EXPECT_EQ(twin.look_up(1), "discarded") << "the other outbox may yet release it";
+  EXPECT_EQ(twin.post("rent"), "settled");
+  EXPECT_TRUE(machine.release(1));
+  EXPECT_EQ(paid(), 200U) << "bench's payment, and the rent once";
+}
+
 TEST_F(OutboxFaults, APaymentWhoseReleaseWasLostToDamageIsNotCalledVoid) {
   leave_unsent(machine, "rent");
   admit(old_key);
@@ -599,7 +613,7 @@ class CarelessStaff : public OutboxFaults, public testing::WithParamInterface<u6
 
   void post(Machine& at, Amount key) {
     const std::string said = at.post(std::to_string(key), key);
-    EXPECT_NE(said, "void") << "no id was lost to a sender without an outbox";
+    EXPECT_NE(said, "void");
     if (said == "settled") EXPECT_EQ(times_paid(key), 1U) << key;
   }
 
