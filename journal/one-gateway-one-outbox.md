@@ -96,6 +96,7 @@ the other process has paid the key already, and `void` would be false even then.
 A third review took `void` away from keys altogether. After `bench`, an outbox that had seen no other session still said it, and a backup that had never run
 could then pay the key. No test of "am I the only copy?" can work, since a copy leaves no trace until it runs. So every payment that loses its id is held, which is
 the simple rule that we had turned down. It costs a `release` for what was waiting when `bench` ran, and it deleted the outbox's record of sessions and three special cases.
+The same review found that a gateway with a lost or damaged outbox denied having given out an id whose signed order could still execute. It now says `unknown`.
 
 ## What is left
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.

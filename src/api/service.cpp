@@ -123,7 +123,8 @@ void Service::pay(OrProblem<KeyedPayments> keyed, const Call& call, Render rende
 
 void Service::get_transfer(const Call& call) {
   const TransferId id = call.number;
-  if (id == 0 || (gateway_.is_started() && id >= gateway_.next_id())) {
+  // An outbox that is damaged or behind may lack ids whose signed orders can still execute.
+  if (id == 0 || (gateway_.is_started() && !gateway_.refusal() && id >= gateway_.next_id())) {
     return call.respond(
         refusal({problems::not_found, fmt::format("This gateway has not given out id {}.", id)}));
   }

@@ -205,6 +205,8 @@ Expected<> Gateway::look_up(TransferId id, Time deadline, OnTransfer done) {
 Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& contents, Time deadline,
                             OnTransfer done) {
   if (!is_started()) return failure("gateway {} has not heard from the cluster yet", id_);
+  if (const auto refused = refusal(); refused && id >= saved_below_)
+    return failure("the outcome of id {} is unknown, since {}", id, refused->message);
   if (id == 0 || id >= saved_below_) return failure("gateway {} has never given out id {}", id_, id);
   KEELHOLD_TRY(check_room_to_ask());
   const TransferReply unknown{contents.value_or(Transfer{.id = id})};

@@ -7,8 +7,8 @@
 #include <fstream>
 #include <random>
 
-#include "api/keyed_transfers.hpp"
 #include "api/responses.hpp"
+#include "api/service.hpp"
 #include "protocol/limits.hpp"
 #include "unit/client/fake_service.hpp"
 
@@ -117,6 +117,15 @@ class Machine {
     keyed_->look_up(id, service_.scheduler.now() + 2s, [&](const auto& reply) { said = status_of(reply); });
     service_.scheduler.run_for(3s);
     return said;
+  }
+
+  unsigned http_status_of(const std::string& path) {
+    Service http({.timeout = 2s}, process->runtime, **process, *outbox_);
+    unsigned status = 0;
+    http.handle({.method = "GET", .path = path, .headers = {{"host", "localhost"}}},
+                [&](const HttpResponse& response) { status = response.status; });
+    service_.scheduler.run_for(3s);
+    return status;
   }
 
   // Of a stopped gateway. Keys expire only as new ones are saved.
@@ -282,6 +291,20 @@ TEST_F(OutboxFaults, ALostOutboxTakesNoPaymentUntilItIsResumed) {
   machine.start();
   EXPECT_EQ(machine.post("water", 1), "settled");
   EXPECT_EQ(paid(), 101U);
+}
+
+TEST_F(OutboxFaults, AnUnsafeOutboxDoesNotDenyAnIdThatMayYetSettle) {
+  EXPECT_EQ(machine.post("first"), "settled");
+  EXPECT_EQ(machine.http_status_of("/v1/transfers/2"), 404U);
+  leave_unsent(machine, "rent");
+  fs::remove(machine.path());
+  machine.start();
+  EXPECT_EQ(machine.http_status_of("/v1/transfers/2"), 202U);
+  const auto asked = (*machine.process)->ask_again({2, 0, 1, 100}, never, [](const auto& /*reply*/) {});
+  ASSERT_FALSE(asked);
+  EXPECT_THAT(asked.error().message, HasSubstr("keelhold outbox resume"));
+  execute_withheld();
+  EXPECT_EQ(paid(), 200U);
 }
 
 TEST_F(OutboxFaults, ABackupThatIsOnePaymentBehindIsRefusedAndTheNewestIsNot) {
