@@ -84,6 +84,22 @@ TEST_F(OneGateway, AskingAgainGivesTheFirstVerdictOrAConflict) {
   EXPECT_FALSE(gateway()->look_up(3, never, [](auto /*reply*/) {}));
 }
 
+TEST_F(OneGateway, EqualReadsAreDifferentRequestsSoThatNoOldAnswerFits) {
+  std::set<Digest> requests;
+  for (Manners& manners : service.manners) {
+    manners.misread = [&](ToDoor& message) {
+      const auto* submit = std::get_if<Submit>(&message);
+      if (submit == nullptr) return;
+      const GatewayOrder& order = std::get<GatewayRequest>(submit->request).order;
+      if (std::holds_alternative<ReadAccount>(order.operations.back())) requests.insert(digest_of(order));
+    };
+  }
+  read(0);
+  read(0);
+  std::ranges::fill(service.manners, Manners{});
+  EXPECT_EQ(requests.size(), 2U);
+}
+
 TEST_F(OneGateway, AnIdThatWasSkippedIsVoid) {
   restart([](Runtime& /*runtime*/) { return std::make_unique<ForgetfulOutbox>(1'000'000); });
   EXPECT_EQ(ask_again({5, 0, 1, 5}).fate, Fate::void_id);
