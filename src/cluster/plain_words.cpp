@@ -219,6 +219,12 @@ Lines describe(const Motion& motion, const Cluster* known) {
     add(lines, "This motion is for cluster {}.", to_hex(digest_of(genesis)));
   }
   append(lines, std::visit([](const auto& kind) { return describe(kind); }, matter));
+  // A host starts on any list, whatever its number, and the reader's directory may be the deployer's.
+  const bool may_found = std::holds_alternative<ImageList>(matter) && !motion.is_founding();
+  if (may_found && known != nullptr && known->id() == cluster.id()) {
+    add(lines, "If that cluster has never run, this motion FOUNDS it, on this genesis file:");
+    for (const std::string& line : describe(cluster)) add(lines, "  {}", line);
+  }
   if (!motion.is_founding() && (known == nullptr || known->id() != cluster.id())) {
     add(lines, "The motion brings this genesis file, which is not known to be your own (see --dir):");
     for (const std::string& line : describe(cluster)) add(lines, "  {}", line);

@@ -63,7 +63,10 @@ std::filesystem::path withdrawal_file(const std::filesystem::path& directory, co
 
 Expected<> check_not_withdrawn(const std::filesystem::path& directory, const Digest& cluster) {
   const std::filesystem::path file = withdrawal_file(directory, cluster);
-  if (access(file.c_str(), F_OK) != 0) return {};
+  if (access(file.c_str(), F_OK) != 0) {
+    if (errno == ENOENT) return {};
+    return unreadable(system_failure("cannot look for", file.native()));
+  }
   return failure("the operators have withdrawn this cluster's founding, so do not use it: see {}",
                  file.string());
 }

@@ -5,6 +5,8 @@
 #include "cluster/plain_words.hpp"
 #include "fakes/test_cluster.hpp"
 #include "fuzz/specimens.hpp"
+#include "io/cluster_files.hpp"
+#include "unit/host/scratch.hpp"
 
 namespace keelhold {
 namespace {
@@ -126,6 +128,22 @@ TEST_F(Foundings, SayThatHistoryIsInvented) {
   EXPECT_THAT(words_of(founding(trial)), Not(HasSubstr("INVENTED")));
   trial.invented = HistoryPlan{.segments = 10};
   EXPECT_THAT(words_of(founding(trial)), HasSubstr("160 INVENTED transfers"));
+}
+
+TEST_F(Foundings, ShowTheGenesisFileWhateverNumberTheirListHas) {
+  Genesis trial = lost.genesis();
+  trial.invented = HistoryPlan{.segments = 10};
+  const Cluster deployed = Cluster::from(trial).value();
+  EXPECT_THAT(words_of({trial, ImageList{2}}, &deployed), HasSubstr("160 INVENTED transfers"));
+}
+
+TEST_F(Foundings, AreRefusedWhileAWithdrawalCannotBeLookedFor) {
+  const Scratch scratch;
+  EXPECT_TRUE(check_concerns(founding(recovery()), lost, scratch.path));
+  // A link to itself cannot be examined, even by root.
+  const std::filesystem::path file = withdrawal_file(scratch.path, digest_of(recovery()));
+  std::filesystem::create_symlink(file, file);
+  EXPECT_FALSE(check_concerns(founding(recovery()), lost, scratch.path));
 }
 
 TEST_F(Foundings, CannotHoldRebuildsUp) {
