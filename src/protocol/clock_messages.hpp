@@ -13,7 +13,8 @@ struct ClockQuery {
 struct ClockReading {
   u64 nonce = 0;  // the query's
   Time time;
-  SignedWardenList wardens;  // names the sender, in case the asker has not heard of its appointment
+  SignedWardenList wardens;      // names the sender, in case the asker has not heard of its appointment
+  bool has_saved_asker = false;  // the list on the sender's disk, which goes into its leases, names the asker
 };
 
 using ClockMessage = std::variant<ClockQuery, ClockReading>;

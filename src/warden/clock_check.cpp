@@ -38,7 +38,8 @@ void ClockCheck::on_query(Seat from, const PublicKey& key, const ClockQuery& que
   const Time now = runtime_.now();
   if (key != verifier_.warden(from).key || now < peers_[from].next_reply) return;
   peers_[from].next_reply = now + reply_interval;
-  links_.send_to_warden(from, ClockReading{query.nonce, now, verifier_.wardens()});
+  const bool has_saved_asker = warden_of(cluster_, saved_, from).key == key;
+  links_.send_to_warden(from, ClockReading{query.nonce, now, verifier_.wardens(), has_saved_asker});
 }
 
 void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading& reading) {
@@ -47,7 +48,8 @@ void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading&
   if (query == queries_.end() || (known && known->asked >= query->asked)) return;
   verifier_.learn(reading.wardens);
   if (key != verifier_.warden(from).key) return;
-  known = Reading{key, query->asked, runtime_.now(), is_date(reading.time) ? reading.time : Time{}};
+  known = Reading{key, query->asked, runtime_.now(), is_date(reading.time) ? reading.time : Time{},
+                  reading.has_saved_asker};
 }
 
 Time ClockCheck::poll() {
@@ -78,6 +80,15 @@ bool ClockCheck::confirms(Time now) const {
     if (const Reading* reading = reading_of(seat, now); reading != nullptr && reading->agrees()) ++agreeing;
   }
   return agreeing >= 2 * cluster_.f();
+}
+
+bool ClockCheck::is_announced(Time now) const {
+  std::size_t saved = 0;
+  for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+    if (const Reading* reading = reading_of(seat, now); reading != nullptr && reading->has_saved_asker)
+      ++saved;
+  }
+  return saved >= 2 * cluster_.f();
 }
 
 // Over the median of 2f + 1 clocks or more, its own among them. No f of them can move that beyond the others.

@@ -31,11 +31,16 @@ class ClockCheck {
 
   // From whoever has proved `key`, on a link to or from the warden of seat `from`.
   void on_message(Seat from, const PublicKey& key, const ClockMessage& message);
+  // The list of wardens that a restart would find.
+  void on_saved(const WardenList& wardens) { saved_ = wardens; }
   // Asks again when that is due. Returns when it next will be.
   Time poll();
 
   // `now` is what the warden's clock has just shown.
   bool confirms(Time now) const;
+  // 2f others have this warden's appointment on disk. From then on no warden gets its clock confirmed anew
+  // without hearing of it, whichever of them restart.
+  bool is_announced(Time now) const;
 
   void describe(WardenStatus& status) const;
 
@@ -51,6 +56,7 @@ class ClockCheck {
     Time asked;
     Time answered;
     Time time;
+    bool has_saved_asker = false;
 
     bool agrees() const { return time >= asked - tolerance && time <= answered + tolerance; }
     // Of this warden's clock over the other: the least that fits.
@@ -73,6 +79,7 @@ class ClockCheck {
   Seat seat_;
   Runtime& runtime_;
   WardenLinks& links_;
+  WardenList saved_;
   std::vector<Peer> peers_;    // by seat
   std::deque<Query> queries_;  // those whose readings would still count, oldest first
   Time last_confirmed_;        // or else when the warden started

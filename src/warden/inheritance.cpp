@@ -6,7 +6,6 @@ namespace keelhold {
 
 void Inheritance::decide() {
   if (!watch_.header()) return;
-  if (!state_.took_over && term_of(state_.seated) == state_.term) state_.took_over = runtime_.now();
   std::erase_if(state_.unsurveyed, [&](HostId host) { return survey(host); });
   std::erase_if(state_.inherited, [&](const Disk& disk) { return is_gone(disk); });
   for (Disk& disk : state_.inherited) {

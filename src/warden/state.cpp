@@ -31,7 +31,7 @@ void WardenState::forget_future(Time now) {
     limit(disk.ordered);
   });
   for (ReplicaDisk& one : replicas) limit(one.passed_at);
-  if (took_over) limit(*took_over);
+  if (announced) limit(*announced);
   if (!rebuild) return;
   limit(rebuild->since);
   limit(rebuild->last_start);

@@ -90,7 +90,7 @@ struct WardenState {
   SignedWardenList wardens;        // for its leases; it names this warden
   std::vector<HostId> unsurveyed;  // hosts that may hold an earlier warden's disks
   std::vector<Disk> inherited;     // that warden's replicas' disks
-  std::optional<Time> took_over;   // when a replica of this term was first seen in the roster
+  std::optional<Time> announced;   // by when 2f other wardens had saved this one's appointment
 
   std::vector<ReplicaDisk> replicas;  // by incarnation
   Incarnation seated;                 // the latest that was attested to fill the seat

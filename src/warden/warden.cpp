@@ -149,6 +149,7 @@ struct Warden::Parts {
         [this, copy = state, encoded = std::move(encoded)](const Expected<>& outcome) {
           if (!outcome) return runtime.halt(outcome.error());
           saved_state = copy;
+          clocks.on_saved(copy.wardens.list);
           saved = encoded;
           saving = false;
         });
@@ -219,6 +220,7 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   std::unique_ptr<Parts> parts(new Parts{cluster, std::move(settings), key, runtime, files, links,
                                          std::move(*state), std::move(*marks)});
   parts->watch.verifier().learn(parts->state.wardens);
+  parts->clocks.on_saved(parts->state.wardens.list);
   KEELHOLD_TRY(parts->check_still_appointed());
   return std::unique_ptr<Warden>(new Warden(std::move(parts)));
 }
@@ -283,6 +285,7 @@ Time Warden::poll() {
     parts.act();
     parts.notice_future_times(parts.runtime.now());
     parts.pass_on_newest_wardens();
+    if (!parts.state.announced && parts.clocks.is_announced(now)) parts.state.announced = now;
     parts.inheritance.decide();
     parts.replicas.decide();
     parts.vault.decide();
@@ -298,7 +301,7 @@ Time Warden::poll() {
 Duration Warden::window_of_vulnerability() const {
   const Schedule schedule(parts_->settings, parts_->cluster.seats());
   const auto window_of = [&, now = parts_->runtime.now()](const WardenState& state) {
-    return keelhold::window_of_vulnerability(state, schedule, now);
+    return keelhold::window_of_vulnerability(state, schedule, parts_->cluster.genesis().max_lease, now);
   };
   // A restart may find either state. If it loses an order to wipe a disk, that disk can be leased again.
   return std::max(window_of(parts_->state), window_of(parts_->saved_state));

@@ -35,7 +35,8 @@ void record_wipe(WardenState& state, const Disk& disk, Role role, const Schedule
     state.wiped.push_back({exposure_of(disk, role, schedule, now), harmless_at});
 }
 
-Duration window_of_vulnerability(const WardenState& state, const Schedule& schedule, Time now) {
+Duration window_of_vulnerability(const WardenState& state, const Schedule& schedule, Duration max_lease,
+                                 Time now) {
   Duration longest = schedule.lease();
   const auto count = [&](const Disk& disk, Role role) {
     if (disk.leased && !disk.is_ordered_to<Wipe>())
@@ -48,7 +49,8 @@ Duration window_of_vulnerability(const WardenState& state, const Schedule& sched
   }
   // A new warden knows neither how old the last one's disks are, nor what it signed. So no break-in is too
   // old to count until every lease that does not carry the news of the replacement has ended.
-  if (state.term > 0 && (!state.took_over || now <= *state.took_over + schedule.lease() + skew_allowance))
+  const bool has_news_spread = state.announced && now > *state.announced + max_lease + skew_allowance;
+  if (state.term > 0 && (term_of(state.seated) < state.term || !has_news_spread))
     longest = std::max<Duration>(longest, now.time_since_epoch());
   if (state.postdating) longest += state.postdating->ends - state.postdating->noticed;
   return longest + skew_allowance;

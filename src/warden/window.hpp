@@ -24,6 +24,8 @@ Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now);
 // leases have ended.
 void record_wipe(WardenState& state, const Disk& disk, Role role, const Schedule& schedule, Time now);
 
-Duration window_of_vulnerability(const WardenState& state, const Schedule& schedule, Time now);
+// `max_lease` is the genesis file's, which alone bounds the leases of other wardens.
+Duration window_of_vulnerability(const WardenState& state, const Schedule& schedule, Duration max_lease,
+                                 Time now);
 
 }  // namespace keelhold

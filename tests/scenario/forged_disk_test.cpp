@@ -187,6 +187,66 @@ TEST_P(MovingForgers, ANewWardensWindowCoversTheLeasesOfTheLast) {
       << "a receipt for money that was never paid verifies";
 }
 
+// The attacker has the key of seat 0's first warden, and waits out the window of the one that replaces it.
+class StolenWardens : public MovingAttacker {
+ protected:
+  void replace_warden() {
+    machines(0).replace_warden(TestCluster::later_warden_key(0, 1), stage().keys.replace_warden(0, {}));
+    ASSERT_TRUE(until([&] { return term_of(seated(0)) == 1 && machines(0).is_voting(); }, 20s));
+  }
+
+  bool window_passes(Time broken_into) {
+    const auto has_passed = [&] {
+      return stage().now() > broken_into + machines(0).warden()->window_of_vulnerability();
+    };
+    return until(has_passed, 2 * lease());
+  }
+
+  // With the key of seat 3's replica, for a verifier that has only the genesis file.
+  bool can_forge_receipt() {
+    const Cluster& cluster = stage().cluster();
+    const Identity second = take_over(3).identity();
+    LeaseTerms terms = second.lease.terms;
+    terms.seat = 0;
+    terms.wardens = cluster.wardens();
+    const Identity first{second.key, grant_lease(cluster, TestCluster::warden_key(0), terms)};
+    const BlockHeader header{.journal_size = 1, .journal_root = digest_of(never_paid)};
+    const Digest subject = digest_of(header);
+    const AttestedHeader forged{header, {first.endorse(cluster, subject), second.endorse(cluster, subject)}};
+    return verify_receipt(cluster, to_text({cluster.id(), {0, never_paid}, forged}), stage().now())
+        .has_value();
+  }
+};
+
+TEST_P(StolenWardens, AShorterScheduleDoesNotCloseTheWindowBeforeOtherSeatsLeasesEnd) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_fresh_seat_zero());
+  const Time broken_into = stage().now();
+  machines(0).set_period(period() / 3);
+  ASSERT_NO_FATAL_FAILURE(replace_warden());
+  ASSERT_TRUE(window_passes(broken_into));
+  EXPECT_FALSE(can_forge_receipt());
+}
+
+// The other wardens hear of the new one while their disks hang. Then their seats lose power, and the network
+// keeps seat 0 from them, so they go on signing leases that do not carry the news.
+TEST_P(StolenWardens, NewsThatTheOtherWardensHaveNotSavedDoesNotCloseTheWindow) {
+  ASSERT_NO_FATAL_FAILURE(begin_with_fresh_seat_zero());
+  const Time broken_into = stage().now();
+  pass(period() / 2 + period() / 8);
+  for (const Seat seat : {1, 2, 3}) machines(seat).warden_runtime()->stall_log(lease());
+  ASSERT_NO_FATAL_FAILURE(replace_warden());
+  pass(2s);
+  const u64 cut =
+      stage().add_cut([](Site from, Site to) { return (seat_of(from) == 0) != (seat_of(to) == 0); });
+  restart({1, 2, 3});
+  const bool may_move = window_passes(broken_into);
+  stage().remove_cut(cut);
+  ASSERT_TRUE(may_move || window_passes(broken_into));
+  EXPECT_FALSE(can_forge_receipt());
+}
+
+INSTANTIATE_TEST_SUITE_P(PeriodInSeconds, StolenWardens, testing::Values(60),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(PeriodInSeconds, MovingForgers, moving_attacker_periods,
                          testing::PrintToStringParamName());
 

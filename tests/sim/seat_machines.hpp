@@ -22,6 +22,8 @@ class SeatMachines final : WardenLinks {
   Duration warden_skew() const { return warden_skew_; }
   // The warden's machine is gone, with all that it knew, and the one that `wardens` names starts.
   void replace_warden(const SigningKey& key, const SignedWardenList& wardens);
+  // From the warden's next start.
+  void set_period(Duration period) { settings_.period = period; }
 
   // Sees each lease that the warden sends out.
   std::function<void(const Lease&)> on_lease;

@@ -15,7 +15,9 @@ class Window : public testing::Test {
  protected:
   Disk& disk(Role role) { return role == Role::replica ? state.replicas[0].disk : state.shards[0].disk; }
   Time lease(Role role, Duration at) { return record_lease(disk(role), role, schedule, start + at); }
-  Duration window(Duration at) const { return window_of_vulnerability(state, schedule, start + at); }
+  Duration window(Duration at) const {
+    return window_of_vulnerability(state, schedule, Schedule::promise, start + at);
+  }
   void wipe(Role role, Duration at) {
     record_wipe(state, disk(role), role, schedule, start + at);
     disk(role).order = {.serial = 1, .action = Wipe{}};
