@@ -7,10 +7,16 @@ waits for. The schedule is the default one, so that no later turn hides a rebuil
 import pytest
 
 from harness import Process, disks, paused, wait_until
+from harness.processes import families
 from harness.rebuilds import leased_processes
 
 STEPS = ["starting", "fetching", "draining", "handing over", "wiping"]
 VICTIMS = ["successor", "predecessor", "warden", "successor's agent", "predecessor's agent", "leader"]
+
+
+def hosts_of(cluster, *seats):
+    """All of these seats but their wardens, which must confirm a warden's clock before it takes any step."""
+    return families([host["agent_pid"] for seat in seats for host in cluster.seat(seat)["hosts"]])
 
 
 def holders(cluster, seat, leader, step):
@@ -21,9 +27,9 @@ def holders(cluster, seat, leader, step):
         return [Process.of(host["agent_pid"]) for host in before["hosts"]
                 if host["role"] == "replica" and host["host"] != before["host"]]
     if step == "fetching":
-        return cluster.seat_processes(leader, *bystanders)
+        return hosts_of(cluster, leader, *bystanders)
     if step == "handing over":
-        return cluster.seat_processes(*bystanders)
+        return hosts_of(cluster, *bystanders)
     if step == "wiping":
         return [Process.of(before["agent_pid"])]
     return []
