@@ -1,6 +1,7 @@
 #include "warden/window.hpp"
 
 #include "protocol/limits.hpp"
+#include "warden/clock_check.hpp"
 
 namespace keelhold {
 namespace {
@@ -49,7 +50,8 @@ Duration window_of_vulnerability(const WardenState& state, const Schedule& sched
   }
   // A new warden knows neither how old the last one's disks are, nor what it signed. So no break-in is too
   // old to count until every lease that does not carry the news of the replacement has ended.
-  const bool has_news_spread = state.announced && now > *state.announced + max_lease + skew_allowance;
+  const bool has_news_spread =
+      state.announced && now > *state.announced + ClockCheck::reading_lifetime + max_lease + skew_allowance;
   if (state.term > 0 && (term_of(state.seated) < state.term || !has_news_spread))
     longest = std::max<Duration>(longest, now.time_since_epoch());
   if (state.postdating) longest += state.postdating->ends - state.postdating->noticed;

@@ -168,7 +168,10 @@ TEST_F(WrongClocks, AWardenThatPostdatedALeaseSaysSoUntilItIsReplaced) {
   EXPECT_EQ(alarm(1, "postdated_lease"), "");
   // Until the other seats' leases all carry the news, the postdated ones still count beside them.
   EXPECT_GT(machines(1).warden()->window_of_vulnerability(), year - 1h);
+  // They may sign for a moment more on an earlier reading of the clocks.
   stage().run_for(lease() + 5s);
+  EXPECT_GT(machines(1).warden()->window_of_vulnerability(), year - 1h);
+  stage().run_for(2s);
   EXPECT_LT(machines(1).warden()->window_of_vulnerability(), 2 * lease());
 }
 
