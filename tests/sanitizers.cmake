@@ -17,9 +17,9 @@ if(KEELHOLD_SANITIZER STREQUAL "address")
     # That one reads a log 260,000 times. The fuzzers damage logs instead.
     sanitized_test(${program} ${program} --gtest_filter=-LogTest.DamageToAnySyncedVote*)
   endforeach()
-  foreach(shard RANGE 3)
+  foreach(shard RANGE 11)
     sanitized_test(scenarios-${shard}
-      ${CMAKE_COMMAND} -E env GTEST_TOTAL_SHARDS=4 GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:scenarios>)
+      ${CMAKE_COMMAND} -E env GTEST_TOTAL_SHARDS=12 GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:scenarios>)
   endforeach()
   sanitized_test(simulator keelhold-sim --seeds 1..15 --jobs 8)
   sanitized_test(fuzzers ${CMAKE_SOURCE_DIR}/scripts/fuzz ${CMAKE_BINARY_DIR}/corpus 5 8)

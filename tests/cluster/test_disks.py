@@ -122,6 +122,10 @@ def test_failed_reads_and_flipped_checkpoints_in_two_seats_heal(cluster):
         file.chmod(0)
 
     with started_without_waiting(cluster):
+        wait_until("every replica has tried its first file",
+                   lambda: all("cannot tell whose disk" in cluster.log(seat) for seat in range(4)))
+        for disk in all_disks:
+            (disk / "lease").chmod(0o600)
         wait_until("every replica has tried", lambda: all("cannot read the log" in cluster.log(seat) for seat in range(4)))
     for file, before in files.items():
         file.chmod(0o600)
