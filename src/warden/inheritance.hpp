@@ -14,11 +14,11 @@ class Inheritance : Keeper {
 
   void decide();
   void describe(WardenStatus& status) const;
+  bool is_whole_without_them() const;
 
  private:
   bool is_gone(const Disk& disk) const;
   bool survey(HostId host);
-  bool is_whole_without_them() const;
 
   std::map<HostId, u64> reads_;  // of the ledger, each begun after that host's processes had ended
 };

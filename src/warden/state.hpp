@@ -91,6 +91,7 @@ struct WardenState {
   std::vector<HostId> unsurveyed;  // hosts that may hold an earlier warden's disks
   std::vector<Disk> inherited;     // that warden's replicas' disks
   std::optional<Time> announced;   // by when 2f other wardens had saved this one's appointment
+  bool has_regained_history = false;  // the seat has held the whole journal under this warden
 
   std::vector<ReplicaDisk> replicas;  // by incarnation
   Incarnation seated;                 // the latest that was attested to fill the seat

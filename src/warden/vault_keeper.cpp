@@ -141,6 +141,15 @@ bool VaultKeeper::holds(const ShardDisk& copy, SegmentNumber sealed) const {
          std::max(report->held_below, range.first) >= std::min(sealed, range.end);
 }
 
+bool VaultKeeper::holds_all() const {
+  if (state_.shard_count < shards_needed()) return false;
+  const auto is_full = [&](const ShardDisk* copy) { return holds(*copy, watch_.sealed()); };
+  for (u32 shard = 0; shard < state_.shard_count; ++shard) {
+    if (std::ranges::none_of(copies_of(shard), is_full)) return false;
+  }
+  return true;
+}
+
 bool VaultKeeper::has_files(const ShardDisk& copy, SegmentNumber sealed) const {
   const VaultReport* report = pool_.vault_report(copy.disk);
   return report != nullptr && report->present_below >= std::min(sealed, settings_.range_of(copy.shard).end);

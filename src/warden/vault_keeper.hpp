@@ -11,6 +11,8 @@ class VaultKeeper : Keeper {
 
   void decide();
   void describe(WardenStatus& status) const;
+  // Each shard has a copy that has verified its share of the journal.
+  bool holds_all() const;
 
  private:
   // A shard's disks that are not being wiped, oldest first.

@@ -142,6 +142,13 @@ struct Warden::Parts {
     }
   }
 
+  // The replica holds what too few vaults do. That it votes also shows that the header is no older than the
+  // takeover.
+  void notice_regained_history() {
+    if (state.term > 0 && !state.has_regained_history)
+      state.has_regained_history = inheritance.is_whole_without_them() && vault.holds_all();
+  }
+
   void save(Bytes encoded) {
     saving = true;
     runtime.run(
@@ -289,6 +296,7 @@ Time Warden::poll() {
     parts.inheritance.decide();
     parts.replicas.decide();
     parts.vault.decide();
+    parts.notice_regained_history();
     parts.pool.release_orders();
   }
   if (!parts.saving && !is_saved()) parts.save(encode(parts.state));

@@ -54,6 +54,9 @@ Duration window_of_vulnerability(const WardenState& state, const Schedule& sched
       state.announced && now > *state.announced + ClockCheck::reading_lifetime + max_lease + skew_allowance;
   if (state.term > 0 && (term_of(state.seated) < state.term || !has_news_spread))
     longest = std::max<Duration>(longest, now.time_since_epoch());
+  // Nor while the seat may lack segments that an attacker destroyed, on disks that this warden never leased.
+  if (state.term > 0 && !state.has_regained_history)
+    longest = std::max<Duration>(longest, now.time_since_epoch());
   if (state.postdating) longest += state.postdating->ends - state.postdating->noticed;
   return longest + skew_allowance;
 }

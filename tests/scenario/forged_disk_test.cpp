@@ -245,6 +245,46 @@ TEST_P(StolenWardens, NewsThatTheOtherWardensHaveNotSavedDoesNotCloseTheWindow) 
   EXPECT_FALSE(can_forge_receipt());
 }
 
+// The thief of each warden in turn destroys all of its seat's disks, and the network keeps history from the
+// seats that were robbed.
+TEST_P(StolenWardens, TheWindowStaysOpenUntilTheSeatHasItsHistoryBack) {
+  begin(4, period());
+  member().pay(std::vector(80, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  pass(2s);
+  order_blocks_through(Height{300});  // so that no log can make the segments again
+  SignedWardenList wardens;
+  Seat robbed = 0;
+  drop([&](Seat /*from*/, Seat to, const PeerMessage& message) {
+    return to < robbed && std::holds_alternative<HistoryMessage>(message);
+  });
+  for (bool may_move = true; may_move && robbed < 4;) {
+    const Seat seat = robbed++;
+    const Time broken_into = stage().now();
+    pass(30s);
+    machines(seat).stop_warden();
+    for (const SeatMachines::Room& room : machines(seat).rooms()) {
+      if (room.process() != nullptr) room.host->crash(room.bay, "it crashed");
+      room.disk().spoiled = true;
+      room.disk().files.wipe();
+    }
+    wardens = stage().keys.replace_warden(seat, wardens.list);
+    machines(seat).replace_warden(TestCluster::later_warden_key(seat, 1), wardens);
+    may_move = until(
+        [&] { return stage().now() > broken_into + machines(seat).warden()->window_of_vulnerability(); },
+        2 * lease());
+  }
+  EXPECT_EQ(robbed, 1) << "a seat that has no history is called whole";
+
+  heal();
+  for (Seat seat = 0; seat < 4; ++seat) {
+    EXPECT_TRUE(until([&] { return machines(seat).warden()->status().history_complete; }, lease()))
+        << "no copy of the journal is left for seat " << seat;
+  }
+  EXPECT_TRUE(
+      until([&] { return machines(0).warden()->window_of_vulnerability() < 2 * lease(); }, 4 * lease()));
+  EXPECT_TRUE(settles());
+}
+
 INSTANTIATE_TEST_SUITE_P(PeriodInSeconds, StolenWardens, testing::Values(60),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(PeriodInSeconds, MovingForgers, moving_attacker_periods,
