@@ -9,14 +9,25 @@ namespace {
 constexpr const char* file_name = "lease";
 constexpr std::size_t file_bytes_max = 1 * mib;
 
-Expected<bool> is_claimed(Verifier& verifier, const LeaseTerms& own, Files& files) {
+// What a replica signs, to say that a disk is its own. It is never sent to anybody.
+struct DiskClaim {
+  static constexpr std::string_view domain = "keelhold/disk-claim";
+
+  Incarnation incarnation;
+};
+
+std::optional<Incarnation> claimant_in(Verifier& verifier, Seat seat, const Expected<Mirrored>& file) {
+  const auto claim = file.and_then([](const Mirrored& read) { return decode<Endorsement>(read.contents); });
+  if (!claim || claim->seat() != seat) return std::nullopt;
+  const Incarnation incarnation = claim->lease.terms.incarnation;
+  if (!verifier.is_genuine(*claim, digest_of(DiskClaim{incarnation}))) return std::nullopt;
+  return incarnation;
+}
+
+Expected<bool> is_claimed(Verifier& verifier, const Identity& own, Files& files) {
   const auto file = read_mirrored(files, file_name, file_bytes_max);
   if (is_unreadable(file)) return tl::unexpected(file.error());
-  const auto lease = file.and_then([](const Mirrored& read) { return decode<Lease>(read.contents); });
-  if (!lease) return false;
-  const LeaseTerms& terms = lease->terms;
-  if (terms.seat != own.seat || terms.role != own.role || terms.incarnation != own.incarnation) return false;
-  if (!verifier.is_genuine(*lease)) return false;
+  if (claimant_in(verifier, own.seat(), file) != own.incarnation()) return false;
   if (file->needs_repair) KEELHOLD_TRY(write_mirrored(files, file_name, file->contents));
   return true;
 }
@@ -36,17 +47,13 @@ Expected<> set_all_aside(Files& files) {
 Expected<std::optional<Incarnation>> claimant_of(Verifier& verifier, Seat seat, Files& files) {
   const auto file = read_mirrored(files, file_name, file_bytes_max);
   if (is_unreadable(file)) return tl::unexpected(file.error());
-  const auto lease = file.and_then([](const Mirrored& read) { return decode<Lease>(read.contents); });
-  if (!lease || lease->terms.seat != seat || lease->terms.role != Role::replica ||
-      !verifier.is_genuine(*lease))
-    return std::nullopt;
-  return lease->terms.incarnation;
+  return claimant_in(verifier, seat, file);
 }
 
-Expected<> claim_disk(Verifier& verifier, const Lease& lease, bool first_start, Runtime& runtime,
+Expected<> claim_disk(Verifier& verifier, const Identity& own, bool first_start, Runtime& runtime,
                       Files& files) {
   if (!first_start) {
-    const auto claimed = is_claimed(verifier, lease.terms, files);
+    const auto claimed = is_claimed(verifier, own, files);
     KEELHOLD_TRY(claimed);
     if (*claimed) return {};
     // The first process may have ended before its claim was on disk.
@@ -58,7 +65,8 @@ Expected<> claim_disk(Verifier& verifier, const Lease& lease, bool first_start, 
       KEELHOLD_TRY(set_all_aside(files));
     }
   }
-  return write_mirrored(files, file_name, encode(lease));
+  const Endorsement claim = own.endorse(verifier.cluster(), digest_of(DiskClaim{own.incarnation()}));
+  return write_mirrored(files, file_name, encode(claim));
 }
 
 }  // namespace keelhold

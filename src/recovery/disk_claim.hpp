@@ -2,7 +2,7 @@
 
 // Bays are used again, so a backup can bring back the disk of an earlier incarnation, which an attacker may
 // have held. Nothing that the attacker could foresee tells the two apart. So a replica leaves its lease on
-// its disk: no lease of an incarnation is signed until all earlier disks in its bay are gone.
+// its disk, with a signature by that lease's key. The lease alone would not do: a predecessor is shown it.
 
 #include "base/files.hpp"
 #include "base/runtime.hpp"
@@ -15,7 +15,7 @@ Expected<std::optional<Incarnation>> claimant_of(Verifier& verifier, Seat seat, 
 
 // For every start, before anything else reads the disk. If that is neither unused nor this incarnation's, all
 // its files are renamed so that no start reads them. If this fails, the disk must not be used.
-Expected<> claim_disk(Verifier& verifier, const Lease& lease, bool first_start, Runtime& runtime,
+Expected<> claim_disk(Verifier& verifier, const Identity& own, bool first_start, Runtime& runtime,
                       Files& files);
 
 }  // namespace keelhold

@@ -1,5 +1,6 @@
 // Disks that are old, unreadable or damaged, in more than f seats.
 
+#include "base/mirrored_file.hpp"
 #include "recovery/numbered_files.hpp"
 #include "scenario/scenario.hpp"
 #include "warden/state.hpp"
@@ -451,6 +452,37 @@ TEST_F(BadDisks, AnOldDiskThatAnAttackerOnceHeldIsNotBelieved) {
   stage().on_send = nullptr;
   ASSERT_EQ(attesters, std::set<Seat>{});
   EXPECT_TRUE(is_unfit(0) && is_unfit(1));
+}
+
+// A predecessor is shown its successor's lease and signatures, and can leave them on its own disk.
+TEST_F(BadDisks, APredecessorsDiskInItsSuccessorsBayIsNotBelieved) {
+  begin_with_accounts();
+  constexpr Height far_ahead{1'000'000};
+  Snapshot pages = CheckpointFile::open(disk(0), Height{})->read_pages().value();
+  Chain chain = decode<Chain>(*pages.front()).value();
+  chain.header.height = far_ahead;
+  chain.header.journal_root = sha256({bytes_of("invented transfers")});
+  pages.front() = std::make_shared<const Bytes>(encode(chain));
+  MemoryFiles old;
+  old.copy_from(disk(0));
+  ASSERT_TRUE(CheckpointFile::write(old, far_ahead, pages));
+  rebuild(0);
+  ASSERT_TRUE(eventually([&] { return seated(0) == Incarnation{2} && machines(0).is_voting(); }));
+  const auto overheard = next_from<Attestation>(0);
+  ASSERT_TRUE(overheard);
+  ASSERT_TRUE(write_mirrored(old, "lease", encode(Endorsement{replica(0).lease(), overheard->signature})));
+  stage().run_for(2s);
+  cut_power();
+  disk(0).copy_from(old);
+  bool attests = false;
+  stage().on_send = [&](const FakeNode& /*from*/, const PeerMessage& message) {
+    const auto* said = as<Attestation>(message);
+    attests = attests || (said != nullptr && said->header.height == far_ahead);
+  };
+  boot();
+  stage().run_for(5s);
+  stage().on_send = nullptr;
+  EXPECT_FALSE(attests);
 }
 
 // As when the warden's state is old, and the one host that could tell it so is down.

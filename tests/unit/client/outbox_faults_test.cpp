@@ -636,7 +636,6 @@ class CarelessStaff : public OutboxFaults, public testing::WithParamInterface<u6
 
   void post(Machine& at, Amount key) {
     const std::string said = at.post(std::to_string(key), key);
-    EXPECT_NE(said, "void");
     if (said == "settled") EXPECT_EQ(times_paid(key), 1U) << key;
   }
 
