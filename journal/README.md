@@ -78,3 +78,4 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What the changes for speed silently took away](what-speed-took-away.md)
 - [What a stolen warden adds, and other late finds](a-stolen-warden.md)
 - [The attacks that won](attacks-that-won.md)
+- [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)

@@ -1,0 +1,40 @@
+# Reviewing until nothing is found
+
+Each area of the system is reviewed by somebody who did not write it, with the attacker's powers spelled out, and who must reproduce what they report. An area counts as
+sound only when a fresh review after its last fix finds no wrong answer. So far only one area has had such a review.
+
+## The problem
+At f2905ea, 100,000 seeds passed, and reviews still found a double spend. We fixed what they had found, and taught the simulator each class of fault. Then 100,000 seeds
+passed again, at af750f9. The question was whether that now meant more.
+
+## What the reviews found
+It did not mean enough. These are wrong answers or lost data, by review. Nearly all were reproduced before they were fixed, and each fix has a planted bug.
+
+| Area | First | Second | Third | Fourth |
+|---|---|---|---|---|
+| Agreement and leases, against an attacker who moves | 1 | 2 | 2 | 2 |
+| The gateway and its outbox | 6 | 5 | 1 | |
+| The ledger, history, `audit` and `recover` | 4 | 3 | 2 | |
+| Motions, wardens and agents | 3 | 2 | | |
+| Clocks and disks | 3 | 0 | | |
+
+Two faults were each found by two reviews at once, and are counted twice. The simulator's first 20,000 seeds found two more in the same code: a step of the operator's guide
+that did nothing, and advice to members that could pay a key twice.
+
+None of the finds was in the rules of ordering, which have a proof and a model. They cluster where there is neither:
+
+- **The reported window.** Five finds were ways for `status` to call a seat whole too early, four of them after its warden was replaced. The simulator's moving attacker never steals a warden.
+- **Calling a payment void.** Most of the gateway's finds were cases in which one copy of an outbox said `void` and another paid. Each fix added a case, until the third review
+  removed the answer: a payment that loses its id is now always held. We should have done that first.
+- **`recover`,** which no random run exercises.
+- **A dishonest deployer,** who writes every file that a warden and a replica start from. Each fix closes one file. Making the keys and the first state where they are used would close the class.
+
+## Suspected, and not fixed
+These come from reading, and have not been reproduced.
+
+- `recover` does not tell a vault's disk, or a segment file, of an earlier incarnation from a present one.
+- A range of dates that `audit` has called closed can reopen, if an order to set the time was pending. Positions are final.
+- `admin withdraw` cannot withdraw a founding whose list of images is not numbered 1.
+- A deployer can link a bay to storage that does not survive a power cut.
+- A crash between the renames of `outbox resume` drops the rescued keys without saying so.
+- The window does not cover a warden that raises `warden_lists_differ`, and counts an inherited vault disk's age from the takeover.
