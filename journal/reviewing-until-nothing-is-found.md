@@ -8,26 +8,31 @@ At f2905ea, 100,000 seeds passed, and reviews still found a double spend. We fix
 passed again, at af750f9. The question was whether that now meant more.
 
 ## What the reviews found
-It did not mean enough. These are wrong answers or lost data, by review. Nearly all were reproduced before they were fixed, and each fix has a planted bug.
+It did not mean enough. These are wrong answers or lost data, by review. Nearly all were reproduced before they were fixed, and nearly every fix has a planted bug.
 
-| Area | First | Second | Third | Fourth |
-|---|---|---|---|---|
-| Agreement and leases, against an attacker who moves | 1 | 2 | 2 | 2 |
-| The gateway and its outbox | 6 | 5 | 1 | |
-| The ledger, history, `audit` and `recover` | 4 | 3 | 2 | |
-| Motions, wardens and agents | 3 | 2 | | |
-| Clocks and disks | 3 | 0 | | |
+| Area | First | Second | Third | Fourth | Fifth |
+|---|---|---|---|---|---|
+| Agreement and leases, against an attacker who moves | 1 | 2 | 2 | 2 | 3 |
+| The gateway and its outbox | 6 | 5 | 1 | | |
+| The ledger, history, `audit` and `recover` | 4 | 3 | 2 | | |
+| Motions, wardens and agents | 3 | 2 | | | |
+| Clocks and disks | 3 | 0 | | | |
 
 Two faults were each found by two reviews at once, and are counted twice. The simulator's first 20,000 seeds found two more in the same code: a step of the operator's guide
 that did nothing, and advice to members that could pay a key twice.
 
 None of the finds was in the rules of ordering, which have a proof and a model. They cluster where there is neither:
 
-- **The reported window.** Five finds were ways for `status` to call a seat whole too early, four of them after its warden was replaced. The simulator's moving attacker never steals a warden.
+- **The reported window.** Six finds were ways for `status` to call a seat whole too early, five of them after its warden was replaced. The simulator's moving attacker never steals a warden.
 - **Calling a payment void.** Most of the gateway's finds were cases in which one copy of an outbox said `void` and another paid. Each fix added a case, until the third review
   removed the answer: a payment that loses its id is now always held. We should have done that first.
 - **`recover`,** which no random run exercises.
 - **A dishonest deployer,** who writes every file that a warden and a replica start from. Each fix closes one file. Making the keys and the first state where they are used would close the class.
+
+## Reproduced, and not fixed
+One old warden state revives a replaced key. Warden 3 is down while seat 0's warden is replaced. Warden 1 saves the news and stops, and seat 0's window passes. Warden 1 returns on its earlier
+state, which no agent can tell, since it gave no order in between. Wardens 1 and 3 and the thief now confirm each other's clocks, and sign leases without the news. The old key and one of seat 1's
+replicas then forge a receipt for a verifier that has only the genesis file. A cure, not yet tried: a warden says that it has saved an appointment only once its agents hold an order from after that save.
 
 ## Suspected, and not fixed
 These come from reading, and have not been reproduced.

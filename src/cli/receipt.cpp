@@ -134,13 +134,15 @@ void report(const Receipt& receipt, Time at, Output& output) {
 
 Expected<> verify(const VerifyOptions& options, Output& output) {
   output.json["proved"] = false;
-  const Time now = Clock().now();
-  const auto at = options.held_since.empty() ? now : parse_time(options.held_since);
-  if (!at || *at > now) return failure("--held-since takes a time in the past, such as {}", format_time(now));
   const auto cluster = load_cluster(options.genesis);
   KEELHOLD_TRY(cluster);
   const auto text = load_file(options.file, most_receipt_bytes);
   KEELHOLD_TRY(text);
+  // Only now: the bearer of a receipt that comes through a pipe could keep it back until more keys are
+  // stolen.
+  const Time now = Clock().now();
+  const auto at = options.held_since.empty() ? now : parse_time(options.held_since);
+  if (!at || *at > now) return failure("--held-since takes a time in the past, such as {}", format_time(now));
   const auto receipt = verify_receipt(*cluster, std::string(text->begin(), text->end()), *at);
   if (!receipt) {
     output.json["flaw"] = to_string(receipt.error());

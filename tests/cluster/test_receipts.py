@@ -1,11 +1,12 @@
 """`keelhold receipt` on a running cluster. Forged receipts are in clients/receipt-vectors.json."""
 
 import json
+import subprocess
 import time
 
 import pytest
 
-from harness import keelhold, wait_until
+from harness import KEELHOLD, keelhold, wait_until
 from harness.programs import ROOT
 
 
@@ -36,6 +37,12 @@ def test_a_receipt_says_what_it_proves_with_the_cluster_down(cluster):
     assert verify(cluster, by_position).items() >= {**declined, "proved": True}.items()
     in_words = keelhold("receipt", "verify", "--genesis", cluster.dir / "genesis", by_position).stdout
     assert "nothing moved" in in_words and "as of" in in_words
+
+    command = [KEELHOLD, "receipt", "verify", "--genesis", cluster.dir / "genesis", "/dev/stdin", "--json"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as kept_waiting:
+        time.sleep(2)
+        handed_over = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime())
+        assert json.loads(kept_waiting.communicate(by_id.read_text())[0])["as_of"] >= handed_over
 
     amounts = [amount.to_bytes(8, "little").hex() for amount in (25, 2500)]
     by_id.write_text(by_id.read_text().replace(*amounts, 1))
