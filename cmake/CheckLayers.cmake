@@ -2,7 +2,7 @@
 # a later folder, or if pure logic includes I/O.
 cmake_minimum_required(VERSION 3.25)
 
-set(pure "^src/(base|protocol|ledger|ordering|recovery|client/core|audit|admin|vault|salvage|replica|warden)/[^/]*$")
+set(pure "^src/(base|protocol|ledger|ordering|recovery|client/core|audit|admin|vault|salvage|door|replica|warden)/[^/]*$")
 list(TRANSFORM FOLDERS REPLACE "^src/" "" OUTPUT_VARIABLE later)
 foreach(folder IN LISTS FOLDERS)
   list(POP_FRONT later)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "door/door.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/evidence.hpp"
 #include "recovery/catch_up.hpp"
@@ -8,7 +9,6 @@
 #include "recovery/supplier.hpp"
 #include "replica/archive.hpp"
 #include "replica/check_budget.hpp"
-#include "replica/door.hpp"
 #include "replica/epochs.hpp"
 #include "replica/warden_news.hpp"
 

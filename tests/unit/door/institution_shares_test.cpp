@@ -1,4 +1,4 @@
-#include "replica/institution_shares.hpp"
+#include "door/institution_shares.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "door/fair_queue.hpp"
 #include "ordering/lanes.hpp"
-#include "replica/fair_queue.hpp"
 
 namespace keelhold {
 

@@ -1,4 +1,4 @@
-#include "replica/unclaimed_answers.hpp"
+#include "door/unclaimed_answers.hpp"
 
 #include <gtest/gtest.h>
 

@@ -3,13 +3,13 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/allowance.hpp"
+#include "door/institution_shares.hpp"
+#include "door/intake.hpp"
+#include "door/unclaimed_answers.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
+#include "recovery/attestations.hpp"
 #include "recovery/executor.hpp"
-#include "replica/attestations.hpp"
-#include "replica/institution_shares.hpp"
-#include "replica/intake.hpp"
-#include "replica/unclaimed_answers.hpp"
 
 namespace keelhold {
 

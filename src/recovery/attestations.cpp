@@ -1,4 +1,4 @@
-#include "replica/attestations.hpp"
+#include "recovery/attestations.hpp"
 
 namespace keelhold {
 

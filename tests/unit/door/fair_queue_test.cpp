@@ -1,4 +1,4 @@
-#include "replica/fair_queue.hpp"
+#include "door/fair_queue.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replica/intake.hpp"
+#include "door/intake.hpp"
 
 #include "protocol/limits.hpp"
 

@@ -1,6 +1,6 @@
-#include "replica/unclaimed_answers.hpp"
+#include "door/unclaimed_answers.hpp"
 
-#include "replica/attestations.hpp"
+#include "recovery/attestations.hpp"
 
 namespace keelhold {
 namespace {

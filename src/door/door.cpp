@@ -1,4 +1,4 @@
-#include "replica/door.hpp"
+#include "door/door.hpp"
 
 #include "base/overloaded.hpp"
 

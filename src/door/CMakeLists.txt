@@ -1,0 +1,1 @@
+keelhold_layer(door USES keelhold_recovery)
