@@ -120,12 +120,14 @@ Lines describe(const FoundingWithdrawal& withdrawal) {
 }
 
 Lines describe(const SeatCharter& charter, Seat seat) {
-  const auto& [warden, replica_hosts, vault_hosts, agents] = charter;
+  const auto& [warden, replica_hosts, vault_hosts, door_hosts, agents] = charter;
   Lines lines;
   add(lines, "Seat {}'s first warden has key {}.", seat, to_hex(warden));
   for (const auto& [peers, door] : replica_hosts)
     add(lines, "  a replica host: peers at {}, door at {}", words_for(peers), words_for(door));
   for (const Address& host : vault_hosts) add(lines, "  a vault host: peers at {}", words_for(host));
+  for (const auto& [peers, door] : door_hosts)
+    add(lines, "  a door's bay: peers at {}, gateways at {}", words_for(peers), words_for(door));
   for (const PublicKey& agent : agents) add(lines, "  a host's agent: key {}", to_hex(agent));
   return lines;
 }

@@ -89,7 +89,12 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                           news_ = news_ || !known.replica || known.replica->phase != report.phase;
                           known.replica = std::move(report);
                         },
-                        [&](const VaultReport& report) { known.vault = report; }},
+                        [&](const VaultReport& report) { known.vault = report; },
+                        [&](DoorReport& report) {
+                          if (report.waits.counts.size() > WaitHistogram::buckets) report.waits = {};
+                          news_ = news_ || !known.door || known.door->serving != report.serving;
+                          known.door = std::move(report);
+                        }},
              message);
 }
 

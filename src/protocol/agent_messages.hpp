@@ -71,6 +71,7 @@ struct ProcessReport {
   // Its own latest word.
   std::optional<ReplicaReport> replica;
   std::optional<VaultReport> vault;
+  std::optional<DoorReport> door;
   Usage usage;
 };
 

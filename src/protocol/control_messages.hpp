@@ -40,6 +40,7 @@ struct Grant {
 // A handover is near: send the gateways away, a few at a time. Zero calls that off.
 struct Drain {
   Duration within{};
+  std::optional<Lease> successor;  // for a door's process: where its gateways should go
 };
 
 enum class ReplicaPhase : u8 {
@@ -62,11 +63,15 @@ struct ArchiveReport {
   bool holds_the_rest = false;
 };
 
-// What a door has done since its process began. Nothing acts on it.
+// What a door has done since its process began. Nothing acts on it but `serving`.
 struct DoorReport {
   WaitHistogram waits;  // from a request's arrival to its answer
   u64 shed = 0;         // requests that were refused as busy
   Duration waiting{};   // how long one request that is still unanswered has been
+  // It admits gateways and can get their requests ordered, so its predecessor may be drained.
+  bool serving = false;
+  u32 callers = 0;
+  std::optional<u32> flooded_from;  // an IPv4 address that floods its listeners with connections
 };
 
 struct DiskReport {
@@ -109,7 +114,7 @@ struct VaultReport {
 };
 
 // Reports come ten times a second, and at once when a replica's phase changes.
-using FromProcess = std::variant<Born, ReplicaReport, VaultReport>;
+using FromProcess = std::variant<Born, ReplicaReport, VaultReport, DoorReport>;
 using ToProcess = std::variant<Grant, Drain>;
 
 }  // namespace keelhold

@@ -73,6 +73,8 @@ struct Greeting {
   // The keys of the roster's processes, by seat, for tags; zeros where unknown. When they change, a gateway
   // is greeted again along with an answer.
   std::vector<PublicKey> members;
+  // From a leaving door: the one that takes its place. Gateways that follow it stay evenly spread.
+  std::optional<Lease> successor;
 };
 
 // The newest header on one replica's own disk, as it tells one warden. Epochs and incarnations only grow, so

@@ -18,7 +18,7 @@ struct Address {
 std::string ip_to_string(u32 ip);
 std::string to_string(const Address& address);
 
-// Where a replica or a vault shard listens when it runs on one host.
+// Where a replica, a door or a vault shard listens when it runs on one host.
 struct HostAddresses {
   Address peers;
   Address door;  // unused by a vault
@@ -31,9 +31,16 @@ struct SeatCharter {
   // Enough to find the seat with nothing else in hand. Hosts added later are learned from leases.
   std::vector<HostAddresses> replica_hosts;
   std::vector<Address> vault_hosts;
-  // Of those hosts' agents, the replicas' first. The seat's first warden starts with no others, since whoever
+  // One entry for each bay in which a door may run, in the order of their slots.
+  std::vector<HostAddresses> door_hosts;
+  // Of those hosts' agents, in the same order. The seat's first warden starts with no others, since whoever
   // holds one is given leases.
   std::vector<PublicKey> agents;
+
+  // If not, its replica serves gateways itself.
+  bool has_doors() const { return !door_hosts.empty(); }
+  // Where gateways and tools look for this seat.
+  const std::vector<HostAddresses>& entry_hosts() const { return has_doors() ? door_hosts : replica_hosts; }
 };
 
 // The ledger before its first journal entry: account k belongs to institution k % institutions and holds

@@ -4,6 +4,21 @@
 
 namespace keelhold {
 
+std::string_view name_of(Role role) {
+  constexpr std::array names{"replica", "vault", "door"};
+  return names.at(static_cast<std::size_t>(role));
+}
+
+std::optional<Role> role_named(std::string_view name) {
+  for (const Role role : {Role::replica, Role::vault, Role::door})
+    if (name == name_of(role)) return role;
+  return {};
+}
+
+bool has_valid_slot(const LeaseTerms& terms) {
+  return terms.role == Role::door ? terms.slot > 0 && terms.slot < limits::lanes_per_seat : terms.slot == 0;
+}
+
 Lease grant_lease(const Cluster& cluster, const SigningKey& warden, const LeaseTerms& terms) {
   return {terms, cluster.sign(warden, digest_of(terms))};
 }

@@ -4,16 +4,28 @@
 
 namespace keelhold {
 
-enum class Role : u8 { replica, vault };
+// Only a replica's signature counts as a vote or a reply, and only a vault's as a vault's word. A door's
+// lease lets it link to replicas and write one lane, and nothing else. So test for the role that is meant,
+// never for "not the other one".
+enum class Role : u8 { replica, vault, door };
 constexpr Role highest(Role /*role*/) {
-  return Role::vault;
+  return Role::door;
 }
+
+// Whether processes in these roles are linked in the mesh. A door speaks to replicas alone.
+constexpr bool may_link(Role one, Role other) {
+  return (one != Role::door || other == Role::replica) && (other != Role::door || one == Role::replica);
+}
+
+std::string_view name_of(Role role);
+std::optional<Role> role_named(std::string_view name);
 
 struct LeaseTerms {
   static constexpr std::string_view domain = "keelhold/lease";
 
   Seat seat = 0;
   Role role = Role::replica;
+  u8 slot = 0;              // which of its seat's lanes a door writes, from 1; always 0 in the other roles
   Incarnation incarnation;  // names the disk; a restart on the same disk keeps it
   u64 number = 0;           // rises with each of the warden's grants, whatever its clock does
   PublicKey key{};          // made at this process's start and never stored
@@ -35,6 +47,9 @@ struct Lease {
 };
 
 Lease grant_lease(const Cluster& cluster, const SigningKey& warden, const LeaseTerms& terms);
+
+// Whether the slot suits the role. A lease that fails this is void, whoever signed it.
+bool has_valid_slot(const LeaseTerms& terms);
 
 // Says nothing about the warden, or its signature: Verifier checks those.
 bool is_live(const Cluster& cluster, const Lease& lease, Time now);

@@ -6,6 +6,8 @@
 namespace keelhold::limits {
 
 inline constexpr std::size_t seats = 31;
+// One for the replica, and two for each of up to 16 doors: a door and its successor overlap.
+inline constexpr std::size_t lanes_per_seat = 33;
 // Every lease carries the signed list of replaced wardens: 38 bytes for each, and 66 for each signature.
 inline constexpr std::size_t warden_list_bytes = 768;
 

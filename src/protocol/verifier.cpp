@@ -13,7 +13,7 @@ Verifier::Verifier(const Cluster& cluster) : cluster_(cluster), wardens_(cluster
 
 bool Verifier::is_genuine(const Lease& lease) {
   const LeaseTerms& terms = lease.terms;
-  if (terms.seat >= cluster_.seats()) return false;
+  if (terms.seat >= cluster_.seats() || !has_valid_slot(terms)) return false;
   const Appointment signer = warden_of(cluster_, terms.wardens.list, terms.seat);
   return term_of(terms.incarnation) == signer.term && verify(signer.key, digest_of(terms), lease.signature) &&
          learn(terms.wardens);

@@ -11,6 +11,11 @@ u32 host_ip(Seat seat, Role role, u16 host) {
   return (10U << 24) | (u32{seat} << 16) | (static_cast<u32>(role) << 8) | (host + 1U);
 }
 
+HostAddresses door_host(Seat seat, u16 host) {
+  const u32 ip = host_ip(seat, Role::door, host);
+  return {{ip, peer_port}, {ip, door_port}};
+}
+
 std::vector<PublicKey> opening_keys(const Opening& opening) {
   std::vector<PublicKey> keys;
   for (GatewayId gateway = 0; gateway < opening.gateways; ++gateway)
@@ -39,6 +44,7 @@ Cluster make_cluster(const ClusterShape& shape) {
     for (u16 host = 0; host < shape.vault_hosts; ++host) {
       charter.vault_hosts.push_back({host_ip(seat, Role::vault, host), peer_port});
     }
+    for (u16 host = 0; host < shape.door_hosts; ++host) charter.door_hosts.push_back(door_host(seat, host));
   }
   genesis.gateway_keys = sha256({encode(opening_keys(shape.opening))});
   auto cluster = Cluster::from(std::move(genesis));
@@ -66,10 +72,12 @@ Identity TestCluster::identity(Seat seat, Role role, Incarnation incarnation, Ti
   const LeaseTerms terms{
       .seat = seat,
       .role = role,
+      .slot = static_cast<u8>(role == Role::door ? 1 : 0),
       .incarnation = incarnation,
       .number = static_cast<u64>(now.time_since_epoch().count()),
       .key = key.public_key(),
-      .addresses = role == Role::replica
+      .addresses = role == Role::door ? door_host(seat, 0)
+                   : role == Role::replica
                        ? charter.replica_hosts[turn % charter.replica_hosts.size()]
                        : HostAddresses{charter.vault_hosts[turn % charter.vault_hosts.size()]},
       .starts = now,

@@ -19,6 +19,7 @@ struct ClusterShape {
   u8 segment_bits = 4;
   u64 checkpoint_blocks = 16;
   u64 checkpoint_operations = 256;
+  u16 door_hosts = 0;  // of each seat, with one bay each
 };
 
 // The same name and number always give the same key.

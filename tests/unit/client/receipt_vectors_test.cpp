@@ -194,6 +194,8 @@ class VectorWriter {
     add_signed_by("two processes of one seat", flaw, four_.endorse({.seat = 1, .incarnation = {2}}));
     add_signed_by("a seat that there is not", flaw, four_.seat(4));
     add_signed_by("a vault", flaw, four_.endorse({.role = Role::vault}));
+    add_signed_by("a door", flaw, four_.endorse({.role = Role::door, .slot = 1}));
+    add_signed_by("a replica with a door's slot", flaw, four_.endorse({.slot = 1}));
     add_signed_by("a lease from another seat's warden", flaw, four_.endorse({}, TestCluster::warden_key(1)));
     add_signed_by("an endorsement for another cluster", flaw, recovered_.seat(0));
     add("enough, and a false one", flaw, four_.receipt({four_.seat(0), four_.seat(1), recovered_.seat(2)}));

@@ -44,7 +44,7 @@ TEST(Codec, AJournalEntryHasItsStatedSize) {
 
 TEST(Codec, RefusesValuesOutOfRange) {
   EXPECT_FALSE(decode<bool>(Bytes{2}));
-  EXPECT_FALSE(decode<Role>(Bytes{2}));
+  EXPECT_FALSE(decode<Role>(Bytes{3}));
   EXPECT_FALSE(decode<ToDoor>(Bytes{200}));
   EXPECT_FALSE(decode<std::vector<Lease>>(Bytes{255, 255, 255, 255}));
 }
