@@ -48,6 +48,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Replacing a warden](replacing-a-warden.md)
 - [Recovering from the survivors](recovering.md)
 - [Signing all that matters, and seeing all that is signed](signed-unseen.md)
+- [The deployer hands over input, never state](joining.md)
 - [Withdrawing a motion](withdrawing-a-motion.md)
 - [Recovering from damaged logs](recovering-from-damaged-logs.md)
 

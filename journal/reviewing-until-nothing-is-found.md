@@ -27,7 +27,7 @@ None of the finds was in the rules of ordering, which have a proof and a model. 
 - **Calling a payment void.** Most of the gateway's finds were cases in which one copy of an outbox said `void` and another paid. Each fix added a case, until the third review
   removed the answer: a payment that loses its id is now always held. We should have done that first.
 - **`recover`,** which no random run exercises.
-- **A dishonest deployer,** who writes every file that a warden and a replica start from. Each fix closes one file. Making the keys and the first state where they are used would close the class.
+- **A dishonest deployer,** who writes every file that a warden and a replica start from. Each fix closed one file, until [machines made those files themselves](joining.md).
 
 ## Reproduced, and not fixed
 One old warden state revives a replaced key. Warden 3 is down while seat 0's warden is replaced. Warden 1 saves the news and stops, and seat 0's window passes. Warden 1 returns on its earlier
@@ -39,7 +39,5 @@ These come from reading, and have not been reproduced.
 
 - `recover` does not tell a vault's disk, or a segment file, of an earlier incarnation from a present one.
 - A range of dates that `audit` has called closed can reopen, if an order to set the time was pending. Positions are final.
-- `admin withdraw` cannot withdraw a founding whose list of images is not numbered 1.
-- A deployer can link a bay to storage that does not survive a power cut.
 - A crash between the renames of `outbox resume` drops the rescued keys without saying so.
 - The window does not cover a warden that raises `warden_lists_differ`, and counts an inherited vault disk's age from the takeover.

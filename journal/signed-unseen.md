@@ -53,8 +53,9 @@ The binding catches a new field at compile time, and the test catches one that i
 last kinds: the trusted seat was named only if some entries were unproved, and a lease's length lost its microseconds. The test draws its motions from the types, so a new kind of order is in it at once.
 
 Printing the genesis file under every funding would teach operators to skip the text. So it is left out exactly when `--dir` has shown it to be their own.
-A list of images is the exception. Hosts start on any list, so a deployer could number the first one 2, and have it signed with the genesis file unseen.
+A list of images was an exception for a time. Hosts started on any list, so a deployer could number the first one 2, and have it signed with the genesis file unseen.
 
 ## A first start that never happened
 A warden took a file named `key` as proof that it had run before. A deployer who ships `key` as a link to `key.new`, and a `state`, skipped the check of the hosts' keys.
-Refusing symbolic links would miss hard ones, so the first start now leaves a signature, which no deployer can make.
+Refusing symbolic links would miss hard ones, so we had the first start leave a signature, which no deployer can make.
+Both of these patches are gone, since the deployer [no longer writes a machine's files](joining.md).

@@ -170,7 +170,7 @@ Expected<WardenList> present_wardens(const Cluster& cluster, const Options& opti
 
 Expected<PublicKey> unused_key_here(const ClusterDirectory& directory, Seat seat) {
   if (!fs::exists(directory.warden_config(seat))) {
-    return failure("there is no {}: copy it from another machine, or give --public-key",
+    return failure("there is no {}: run `keelhold join` here first, or give --public-key",
                    directory.warden_config(seat).string());
   }
   const fs::path file = directory.warden_home(seat) / unused_key_name;
@@ -234,23 +234,25 @@ Expected<Matter> outbid(const Cluster& cluster, const Options& options, const Im
   return *list;
 }
 
+Expected<Motion> withdraw_founding(const Cluster& cluster, const Options& options, const Genesis& abandoned) {
+  const Motion motion{abandoned, FoundingWithdrawal{}};
+  KEELHOLD_TRY(check_concerns(motion, cluster, options.directory));
+  // In its own directory that would stop a cluster that may be in use, and a slip of the hand is likelier.
+  if (digest_of(abandoned) != cluster.id() || !options.motion_file.empty()) return motion;
+  return failure("that motion founded the cluster in --dir: if you do mean to give it up, add --propose");
+}
+
 Expected<Motion> draft_withdrawal(const Cluster& cluster, const Options& options, const fs::path& file,
                                   const PublicKey& named) {
   const auto abandoned = load_motion(file);
   KEELHOLD_TRY(abandoned);
-  const Motion motion =
-      abandoned->is_founding() ? Motion{abandoned->genesis, FoundingWithdrawal{}} : *abandoned;
-  KEELHOLD_TRY(check_concerns(motion, cluster, options.directory));
-  if (abandoned->is_founding()) {
-    // In its own directory that would stop a cluster that may be in use, and a slip of the hand is likelier.
-    if (digest_of(motion.genesis) != cluster.id() || !options.motion_file.empty()) return motion;
-    return failure("that motion founded the cluster in --dir: if you do mean to give it up, add --propose");
-  }
+  if (abandoned->is_founding()) return withdraw_founding(cluster, options, abandoned->genesis);
+  KEELHOLD_TRY(check_concerns(*abandoned, cluster, options.directory));
   const auto against =
       Overloaded{[](const OperatorOrder& order) -> Expected<Matter> { return order_to_spend(order.serial); },
                  [&](const ImageList& list) { return outbid(cluster, options, list); },
                  [&](const WardenList& list) { return outbid(cluster, options, list, named); },
-                 [](const FoundingWithdrawal& /*withdrawal*/) -> Expected<Matter> {
+                 [](const auto& /*withdrawal*/) -> Expected<Matter> {
                    return failure("the withdrawal of a founding is final: found another cluster");
                  }};
   return motion_for(cluster, std::visit(against, abandoned->matter));

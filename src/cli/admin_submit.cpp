@@ -211,8 +211,13 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
       Overloaded{[&](const OperatorOrder& order) {
                    return submit_order(*cluster, {order, motion.signatures}, options, to_ask_again, output);
                  },
-                 [&](const ImageList& list) {
-                   return submit_images(*cluster, {list, motion.signatures}, directory, output);
+                 [&](const ImageList& /*list*/) {
+                   return submit_images(*cluster, motion.approval(), directory, output);
+                 },
+                 [&](const Founding& /*founding*/) {
+                   return submit_images(*cluster, motion.approval(), directory, output).and_then([&] {
+                     return store_motion(motion, directory.founding_motion());
+                   });
                  },
                  [&](const WardenList& list) {
                    return submit_wardens(*cluster, {list, motion.signatures}, directory, output);

@@ -19,12 +19,13 @@ Action deploy_command(CLI::App& command) {
     const auto founding = deploy(*plan, images->value_or(built_images(plan->drill)), cluster);
     KEELHOLD_TRY(founding);
     if (!plan->keys) KEELHOLD_TRY(approve_alone(*founding, cluster));
-    const auto configs = cluster.load_warden_configs();
+    const auto configs =
+        configure_seats(founding->cluster(), *plan, std::get<Founding>(founding->matter).settings.console);
     KEELHOLD_TRY(configs);
     const auto list = [&](const std::filesystem::path& home, const Address& address) {
       const std::string part = home.lexically_relative(cluster.root());
       output.json["machines"][part] = to_string(address);
-      output.say("{:<24} goes to {}", part, to_string(address));
+      output.say("{:<24} is at {}", part, to_string(address));
     };
     for (const WardenConfig& config : *configs) {
       list(cluster.warden_home(config.settings.seat), config.listen);
@@ -35,8 +36,8 @@ Action deploy_command(CLI::App& command) {
     output.json["cluster"] = to_hex(digest_of(founding->genesis));
     output.json["founded"] = !plan->keys;
     if (plan->keys) {
-      output.say("No host starts anything until {} operators have signed {}, and it is submitted.",
-                 founding->missing(), cluster.founding_motion().string());
+      output.say("No machine can join until {} operators have signed {}.", founding->missing(),
+                 cluster.founding_motion().string());
     } else {
       output.say("The plan names no keys, so ALL were made here. That is for trials only.");
     }

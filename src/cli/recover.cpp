@@ -99,8 +99,8 @@ Expected<> recover_elsewhere(const Options& options, const Cluster& cluster, con
   report(*founding->genesis.descent, cluster.seats(), output);
   output.json["signatures_missing"] = founding->missing();
   if (founding->missing() == 0) return {};
-  output.say("No host starts anything until {} operators have signed {}, and it is submitted.",
-             founding->missing(), directory.founding_motion().string());
+  output.say("No machine can join until {} operators have signed {}.", founding->missing(),
+             directory.founding_motion().string());
   return {};
 }
 

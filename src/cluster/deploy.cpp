@@ -215,6 +215,44 @@ Expected<> fit_shards(const Cluster& cluster, const ClusterPlan& plan, WardenCon
   return failure("seat {} has too few vault bays for {} shards", settings.seat, config.first_shards);
 }
 
+// The keys of the seats' machines, as the genesis file has them.
+Expected<PlanKeys> keys_in(const Genesis& genesis, const ClusterPlan& plan, const PublicKey& console) {
+  PlanKeys keys{.operators = genesis.operators, .clerk = genesis.clerk, .console = console};
+  if (plan.seats.size() != genesis.seats.size()) return failure("they have different seats");
+  for (std::size_t seat = 0; seat < plan.seats.size(); ++seat) {
+    const std::vector<PublicKey>& agents = genesis.seats[seat].agents;
+    const SeatPlan& hosts = plan.seats[seat];
+    if (agents.size() != hosts.replica_hosts.size() + hosts.vault_hosts.size())
+      return failure("seat {} has different hosts", seat);
+    const auto vaults = agents.begin() + std::ssize(hosts.replica_hosts);
+    keys.seats.push_back({genesis.seats[seat].warden, {agents.begin(), vaults}, {vaults, agents.end()}});
+  }
+  return keys;
+}
+
+}  // namespace
+
+Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, const ClusterPlan& plan,
+                                                    const PublicKey& console) {
+  const Genesis& genesis = cluster.genesis();
+  KEELHOLD_TRY(check_plan(plan));
+  if (plan.opening != genesis.opening || plan.segment_bits != genesis.segment_bits ||
+      plan.operators != genesis.operators.size() || plan.operator_threshold != genesis.operator_threshold)
+    return failure("the plan and the genesis file describe different ledgers");
+  const auto keys = keys_in(genesis, plan, console);
+  if (!keys) return in_context("the plan does not fit the genesis file", keys.error());
+  KEELHOLD_TRY(check_keys(*keys));
+  std::vector<WardenConfig> seats;
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    WardenConfig& config = seats.emplace_back(draft_seat(plan, *keys, seat));
+    if (encode(charter_of(config, keys->seats[seat].warden)) != encode(genesis.seats[seat]))
+      return failure("the plan and the genesis file describe seat {} differently", seat);
+    KEELHOLD_TRY(fit_shards(cluster, plan, config));
+  }
+  KEELHOLD_TRY(check_addresses(seats));
+  return seats;
+}
+
 Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
                       const ClusterDirectory& directory) {
   const WardenSettings& settings = config.settings;
@@ -222,6 +260,7 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];
     const fs::path home = directory.host_home(host.name);
+    if (!fs::exists(home / "key")) continue;
     const AgentConfig agent{host.name,
                             settings.seat,
                             host.role,
@@ -236,8 +275,6 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
   return {};
 }
 
-}  // namespace
-
 Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterDirectory& directory,
                         const Ancestor* ancestor) {
   KEELHOLD_TRY(check_plan(plan));
@@ -251,18 +288,21 @@ Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterD
     seats.push_back(draft_seat(plan, *keys, static_cast<Seat>(seats.size())));
   const auto cluster = Cluster::from(draft_genesis(plan, *keys, seats, ancestor));
   KEELHOLD_TRY(cluster);
-  for (WardenConfig& seat : seats) KEELHOLD_TRY(fit_shards(*cluster, plan, seat));
-  KEELHOLD_TRY(check_addresses(seats));
+  // As every machine will, so that a plan which they would refuse is never signed.
+  const auto configs = configure_seats(*cluster, plan, keys->console);
+  KEELHOLD_TRY(configs);
 
   const auto list = file_images(*cluster, images, directory.images());
   KEELHOLD_TRY(list);
   for (const auto& [file, seeds] : secrets) KEELHOLD_TRY(store_key_seeds(file, seeds));
   if (ancestor == nullptr)
     KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(keys->gateways), Readers::everyone));
-  for (const WardenConfig& seat : seats) KEELHOLD_TRY(write_seat(plan, seat, directory));
+  if (!plan.keys) {
+    for (const WardenConfig& seat : *configs) KEELHOLD_TRY(write_seat(plan, seat, directory));
+  }
   KEELHOLD_TRY(store_plan(plan, directory.plan()));
   KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));
-  Motion founding{cluster->genesis(), *list};
+  Motion founding{cluster->genesis(), Founding{{to_toml(plan), keys->console}, *list}};
   KEELHOLD_TRY(store_motion(founding, directory.founding_motion()));
   return founding;
 }

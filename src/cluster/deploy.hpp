@@ -12,11 +12,18 @@ struct Ancestor {
   Descent descent;
 };
 
-// Writes the genesis file and each warden's and agent's configuration, and makes the keys if the plan names
-// none. It writes no host's disk: see provision(). Returns the founding motion, which is the first list of
-// images: no host starts anything until the operators have signed that.
+// Writes the founding motion, which it also returns, and the public files that the motion names by their
+// digests. Machines make all else from those: see join(). Only for a trial, whose plan names no keys, it
+// makes every key and every configuration too.
 Expected<Motion> deploy(ClusterPlan plan, const std::filesystem::path& images,
                         const ClusterDirectory& directory, const Ancestor* ancestor = nullptr);
+
+// Each seat's configuration. Fails unless the plan is sound, and says the same as the genesis file.
+Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, const ClusterPlan& plan,
+                                                    const PublicKey& console);
+
+// Writes the seat's warden.toml, and the agent.toml of each of its hosts whose key is in `directory`.
+Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config, const ClusterDirectory& directory);
 
 // Passes on to the wardens' configurations what may change in a plan. Turns are counted from now.
 Expected<> reschedule(const ClusterPlan& plan, const ClusterDirectory& directory);

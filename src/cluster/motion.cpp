@@ -1,5 +1,6 @@
 #include "cluster/motion.hpp"
 
+#include "base/overloaded.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold {
@@ -11,8 +12,10 @@ namespace fs = std::filesystem;
 constexpr std::string_view prefix = "keelhold-motion-1:";
 constexpr std::size_t max_motion_bytes = 4 * mib;
 
-Digest subject_of(const Matter& matter) {
-  return std::visit([](const auto& kind) { return digest_of(kind); }, matter);
+Digest subject_of(const Motion& motion) {
+  return std::visit(Overloaded{[&](const Founding& /*founding*/) { return motion.approval().subject(); },
+                               [](const auto& kind) { return digest_of(kind); }},
+                    motion.matter);
 }
 
 std::string_view text_of(const Bytes& bytes) {
@@ -62,13 +65,14 @@ void Motion::sign(const OperatorKeys& keys) {
   for (const auto& [index, key] : keys) {
     const auto place = std::ranges::lower_bound(signatures, index, {}, &OperatorSignature::index);
     if (place != signatures.end() && place->index == index) continue;
-    signatures.insert(place, {index, signed_for.sign(key, subject_of(matter))});
+    signatures.insert(place, {index, signed_for.sign(key, subject_of(*this))});
   }
 }
 
-bool Motion::is_founding() const {
-  const auto* images = std::get_if<ImageList>(&matter);
-  return images != nullptr && images->version == 1;
+Approval Motion::approval() const {
+  if (const auto* founding = std::get_if<Founding>(&matter))
+    return {founding->images, signatures, digest_of(founding->settings)};
+  return {std::get<ImageList>(matter), signatures};
 }
 
 bool looks_like_motion(const fs::path& file) {
@@ -85,7 +89,7 @@ Expected<Motion> decode_motion(ByteView bytes) {
   std::size_t lowest_unused = 0;
   for (const auto& [index, signature] : motion->signatures) {
     if (index < lowest_unused || index >= operators.size() ||
-        !cluster->verify(operators[index], subject_of(motion->matter), signature)) {
+        !cluster->verify(operators[index], subject_of(*motion), signature)) {
       return failure("has been changed since operator {} signed it: start again from a new motion", index);
     }
     lowest_unused = index + 1U;
@@ -116,9 +120,8 @@ Expected<> approve_alone(Motion motion, const ClusterDirectory& directory) {
   const auto keys = load_quorum_of_keys(cluster, directory, {});
   KEELHOLD_TRY(keys);
   motion.sign(*keys);
-  const auto& list = std::get<ImageList>(motion.matter);
   if (motion.is_founding()) KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));
-  return install_approval(cluster, {list, motion.signatures}, directory.images());
+  return install_approval(cluster, motion.approval(), directory.images());
 }
 
 }  // namespace keelhold

@@ -9,12 +9,26 @@
 
 namespace keelhold {
 
+// What every warden's and agent's configuration is made from, besides the genesis file.
+struct FoundingSettings {
+  static constexpr std::string_view domain = "keelhold/founding-settings";
+
+  std::string plan;     // as to_toml() writes it
+  PublicKey console{};  // may ask wardens for their status, and for rebuilds
+};
+
+// Brings the motion's own genesis file to life: a machine joins a cluster only on the strength of this.
+struct Founding {
+  FoundingSettings settings;
+  ImageList images;
+};
+
 // Says that the motion's own genesis file, whose founding was signed, must never be used.
 struct FoundingWithdrawal {
   static constexpr std::string_view domain = "keelhold/founding-withdrawal";
 };
 
-using Matter = std::variant<OperatorOrder, ImageList, WardenList, FoundingWithdrawal>;
+using Matter = std::variant<OperatorOrder, ImageList, WardenList, FoundingWithdrawal, Founding>;
 
 // An order that changes nothing, and so only keeps every other order from having its serial. The ledger
 // journals it as an invalid opening of no accounts.
@@ -32,8 +46,9 @@ struct Motion {
     return genesis.operator_threshold - std::min<std::size_t>(signatures.size(), genesis.operator_threshold);
   }
 
-  // It approves a cluster's first images, and so its genesis file.
-  bool is_founding() const;
+  bool is_founding() const { return std::holds_alternative<Founding>(matter); }
+  // Only of a founding, or a list of images.
+  Approval approval() const;
   void sign(const OperatorKeys& keys);
 };
 
@@ -48,8 +63,8 @@ bool looks_like_motion(const std::filesystem::path& file);
 Expected<Motion> load_motion(const std::filesystem::path& file);
 Expected<> store_motion(const Motion& motion, const std::filesystem::path& file);
 
-// For a directory that holds enough operators' keys itself: signs a list of images, and puts it in force
-// there.
+// For a directory that holds enough operators' keys itself: signs a founding or a list of images, and puts
+// it in force there.
 Expected<> approve_alone(Motion motion, const ClusterDirectory& directory);
 
 }  // namespace keelhold

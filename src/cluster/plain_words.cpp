@@ -100,6 +100,27 @@ Lines describe(const ImageList& list) {
   return lines;
 }
 
+// The plan is shown as it is. A machine refuses one that has anything but its settings, each in one form.
+Lines describe(const Founding& founding) {
+  const auto& [settings, images] = founding;
+  const auto& [plan, console] = settings;
+  Lines lines{"Every warden and host takes its settings from this plan:", "  | "};
+  for (const char letter : plan) {
+    if (letter == '\n') {
+      lines.emplace_back("  | ");
+    } else if (letter >= ' ' && letter <= '~' && letter != '\\') {
+      lines.back() += letter;
+    } else {
+      lines.back() += fmt::format("\\x{:02x}", static_cast<u8>(letter));
+    }
+  }
+  if (plan.find("allow_no_sandbox = true") != std::string::npos)
+    add(lines, "FOR TRIALS ONLY: hosts may run replicas with NO SANDBOX.");
+  add(lines, "The holder of key {} may ask wardens for their status, and for rebuilds.", to_hex(console));
+  append(lines, describe(images));
+  return lines;
+}
+
 Lines describe(const WardenList& list) {
   const auto& [appointments] = list;
   Lines lines{
@@ -221,12 +242,6 @@ Lines describe(const Motion& motion, const Cluster* known) {
     add(lines, "This motion is for cluster {}.", to_hex(digest_of(genesis)));
   }
   append(lines, std::visit([](const auto& kind) { return describe(kind); }, matter));
-  // A host starts on any list, whatever its number, and the reader's directory may be the deployer's.
-  const bool may_found = std::holds_alternative<ImageList>(matter) && !motion.is_founding();
-  if (may_found && known != nullptr && known->id() == cluster.id()) {
-    add(lines, "If that cluster has never run, this motion FOUNDS it, on this genesis file:");
-    for (const std::string& line : describe(cluster)) add(lines, "  {}", line);
-  }
   if (!motion.is_founding() && (known == nullptr || known->id() != cluster.id())) {
     add(lines, "The motion brings this genesis file, which is not known to be your own (see --dir):");
     for (const std::string& line : describe(cluster)) add(lines, "  {}", line);

@@ -88,7 +88,7 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   return plan;
 }
 
-Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file) {
+std::string to_toml(const ClusterPlan& plan) {
   std::string text = "# What this cluster was made from.\n";
   const auto write = [&](std::string_view key, const auto& value) {
     text += fmt::format("{} = {}\n", key, value);
@@ -115,7 +115,11 @@ Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file
     write("replica_hosts", texts_of(seat.replica_hosts));
     write("vault_hosts", texts_of(seat.vault_hosts));
   }
-  return store_file(file, bytes_of(text), Readers::everyone);
+  return text;
+}
+
+Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file) {
+  return store_file(file, bytes_of(to_toml(plan)), Readers::everyone);
 }
 
 Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats) {

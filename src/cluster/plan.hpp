@@ -53,7 +53,9 @@ struct ClusterPlan {
 };
 
 Expected<ClusterPlan> load_plan(const std::filesystem::path& file);
-// Leaves the keys out: the genesis file and the configurations have them.
+// Leaves the keys out: the founding motion has them. The operators sign this text, and each machine makes its
+// configuration from it, so a setting that is missing here reaches no machine.
+std::string to_toml(const ClusterPlan& plan);
 Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file);
 
 // Gives every host its own loopback address, in a block and on a port that are drawn at random.

@@ -117,27 +117,30 @@ Expected<> write_disks(const Cluster& cluster, const ClusterDirectory& directory
   return writer.finish();
 }
 
-// A vault checks its files for itself.
-Expected<> copy_recovered_segments(const Cluster& cluster, SegmentNumber sealed, const fs::path& source,
+// Only the entries are taken, and only if they have the root that the recovered ledger gives them.
+Expected<> copy_recovered_segments(const Cluster& cluster, const MerkleTree& roots, const fs::path& source,
                                    const FirstDisks& disks) {
+  const SegmentLayout layout(cluster);
   for (const auto& [shard, copies] : disks.shards) {
     const SegmentRange range{shard * disks.shard_segments,
-                             std::min((shard + 1) * disks.shard_segments, sealed)};
+                             std::min<u64>((shard + 1) * disks.shard_segments, roots.size())};
     for (SegmentNumber number = range.first; number < range.end; ++number) {
-      const auto bytes = load_file(source / segment_name(number), SegmentLayout(cluster).file_bytes);
+      auto bytes = load_file(source / segment_name(number), layout.file_bytes);
       if (!bytes)
         return failure("this host needs {} to {} in {}: copy them here", segment_name(number),
                        segment_name(range.end - 1), source.string());
-      for (const auto& disk : copies) KEELHOLD_TRY(write_atomically(*disk, segment_name(number), *bytes));
+      bytes->resize(layout.entry_bytes());
+      const SegmentImage image = derive_segment(layout, std::make_shared<const Bytes>(std::move(*bytes)));
+      if (image.root != roots.leaf(number))
+        return failure("{} is not part of the recovered ledger", (source / segment_name(number)).string());
+      for (const auto& disk : copies) KEELHOLD_TRY(write_segment(*disk, number, image));
     }
   }
   return {};
 }
 
-Expected<> write_recovered_disks(const Cluster& cluster, SegmentNumber sealed, const fs::path& source,
-                                 const FirstDisks& disks) {
-  KEELHOLD_TRY(copy_recovered_segments(cluster, sealed, source, disks));
-  if (disks.replicas.empty()) return {};
+Expected<> write_recovered_disks(const Cluster& cluster, const fs::path& source, const FirstDisks& disks) {
+  if (disks.count == 0) return {};
   const auto files = open_disk_files(source);
   KEELHOLD_TRY(files);
   const auto file = CheckpointFile::open(**files, Height{});
@@ -147,6 +150,7 @@ Expected<> write_recovered_disks(const Cluster& cluster, SegmentNumber sealed, c
   }
   auto ledger = Ledger::restore(cluster, *pages);
   KEELHOLD_TRY(ledger);
+  KEELHOLD_TRY(copy_recovered_segments(cluster, ledger->journal().segment_roots(), source, disks));
   for (const auto& [seat, disk] : disks.replicas)
     KEELHOLD_TRY(format_first_disk(cluster, seat, *ledger, *disk));
   return {};
@@ -191,11 +195,17 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
   KEELHOLD_TRY(configs);
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
-  const SegmentNumber segments = first_segments(*cluster);
+  return provision(*cluster, *configs, directory, hosts, directory.recovered());
+}
+
+Expected<std::size_t> provision(const Cluster& cluster, const std::vector<WardenConfig>& seats,
+                                const ClusterDirectory& directory, const std::vector<std::string>& hosts,
+                                const fs::path& recovered) {
+  const SegmentNumber segments = first_segments(cluster);
 
   FirstDisks disks;
   std::vector<std::string> chosen;
-  for (const WardenConfig& config : *configs) {
+  for (const WardenConfig& config : seats) {
     for (HostId host = 0; host < static_cast<HostId>(config.settings.hosts.size()); ++host) {
       const std::string& name = config.settings.hosts[host].name;
       if (!hosts.empty() && std::ranges::count(hosts, name) == 0) continue;
@@ -206,14 +216,13 @@ Expected<std::size_t> provision(const ClusterDirectory& directory, const std::ve
   for (const std::string& name : hosts) {
     if (std::ranges::count(chosen, name) == 0) return failure("the cluster has no host named {}", name);
   }
-  const u64 needed = disks.segment_files * SegmentLayout(*cluster).file_bytes;
+  const u64 needed = disks.segment_files * SegmentLayout(cluster).file_bytes;
   if (const u64 free = fs::space(directory.hosts()).available; needed > free) {
     return failure("this history needs {} of disk here, and {} is free", format_size(needed),
                    format_size(free));
   }
-  KEELHOLD_TRY(cluster->genesis().descent
-                   ? write_recovered_disks(*cluster, segments, directory.recovered(), disks)
-                   : write_disks(*cluster, directory, disks));
+  KEELHOLD_TRY(cluster.genesis().descent ? write_recovered_disks(cluster, recovered, disks)
+                                         : write_disks(cluster, directory, disks));
   for (const std::string& name : chosen) {
     KEELHOLD_TRY(store_file(directory.host_home(name) / done_mark, {}, Readers::everyone));
   }

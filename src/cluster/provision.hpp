@@ -17,6 +17,11 @@ Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster, const
 // A host is provisioned once: to do it again would roll its disk back.
 Expected<std::size_t> provision(const ClusterDirectory& directory, const std::vector<std::string>& hosts);
 
+// The same, in a directory that has no genesis file yet. What it reads from `recovered` is not trusted.
+Expected<std::size_t> provision(const Cluster& cluster, const std::vector<WardenConfig>& seats,
+                                const ClusterDirectory& directory, const std::vector<std::string>& hosts,
+                                const std::filesystem::path& recovered);
+
 // Writes the entries of the preloaded history, back to back, as `audit --copy` reads them.
 Expected<> export_history(const ClusterDirectory& directory, const std::filesystem::path& file);
 

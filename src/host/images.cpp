@@ -1,7 +1,6 @@
 #include "host/images.hpp"
 
 #include <future>
-#include <set>
 
 #include "base/files.hpp"
 #include "io/cluster_files.hpp"
@@ -16,6 +15,14 @@ constexpr std::size_t max_approval_bytes = 64 * kib;
 constexpr std::size_t max_program_bytes = 512 * mib;
 constexpr std::size_t shelf_name_length = 16;
 
+// A domain of its own, so that no signature on an ordinary list can found a cluster.
+struct FoundingSubject {
+  static constexpr std::string_view domain = "keelhold/founding";
+
+  Digest settings{};
+  ImageList images;
+};
+
 const char* program_name(Role role) {
   return role == Role::replica ? "keelhold-replica" : "keelhold-vault";
 }
@@ -29,10 +36,19 @@ Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u
   KEELHOLD_TRY(bytes);
   auto approval = decode<Approval>(*bytes);
   if (approval && approval->list.version <= above_version) return Approval{};
-  if (!approval || !is_signed_by_operators(cluster, digest_of(approval->list), approval->signatures)) {
+  if (!approval || !is_signed_by_operators(cluster, approval->subject(), approval->signatures)) {
     return failure("{} is not signed by this cluster's operators", file.string());
   }
   return approval;
+}
+
+Expected<Image> load_image(const Variant& variant, Role role, const fs::path& store) {
+  const Digest& digest = role == Role::replica ? variant.replica : variant.vault;
+  const fs::path path = shelf_of(store, digest) / program_name(role);
+  auto program = load_file(path, max_program_bytes);
+  KEELHOLD_TRY(program);
+  if (sha256({*program}) != digest) return failure("{} is not the image that was approved", path.string());
+  return Image{path, digest, std::move(*program)};
 }
 
 Expected<Digest> file_program(const fs::path& variant, Role role, const fs::path& store) {
@@ -76,6 +92,10 @@ void remove_unlisted(const ImageList& list, const fs::path& store) {
 
 }  // namespace
 
+Digest Approval::subject() const {
+  return founding_settings ? digest_of(FoundingSubject{*founding_settings, list}) : digest_of(list);
+}
+
 Expected<ImageList> list_in_force(const Cluster& cluster, const fs::path& store) {
   if (!fs::exists(store / approval_name)) return ImageList{};
   return load_approval(cluster, store / approval_name).map([](const Approval& last) { return last.list; });
@@ -91,7 +111,7 @@ Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, 
 
 Expected<> install_approval(const Cluster& cluster, const Approval& approval, const fs::path& store) {
   const ImageList& list = approval.list;
-  if (!is_signed_by_operators(cluster, digest_of(list), approval.signatures)) {
+  if (!is_signed_by_operators(cluster, approval.subject(), approval.signatures)) {
     return failure("approving images takes the signatures of {} operators",
                    cluster.genesis().operator_threshold);
   }
@@ -108,6 +128,24 @@ Expected<> install_approval(const Cluster& cluster, const Approval& approval, co
   KEELHOLD_TRY(store_file(store / approval_name, encode(approval), Readers::everyone));
   remove_unlisted(list, store);
   return {};
+}
+
+Expected<> import_images(const Cluster& cluster, const Approval& first, const std::set<Role>& roles,
+                         const fs::path& source, const fs::path& store) {
+  const auto later = fs::exists(source / approval_name)
+                         ? load_approval(cluster, source / approval_name, first.list.version)
+                         : Approval{};
+  KEELHOLD_TRY(later);
+  const Approval& approval = later->list.version > first.list.version ? *later : first;
+  for (const Variant& variant : approval.list.variants) {
+    for (const Role role : roles) {
+      const auto image = load_image(variant, role, source);
+      KEELHOLD_TRY(image);
+      KEELHOLD_TRY(
+          store_file(shelf_of(store, image->digest) / program_name(role), image->program, Readers::everyone));
+    }
+  }
+  return store_file(store / approval_name, encode(approval), Readers::everyone);
 }
 
 ApprovedImages::ApprovedImages(const Cluster& cluster, fs::path store, fs::path memory)
@@ -137,12 +175,7 @@ Expected<> ApprovedImages::refresh() {
 Expected<Image> ApprovedImages::load(const std::string& variant, Role role) const {
   const auto listed = std::ranges::find(list_.variants, variant, &Variant::name);
   if (listed == list_.variants.end()) return failure("the operators do not approve the variant {}", variant);
-  const Digest& digest = role == Role::replica ? listed->replica : listed->vault;
-  const fs::path path = shelf_of(store_, digest) / program_name(role);
-  auto program = load_file(path, max_program_bytes);
-  KEELHOLD_TRY(program);
-  if (sha256({*program}) != digest) return failure("{} is not the image that was approved", path.string());
-  return Image{path, digest, std::move(*program)};
+  return load_image(*listed, role, store_);
 }
 
 }  // namespace keelhold

@@ -4,6 +4,7 @@
 // may run. Nothing in it is trusted: it may be copied to a host by any means.
 
 #include <filesystem>
+#include <set>
 
 #include "protocol/lease.hpp"
 #include "protocol/request.hpp"
@@ -26,6 +27,11 @@ struct ImageList {
 struct Approval {
   ImageList list;
   std::vector<OperatorSignature> signatures;
+  // A cluster's first list is signed as part of its founding, together with settings that have this digest.
+  std::optional<Digest> founding_settings;
+
+  // What the operators sign.
+  Digest subject() const;
 };
 
 // Version 0 if the store has none yet.
@@ -39,6 +45,11 @@ Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::p
 // Puts a signed list in force, and removes the programs that it leaves out.
 Expected<> install_approval(const Cluster& cluster, const Approval& approval,
                             const std::filesystem::path& store);
+
+// Fills a new store from another machine's: with the later of `first` and the list in force there, and that
+// list's programs for `roles`. Each is checked on the way.
+Expected<> import_images(const Cluster& cluster, const Approval& first, const std::set<Role>& roles,
+                         const std::filesystem::path& source, const std::filesystem::path& store);
 
 // The bytes that were checked are the bytes that run, whatever happens to the file afterwards.
 struct Image {

@@ -4,7 +4,7 @@ import shutil
 
 from harness import Cluster, keelhold
 from harness.disks import is_empty
-from harness.machines import Machines, People, admin, hand_out, make_key, wait_until_whole
+from harness.machines import Machines, People, admin, join, make_key, wait_until_whole
 from harness.processes import Process
 from harness.waiting import wait_until
 
@@ -24,7 +24,7 @@ def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request
     assert "1 more" in admin("submit", founding, "--dir", origin, check=False)["error"]
     people.sign(founding, who=[1, 2])
     admin("submit", founding, "--dir", origin)
-    hand_out(origin, cluster.dir)
+    join(origin, cluster.dir)
     machines.start(origin)
     wait_until_whole(cluster)
     load = cluster.start_load()
@@ -39,7 +39,7 @@ def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request
     part, heir, motion = "wardens/seat2", scratch / "heir", scratch / "warden.motion"
     thief, old = machines.running[part], cluster.seat(2)
     old_processes = [Process.of(process["pid"]) for process in [old, *old["shards"]]]
-    hand_out(origin, heir)
+    join(origin, heir)
     admin("replace-warden", "--dir", heir, "--seat", 2, "--propose", motion)
     assert "motion that appoints it" in keelhold("warden", "--config", heir / part / "warden.toml", check=False).stderr
     people.sign(motion)

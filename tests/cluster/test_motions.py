@@ -29,14 +29,10 @@ def test_whoever_deploys_decides_nothing_that_the_founding_motion_does_not_show(
     cluster.run("deploy", "--plan", scratch / "plan.toml")
     assert "INVENTED" not in "".join(admin("show", cluster.dir / "founding.motion")["text"])
 
-    # After the signing, the deployer changes the plan, a host's key and a first disk.
+    # In a trial the deployer can write the hosts' own directories. tests/unit/cluster/join_test.cpp has the usual case.
+    # After the signing, the deployer changes the plan and a first disk.
     (cluster.dir / "cluster.toml").write_text(with_history)
     cluster.run("provision", *[word for host in (cluster.dir / "hosts").iterdir() for word in ("--host", host.name)])
-    config = cluster.dir / "wardens" / "seat0" / "warden.toml"
-    honest = config.read_text()
-    config.write_text(honest.replace(admin("show", cluster.dir / "hosts/seat0-replica1/key")["public_key"], make_key(scratch / "key")))
-    assert "does not name the host" in keelhold("warden", "--config", config, check=False).stderr
-    config.write_text(honest)
     disk = "hosts/seat1-replica0/disks/0"
     shutil.copy(min((trial.dir / disk).glob("checkpoint-*")), cluster.dir / disk)
 

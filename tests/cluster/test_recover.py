@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness import Cluster, keelhold
 from harness.load import reference_of
-from harness.machines import Machines, People, admin, hand_out, wait_until_whole
+from harness.machines import Machines, People, admin, join, wait_until_whole
 from harness.trace import Row
 from harness.waiting import wait_until
 
@@ -128,7 +128,10 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
     def found(origin, machines):
         people.sign(origin / "founding.motion")
         admin("submit", origin / "founding.motion", "--dir", origin)
-        hand_out(origin, cluster.dir)
+        for part in cluster.dir.iterdir():
+            if part.name != "keys":
+                shutil.move(part, origin.with_suffix(f".old-{part.name}"))
+        join(origin, cluster.dir)
         machines.start(origin)
         wait_until_whole(cluster)
 

@@ -115,7 +115,8 @@ void run_motion(ByteView input) {
 }
 
 std::vector<Bytes> motion_examples() {
-  std::vector<Matter> matters{ImageList{1, {{"alder"}}}, specimens<WardenList>().front()};
+  std::vector<Matter> matters{Founding{{"accounts = 1\n"}, {1, {{"alder"}}}},
+                              specimens<WardenList>().front()};
   for (const OperatorAction& action : specimens<OperatorAction>())
     matters.emplace_back(OperatorOrder{1, action});
   std::vector<Bytes> all;

@@ -69,11 +69,9 @@ class Machines:
         return plan
 
     def start(self, origin):
-        """Hands out the public files, and starts everything."""
+        """Has each machine join, and starts everything."""
         for part in self.parts:
-            hand_out(origin, self.dir(part))
-            if part.startswith("hosts"):
-                keelhold("provision", "--dir", self.dir(part), "--host", self.dir(part).name)
+            join(origin, self.dir(part))
             self.running[part] = self.run(self.dir(part), part)
 
     def run(self, machine, part):
@@ -90,10 +88,8 @@ class Machines:
             process.wait()
 
 
-def hand_out(origin, machine):
-    shutil.copytree(origin, machine, ignore=shutil.ignore_patterns("keys", "images"), dirs_exist_ok=True)
-    (machine / "images").unlink(missing_ok=True)
-    (machine / "images").symlink_to(origin / "images")
+def join(origin, machine):
+    keelhold("join", "--from", origin, "--dir", machine, "--cluster", admin("show", origin / "founding.motion")["cluster"])
 
 
 def wait_until_whole(cluster):

@@ -39,7 +39,8 @@ std::vector<Matter> every_kind_of_matter() {
   }
   EXPECT_GE(matters.size(), std::variant_size_v<Matter> - 1 + std::variant_size_v<OperatorAction>);
   // These have words of their own.
-  matters.insert(matters.end(), {ImageList{1, {{"alder"}}}, ImageList{2, {{"alder"}}}, order_to_spend(7)});
+  matters.insert(matters.end(),
+                 {Founding{{"allow_no_sandbox = true\n\nname = \"\\\"\n"}}, order_to_spend(7)});
   return matters;
 }
 
@@ -106,7 +107,7 @@ TEST(Motions, EveryByteOfEveryKindIsShownOrRefused) {
 
 class Foundings : public testing::Test {
  protected:
-  static Motion founding(const Genesis& genesis) { return {genesis, ImageList{1}}; }
+  static Motion founding(const Genesis& genesis) { return {genesis, Founding{}}; }
 
   Genesis recovery() const {
     Genesis next = lost.genesis();
@@ -134,7 +135,7 @@ TEST_F(Foundings, ShowTheGenesisFileWhateverNumberTheirListHas) {
   Genesis trial = lost.genesis();
   trial.invented = HistoryPlan{.segments = 10};
   const Cluster deployed = Cluster::from(trial).value();
-  EXPECT_THAT(words_of({trial, ImageList{2}}, &deployed), HasSubstr("160 INVENTED transfers"));
+  EXPECT_THAT(words_of({trial, Founding{.images = {2}}}, &deployed), HasSubstr("160 INVENTED transfers"));
 }
 
 TEST_F(Foundings, AreRefusedWhileAWithdrawalCannotBeLookedFor) {

@@ -73,8 +73,7 @@ TEST_F(RunningAgents, ObeyTheirOwnSeatsWardenAndNobodyElse) {
   EXPECT_TRUE(obeys(keys.warden_key(1), keys.cluster()));
 }
 
-// Whoever deploys writes agent.toml, and could name a genesis file with the true wardens and its own
-// operators.
+// A host that joined the wrong cluster would run what other operators approve.
 TEST_F(RunningAgents, ObeyNoWardenThatHasAnotherGenesisFile) {
   Genesis other = keys.cluster().genesis();
   other.operators[0] = fakes::test_key("another operator").public_key();

@@ -1,13 +1,9 @@
 // Whom a warden speaks with, over real sockets.
 
-#include "io/cluster_files.hpp"
-#include "io/disk_files.hpp"
-#include "unit/host/scratch.hpp"
 #include "unit/io/loop_helpers.hpp"
 #include "unit/warden/seat_rig.hpp"
 #include "warden/shell/console.hpp"
 #include "warden/shell/network.hpp"
-#include "warden/shell/office.hpp"
 #include "warden/state.hpp"
 
 namespace keelhold {
@@ -84,24 +80,6 @@ TEST_F(WardenShells, OnlyTheConsolesKeyOrdersARebuildAndAStrangerLearnsNothing) 
   EXPECT_FALSE(is_rebuilding());
   EXPECT_TRUE(is_answered(test_key("console")));
   EXPECT_TRUE(is_rebuilding());
-}
-
-// Whoever deploys could otherwise skip the first start, and with it the check of the hosts' keys.
-TEST_F(WardenShells, BelieveNoStateThatTheirKeyDidNotBegin) {
-  const Scratch home;
-  const fakes::TestCluster keys;
-  const auto files = open_disk_files(home.path).value();
-  const auto starts = [&] {
-    return take_office(keys.cluster(), {.settings = rig.settings, .first_shards = 0}, home.path, *files)
-        .has_value();
-  };
-  ASSERT_TRUE(store_key_seeds(home.path / unused_key_name, {&warden_key.seed(), 1}));
-  ASSERT_TRUE(format_warden(rig.settings, 0, *files));
-  std::filesystem::create_symlink(unused_key_name, home.path / "key");
-  EXPECT_FALSE(starts());
-  std::filesystem::remove(home.path / "key");
-  EXPECT_TRUE(starts());
-  EXPECT_TRUE(starts());
 }
 
 }  // namespace

@@ -1,0 +1,156 @@
+#include "cluster/join.hpp"
+
+#include "cluster/deploy.hpp"
+#include "cluster/provision.hpp"
+#include "warden/shell/office.hpp"
+
+namespace keelhold {
+namespace {
+
+namespace fs = std::filesystem;
+
+// All that is in the directory, apart from the keys of people, and what an empty file system has.
+std::set<fs::path> contents_of(const ClusterDirectory& directory) {
+  std::set<fs::path> found;
+  for (fs::recursive_directory_iterator entry(directory.root()), end; entry != end; ++entry) {
+    if (entry->path() == directory.keys() || entry->path().filename() == "lost+found") {
+      entry.disable_recursion_pending();
+    } else {
+      found.insert(entry->path());
+    }
+  }
+  return found;
+}
+
+// The files of wardens' and hosts' keys. Anything else was not made by this machine's own `make-key`.
+Expected<std::set<fs::path>> only_keys_among(const std::set<fs::path>& contents,
+                                             const ClusterDirectory& directory) {
+  std::set<fs::path> keys;
+  for (const fs::path& path : contents) {
+    const fs::path parent = path.parent_path();
+    const auto is_homes = [&](const fs::path& folder) {
+      return folder == directory.wardens() || folder == directory.hosts();
+    };
+    const fs::file_status status = fs::symlink_status(path);
+    if (fs::is_directory(status) && (is_homes(path) || is_homes(parent))) continue;
+    const char* key_name = parent.parent_path() == directory.wardens() ? unused_key_name : "key";
+    if (!fs::is_regular_file(status) || !is_homes(parent.parent_path()) || path.filename() != key_name) {
+      return failure(
+          "{} is in the way: a machine joins once, with nothing but its own keys. If it has never run, "
+          "remove "
+          "all else",
+          path.string());
+    }
+    keys.insert(path);
+  }
+  return keys;
+}
+
+Expected<Motion> load_founding(const Digest& cluster, const ClusterDirectory& handout) {
+  auto motion = load_motion(handout.founding_motion());
+  KEELHOLD_TRY(motion);
+  const std::string file = handout.founding_motion();
+  if (!motion->is_founding() || digest_of(motion->genesis) != cluster)
+    return failure("{} does not found the cluster that --cluster names: ask the operators for theirs", file);
+  if (motion->missing() > 0) return failure("{} more of the operators must sign {}", motion->missing(), file);
+  KEELHOLD_TRY(check_not_withdrawn(handout.root(), cluster));
+  return motion;
+}
+
+// The operators read the plan as text. In its one proper form, no comment or quoting can have misled them.
+Expected<ClusterPlan> store_signed_plan(const std::string& text, const ClusterDirectory& directory) {
+  KEELHOLD_TRY(store_file(directory.plan(), bytes_of(text), Readers::everyone));
+  auto plan = load_plan(directory.plan());
+  if (plan && to_toml(*plan) != text)
+    return failure("the plan in the founding motion is not as `deploy` writes it: found the cluster again");
+  return plan;
+}
+
+// What this machine's keys make it.
+struct Duties {
+  std::vector<fs::path> homes;
+  std::vector<std::string> hosts;
+  std::set<Role> roles;
+};
+
+Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& cluster,
+                           const std::vector<WardenConfig>& seats, const ClusterDirectory& directory) {
+  Duties duties;
+  for (const fs::path& file : key_files) {
+    const auto key = load_single_key(file).map(&SigningKey::public_key);
+    KEELHOLD_TRY(key);
+    const fs::path home = file.parent_path();
+    bool is_named = false;
+    for (const WardenConfig& seat : seats) {
+      const Seat number = seat.settings.seat;
+      is_named |= home == directory.warden_home(number) &&
+                  *key == warden_of(cluster, cluster.wardens().list, number).key;
+      for (std::size_t index = 0; index < seat.agents.size(); ++index) {
+        const PoolHost& host = seat.settings.hosts[index];
+        if (home != directory.host_home(host.name) || *key != seat.agents[index].key) continue;
+        is_named = true;
+        duties.hosts.push_back(host.name);
+        duties.roles.insert(host.role);
+      }
+    }
+    if (!is_named) {
+      return failure("the operators have signed another key than {} for {}: tell them, and do not go on",
+                     to_hex(*key), home.filename().string());
+    }
+    duties.homes.push_back(home);
+  }
+  // Where tools run, the present images may have to be approved again.
+  if (key_files.empty()) duties.roles = {Role::replica, Role::vault};
+  return duties;
+}
+
+Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<fs::path>& key_files,
+                                          const ClusterDirectory& handout,
+                                          const ClusterDirectory& directory) {
+  auto wardens = load_warden_list(handout.root());
+  KEELHOLD_TRY(wardens);
+  const auto cluster = Cluster::from(motion.genesis, *wardens);
+  KEELHOLD_TRY(cluster);
+  const FoundingSettings& settings = std::get<Founding>(motion.matter).settings;
+  const auto plan = store_signed_plan(settings.plan, directory);
+  KEELHOLD_TRY(plan);
+  const auto seats = configure_seats(*cluster, *plan, settings.console);
+  KEELHOLD_TRY(seats);
+  const auto duties = duties_of(key_files, *cluster, *seats, directory);
+  KEELHOLD_TRY(duties);
+
+  const auto gateway_keys = load_gateway_keys(*cluster, handout);
+  KEELHOLD_TRY(gateway_keys);
+  KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(*gateway_keys), Readers::everyone));
+  KEELHOLD_TRY(
+      import_images(*cluster, motion.approval(), duties->roles, handout.images(), directory.images()));
+  KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));
+  if (!wardens->list.appointments.empty())
+    KEELHOLD_TRY(store_file(directory.warden_list(), encode(*wardens), Readers::everyone));
+  for (const WardenConfig& seat : *seats) KEELHOLD_TRY(write_seat(*plan, seat, directory));
+  if (!duties->hosts.empty())
+    KEELHOLD_TRY(provision(*cluster, *seats, directory, duties->hosts, handout.recovered()));
+  // Last, since nothing starts without it.
+  KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));
+  return duties->homes;
+}
+
+}  // namespace
+
+Expected<std::vector<fs::path>> join(const Digest& cluster, const ClusterDirectory& handout,
+                                     const ClusterDirectory& directory) {
+  const auto motion = load_founding(cluster, handout);
+  KEELHOLD_TRY(motion);
+  fs::create_directories(directory.root());
+  const std::set<fs::path> before = contents_of(directory);
+  const auto key_files = only_keys_among(before, directory);
+  KEELHOLD_TRY(key_files);
+  auto homes = write_all(*motion, *key_files, handout, directory);
+  if (homes) return homes;
+  for (const fs::path& path : contents_of(directory)) {
+    if (!before.contains(path)) fs::remove_all(path);
+  }
+  return homes;
+}
+
+}  // namespace keelhold
