@@ -40,7 +40,7 @@ paths:
     post:
       operationId: batch
       summary: Make many transfers under one key
-      description: They execute in order. Each has its own verdict, so some may settle while others are declined.
+      description: They execute in order, unless they are held back and released. Each has its own verdict, so some may settle while others are declined.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Gateway"
@@ -333,7 +333,8 @@ components:
         detail: { type: string }
     Unknown:
       description: >
-        `unknown`: it may have settled, or yet settle. `held`: nothing has moved. It was taken in before the gateway
+        `unknown`: it may have settled, or yet settle. `held`: nothing has moved under this id, though another
+        process with this number, or an outbox that was since lost or restored, may have paid it. It was taken in before the gateway
         was admitted anew or resumed, or another program spent its id. It waits for `keelhold outbox release` or `discard`.
       type: object
       additionalProperties: false

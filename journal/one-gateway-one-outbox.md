@@ -98,6 +98,17 @@ could then pay the key. No test of "am I the only copy?" can work, since a copy 
 the simple rule that we had turned down. It costs a `release` for what was waiting when `bench` ran, and it deleted the outbox's record of sessions and three special cases.
 The same review found that a gateway with a lost or damaged outbox denied having given out an id whose signed order could still execute. It now says `unknown`.
 
+A fourth review found four more.
+
+| Fault | Cure |
+|---|---|
+| A door let id 2 overtake id 1, and a standby was resumed. The first machine came back and paid id 1, which left the ledger's record at id 2. So the standby still passed its check, and paid the key again | `resume` makes the open ids below the record void, and reads the record again, before it waives anything |
+| `resume` crashed between its renames. Run again, it threw the rescued copy away, and intact keys paid twice | The copy gets its name only when it is finished. While it exists no gateway starts, and `resume` carries on from there |
+| After a restart, a batch was cut across two requests, and a door swapped them | What an earlier life left goes out one request at a time. Storing each batch's end would be faster, but 100,000 waiting payments take only 100 round trips |
+| `held` said "nothing has moved" of a key that a copy of the outbox had paid | It speaks for its id alone |
+
+It also asked whether `discarded` is false when a copy pays the key. It is not: it says that a copy may.
+
 ## What is left
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.

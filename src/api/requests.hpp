@@ -7,7 +7,7 @@
 
 namespace keelhold {
 
-// Fits one signed request, so it executes whole and in order.
+// Fits one signed request, so it executes in order.
 inline constexpr std::size_t most_transfers_in_batch = 1000;
 inline constexpr std::size_t most_statement_lines = 1000;
 inline constexpr std::size_t most_key_bytes = 255;

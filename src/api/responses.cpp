@@ -37,9 +37,10 @@ Json to_json(const TransferReply& reply, std::string_view trouble) {
         fmt::format("It may have settled, or yet settle ({}). Ask again; never use a new key.", trouble);
   } else if (reply.fate == Fate::held) {
     json["detail"] =
-        "Nothing has moved. It was taken in before the gateway was admitted anew or resumed, or another "
-        "program spent its id. It waits for `keelhold outbox release` or `discard`. Do not use a new key "
-        "meanwhile.";
+        "Nothing has moved under this id, but if the outbox was ever copied, lost or restored, another may "
+        "have paid it. "
+        "It was taken in before the gateway was admitted anew or resumed, or another program spent its id. "
+        "It waits for `keelhold outbox release` or `discard`. Do not use a new key meanwhile.";
   } else {
     json["detail"] =
         "This outbox has given it up, and will never send it. Another process with this gateway's number, or "

@@ -1,6 +1,11 @@
 #include "client/sqlite_outbox.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <mutex>
+
+#include "io/descriptor.hpp"
 
 namespace keelhold {
 namespace {
@@ -10,18 +15,40 @@ namespace fs = std::filesystem;
 // Forgetting is not urgent, so it waits for a save to share a sync with, or for this many.
 constexpr std::size_t most_uncommitted_forgets = 1024;
 
-Expected<fs::path> move_aside(const fs::path& path) {
+// A finished copy of a damaged outbox's intact rows. While it exists, the outbox itself may be half moved.
+fs::path rescued_copy_of(const fs::path& path) {
+  return path.string() + ".rescued";
+}
+
+Expected<bool> is_present(const fs::path& path) {
   std::error_code error;
-  fs::path aside;
-  for (int number = 1; aside.empty() || fs::exists(aside, error); ++number) {
-    aside = fmt::format("{}.damaged-{}", path.string(), number);
-  }
+  const bool is_there = fs::exists(path, error);
+  if (error) return failure("cannot look for {}: {}", path.string(), error.message());
+  return is_there;
+}
+
+Expected<> rename_if_present(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0 && errno != ENOENT)
+    return system_failure("cannot rename", from.string());
+  const fs::path parent = to.has_parent_path() ? to.parent_path() : ".";
+  const Descriptor directory(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || ::fsync(directory.get()) != 0) return system_failure("cannot sync", parent.string());
+  return {};
+}
+
+// Can be run again after a crash at any step. Returns the damaged file's new name.
+Expected<fs::path> replace_with_rescued_copy(const fs::path& path) {
+  const auto is_in_place = is_present(path);
+  KEELHOLD_TRY(is_in_place);
+  const auto aside_as = [&](int number) { return fmt::format("{}.damaged-{}", path.string(), number); };
+  std::error_code error;
+  int taken = 0;
+  while (fs::exists(aside_as(taken + 1), error)) ++taken;
+  const std::string aside = aside_as(*is_in_place ? taken + 1 : taken);
   // The log goes first, since a new file must never meet the old one's log.
-  for (const char* suffix : {"-wal", ""}) {
-    const fs::path from = path.string() + suffix;
-    if (fs::exists(from, error)) fs::rename(from, aside.string() + suffix, error);
-    if (error) return failure("cannot rename {}: {}", from.string(), error.message());
-  }
+  for (const char* suffix : {"-wal", ""})
+    KEELHOLD_TRY(rename_if_present(path.string() + suffix, aside + suffix));
+  KEELHOLD_TRY(rename_if_present(rescued_copy_of(path), path));
   return aside;
 }
 
@@ -35,6 +62,14 @@ struct SqliteOutbox::Shared {
 Expected<std::unique_ptr<SqliteOutbox>> SqliteOutbox::open(Runtime& runtime, const fs::path& path,
                                                            const Cluster& cluster, GatewayId gateway,
                                                            TransferId least_id) {
+  const auto is_half_rescued = is_present(rescued_copy_of(path));
+  KEELHOLD_TRY(is_half_rescued);
+  if (*is_half_rescued) {
+    return failure(
+        "`keelhold outbox resume` was cut short: run it again. If you have since put an intact outbox in "
+        "place, delete {} instead",
+        rescued_copy_of(path).string());
+  }
   const std::shared_ptr<Shared> shared(new Shared{{path, cluster.ledger_id(), gateway}});
   auto contents = shared->file.open();
   if (!shared->file.damage()) KEELHOLD_TRY(contents);
@@ -48,6 +83,9 @@ Expected<std::unique_ptr<SqliteOutbox>> SqliteOutbox::open(Runtime& runtime, con
 Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::path& path,
                                                                      const Cluster& cluster,
                                                                      GatewayId gateway) {
+  const auto is_half_rescued = is_present(rescued_copy_of(path));
+  KEELHOLD_TRY(is_half_rescued);
+  if (*is_half_rescued) return replace_with_rescued_copy(path);
   OutboxFile old(path, cluster.ledger_id(), gateway);
   const auto checked = old.open().and_then([&](const OutboxContents& /*contents*/) { return old.check(); });
   if (!old.damage()) return checked.map([] { return std::optional<fs::path>(); });
@@ -55,7 +93,7 @@ Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::p
   KEELHOLD_TRY(intact);
   old.close();
   // The copy is finished under another name, so that after a crash or on a full disk this can be run again.
-  const fs::path copy = path.string() + ".rescued";
+  const fs::path copy = path.string() + ".rescuing";
   const fs::path copys_log = copy.string() + "-wal";
   std::error_code error;
   for (const fs::path& left_over : {copys_log, copy}) {
@@ -70,11 +108,8 @@ Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::p
   fresh.close();
   if (fs::exists(copys_log, error) || error)
     return failure("cannot finish {}: check its disk", copy.string());
-  const auto aside = move_aside(path);
-  KEELHOLD_TRY(aside);
-  fs::rename(copy, path, error);
-  if (error) return failure("cannot rename {}: {}", copy.string(), error.message());
-  return *aside;
+  KEELHOLD_TRY(rename_if_present(copy, rescued_copy_of(path)));
+  return replace_with_rescued_copy(path);
 }
 
 SqliteOutbox::~SqliteOutbox() {

@@ -19,7 +19,7 @@ class SqliteOutbox final : public Outbox {
                                                       TransferId least_id = 1);
   // Reads the whole file. If it is damaged, gives it another name, which is returned, and copies its intact
   // rows to a new outbox. That one knows nothing of its past, so it is behind the ledger, and holds back what
-  // waits.
+  // waits. If this is cut short, it can be run again.
   static Expected<std::optional<std::filesystem::path>> set_aside_if_damaged(
       const std::filesystem::path& path, const Cluster& cluster, GatewayId gateway);
   ~SqliteOutbox() override;

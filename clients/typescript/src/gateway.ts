@@ -19,7 +19,7 @@ export type Outcome =
   | ({ status: "declined"; reason: "invalid" | "forbidden" | "insufficient_funds" } & Decided)
   /** This outbox will never send it, but another copy may have, or may yet. Ask the gateway's owner before using a new key. */
   | { status: "discarded"; id: bigint; detail: string }
-  /** Nothing has moved. It waits for the gateway's owner to release or discard it; ask again after that. */
+  /** Unpaid, unless by another copy of the outbox. It waits for the gateway's owner to release or discard it; ask again after that. */
   | { status: "held"; id: bigint; detail: string }
   /** No failure: it may have settled, or yet settle. Call again with the same key. */
   | { status: "unknown"; id?: bigint; detail: string };

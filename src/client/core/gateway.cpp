@@ -53,7 +53,9 @@ void Gateway::start(Time deadline, OnHeader done, OnTransfer late, GatewaySessio
 void Gateway::send_session_order() {
   auto operations = session_.take_question();
   if (!operations) return;
-  courier_.submit(sign(std::move(*operations)), [this](const Answer& answer) {
+  Request request =
+      sign(std::move(*operations), session_.question_number(), std::max(floor(), session_.question_floor()));
+  courier_.submit(std::move(request), [this](const Answer& answer) {
     note_ledger_time(answer);
     const OperationResult& next_id = answer.result.operations.front();
     if (next_id.outcome != Outcome::ok) {
@@ -388,8 +390,10 @@ bool Gateway::send_order() {
   std::vector<TransferId> ids = take_unsent(limits::operations_per_request - operations.size());
   for (const TransferId id : ids) operations.emplace_back(unsettled_.at(id).transfer);
   if (operations.empty()) return false;
+  const bool has_recovered = !ids.empty() && !unsettled_.at(ids.front()).batch;
+  if (has_recovered) has_recovered_in_flight_ = true;
 
-  auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids),
+  auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids), has_recovered,
                     session = session_.number()](const Answer& answer) {
     note_ledger_time(answer);
     if (std::ranges::count(answer.result.operations, Outcome::fenced, &OperationResult::outcome) > 0)
@@ -397,6 +401,7 @@ bool Gateway::send_order() {
     auto result = answer.result.operations.begin();
     for (const OnResult& handler : handlers) handler(*result++, answer.attested);
     for (const TransferId id : ids) on_transfer_result(id, *result++, answer.attested);
+    if (has_recovered) has_recovered_in_flight_ = false;
   };
   courier_.submit(sign(std::move(operations)), std::move(on_answer));
   return true;
@@ -406,6 +411,8 @@ bool Gateway::send_order() {
 // next request.
 std::vector<TransferId> Gateway::take_unsent(std::size_t most) {
   if (!session_.is_open()) return {};
+  // The outbox does not say where an earlier life's batches end, so none of those may overtake another.
+  if (has_recovered_in_flight_ && !unsent_.empty() && !unsettled_.at(unsent_.front()).batch) return {};
   const auto beyond_window = std::ranges::lower_bound(unsent_, floor() + limits::id_window);
   std::size_t count = std::min(most, static_cast<std::size_t>(beyond_window - unsent_.begin()));
   if (count < unsent_.size()) {
@@ -420,11 +427,15 @@ std::vector<TransferId> Gateway::take_unsent(std::size_t most) {
 }
 
 Request Gateway::sign(std::vector<Operation> operations) {
+  return sign(std::move(operations), session_.number(), floor());
+}
+
+Request Gateway::sign(std::vector<Operation> operations, SessionNumber session, TransferId floor) {
   GatewayOrder order{.gateway = id_,
                      .key = key_.public_key(),
-                     .floor = floor(),
+                     .floor = floor,
                      .operations = std::move(operations),
-                     .session = session_.number()};
+                     .session = session};
   order.nonce = draw_nonce(runtime_);
   const Digest digest = digest_of(order);
   return GatewayRequest{std::move(order), cluster_.sign(key_, digest), tagger_.tags(digest)};

@@ -145,6 +145,7 @@ class Gateway final : public DoorLogic {
   bool send_order();
   std::vector<TransferId> take_unsent(std::size_t most);
   Request sign(std::vector<Operation> operations);
+  Request sign(std::vector<Operation> operations, SessionNumber session, TransferId floor);
 
   GatewayId id_;
   SigningKey key_;
@@ -163,6 +164,7 @@ class Gateway final : public DoorLogic {
   std::map<TransferId, Unsettled> unsettled_;
   std::map<TransferId, Transfer> held_;
   std::deque<TransferId> unsent_;  // saved, by increasing id
+  bool has_recovered_in_flight_ = false;
   std::deque<Ask> asks_;
   Time held_until_;
   Time ledger_time_;

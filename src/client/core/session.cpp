@@ -62,9 +62,14 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
   if (!wanted_ || read(GatewayField::session_token) != token_) {
     wanted_ = read(GatewayField::session) + 1;
     token_ = nonzero_random(runtime_);
+    voids_below_ = 0;
     return ask_again();
   }
+  // Paying an id below the last would not change the ledger's record, so another outbox could do it
+  // unnoticed. Such ids are made void before this outbox passes for one that knows them.
+  if (is_behind && std::exchange(voids_below_, last_paid.end) != last_paid.end) return ask_again();
 
+  voids_below_ = 0;
   if_behind_ = IfBehind::refuse;
   if (is_behind) state_.add(last_paid);
   if (is_behind || state_.key != key_ || state_.admissions != read(GatewayField::admissions)) {

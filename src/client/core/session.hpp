@@ -38,6 +38,9 @@ class GatewaySession {
 
   // The operations of an order to send now, if one is due. The first is a ReadNextId.
   std::optional<std::vector<Operation>> take_question();
+  // The session and the least floor to sign that order with.
+  SessionNumber question_number() const { return voids_below_ == 0 ? number_ : *wanted_; }
+  TransferId question_floor() const { return voids_below_; }
   // The results of that order. `next_id` is above every id that was given out. Calls `done`, perhaps later,
   // if they lead to an open session or to a refusal.
   void on_answer(std::span<const OperationResult> results, TransferId next_id, std::function<void()> done);
@@ -59,6 +62,7 @@ class GatewaySession {
   // What the question opens, once the record has been read.
   std::optional<SessionNumber> wanted_;
   u64 token_ = 0;
+  TransferId voids_below_ = 0;  // set only once the ledger has shown that `wanted_` is this process's
   std::optional<Error> refusal_;
 };
 

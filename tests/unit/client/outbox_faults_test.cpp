@@ -1,6 +1,7 @@
 // What a member's programs are told when a gateway's outbox is lost, old, copied or damaged, or its key
 // changes.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sqlite3.h>
 
@@ -11,6 +12,19 @@
 #include "api/service.hpp"
 #include "protocol/limits.hpp"
 #include "unit/client/fake_service.hpp"
+
+namespace {
+
+// While this is set, only so many more renames succeed. That leaves the files as a crash would.
+std::optional<int> renames_left;
+
+}  // namespace
+
+extern "C" int rename(const char* from, const char* to) noexcept {
+  if (!renames_left || (*renames_left)-- > 0) return ::renameat(AT_FDCWD, from, AT_FDCWD, to);
+  errno = EIO;
+  return -1;
+}
 
 namespace keelhold::fakes {
 namespace {
@@ -607,6 +621,85 @@ TEST_F(OutboxFaults, AResumeThatMeetsAFullDiskLosesNoIntactKey) {
   machine.resume();
   EXPECT_EQ(machine.post("intact", 1), "settled");
   EXPECT_EQ(paid(), 101U);
+}
+
+TEST_F(OutboxFaults, AResumeThatIsCutShortAtAnyRenameLosesNoIntactKey) {
+  EXPECT_EQ(machine.post("order-4711"), "settled");
+  machine.stop();
+  machine.flip_a_bit_in("order-4711");
+  machine.start();
+  EXPECT_EQ(machine.post("only-in-the-log", 1), "settled");
+  const Machine::Backup damaged = machine.back_up();
+  bool has_finished = false;
+  for (int renames = 0; !has_finished; ++renames) {
+    SCOPED_TRACE(renames);
+    Machine restored(service);
+    restored.restore(damaged);
+    renames_left = renames;
+    has_finished = SqliteOutbox::set_aside_if_damaged(restored.path(), service.cluster(), 0).has_value();
+    renames_left.reset();
+    // As when the gateway is restarted before anybody looks.
+    (void)SqliteOutbox::open(machine.process->runtime, restored.path(), service.cluster(), 0);
+    restored.resume();
+    EXPECT_EQ(restored.post("only-in-the-log", 1), "settled");
+    ASSERT_EQ(paid(), 101U);
+  }
+}
+
+TEST_F(OutboxFaults, AnOvertakenPaymentCannotBePaidBehindTheBackOfAResumedOutbox) {
+  withhold_payments();
+  EXPECT_EQ(machine.post("rent"), "unknown");
+  const TransferId later = 2;
+  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
+  service.scheduler.run_for(1min);
+  machine.stop();
+  stop_withholding();
+  std::erase_if(withheld,
+                [](const auto& order) { return std::get<Transfer>(order.operations.back()).id != later; });
+  execute_withheld();
+  twin.resume();
+  twin.stop();
+  EXPECT_EQ(paid(), 1U) << "the statement shows that the rent is unpaid";
+
+  machine.start();
+  twin.start();
+  EXPECT_EQ(twin.post("rent"), "settled");
+  EXPECT_EQ(paid(), 101U);
+}
+
+TEST_F(OutboxFaults, ABatchExecutesInOrderAfterARestart) {
+  const std::vector<Payment> batch(limits::operations_per_request * 2 / 3, {0, 1, 1});
+  withhold_payments();
+  for (int batches = 0; batches < 2; ++batches)
+    ASSERT_TRUE((*machine.process)->transfer(batch, never, [](auto /*replies*/) {}));
+  service.scheduler.run_for(1s);
+  machine.start();
+  service.scheduler.run_for(5s);
+  const auto first_id = [](const auto& order) { return std::get<Transfer>(order.operations.front()).id; };
+  std::ranges::sort(withheld, std::greater(), first_id);
+  execute_withheld();
+  stop_withholding();
+  service.scheduler.run_for(2min);
+
+  std::vector<TransferId> second_batch;
+  for (Position position = 0; position < service.ledger.journal().size(); ++position) {
+    const JournalEntry entry = service.ledger.journal().entry(position);
+    if (entry.kind == EntryKind::transfer && entry.id > batch.size()) second_batch.push_back(entry.id);
+  }
+  EXPECT_EQ(second_batch.size(), batch.size());
+  EXPECT_TRUE(std::ranges::is_sorted(second_batch));
+}
+
+TEST_F(OutboxFaults, AHeldKeyIsNotSaidToBeUnpaidSinceACopyMayHavePaidIt) {
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.start();
+  twin.restore(machine.back_up());
+  twin.start();
+  EXPECT_TRUE(twin.release(1));
+  EXPECT_EQ(paid(), 100U);
+  EXPECT_EQ(machine.post("rent"), "held");
+  EXPECT_THAT(transfer_response({.fate = Fate::held}, "").body, HasSubstr("may have paid it"));
 }
 
 TEST_F(OutboxFaults, ARescueDoesNotLeaveOutKeysThatItFailedToRead) {
