@@ -13,7 +13,7 @@ It did not mean enough. These are wrong answers or lost data, by review. Nearly 
 | Area | First | Second | Third | Fourth | Fifth |
 |---|---|---|---|---|---|
 | Agreement and leases, against an attacker who moves | 1 | 2 | 2 | 2 | 3 |
-| The gateway and its outbox | 6 | 5 | 1 | | |
+| The gateway and its outbox | 6 | 5 | 1 | 4 | |
 | The ledger, history, `audit` and `recover` | 4 | 3 | 2 | | |
 | Motions, wardens and agents | 3 | 2 | | | |
 | Clocks and disks | 3 | 0 | | | |
@@ -39,5 +39,4 @@ These come from reading, and have not been reproduced.
 
 - `recover` does not tell a vault's disk, or a segment file, of an earlier incarnation from a present one.
 - A range of dates that `audit` has called closed can reopen, if an order to set the time was pending. Positions are final.
-- A crash between the renames of `outbox resume` drops the rescued keys without saying so.
 - The window does not cover a warden that raises `warden_lists_differ`, and counts an inherited vault disk's age from the takeover.
