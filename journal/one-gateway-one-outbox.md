@@ -98,7 +98,7 @@ could then pay the key. No test of "am I the only copy?" can work, since a copy 
 the simple rule that we had turned down. It costs a `release` for what was waiting when `bench` ran, and it deleted the outbox's record of sessions and three special cases.
 The same review found that a gateway with a lost or damaged outbox denied having given out an id whose signed order could still execute. It now says `unknown`.
 
-A fourth review found four more.
+A fourth review found five more.
 
 | Fault | Cure |
 |---|---|
@@ -106,6 +106,7 @@ A fourth review found four more.
 | `resume` crashed between its renames. Run again, it threw the rescued copy away, and intact keys paid twice | The copy gets its name only when it is finished. While it exists no gateway starts, and `resume` carries on from there |
 | After a restart, a batch was cut across two requests, and a door swapped them | What an earlier life left goes out one request at a time. Storing each batch's end would be faster, but 100,000 waiting payments take only 100 round trips |
 | `held` said "nothing has moved" of a key that a copy of the outbox had paid | It speaks for its id alone |
+| A program closed its outbox while a release waited to be saved. Only the forgetting was written, and the payment was gone | Closing then writes neither half |
 
 It also asked whether `discarded` is false when a copy pays the key. It is not: it says that a copy may.
 

@@ -13,7 +13,7 @@ It did not mean enough. These are wrong answers or lost data, by review. Nearly 
 | Area | First | Second | Third | Fourth | Fifth |
 |---|---|---|---|---|---|
 | Agreement and leases, against an attacker who moves | 1 | 2 | 2 | 2 | 3 |
-| The gateway and its outbox | 6 | 5 | 1 | 4 | |
+| The gateway and its outbox | 6 | 5 | 1 | 5 | |
 | The ledger, history, `audit` and `recover` | 4 | 3 | 2 | | |
 | Motions, wardens and agents | 3 | 2 | | | |
 | Clocks and disks | 3 | 0 | | | |

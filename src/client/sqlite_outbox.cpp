@@ -115,8 +115,9 @@ Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::p
 SqliteOutbox::~SqliteOutbox() {
   *is_alive_ = false;
   const std::scoped_lock lock(shared_->mutex);
-  // If this fails, the caller is told those verdicts once more.
-  if (!changes_.to_forget.empty()) (void)shared_->file.commit({.to_forget = std::move(changes_.to_forget)});
+  // If this fails, the caller is told those verdicts once more. A save that is given up here may be a
+  // release, whose held payment must then stay.
+  if (!changes_.to_forget.empty() && on_saved_.empty()) (void)shared_->file.commit(changes_);
   // A job that has not run yet shares the file, and must not keep it locked.
   shared_->file.close();
 }

@@ -702,6 +702,17 @@ TEST_F(OutboxFaults, AHeldKeyIsNotSaidToBeUnpaidSinceACopyMayHavePaidIt) {
   EXPECT_THAT(transfer_response({.fate = Fate::held}, "").body, HasSubstr("may have paid it"));
 }
 
+TEST_F(OutboxFaults, ClosingTheOutboxDuringAReleaseLosesNoPayment) {
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.start();
+  // The first one's commit is under way, so the release waits for the next.
+  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
+  ASSERT_TRUE((*machine.process)->release(1, never, [](auto /*replies*/) {}));
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "held");
+}
+
 TEST_F(OutboxFaults, ARescueDoesNotLeaveOutKeysThatItFailedToRead) {
   EXPECT_EQ(machine.post("rent"), "settled");
   machine.stop();
