@@ -48,7 +48,7 @@ OperatorDesk::OperatorDesk(const Cluster& cluster, ToolShell& shell, const Signi
       patience_(patience),
       trust_(cluster),
       links_(shell.links_for(clerk)),
-      courier_(trust_, shell.runtime(), *links_, clerk.public_key()) {
+      courier_(trust_, shell.runtime(), *links_, key_) {
   links_->attach(courier_);
 }
 

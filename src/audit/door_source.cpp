@@ -6,7 +6,7 @@ DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key,
                            std::function<Request()> make_sample)
     : key(own_key),
       links(source.shell_.links_for(key)),
-      courier(source.trust_, source.shell_.runtime(), *links, key.public_key(), std::move(make_sample)) {
+      courier(source.trust_, source.shell_.runtime(), *links, key, std::move(make_sample)) {
   links->attach(courier);
 }
 

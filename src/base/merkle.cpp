@@ -1,6 +1,7 @@
 #include "base/merkle.hpp"
 
 #include <bit>
+#include <utility>
 
 namespace keelhold {
 
@@ -80,6 +81,68 @@ MerklePath MerklePaths::of(u64 index) const {
     const u64 sibling = (index >> level) ^ 1U;
     if (sibling < nodes.size()) siblings.push_back(nodes[sibling]);
     if (sibling == nodes.size() && edge_[level]) siblings.push_back(*edge_[level]);
+  }
+  return siblings;
+}
+
+const Digest& MerklePaths::node(std::size_t level, u64 index) const {
+  const std::vector<Digest>& whole = tree_.level(level);
+  return index < whole.size() ? whole[index] : *edge_[level];
+}
+
+MerklePath MerklePaths::border(u64 first, u64 count) const {
+  KEELHOLD_ASSERT(count > 0 && first + count <= tree_.size());
+  MerklePath border;
+  u64 last = first + count - 1;
+  for (u64 level = 0, level_last = tree_.size() - 1; level_last > 0; ++level, level_last /= 2) {
+    if (first % 2 == 1) border.push_back(node(level, first - 1));
+    if (last % 2 == 0 && last < level_last) border.push_back(node(level, last + 1));
+    first /= 2;
+    last /= 2;
+  }
+  return border;
+}
+
+std::optional<MerkleRange> MerkleRange::rebuild(std::vector<Digest> leaves, u64 first, u64 tree_size,
+                                                const MerklePath& border) {
+  if (leaves.empty() || first >= tree_size || leaves.size() > tree_size - first) return std::nullopt;
+  MerkleRange range;
+  range.levels_.reserve(std::bit_width(tree_size) + 1);
+  Level level{first, std::move(leaves)};
+  auto unused = border.begin();
+  for (u64 level_last = tree_size - 1; level_last > 0; level_last /= 2) {
+    std::vector<Digest>& nodes = level.nodes;
+    if (level.first % 2 == 1) {
+      if (unused == border.end()) return std::nullopt;
+      nodes.insert(nodes.begin(), *unused++);
+      --level.first;
+    }
+    if (nodes.size() % 2 == 1 && level.first + nodes.size() <= level_last) {
+      if (unused == border.end()) return std::nullopt;
+      nodes.push_back(*unused++);
+    }
+    Level above{level.first / 2};
+    above.nodes.reserve(nodes.size() / 2 + 2);
+    for (std::size_t left = 0; left < nodes.size(); left += 2) {
+      // The last node of a level may have no sibling, and then moves up as it is.
+      above.nodes.push_back(left + 1 < nodes.size() ? merkle_parent(nodes[left], nodes[left + 1])
+                                                    : nodes[left]);
+    }
+    range.levels_.push_back(std::exchange(level, std::move(above)));
+  }
+  if (unused != border.end()) return std::nullopt;
+  range.levels_.push_back(std::move(level));
+  return range;
+}
+
+MerklePath MerkleRange::path(u64 index) const {
+  MerklePath siblings;
+  siblings.reserve(levels_.size());
+  for (const Level& level : levels_) {
+    KEELHOLD_ASSERT(index - level.first < level.nodes.size());
+    const u64 sibling = (index ^ 1U) - level.first;
+    if (sibling < level.nodes.size()) siblings.push_back(level.nodes[sibling]);
+    index /= 2;
   }
   return siblings;
 }

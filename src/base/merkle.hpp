@@ -48,10 +48,36 @@ class MerklePaths {
   explicit MerklePaths(const MerkleTree& tree);
 
   MerklePath of(u64 index) const;
+  // What MerkleRange needs besides the leaves [first, first + count), of which there is at least one.
+  MerklePath border(u64 first, u64 count) const;
 
  private:
+  const Digest& node(std::size_t level, u64 index) const;
+
   const MerkleTree& tree_;
   std::vector<std::optional<Digest>> edge_;  // by level: over the leaves beyond its whole nodes
+};
+
+// The part of a tree above some consecutive leaves. It is rebuilt from those leaves and their border: the
+// nodes just to the left and right of that part, from the bottom up. One hash for each leaf then gives all
+// their paths.
+class MerkleRange {
+ public:
+  // Nothing if the border cannot be that of such leaves in a tree of `tree_size`. All of it is untrusted.
+  static std::optional<MerkleRange> rebuild(std::vector<Digest> leaves, u64 first, u64 tree_size,
+                                            const MerklePath& border);
+
+  const Digest& root() const { return levels_.back().nodes.front(); }
+  // `index` counts from the start of the whole tree.
+  MerklePath path(u64 index) const;
+
+ private:
+  struct Level {
+    u64 first = 0;  // even
+    std::vector<Digest> nodes;
+  };
+
+  std::vector<Level> levels_;
 };
 
 // The root that `path` leads to, or nothing if it cannot be a path of leaf `index` among `count`.

@@ -13,7 +13,7 @@ bool poll_until(LogicLoop& loop, const std::function<Time()>& poll, const std::f
 // All the I/O that one Gateway or Courier needs, on the thread that calls run_until().
 //
 //   ClientLoop client(cluster, key);
-//   Courier courier(client.trust(), client.loop(), client.links(), key.public_key());
+//   Courier courier(client.trust(), client.loop(), client.links(), key);
 //   std::optional<Result> result;
 //   courier.submit(request, [&](const Answer& answer) { result = answer.result; });
 //   client.run_until(courier, [&] { return result.has_value(); }, client.now() + 10s);

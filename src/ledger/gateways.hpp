@@ -6,11 +6,6 @@
 
 namespace keelhold {
 
-struct AdmittedGateway {
-  InstitutionId institution = 0;
-  PublicKey key{};
-};
-
 // The ids [first, first + count).
 struct IdRun {
   TransferId first = 0;

@@ -10,7 +10,33 @@ struct SyncedClaim {
   BlockHeader header;
 };
 
+struct QueryClaim {
+  static constexpr std::string_view domain = "keelhold/history-query";
+
+  HistoryQuery query;
+};
+
 }  // namespace
+
+Digest query_digest(HistoryQuery query) {
+  std::visit(
+      [](auto& kind) {
+        kind.query = 0;
+        kind.signature = {};
+      },
+      query);
+  return digest_of(QueryClaim{query});
+}
+
+bool is_signed_by(const Cluster& cluster, const PublicKey& key, const HistoryQuery& query) {
+  return std::visit(
+      [&](const auto& kind) { return cluster.verify(key, query_digest(query), kind.signature); }, query);
+}
+
+FromDoor empty_reply_to(const HistoryQuery& query) {
+  if (const auto* read = std::get_if<ReadJournal>(&query)) return JournalRun{read->query, read->start};
+  return std::visit([](const auto& kind) { return Entries{kind.query}; }, query);
+}
 
 Digest synced_digest(const BlockHeader& header, u64 probe) {
   return digest_of(SyncedClaim{probe, header});

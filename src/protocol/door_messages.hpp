@@ -27,6 +27,7 @@ struct WalkAccount {
   Position start = 0;
   u32 count = 0;
   u64 journal_size = 0;
+  Signature signature{};
 };
 
 // The entry that decided one of the gateway's own ids.
@@ -35,6 +36,7 @@ struct FindVerdict {
   GatewayId gateway = 0;
   TransferId id = 0;
   u64 journal_size = 0;
+  Signature signature{};
 };
 
 // Up to `count` entries from `start` on, for an auditor. Only for an operator's key. A reply never crosses a
@@ -45,7 +47,17 @@ struct ReadJournal {
   u32 count = 0;
   // If given, the run ends there at the latest, and is proved against the journal as it was at that size.
   std::optional<u64> journal_size;
+  Signature signature{};
 };
+
+// A door passes these on to a replica, which does not take the door's word for who asks. So each is signed by
+// the key that the connection proved.
+using HistoryQuery = std::variant<WalkAccount, FindVerdict, ReadJournal>;
+
+// What is signed: all but the query's number and its signature. A door that asks again learns nothing that
+// the asker did not ask for.
+Digest query_digest(HistoryQuery query);
+bool is_signed_by(const Cluster& cluster, const PublicKey& key, const HistoryQuery& query);
 
 // From a warden, to a door that still shows endorsements under a replaced warden's leases. Otherwise a thief
 // with the longest lease could spoil every attestation for those who know better.
@@ -91,13 +103,14 @@ Digest synced_digest(const BlockHeader& header, u64 probe);
 struct DoorStanding {
   u64 query = 0;
   DoorState state = DoorState::joining;
-  Seat leader = 0;
   // The newest header that f + 1 seats attest: whether blocks advance. A faulty door may show an older one.
   std::optional<AttestedHeader> attested;
   // Only for wardens.
   std::optional<SyncedHeader> synced;
   // The replicas that this one is connected to.
   std::vector<Lease> replicas;
+  // The doors' processes that it knows of, unchecked.
+  std::vector<Lease> doors;
   // At most one for each seat. The accused will not tell its own warden, so every door does.
   std::vector<Equivocation> evidence;
   // How long requests wait at this door at present. A gateway gains nothing by moving to one that is no
@@ -136,5 +149,8 @@ struct JournalRun {
 };
 
 using FromDoor = std::variant<Greeting, Answer, Refusal, DoorStanding, Entries, JournalRun>;
+
+// "Not from here, not now."
+FromDoor empty_reply_to(const HistoryQuery& query);
 
 }  // namespace keelhold

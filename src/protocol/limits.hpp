@@ -36,6 +36,9 @@ inline constexpr std::size_t lane_bytes = 1 * mib;
 // A replica prepares height h only once it has executed h - pipeline_depth.
 inline constexpr u64 pipeline_depth = 8;
 
+// A lane's results in one block go to its door in ranges that end once they are this long.
+inline constexpr std::size_t result_range_bytes = 256 * kib;
+
 inline constexpr std::size_t page_bytes = 64 * kib;
 
 inline constexpr std::size_t to_door_bytes = 64 * kib;

@@ -21,6 +21,10 @@ std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
       [&](const Contents& reply) { return up_to(limits::parts_per_reply, reply.batches); },
       [](const Manifest& /*reply*/) { return limits::peer_message_bytes; },
       [](const Piece& /*reply*/) { return limits::peer_message_bytes; },
+      [](const BlockResults& /*results*/) { return 2 * limits::result_range_bytes; },
+      [](const RegistryPage& /*reply*/) { return 64 * kib; },
+      [](const ClusterNews& /*news*/) { return limits::from_door_bytes / 2; },
+      [](const QueryReply& /*reply*/) { return limits::from_door_bytes; },
       [&](const NewView& /*view*/) { return vote_bytes + leases * limits::warden_list_bytes; },
       [&](const auto& /*other*/) { return vote_bytes; },
   };

@@ -2,13 +2,14 @@
 
 // How pure logic meets the network. Sending never blocks, and any message may be lost.
 
-#include "protocol/door_messages.hpp"
+#include "protocol/door_link_messages.hpp"
 #include "protocol/history_messages.hpp"
 #include "protocol/recovery_messages.hpp"
 
 namespace keelhold {
 
-using PeerMessage = std::variant<OrderingMessage, RecoveryMessage, HistoryMessage, Equivocation>;
+using PeerMessage =
+    std::variant<OrderingMessage, RecoveryMessage, HistoryMessage, Equivocation, DoorLinkMessage>;
 
 // No honest message of that kind is longer. Only replies that were asked for may be large: the rest are
 // hashed as they come, on the thread that votes.

@@ -110,6 +110,12 @@ struct AdmitGateway {
   PublicKey key{};
 };
 
+// What the ledger holds of a gateway that may send orders.
+struct AdmittedGateway {
+  InstitutionId institution = 0;
+  PublicKey key{};
+};
+
 struct RevokeGateway {
   GatewayId gateway = 0;
 };

@@ -23,6 +23,10 @@ constexpr Outcome highest(Outcome /*outcome*/) {
   return Outcome::fenced;
 }
 
+constexpr bool is_verdict(Outcome outcome) {
+  return outcome <= Outcome::insufficient_funds;
+}
+
 std::string_view to_string(Outcome outcome);
 
 struct OperationResult {

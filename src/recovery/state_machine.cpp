@@ -80,9 +80,10 @@ Time first_time(const Genesis& genesis) {
   return genesis.invented ? genesis.invented->ends : Time{};
 }
 
-Snapshot snapshot_of(const Chain& chain, Ledger& ledger) {
-  Snapshot pages = ledger.snapshot();
-  pages.insert(pages.begin(), std::make_shared<const Bytes>(encode(chain)));
+Snapshot snapshot_of(const Chain& chain, RecentVerdicts& recent, Ledger& ledger) {
+  Snapshot pages{std::make_shared<const Bytes>(encode(chain))};
+  recent.share_into(pages);
+  std::ranges::move(ledger.snapshot(), std::back_inserter(pages));
   return pages;
 }
 
@@ -101,20 +102,24 @@ Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
       .tips = std::vector<Tip>(cluster.seats()),
       .handovers = std::vector<LastHandover>(cluster.seats()),
   };
-  return snapshot_of(chain, ledger);
+  RecentVerdicts none;
+  return snapshot_of(chain, none, ledger);
 }
 
 Expected<StateMachine> StateMachine::restore(const Cluster& cluster, const Snapshot& pages) {
   if (pages.empty()) return failure("the checkpoint has no pages");
   auto chain = decode<Chain>(*pages.front());
   if (!chain || !is_sound(cluster, *chain)) return failure("the checkpoint's first page is malformed");
-  auto ledger = Ledger::restore(cluster, Snapshot(pages.begin() + 1, pages.end()));
+  UnreadPages unread = UnreadPages(pages).subspan(1);
+  auto recent = RecentVerdicts::restore(chain->recent_verdicts, unread);
+  KEELHOLD_TRY(recent);
+  auto ledger = Ledger::restore(cluster, Snapshot(unread.begin(), unread.end()));
   KEELHOLD_TRY(ledger);
-  return StateMachine(cluster, std::move(*chain), std::move(*ledger));
+  return StateMachine(cluster, std::move(*chain), std::move(*recent), std::move(*ledger));
 }
 
 Snapshot StateMachine::snapshot() {
-  return snapshot_of(chain_, ledger_);
+  return snapshot_of(chain_, recent_, ledger_);
 }
 
 // In the second half of the way to it, when the last one has been written and its memory is free again.
@@ -126,7 +131,9 @@ void StateMachine::prepare_snapshot() {
   const u64 operations = std::min(genesis.checkpoint_operations, count_worth_a_checkpoint(ledger_));
   const double way = std::max(share(height().value - chain_.last_checkpoint.value, genesis.checkpoint_blocks),
                               share(chain_.operations_since_checkpoint, operations));
-  ledger_.prepare_snapshot(std::clamp(2 * way - 1, 0.0, 1.0));
+  const double copied = std::clamp(2 * way - 1, 0.0, 1.0);
+  ledger_.prepare_snapshot(copied);
+  recent_.copy_ahead(copied);
 }
 
 std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
@@ -184,6 +191,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   execution.ends_epoch = begins_era || header.roster != chain_.terms.roster;
   if (execution.ends_epoch) begin_epoch(block);
 
+  chain_.recent_verdicts = recent_.size();
   chain_.operations_since_checkpoint += execution.operations;
   execution.is_checkpoint = is_checkpoint_due(time_before);
   if (execution.is_checkpoint) {
@@ -200,15 +208,18 @@ void StateMachine::execute(const Batch& batch, Execution& execution) {
     if (index >= batch.size()) return;
     Request& request = decoded[index % decoded.size()];
     batch.read(index, request);
-    if (const auto* kind = std::get_if<GatewayRequest>(&request)) ledger_.prefetch(kind->order);
+    if (const auto* kind = std::get_if<GatewayRequest>(&request)) {
+      ledger_.prefetch(kind->order);
+      recent_.prefetch(kind->order);
+    }
   };
   fetch(0);
   for (std::size_t index = 0; index < batch.size(); ++index) {
     fetch(index + 1);
     const Request& request = decoded[index % decoded.size()];
     const u64 entries_before = ledger_.journal().size();
-    const Result& result =
-        execution.results.emplace_back(Result{batch.request_digest(index), execute(request)});
+    const Digest& digest = batch.request_digest(index);
+    const Result& result = execution.results.emplace_back(Result{digest, execute(request, digest)});
     execution.tree.append(digest_of(result));
     if (const auto gateway = gateway_named_by(request)) execution.gateways_named.push_back(*gateway);
     execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
@@ -216,11 +227,15 @@ void StateMachine::execute(const Batch& batch, Execution& execution) {
   }
 }
 
-std::vector<OperationResult> StateMachine::execute(const Request& request) {
+std::vector<OperationResult> StateMachine::execute(const Request& request, const Digest& digest) {
   const Time time = chain_.header.time;
   return std::visit(
       Overloaded{
-          [&](const GatewayRequest& kind) { return ledger_.execute(kind.order, time); },
+          [&](const GatewayRequest& kind) {
+            std::vector<OperationResult> results = ledger_.execute(kind.order, time);
+            recent_.remember_or_repeat(kind.order, digest, results);
+            return results;
+          },
           [&](const OperatorRequest& kind) { return std::vector{execute(kind.order)}; },
           [&](const HandoverRequest& kind) {
             return std::vector{OperationResult{hand_over(kind.order), ledger_.journal().size()}};

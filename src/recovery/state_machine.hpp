@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/ledger.hpp"
+#include "ledger/recent_verdicts.hpp"
 #include "ordering/lane.hpp"
 
 namespace keelhold {
@@ -20,6 +21,7 @@ struct Chain {
   std::vector<LastHandover> handovers;  // by seat
   Height last_checkpoint;
   u64 operations_since_checkpoint = 0;
+  RecentVerdicts::Size recent_verdicts;  // in a snapshot, their pages come before the ledger's
 };
 
 struct Execution {
@@ -56,11 +58,14 @@ class StateMachine {
   const Ledger& ledger() const { return ledger_; }
 
  private:
-  StateMachine(const Cluster& cluster, Chain chain, Ledger ledger)
-      : cluster_(&cluster), chain_(std::move(chain)), ledger_(std::move(ledger)) {}
+  StateMachine(const Cluster& cluster, Chain chain, RecentVerdicts recent, Ledger ledger)
+      : cluster_(&cluster),
+        chain_(std::move(chain)),
+        recent_(std::move(recent)),
+        ledger_(std::move(ledger)) {}
 
   void execute(const Batch& batch, Execution& execution);
-  std::vector<OperationResult> execute(const Request& request);
+  std::vector<OperationResult> execute(const Request& request, const Digest& digest);
   OperationResult execute(const OperatorOrder& order);
   Outcome hand_over(const HandoverOrder& order);
   void begin_epoch(const Block& last);
@@ -68,6 +73,7 @@ class StateMachine {
 
   const Cluster* cluster_;
   Chain chain_;
+  RecentVerdicts recent_;
   Ledger ledger_;
   Time block_time_;  // while a block executes: what the seats' clocks agreed on for it
 };

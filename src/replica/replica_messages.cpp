@@ -54,6 +54,7 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
   std::visit(Overloaded{
                  [&](const Equivocation& proof) { on_equivocation(proof); },
                  [](const HistoryMessage& /*taken above*/) {},
+                 [](const DoorLinkMessage& /*for doors*/) {},
                  [&](const auto& family) { on_message(from, *peer, family); },
              },
              message);
@@ -182,7 +183,6 @@ void Replica::on_probe(CallerId caller, const Probe& probe) {
   const Time now = process_.now();
   if (!door_standing_ || door_standing_->first + door_standing_lasts <= now) {
     DoorStanding standing{
-        .leader = state_ ? epochs_.current().views().leader() : Seat{0},
         .attested = follows_blocks_ ? attestations_.newest_attested() : std::nullopt,
         .evidence = evidence_.all(),
     };

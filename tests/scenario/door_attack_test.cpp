@@ -44,7 +44,7 @@ TEST_F(Attacks, AFileWhoseAnswerIsWithheldCostsNoSearchForEachTransfer) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(Attacks, AFileThatIsSentAgainMuchLaterIsOrderedAgain) {
+TEST_F(Attacks, AFileThatIsSentAgainIsPaidOnceAndGetsItsVerdictsUntilLaterRequestsDisplaceThem) {
   begin();
   std::vector<Operation> transfers;
   for (TransferId id = 1; id <= 10; ++id) transfers.emplace_back(Transfer{id, 1, 0, 1});
@@ -56,9 +56,11 @@ TEST_F(Attacks, AFileThatIsSentAgainMuchLaterIsOrderedAgain) {
   };
   EXPECT_EQ(outcome_at(1), Outcome::ok);
   EXPECT_EQ(outcome_at(2), Outcome::ok);
+  constexpr TransferId last_id = 30;
+  for (TransferId id = 11; id <= last_id; ++id) ask_as_other_gateway(1, {Transfer{id, 1, 0, 1}});
   stage().run_for(10s);
   EXPECT_EQ(outcome_at(3), Outcome::decided_earlier);
-  EXPECT_EQ(report(3).journal_size, transfers.size());
+  EXPECT_EQ(report(3).journal_size, last_id);
 }
 
 TEST_F(Attacks, AGatewaySendsAnAbsurdIdAndAnAbsurdFloor) {

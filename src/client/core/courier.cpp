@@ -16,13 +16,14 @@ constexpr int patiences_for_hedge = 4;
 
 }  // namespace
 
-Courier::Courier(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key,
+Courier::Courier(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKey& own_key,
                  std::function<Request()> make_sample)
     : trust_(trust),
       runtime_(runtime),
       links_(links),
+      own_key_(own_key),
       make_sample_(std::move(make_sample)),
-      doors_(trust, runtime, links, own_key),
+      doors_(trust, runtime, links, own_key.public_key()),
       race_(runtime, doors_, patience_),
       hedge_(runtime, doors_,
              [this](DoorId door) { return make_sample_ ? std::optional(send_sample(door)) : std::nullopt; }),
@@ -37,6 +38,15 @@ void Courier::submit(Request request, OnAnswer done) {
   KEELHOLD_ASSERT(is_new);
   ++counts_.requests;
   send_waiting();
+}
+
+void Courier::ask(Query query) {
+  std::visit(Overloaded{[](Probe& /*anybody may ask*/) {},
+                        [this](auto& question) {
+                          question.signature = trust_.cluster().sign(own_key_, query_digest(question));
+                        }},
+             query.question);
+  queries_.ask(std::move(query));
 }
 
 void Courier::fetch_header(std::function<void(const AttestedHeader&)> done) {

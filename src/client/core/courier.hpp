@@ -32,7 +32,7 @@ class Courier final : public DoorLogic {
 
   // `own_key` is the key that the connections prove. `make_sample`, if given, makes a fresh request that
   // changes nothing, with which doors can be compared. Everything passed by reference outlives the courier.
-  Courier(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key,
+  Courier(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKey& own_key,
           std::function<Request()> make_sample = {});
   Courier(const Courier&) = delete;
   Courier& operator=(const Courier&) = delete;
@@ -41,7 +41,7 @@ class Courier final : public DoorLogic {
   void submit(Request request, OnAnswer done);
   // The newest attested header that some door will show. Only an ordered request proves that none is newer.
   void fetch_header(std::function<void(const AttestedHeader&)> done);
-  void ask(Query query) { queries_.ask(std::move(query)); }
+  void ask(Query query);
 
   // A request submitted now would go out at once.
   bool has_room() const { return waiting_.empty() && doors_.first() && window_.allows(in_flight_.size()); }
@@ -106,6 +106,7 @@ class Courier final : public DoorLogic {
   Trust& trust_;
   Runtime& runtime_;
   DoorLinks& links_;
+  const SigningKey& own_key_;
   std::function<Request()> make_sample_;
   Doors doors_;
   Patience patience_;

@@ -9,10 +9,6 @@ namespace {
 // After the ledger has turned an order away, as it does a revoked key's.
 constexpr Duration hold_time = 1s;
 
-bool is_verdict(Outcome outcome) {
-  return outcome <= Outcome::insufficient_funds;
-}
-
 bool always() {
   return true;
 }
@@ -35,7 +31,7 @@ Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, D
       outbox_(outbox),
       session_(id, key_.public_key(), runtime, outbox),
       tagger_(cluster_, key_),
-      courier_(trust, runtime, links, key_.public_key(), [this] { return sign({ReadNextId{}}); }) {}
+      courier_(trust, runtime, links, key_, [this] { return sign({ReadNextId{}}); }) {}
 
 void Gateway::start(Time deadline, OnHeader done, OnTransfer late, GatewaySession::IfBehind if_behind) {
   late_ = std::move(late);

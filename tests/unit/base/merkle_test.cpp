@@ -36,6 +36,30 @@ TEST(MerkleTrees, SpeakForEveryEarlierSize) {
   }
 }
 
+TEST(MerkleRanges, GiveTheRootAndThePathsOfTheWholeTreeAndTakeNoOtherBorder) {
+  for (u64 size = 1; size <= most_leaves; ++size) {
+    const MerkleTree tree = tree_of(0, size);
+    for (u64 first = 0; first < size; ++first) {
+      for (std::vector leaves{leaf(first)}; first + leaves.size() <= size;) {
+        MerklePath border = MerklePaths(tree).border(first, leaves.size());
+        const MerkleRange range = MerkleRange::rebuild(leaves, first, size, border).value();
+        ASSERT_EQ(range.root(), tree.root());
+        for (u64 index = first; index < first + leaves.size(); ++index)
+          ASSERT_EQ(range.path(index), tree.path(index));
+        border.emplace_back();
+        ASSERT_FALSE(MerkleRange::rebuild(leaves, first, size, border));
+        if (border.size() > 1) {
+          border.resize(border.size() - 2);
+          ASSERT_FALSE(MerkleRange::rebuild(leaves, first, size, border));
+        }
+        leaves.push_back(leaf(first + leaves.size()));
+      }
+    }
+    EXPECT_FALSE(MerkleRange::rebuild({}, 0, size, {}));
+    EXPECT_FALSE(MerkleRange::rebuild({leaf(0), leaf(1)}, size - 1, size, tree.path(size - 1)));
+  }
+}
+
 TEST(MerkleTrees, ALastLeafCountsAsIfAppended) {
   const MerkleTree tree = tree_of(0, most_leaves);
   for (u64 count = 0; count < most_leaves; ++count) {

@@ -1,0 +1,69 @@
+#pragma once
+
+// Between a replica and a door, besides the door's lane. A replica trusts a door with nothing. A door
+// believes what f + 1 seats say, and takes a single replica's word only where that replica is of its own
+// seat.
+
+#include "protocol/door_messages.hpp"
+
+namespace keelhold {
+
+// Consecutive leaves of a block's tree of results. A block executes each lane's batches together, so one
+// range usually holds all that a door is waiting for.
+struct ResultRange {
+  u32 first = 0;
+  u32 count = 0;
+  Bytes results;      // their encodings, back to back. A door decodes only one replica's copy
+  MerklePath border;  // see MerkleRange
+};
+
+// After a block, to each door that had requests in it. With an empty range it only tells a door of the
+// header.
+struct BlockResults {
+  BlockHeader header;
+  Signature signature{};  // of the header, under the lease of the link: the same as in an Attestation
+  ResultRange range;
+};
+
+// The registry is the list of admitted gateways, in pages of this many.
+inline constexpr u32 gateways_per_page = 1024;
+
+struct RegistryPage {
+  static constexpr std::string_view domain = "keelhold/registry-page";
+
+  u32 number = 0;
+  std::vector<std::optional<AdmittedGateway>> gateways;  // nothing for one that is revoked
+};
+
+// The digests of the registry's pages after that block. Sent when they change, and now and then.
+struct RegistryIndex {
+  Height height;
+  std::vector<Digest> pages;
+};
+
+struct FetchRegistryPage {
+  u32 number = 0;
+};
+
+// Sent when it changes, and now and then.
+struct ClusterNews {
+  SignedWardenList wardens;
+  std::vector<Lease> doors;  // that the replica has links to; only for a door of its own seat
+};
+
+// From a door to a replica of its own seat. The query's signature, not the door, says who asks.
+struct ForwardedQuery {
+  u64 caller = 0;  // the door's own number for the connection, which comes back in the reply
+  PublicKey asker{};
+  HistoryQuery query;
+};
+
+struct QueryReply {
+  u64 caller = 0;
+  std::variant<Entries, JournalRun> reply;
+};
+
+using DoorLinkMessage = std::variant<BlockResults, RegistryIndex, FetchRegistryPage, RegistryPage,
+                                     ClusterNews, ForwardedQuery, QueryReply>;
+
+}  // namespace keelhold
