@@ -18,14 +18,14 @@ CLUSTERS ?= $(shell echo $$((($(CORES) + 3) / 4)))
 SEEDS ?= 1..100000
 FUZZ_SECONDS ?= 600
 
-VARIANTS := gcc-jemalloc clang-tcmalloc
+COMPILATIONS := gcc clang-cfi gcc-zeroing
 SANITIZERS := address thread
 SOURCES = $(shell find src tests bench attack clients cmake -name '*.[ch]pp')
 
 .PHONY: all demo test soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools \
-  $(VARIANTS) $(SANITIZERS)
+  $(COMPILATIONS) $(SANITIZERS)
 
-all: programs $(VARIANTS)
+all: programs $(COMPILATIONS)
 
 packages:
 	@scripts/install-packages $$(cat scripts/packages.txt)
@@ -36,7 +36,7 @@ configure: packages
 programs: configure
 	cmake --build --preset default -j $(JOBS) --target keelhold image
 
-$(VARIANTS) $(SANITIZERS): packages
+$(COMPILATIONS) $(SANITIZERS): packages
 	@cmake --preset $@ --log-level=WARNING >/dev/null
 	cmake --build --preset $@ -j $(JOBS)
 

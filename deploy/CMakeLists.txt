@@ -16,7 +16,7 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Keelhold authors <keelhold@example.org>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "payment ledger that outlasts the loss of any replica to an attacker")
 set(CPACK_DEBIAN_SERVER_DESCRIPTION "A Byzantine-fault-tolerant ledger whose replicas are wiped and rebuilt on a
-schedule, without a pause. This package has the command line, every variant
+schedule, without a pause. This package has the command line, every compilation
 of the replica and the vault, systemd units, and Prometheus alert rules.")
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_COMPONENTS_ALL server)
@@ -24,7 +24,7 @@ set(CPACK_DEBIAN_SERVER_PACKAGE_NAME keelhold)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "bubblewrap, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "bubblewrap, lld-19, systemd | systemd-sysusers")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS time-daemon)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)

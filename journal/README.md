@@ -38,7 +38,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Running exactly the approved bytes, and leaving nothing behind](sandbox.md)
 - [A replica that outlived its lease](outliving-a-lease.md)
 - [A successor that was seated unheard](a-successor-seated-unheard.md)
-- [Three variants of one image](variants.md)
+- [Four compilations, and a layout for each process](variants.md)
 - [Rebuilds with too little processor time](too-little-processor-time.md)
 
 ## Operators

@@ -29,6 +29,13 @@ target_include_directories(intruder PRIVATE ${CMAKE_SOURCE_DIR}/src)
 set_target_properties(intruder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(unit_host PRIVATE INTRUDER_PROGRAM="$<TARGET_FILE:intruder>")
 add_dependencies(unit_host intruder)
+# The same program as an agent gets it, for the tests that have one start it.
+add_executable(intruder_image $<TARGET_OBJECTS:intruder>)
+set_target_properties(intruder_image PROPERTIES LINKER_LANGUAGE CXX RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(intruder_image PRIVATE $<TARGET_PROPERTY:intruder,LINK_LIBRARIES>)
+keelhold_prelink(intruder_image)
+target_compile_definitions(unit_host PRIVATE INTRUDER_OBJECT="$<TARGET_FILE:intruder_image>")
+add_dependencies(unit_host intruder_image)
 
 # For tests/cluster/test_clocks.py.
 add_library(set_back SHARED cluster/harness/set_back.cpp)

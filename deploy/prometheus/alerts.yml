@@ -60,7 +60,7 @@ groups:
 
       - alert: KeelholdUrgentAlarm
         expr: |
-          keelhold_alarm{name=~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|replica_faulty|votes_lost|warden_silent"}
+          keelhold_alarm{name=~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|votes_lost|warden_silent"}
         for: 1m
         labels: {severity: page}
         annotations:
@@ -68,7 +68,7 @@ groups:
 
       - alert: KeelholdAlarm
         expr: |
-          keelhold_alarm{name!~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|replica_faulty|votes_lost|warden_silent"}
+          keelhold_alarm{name!~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|votes_lost|warden_silent"}
         for: 5m
         labels: {severity: ticket}
         annotations:

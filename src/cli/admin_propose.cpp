@@ -304,7 +304,7 @@ Action revoke_gateway_command(CLI::App& command) {
 
 Action approve_images_command(CLI::App& command) {
   auto images = std::make_shared<fs::path>();
-  command.add_option("--images", *images, "A directory with one folder for each variant")->required();
+  command.add_option("--images", *images, "A directory with one folder for each compilation")->required();
   return motion_action(command, [images](const Cluster& cluster, const Options& options) -> Expected<Matter> {
     return file_images(cluster, *images, ClusterDirectory(options.directory).images());
   });

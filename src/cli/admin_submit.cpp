@@ -135,12 +135,14 @@ Expected<> submit_images(const Cluster& cluster, const Approval& approval, const
                          Output& output) {
   KEELHOLD_TRY(install_approval(cluster, approval, directory.images()));
   output.json["version"] = approval.list.version;
-  for (const Variant& variant : approval.list.variants) {
-    output.json["variants"].push_back(
-        {{"name", variant.name}, {"replica", to_hex(variant.replica)}, {"vault", to_hex(variant.vault)}});
+  for (const Compilation& compilation : approval.list.compilations) {
+    auto& listed = output.json["compilations"][compilation.name];
+    listed["seat_group"] = compilation.seat_group;
+    for (const ImageFile& file : compilation.programs) listed["files"][file.name] = to_hex(file.digest);
+    for (const ImageFile& file : compilation.allocators) listed["files"][file.name] = to_hex(file.digest);
   }
-  output.say("List {} approves {} variants. Once a host has {}, it starts nothing else.",
-             approval.list.version, approval.list.variants.size(), directory.images().string());
+  output.say("List {} approves {} compilations. Once a host has {}, it starts nothing else.",
+             approval.list.version, approval.list.compilations.size(), directory.images().string());
   return {};
 }
 

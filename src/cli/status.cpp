@@ -59,6 +59,7 @@ class Describer {
                 {"history_bytes", status.history_bytes},
                 {"history_complete", status.history_complete},
                 {"resumes", status.resumes},
+                {"crashes", status.crashes},
                 {"shard_rebuilds", status.shard_rebuilds},
                 {"next_rebuild_s",
                  seat.answered ? Json(std::max(0.0, in_seconds(status.next_turn - now_))) : Json()},
@@ -107,6 +108,8 @@ class Describer {
     Json all{{"incarnation", disk.incarnation.value},
              {"pid", is_alive(disk.pid) ? Json(disk.pid) : Json()},
              {"variant", disk.variant},
+             {"layout", disk.image != Digest{} ? Json(to_hex(disk.layout)) : Json()},
+             {"program_sha256", disk.image != Digest{} ? Json(to_hex(disk.image)) : Json()},
              {"host", host.name},
              {"address", to_string(host.addresses_of(disk.place.bay).peers)},
              {"data_dir", HostDisks(directory_.host_home(host.name)).path(disk.place.bay)},
@@ -186,15 +189,16 @@ void print_table(const Json& cluster, const Output& output) {
   output.say("epoch {}, leader {}, {} journal entries, window of vulnerability {}\n",
              text_of(cluster["epoch"]), text_of(cluster["leader"]), text_of(cluster["journal_size"]),
              text_of(window));
-  static constexpr auto row = "{:<4} {:<11} {:<11} {:<8} {:<18} {:<16} {:>6} {:>8}  {:<20} {}";
-  output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "HOST", "AGE", "REBUILDS", "HISTORY",
-             "NEXT REBUILD");
+  static constexpr auto row = "{:<4} {:<11} {:<11} {:<8} {:<20} {:<8} {:<16} {:>6} {:>8}  {:<20} {}";
+  output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "PROGRAM", "HOST", "AGE", "REBUILDS",
+             "HISTORY", "NEXT REBUILD");
   for (const Json& seat : cluster["seats"]) {
     const std::string history =
         format_size(seat["history_bytes"]) + (seat["history_complete"] ? ", complete" : ", incomplete");
     output.say(row, text_of(seat["seat"]), text_of(seat["incarnation"]), text_of(seat.value("phase", Json())),
-               text_of(seat["pid"]), text_of(seat["variant"]), text_of(seat["host"]), text_of(seat["age_s"]),
-               text_of(seat["rebuilds"]), history, next_step(seat));
+               text_of(seat["pid"]), text_of(seat["variant"]), text_of(seat["program_sha256"]).substr(0, 8),
+               text_of(seat["host"]), text_of(seat["age_s"]), text_of(seat["rebuilds"]), history,
+               next_step(seat));
   }
   for (const Json& seat : cluster["seats"]) {
     for (const Json& alarm : seat["alarms"]) {

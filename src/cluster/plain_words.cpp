@@ -86,15 +86,16 @@ Lines describe(const OperatorOrder& order) {
 }
 
 Lines describe(const ImageList& list) {
-  const auto& [version, variants] = list;
+  const auto& [version, compilations] = list;
   Lines lines;
   add(lines,
       "Let hosts run these programs, and no others (list {}). Compare the digests with sha256sum of your own "
       "build.",
       version);
-  for (const auto& [name, replica, vault] : variants) {
-    add(lines, "  {:?}  keelhold-replica {}", name, to_hex(replica));
-    add(lines, "  {:?}  keelhold-vault   {}", name, to_hex(vault));
+  for (const auto& [name, seat_group, programs, allocators] : compilations) {
+    add(lines, "  {:?}, for seat {} and every {}th after it:", name, seat_group, seat_groups);
+    for (const auto& [file, digest] : programs) add(lines, "    {}  program {:?}", to_hex(digest), file);
+    for (const auto& [file, digest] : allocators) add(lines, "    {}  allocator {:?}", to_hex(digest), file);
   }
   warn_if_unusual(lines, version);
   return lines;

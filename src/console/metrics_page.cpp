@@ -80,6 +80,8 @@ class SeatMetrics {
                 !status_.rebuild_reason.empty());
     page_.counter("keelhold_rebuilds_total", "Replicas rebuilt", seat, status_.rebuilds);
     page_.counter("keelhold_resumes_total", "Replicas restarted on their old disks", seat, status_.resumes);
+    page_.counter("keelhold_crashes_total", "Processes that ended early, and not by order", seat,
+                  status_.crashes);
     page_.counter("keelhold_shard_rebuilds_total", "Vault shards rebuilt", seat, status_.shard_rebuilds);
     page_.gauge("keelhold_vault_complete", "Whether the seat's shards hold all of the history", seat,
                 status_.history_complete);

@@ -30,7 +30,7 @@ void Agent::look_into(Bay bay) {
 void Agent::on_new_warden() {
   machine_.remember_serial(0);
   for (auto& [bay, state] : bays_) {
-    state.serial = 0;
+    state.serial = state.crashed_serial = 0;
     state.pending = BayOrder{bay, 0, Kill{}};
   }
 }
@@ -103,6 +103,9 @@ void Agent::on_exit(Bay bay, std::string reason) {
   if (state.process && !state.process->killed) {
     runtime_.warn("the process in bay {} ended: {}", bay, reason);
     state.trouble = std::move(reason);
+    // A process ends by itself as its lease does.
+    if (runtime_.now() < state.process->deadline - 2 * limits::clock_skew)
+      state.crashed_serial = state.process->serial;
   }
   state.process.reset();
   news_ = true;
@@ -161,6 +164,8 @@ void Agent::kill(Bay bay, BayState& state, std::string_view why) {
 void Agent::carry_out(Bay bay, BayState& state) {
   if (state.process) return kill(bay, state, "the warden ordered it");
   if (state.wiping) return;
+  const auto* wanted = std::get_if<Start>(&state.pending->action);
+  if (wanted != nullptr && !machine_.prepare(bay, *wanted)) return;
   const BayOrder order = *std::exchange(state.pending, std::nullopt);
   state.trouble.clear();
   news_ = true;
@@ -188,6 +193,7 @@ AgentReport Agent::report(Time now) {
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(BayReport{
         bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});
+    entry.crashed = state.serial != 0 && state.crashed_serial == state.serial;
     if (state.process && state.process->serial == state.serial) {
       entry.process = state.process->report;
       entry.process->silent_for = std::max(now - state.process->heard, Duration{0});

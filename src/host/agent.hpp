@@ -17,6 +17,8 @@ class Machine {
   virtual bool is_empty(Bay bay) = 0;
   virtual std::optional<SegmentNumber> any_segment(Bay bay) = 0;
 
+  // Gets a program ready for start(), in the background. It is asked again at each poll until it says true.
+  virtual bool prepare(Bay /*bay*/, const Start& /*order*/) { return true; }
   // Nothing runs in the bay. Returns the image's digest. Agent::on_exit follows, sooner or later.
   virtual Expected<Digest> start(Bay bay, const Start& order) = 0;
   // Of a process that has been born.
@@ -71,6 +73,7 @@ class Agent {
     bool empty = true;
     std::optional<SegmentNumber> segment;
     std::string trouble;
+    u64 crashed_serial = 0;
   };
 
   void look_into(Bay bay);

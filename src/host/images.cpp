@@ -1,8 +1,11 @@
 #include "host/images.hpp"
 
 #include <future>
+#include <mutex>
+#include <set>
 
 #include "base/files.hpp"
+#include "host/linker.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold {
@@ -23,12 +26,24 @@ struct FoundingSubject {
   ImageList images;
 };
 
-const char* program_name(Role role) {
-  return role == Role::replica ? "keelhold-replica" : "keelhold-vault";
+std::string object_name(Role role) {
+  return fmt::format("keelhold-{}.o", name_of(role));
 }
 
 fs::path shelf_of(const fs::path& store, const Digest& digest) {
   return store / to_hex(digest).substr(0, shelf_name_length);
+}
+
+fs::path path_of(const fs::path& store, const ImageFile& file) {
+  return shelf_of(store, file.digest) / fs::path(file.name).filename();
+}
+
+Expected<Bytes> load_approved(const fs::path& store, const ImageFile& file) {
+  const fs::path path = path_of(store, file);
+  auto bytes = load_file(path, max_program_bytes);
+  KEELHOLD_TRY(bytes);
+  if (sha256({*bytes}) != file.digest) return failure("{} is not the image that was approved", path.string());
+  return bytes;
 }
 
 Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u64 above_version = 0) {
@@ -42,47 +57,62 @@ Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u
   return approval;
 }
 
-Expected<Image> load_image(const Variant& variant, Role role, const fs::path& store) {
-  const Digest& digest = role == Role::replica ? variant.replica : variant.vault;
-  const fs::path path = shelf_of(store, digest) / program_name(role);
-  auto program = load_file(path, max_program_bytes);
-  KEELHOLD_TRY(program);
-  if (sha256({*program}) != digest) return failure("{} is not the image that was approved", path.string());
-  return Image{path, digest, std::move(*program)};
-}
-
-Expected<Digest> file_program(const fs::path& variant, Role role, const fs::path& store) {
-  const auto program = load_file(variant / program_name(role), max_program_bytes);
-  KEELHOLD_TRY(program);
-  const Digest digest = sha256({*program});
-  KEELHOLD_TRY(store_file(shelf_of(store, digest) / program_name(role), *program, Readers::everyone));
-  return digest;
-}
-
-Expected<std::vector<Variant>> file_variants(const fs::path& source, const fs::path& store) {
-  std::set<fs::path> folders;
+std::set<fs::path> entries_of(const fs::path& folder) {
   std::error_code error;
-  for (const auto& entry : fs::directory_iterator(source, error)) {
-    if (entry.is_directory()) folders.insert(entry.path());
+  return {fs::directory_iterator(folder, error), {}};
+}
+
+// Its `programs` are empty if the folder is not a compilation's.
+Expected<Compilation> file_compilation(const fs::path& folder, const fs::path& store) {
+  Compilation compilation{folder.filename()};
+  for (const fs::path& file : entries_of(folder)) {
+    const bool is_program = file.extension() == ".o";
+    if (!is_program && file.extension() != ".a") continue;
+    const auto bytes = load_file(file, max_program_bytes);
+    KEELHOLD_TRY(bytes);
+    if (is_program) {
+      const auto group = built_for_group(*bytes);
+      if (!group || (!compilation.programs.empty() && group != compilation.seat_group))
+        return failure("{} was not built as part of that compilation", file.string());
+      compilation.seat_group = *group;
+    }
+    const ImageFile filed{file.filename(), sha256({*bytes})};
+    (is_program ? compilation.programs : compilation.allocators).push_back(filed);
+    // Compilations share their allocators, and are filed at the same time.
+    static std::mutex sharing;
+    const auto lock = is_program ? std::unique_lock<std::mutex>() : std::unique_lock(sharing);
+    if (load_approved(store, filed)) continue;
+    KEELHOLD_TRY(store_file(path_of(store, filed), *bytes, Readers::everyone));
   }
-  if (folders.empty()) return failure("there are no images in {}: run make first", source.string());
-  std::vector<Variant> variants;
-  for (const fs::path& folder : folders) {
-    auto filing_vault = std::async(std::launch::async, file_program, folder, Role::vault, store);
-    const auto replica = file_program(folder, Role::replica, store);
-    const auto vault = filing_vault.get();
-    KEELHOLD_TRY(replica);
-    KEELHOLD_TRY(vault);
-    variants.push_back({folder.filename(), *replica, *vault});
+  return compilation;
+}
+
+Expected<std::vector<Compilation>> file_compilations(const fs::path& source, const fs::path& store) {
+  std::vector<std::future<Expected<Compilation>>> filing;
+  for (const fs::path& folder : entries_of(source))
+    filing.push_back(std::async(std::launch::async, file_compilation, folder, store));
+  std::vector<Compilation> compilations;
+  for (auto& one : filing) {
+    const auto compilation = one.get();
+    KEELHOLD_TRY(compilation);
+    if (!compilation->programs.empty()) compilations.push_back(*compilation);
   }
-  return variants;
+  if (compilations.empty()) return failure("there are no images in {}: run make first", source.string());
+  return compilations;
+}
+
+std::vector<ImageFile> files_in(const ImageList& list) {
+  std::vector<ImageFile> files;
+  for (const Compilation& compilation : list.compilations) {
+    files.insert(files.end(), compilation.programs.begin(), compilation.programs.end());
+    files.insert(files.end(), compilation.allocators.begin(), compilation.allocators.end());
+  }
+  return files;
 }
 
 void remove_unlisted(const ImageList& list, const fs::path& store) {
   std::set<fs::path> listed;
-  for (const Variant& variant : list.variants) {
-    listed.insert({shelf_of(store, variant.replica), shelf_of(store, variant.vault)});
-  }
+  for (const ImageFile& file : files_in(list)) listed.insert(shelf_of(store, file.digest));
   for (const auto& entry : fs::directory_iterator(store)) {
     std::array<u8, shelf_name_length / 2> prefix{};
     const bool is_shelf = from_hex(entry.path().filename().string(), prefix);
@@ -102,11 +132,13 @@ Expected<ImageList> list_in_force(const Cluster& cluster, const fs::path& store)
 }
 
 Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, const fs::path& store) {
-  const auto variants = file_variants(source, store);
-  KEELHOLD_TRY(variants);
+  const auto compilations = file_compilations(source, store);
+  KEELHOLD_TRY(compilations);
   const auto last = list_in_force(cluster, store);
   KEELHOLD_TRY(last);
-  return ImageList{last->version + 1, *variants};
+  const ImageList list{last->version + 1, *compilations};
+  KEELHOLD_TRY(check_diversity(list));
+  return list;
 }
 
 Expected<> install_approval(const Cluster& cluster, const Approval& approval, const fs::path& store) {
@@ -120,10 +152,10 @@ Expected<> install_approval(const Cluster& cluster, const Approval& approval, co
   if (list.version <= last->version && encode(list) != encode(*last)) {
     return failure("list {} has been approved since this was proposed: propose it again", last->version);
   }
-  for (const Variant& variant : list.variants) {
-    if (fs::exists(shelf_of(store, variant.replica)) && fs::exists(shelf_of(store, variant.vault))) continue;
-    return failure("{} lacks the programs of {:?}: submit this where it was proposed", store.string(),
-                   variant.name);
+  KEELHOLD_TRY(check_diversity(list));
+  for (const ImageFile& file : files_in(list)) {
+    if (!fs::exists(path_of(store, file)))
+      return failure("{} lacks {:?}: submit this where it was proposed", store.string(), file.name);
   }
   KEELHOLD_TRY(store_file(store / approval_name, encode(approval), Readers::everyone));
   remove_unlisted(list, store);
@@ -137,13 +169,13 @@ Expected<> import_images(const Cluster& cluster, const Approval& first, const st
                          : Approval{};
   KEELHOLD_TRY(later);
   const Approval& approval = later->list.version > first.list.version ? *later : first;
-  for (const Variant& variant : approval.list.variants) {
-    for (const Role role : roles) {
-      const auto image = load_image(variant, role, source);
-      KEELHOLD_TRY(image);
-      KEELHOLD_TRY(
-          store_file(shelf_of(store, image->digest) / program_name(role), image->program, Readers::everyone));
-    }
+  KEELHOLD_TRY(check_diversity(approval.list));
+  for (const ImageFile& file : files_in(approval.list)) {
+    const auto is_program_of = [&](Role role) { return file.name == object_name(role); };
+    if (file.name.ends_with(".o") && std::ranges::none_of(roles, is_program_of)) continue;
+    const auto bytes = load_approved(source, file);
+    KEELHOLD_TRY(bytes);
+    KEELHOLD_TRY(store_file(path_of(store, file), *bytes, Readers::everyone));
   }
   return store_file(store / approval_name, encode(approval), Readers::everyone);
 }
@@ -167,15 +199,31 @@ Expected<> ApprovedImages::refresh() {
   const auto approval = load_approval(cluster_, store_ / approval_name, list_.version);
   KEELHOLD_TRY(approval);
   if (approval->list.version <= list_.version) return {};
+  KEELHOLD_TRY(check_diversity(approval->list));
   KEELHOLD_TRY(store_file(memory_, encode(*approval), Readers::everyone));
   list_ = approval->list;
   return {};
 }
 
-Expected<Image> ApprovedImages::load(const std::string& variant, Role role) const {
-  const auto listed = std::ranges::find(list_.variants, variant, &Variant::name);
-  if (listed == list_.variants.end()) return failure("the operators do not approve the variant {}", variant);
-  return load_image(*listed, role, store_);
+Expected<Image> link_image(const ImageList& list, const fs::path& store, Seat seat,
+                           const std::string& variant, Role role, const LayoutSeed& layout) {
+  const std::vector<Variant> variants = variants_for(list, seat);
+  const auto listed = std::ranges::find(variants, variant, &Variant::name);
+  if (listed == variants.end())
+    return failure("the operators do not approve the variant {:?} for seat {}", variant, seat);
+  const std::vector<ImageFile>& programs = listed->compilation->programs;
+  const auto file = std::ranges::find(programs, object_name(role), &ImageFile::name);
+  if (file == programs.end()) return failure("the variant {:?} has no {}", variant, object_name(role));
+  const auto object = load_approved(store, *file);
+  KEELHOLD_TRY(object);
+  if (built_for_group(*object) != group_of(seat))
+    return failure("the variant {:?} was not built for seat {}", variant, seat);
+  const auto allocator = load_approved(store, *listed->allocator);
+  KEELHOLD_TRY(allocator);
+  auto program = link_program(*object, *allocator, layout);
+  KEELHOLD_TRY(program);
+  const Digest digest = sha256({*program});
+  return Image{path_of(store, *file).replace_extension(), digest, std::move(*program), layout};
 }
 
 }  // namespace keelhold

@@ -1,28 +1,16 @@
 #pragma once
 
-// An image store is a directory of programs filed by digest, and the operators' signed list of those that
-// may run. Nothing in it is trusted: it may be copied to a host by any means.
+// An image store is a directory of unlinked programs and allocators filed by digest, and the operators'
+// signed list of those that may run. Nothing in it is trusted: it may be copied to a host by any means.
 
 #include <filesystem>
 #include <set>
 
-#include "protocol/lease.hpp"
+#include "host/image_list.hpp"
+#include "protocol/agent_messages.hpp"
 #include "protocol/request.hpp"
 
 namespace keelhold {
-
-struct Variant {
-  std::string name;
-  Digest replica{};
-  Digest vault{};
-};
-
-struct ImageList {
-  static constexpr std::string_view domain = "keelhold/image-list";
-
-  u64 version = 0;  // a host never goes back to a lower one
-  std::vector<Variant> variants;
-};
 
 struct Approval {
   ImageList list;
@@ -37,8 +25,8 @@ struct Approval {
 // Version 0 if the store has none yet.
 Expected<ImageList> list_in_force(const Cluster& cluster, const std::filesystem::path& store);
 
-// Files `source`/<variant>/keelhold-{replica,vault} in the store. Returns the list that would approve those
-// and no others.
+// Files `source`/<compilation>/{<program>.o,<allocator>.a} in the store. Returns the list that would approve
+// those and no others.
 Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::path& source,
                                 const std::filesystem::path& store);
 
@@ -56,7 +44,12 @@ struct Image {
   std::filesystem::path path;
   Digest digest{};
   Bytes program;
+  LayoutSeed layout{};
 };
+
+// Checks the variant's files against the list, and links them. It takes too long for an event loop.
+Expected<Image> link_image(const ImageList& list, const std::filesystem::path& store, Seat seat,
+                           const std::string& variant, Role role, const LayoutSeed& layout);
 
 // One host's view of a store.
 class ApprovedImages {
@@ -68,7 +61,6 @@ class ApprovedImages {
   Expected<> refresh();
 
   const ImageList& list() const { return list_; }
-  Expected<Image> load(const std::string& variant, Role role) const;
 
  private:
   Expected<> recall();

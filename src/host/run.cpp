@@ -18,6 +18,7 @@
 #include "io/logic_loop.hpp"
 #include "io/pipe_channel.hpp"
 #include "io/process_lock.hpp"
+#include "io/random.hpp"
 #include "io/usage.hpp"
 
 namespace keelhold {
@@ -79,7 +80,7 @@ class Host final : public Machine {
 
   std::vector<std::string> approved_variants() override {
     std::vector<std::string> names;
-    for (const Variant& variant : images_.list().variants) names.push_back(variant.name);
+    for (const Variant& variant : variants_for(images_.list(), config_.seat)) names.push_back(variant.name);
     return names;
   }
 
@@ -87,9 +88,28 @@ class Host final : public Machine {
   bool is_empty(Bay bay) override { return disks_.is_empty(bay); }
   std::optional<SegmentNumber> any_segment(Bay bay) override { return disks_.any_segment(bay); }
 
-  Expected<Digest> start(Bay bay, const Start& order) override {
+  bool prepare(Bay bay, const Start& order) override {
+    const auto known = linking_.find(bay);
+    if (known != linking_.end() && !known->second.image) return false;
     refresh_approval();
-    const auto image = images_.load(order.variant, config_.role);
+    const ImageList& list = images_.list();
+    if (known != linking_.end() && known->second.variant == order.variant &&
+        known->second.list_version == list.version)
+      return true;
+    linking_[bay] = {order.variant, list.version};
+    loop_.run(
+        Queue::compute,
+        [&config = config_, list, variant = order.variant] {
+          return link_image(list, config.images, config.seat, variant, config.role,
+                            random_bytes<LayoutSeed>());
+        },
+        [this, bay](Expected<Image> image) { linking_.at(bay).image = std::move(image); });
+    return false;
+  }
+
+  Expected<Digest> start(Bay bay, const Start& order) override {
+    // Each program runs once, so that what one crash has shown of its layout is worth nothing in the next.
+    const Expected<Image> image = std::move(*linking_.extract(bay).mapped().image);
     KEELHOLD_TRY(image);
     const auto lock = disks_.claim(bay);
     KEELHOLD_TRY(lock);
@@ -106,6 +126,7 @@ class Host final : public Machine {
     KEELHOLD_TRY(inmate);
 
     Process& process = processes_.try_emplace(bay, std::move(*inmate)).first->second;
+    process.layout = image->layout;
     process.ending.emplace(loop_, process.inmate.child.descriptor(), [this, bay] { on_child_ended(bay); });
     // A process that closes its end says nothing more, so the warden takes it for hung.
     process.channel.emplace(
@@ -168,6 +189,7 @@ class Host final : public Machine {
     measured.host.clock = report.host.clock;
     for (BayReport& bay : measured.bays) {
       if (bay.process) bay.process->usage = processes_.at(bay.bay).usage;
+      if (bay.process) bay.process->layout = processes_.at(bay.bay).layout;
     }
     warden_->send(measured);
   }
@@ -185,6 +207,13 @@ class Host final : public Machine {
     LogFields log_fields;
     pid_t pid = 0;
     Usage usage;
+    LayoutSeed layout{};
+  };
+
+  struct Linking {
+    std::string variant;
+    u64 list_version = 0;
+    std::optional<Expected<Image>> image;  // once the linker has ended
   };
 
   Expected<> bound(const Inmate& inmate, Time lease_end) {
@@ -230,6 +259,8 @@ class Host final : public Machine {
   void on_cell_empty(Bay bay, int status) {
     if (const auto& init = processes_.at(bay).inmate.init) init->reap();
     processes_.at(bay).log->finish();
+    // For whoever looks into a crash. Now that the process is gone, it is no secret.
+    loop_.info("the process in bay {} had the layout {}", bay, to_hex(processes_.at(bay).layout));
     processes_.erase(bay);
     agent_.on_exit(bay, describe_exit(status));
   }
@@ -248,6 +279,7 @@ class Host final : public Machine {
   bool approval_failed_ = false;
   Time next_measuring_;
   HostReport host_report_;
+  std::map<Bay, Linking> linking_;
   std::map<Bay, Process> processes_;
   std::optional<WardenLink> warden_;
   Agent agent_;

@@ -1,7 +1,6 @@
 #include "host/sandbox.hpp"
 
 #include <poll.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -9,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "host/linker.hpp"
 #include "host/system_call_filter.hpp"
 #include "io/cluster_files.hpp"
 
@@ -25,15 +25,6 @@ constexpr const char* program_descriptor = "3";
 constexpr const char* lock_descriptor = "4";
 constexpr const char* filter_descriptor = "5";
 constexpr const char* info_descriptor = "6";
-
-// A file that has no name, so nobody else can change it.
-Expected<Descriptor> private_file(ByteView contents) {
-  Descriptor file(::memfd_create("keelhold", MFD_CLOEXEC));
-  if (!file || ::pwrite(file.get(), contents.data(), contents.size(), 0) != std::ssize(contents)) {
-    return system_failure("cannot make a file in memory");
-  }
-  return file;
-}
 
 std::vector<std::string> bubblewrap_arguments(const Image& image, const Cell& cell) {
   std::vector<std::string> all{"bwrap"};

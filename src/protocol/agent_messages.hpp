@@ -61,6 +61,10 @@ struct HostReport {
   std::optional<u32> flooded_from;  // an IPv4 address that floods the agent with connections
 };
 
+// Decides the order of a program's functions and data. Whoever has it and the approved image can make the
+// same bytes, so it goes to operators, and never to a peer.
+using LayoutSeed = std::array<u8, 16>;
+
 struct ProcessReport {
   Digest image{};
   u32 pid = 0;                   // as seen from outside the sandbox
@@ -73,6 +77,7 @@ struct ProcessReport {
   std::optional<VaultReport> vault;
   std::optional<DoorReport> door;
   Usage usage;
+  LayoutSeed layout{};
 };
 
 struct BayReport {
@@ -85,11 +90,12 @@ struct BayReport {
   std::optional<SegmentNumber> segment;
   std::optional<ProcessReport> process;
   std::string trouble;  // why the last process ended, or the last order failed
+  bool crashed = false;  // the process that this order started has ended early, and the agent did not kill it
 };
 
 // Sent on a beat, and at once when anything but a process's routine report changes.
 struct AgentReport {
-  std::vector<std::string> variants;  // those that the operators approve
+  std::vector<std::string> variants;  // those that the operators approve, and this seat may run
   bool sandboxed = false;
   std::vector<BayReport> bays;  // leaves out empty bays that have had no order
   HostReport host;

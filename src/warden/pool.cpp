@@ -14,6 +14,10 @@ constexpr Duration report_delay_max = 1s;
 constexpr Duration resend_beat = 200ms;
 // A process that lasted this long did not fail because of how it started.
 constexpr Duration stable_run = 10s;
+// So many crashes in so short a time look like an exploit that is being tried against one layout after
+// another.
+constexpr std::size_t repeated_crashes = 3;
+constexpr Duration crash_memory = 1h;
 
 std::optional<u32> flood_source_in(const AgentReport& report) {
   for (const BayReport& bay : report.bays) {
@@ -45,12 +49,25 @@ void Pool::on_report(HostId host, AgentReport report) {
   if (report.highest_serial > state_.sent_serials[host] && !std::exchange(state_.is_old, true))
     runtime_.warn("{} has had orders that this warden does not remember", settings_.hosts[host].name);
   hosts_[host] = {std::move(report), runtime_.now(), runtime_.now()};
+  count_crashes(host);
   // Whatever runs on a disk may be voting, even if this warden's clock or orders say that it has ended.
   for (const ReplicaDisk& replica : state_.replicas) {
     const BayReport* said = replica.disk.leased ? bay(replica.disk.place) : nullptr;
     if (said != nullptr && said->process && said->process->replica)
       marks_.note(replica.disk.incarnation, said->process->replica->disk.mark);
   }
+}
+
+void Pool::count_crashes(HostId host) {
+  WardenState::for_each_disk(state_, [&](Disk& disk) {
+    const BayReport* said = disk.place.host == host ? bay(disk.place) : nullptr;
+    if (said == nullptr || !said->crashed || said->serial != disk.order.serial) return;
+    if (std::exchange(disk.has_crashed, true)) return;
+    auto& [count, latest] = state_.crashes;
+    ++count;
+    latest.push_back(runtime_.now());
+    if (latest.size() > repeated_crashes) latest.erase(latest.begin());
+  });
 }
 
 void Pool::on_wake() {
@@ -153,7 +170,8 @@ std::string Pool::variant_after(HostId host, const std::string& last, const std:
   const auto approved = variants(host);
   KEELHOLD_ASSERT(!approved.empty());
   const auto found = std::ranges::find(approved, last);
-  // Seats start at different places in the list, so that one flaw does not reach them all at once.
+  // An agent offers only what its seat may run. Seats start at different places, and so with other
+  // allocators.
   const std::size_t next = found == approved.end() ? settings_.seat : found - approved.begin() + 1;
   const std::string& choice = approved[next % approved.size()];
   return choice != shunned ? choice : approved[(next + 1) % approved.size()];
@@ -164,6 +182,7 @@ void Pool::order(Disk& disk, decltype(BayOrder::action) action) {
   disk.ordered = runtime_.now();
   disk.grant.reset();
   disk.pid = 0;
+  disk.has_crashed = false;
 }
 
 void Pool::start(Disk& disk, const std::string& variant) {
@@ -179,8 +198,15 @@ bool Pool::restart(Disk& disk) {
   disk.quick_restarts = ran < stable_run ? disk.quick_restarts + 1 : 0;
   // An image that fails again and again may itself be what is wrong.
   const bool keep = disk.quick_restarts < 3 && std::ranges::find(approved, disk.variant) != approved.end();
-  start(disk, keep ? disk.variant : variant_after(disk.place.host, disk.variant, disk.variant));
+  start(disk, keep ? disk.variant : variant_after(disk.place.host, disk.variant, counterpart_variant(disk)));
   return true;
+}
+
+// During a rebuild the incumbent and its successor must differ, whichever of them is restarted.
+std::string Pool::counterpart_variant(const Disk& disk) const {
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  if (incumbent == nullptr || settings_.hosts[disk.place.host].role != Role::replica) return disk.variant;
+  return &incumbent->disk == &disk && state_.rebuild ? state_.rebuild->last_variant : incumbent->disk.variant;
 }
 
 void Pool::kill(Disk& disk) {
@@ -282,6 +308,12 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
         {"clock_wrong", fmt::format("the clock of {} is {} the wardens'", settings_.hosts[host].name,
                                     describe_lead(known->clock_ahead))});
   }
+  const std::vector<Time>& crashes = state_.crashes.latest;
+  if (crashes.size() == repeated_crashes && runtime_.now() < crashes.front() + crash_memory) {
+    alarms.push_back(
+        {"repeated_crashes", fmt::format("the seat's processes crashed {} times within {:.0f} s",
+                                         crashes.size(), in_seconds(crashes.back() - crashes.front()))});
+  }
   raise_for_reports("no_sandbox", "images run WITHOUT A SANDBOX",
                     [](HostId /*host*/, const AgentReport& report) { return !report.sandboxed; });
   raise_for_reports("too_few_variants", "fewer than two variants are approved",
@@ -297,6 +329,8 @@ DiskStatus Pool::status(const Disk& disk) const {
   DiskStatus status = saved_disk_status(disk);
   if (condition(disk) == Condition::dead) status.pid = 0;
   if (const ProcessReport* running = process(disk)) {
+    status.image = running->image;
+    status.layout = running->layout;
     status.replica = running->replica;
     status.vault = running->vault;
     status.usage = running->usage;

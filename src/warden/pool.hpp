@@ -89,6 +89,8 @@ class Pool {
     Time when;
   };
 
+  void count_crashes(HostId host);
+  std::string counterpart_variant(const Disk& disk) const;
   bool is_silent(HostId host) const;
   bool is_used(Place place) const;
   const BayReport* bay(Place place) const;

@@ -31,6 +31,7 @@ void WardenState::forget_future(Time now) {
     limit(disk.ordered);
   });
   for (ReplicaDisk& one : replicas) limit(one.passed_at);
+  for (Time& crash : crashes.latest) limit(crash);
   if (announced) limit(*announced);
   if (!rebuild) return;
   limit(rebuild->since);

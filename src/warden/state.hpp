@@ -28,6 +28,7 @@ struct Disk {
   // For the process that the standing order started. There is never a second.
   std::optional<Grant> grant;
   u32 pid = 0;
+  bool has_crashed = false;
 
   template <class Action>
   bool is_ordered_to() const {
@@ -77,6 +78,12 @@ struct Rebuild {
   bool lease_ran_out = false;
 };
 
+// Of the seat's processes of every role.
+struct Crashes {
+  u64 count = 0;
+  std::vector<Time> latest;  // oldest first
+};
+
 struct WardenState {
   Seat seat = 0;
   SegmentNumber shard_segments = 0;
@@ -109,6 +116,8 @@ struct WardenState {
   u64 shard_rebuilds = 0;
 
   std::vector<WipedDisk> wiped;
+
+  Crashes crashes;
 
   // Of the lease with the latest start. Unlike the times that forget_future() moves, it is never lowered.
   Time latest_lease_start;

@@ -18,6 +18,9 @@ struct DiskStatus {
   std::optional<ReplicaReport> replica;
   std::optional<VaultReport> vault;
   Usage usage;
+  // Of the program that runs, by its agent's word.
+  Digest image{};
+  LayoutSeed layout{};
 };
 
 struct HostStatus {
@@ -46,6 +49,7 @@ struct WardenStatus {
   Time next_turn;
   u64 rebuilds = 0;
   u64 resumes = 0;
+  u64 crashes = 0;                       // of the seat's processes of every role
   std::optional<Duration> last_rebuild;  // from the start of the process to its first vote
 
   std::vector<DiskStatus> shards;  // by shard; two copies of one while it is rebuilt, the older first

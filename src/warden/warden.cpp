@@ -27,6 +27,7 @@ WardenStatus describe_state(const WardenState& state, Describe describe) {
                       .rebuild_reason = state.rebuild ? state.rebuild->reason : "",
                       .rebuilds = state.rebuilds,
                       .resumes = state.resumes,
+                      .crashes = state.crashes.count,
                       .last_rebuild = state.last_rebuild,
                       .shard_rebuilds = state.shard_rebuilds};
   for (const ReplicaDisk& replica : state.replicas) {

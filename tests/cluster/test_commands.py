@@ -94,7 +94,7 @@ def test_status_has_the_promised_fields(cluster):
                 "last_rebuild_s", "history_bytes", "history_complete"} <= seat.keys()
         assert cluster.replica(seat["seat"]).program() == "keelhold-replica"
         assert seat["next_rebuild_s"] < seat["lease_left_s"] <= 20 * 60
-    assert len({seat["variant"] for seat in status["seats"]}) >= 3
+    assert len({seat["variant"] for seat in status["seats"]}) == 4
 
 
 def test_transfer_balance_and_statement(cluster):

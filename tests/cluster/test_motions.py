@@ -3,7 +3,9 @@
 import shutil
 
 from harness import Cluster, keelhold
+from harness.images import copy_images
 from harness.machines import admin, make_key
+from harness.programs import BUILD
 from harness.waiting import wait_until
 
 FIRST_OF_TERM_2 = 2_000_000_001
@@ -62,9 +64,7 @@ def test_every_kind_of_motion_can_be_withdrawn(cluster, scratch):
     assert "did nothing" in refusal("submit", funding)
     assert cluster.json("audit")["funded"] == 0
 
-    (scratch / "bad" / "variant").mkdir(parents=True)
-    for program in ("keelhold-replica", "keelhold-vault"):
-        (scratch / "bad" / "variant" / program).write_text("not wanted after all")
+    copy_images(BUILD / "images", scratch / "bad", "unwanted-")
     images = abandon("images", "approve-images", "--images", scratch / "bad")
     assert withdraw(images)["version"] == 3
     assert "propose it again" in refusal("submit", images)

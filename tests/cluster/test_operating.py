@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 
+from harness.images import copy_images
 from harness.programs import BUILD, KEELHOLD, keelhold
 from harness.waiting import wait_until
 
@@ -16,12 +17,7 @@ def running_variants(seats):
 def test_approving_images_upgrades_every_replica_and_shard(new_cluster, scratch):
     cluster = new_cluster(rebuild_period="20s")
     load = cluster.start_load()
-    built = sorted((BUILD / "images").iterdir())
-    for name, source in (("new-a", built[0]), ("new-b", built[-1])):
-        shutil.copytree(source, scratch / "images" / name)
-        for program in (scratch / "images" / name).iterdir():
-            with program.open("ab") as file:
-                file.write(name.encode())
+    copy_images(BUILD / "images", scratch / "images", "new-")
 
     approve = ["admin", "approve-images", "--dir", cluster.dir, "--images", scratch / "images"]
     one_key = ["--key", cluster.dir / "keys" / "operator-0"]
@@ -29,7 +25,7 @@ def test_approving_images_upgrades_every_replica_and_shard(new_cluster, scratch)
     assert refused.returncode != 0 and "2 operators" in refused.stderr
 
     assert json.loads(keelhold(*approve, "--json").stdout)["version"] == 2
-    wait_until("only new images run", lambda: running_variants(cluster.seats()) <= {"new-a", "new-b"})
+    wait_until("only new images run", lambda: all(name.startswith("new-") for name in running_variants(cluster.seats())))
     load.finish()
     cluster.verify()
 

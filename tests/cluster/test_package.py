@@ -26,7 +26,8 @@ def test_the_unpacked_package_runs_a_cluster(scratch, request):
 
     installed("up", "--detach")
     assert installed("transfer", 0, 1, 5)["outcome"] == "ok"
-    assert len({seat["variant"] for seat in installed("status")["seats"]}) == 3
+    assert len({seat["variant"] for seat in installed("status")["seats"]}) == 4
+    assert installed("relink")["processes"]
     installed("down")
 
     units = root / "usr/lib/systemd/system"

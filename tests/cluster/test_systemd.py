@@ -49,7 +49,7 @@ class Machine:
 @pytest.fixture
 def machine(scratch, request):
     root = scratch / "root"
-    run("debootstrap", ["--variant=minbase", "--include=systemd,bubblewrap,curl", "bookworm", root], True, BOOTSTRAP_S)
+    run("debootstrap", ["--variant=minbase", "--include=systemd,bubblewrap,lld-19,curl", "bookworm", root], True, BOOTSTRAP_S)
     shutil.copy(build_package(scratch), root / "keelhold.deb")
     with (scratch / "boot.log").open("w") as log:
         booted = Machine(root, log)

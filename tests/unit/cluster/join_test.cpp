@@ -9,6 +9,7 @@
 #include "io/disk_files.hpp"
 #include "ledger/preload.hpp"
 #include "recovery/checkpoint_file.hpp"
+#include "unit/host/built_images.hpp"
 #include "unit/host/scratch.hpp"
 #include "vault/segment_file.hpp"
 #include "warden/shell/office.hpp"
@@ -44,8 +45,7 @@ void put(const fs::path& file, ByteView bytes) {
 class Joining : public testing::Test {
  protected:
   void SetUp() override {
-    for (const char* program : {"keelhold-replica", "keelhold-vault"})
-      put(scratch.path / "built" / "alder" / program, bytes_of(program));
+    write_images(scratch.path / "built", "alder");
     plan.seats = loopback_seats(4).value();
     plan.keys = {{operators[0].public_key(), operators[1].public_key(), test_key("absent").public_key()},
                  test_key("clerk").public_key(),

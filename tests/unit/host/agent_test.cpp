@@ -15,6 +15,7 @@ struct Agents : testing::Test, Machine {
   bool has_sandbox() override { return true; }
   bool is_empty(Bay /*bay*/) override { return true; }
   std::optional<SegmentNumber> any_segment(Bay /*bay*/) override { return std::nullopt; }
+  bool prepare(Bay /*bay*/, const Start& /*order*/) override { return is_linked; }
   Expected<Digest> start(Bay /*bay*/, const Start& /*order*/) override {
     acts.emplace_back("start");
     return Digest{};
@@ -53,11 +54,29 @@ struct Agents : testing::Test, Machine {
 
   const PublicKey key{1};
   Acts acts;
+  bool is_linked = true;
   BayReport bay;
   fakes::Scheduler scheduler;
   fakes::FakeRuntime runtime{scheduler};
   Agent agent{1, runtime, *this};
 };
+
+TEST_F(Agents, GoOnReportingWhileAProgramIsLinked) {
+  is_linked = false;
+  EXPECT_EQ(after(BayOrder{0, 5, Start{}}), Acts{});
+  EXPECT_TRUE(bay.busy);
+  is_linked = true;
+  EXPECT_EQ(after(), Acts{"start"});
+}
+
+TEST_F(Agents, TakeNoExitAtTheEndOfALeaseForACrash) {
+  start_process();
+  ASSERT_EQ(after(grant(key)), Acts{"tell"});
+  after(58s);
+  agent.on_exit(0, "exit status 0");
+  after();
+  EXPECT_FALSE(bay.crashed);
+}
 
 TEST_F(Agents, GiveAProcessOneLeaseForItsFirstKeyAndKillItWhenThatEnds) {
   start_process();

@@ -15,6 +15,7 @@
 #include "io/cluster_files.hpp"
 #include "io/link.hpp"
 #include "io/seal.hpp"
+#include "unit/host/built_images.hpp"
 #include "unit/io/loop_helpers.hpp"
 
 namespace keelhold {
@@ -28,9 +29,7 @@ class Eviction : public testing::Test {
   using AgentLink = Link<AgentReport, ToAgent>;
 
   void SetUp() override {
-    const Bytes intruder = load_file(INTRUDER_PROGRAM, 64 * mib).value();
-    for (const char* program : {"keelhold-replica", "keelhold-vault"})
-      ASSERT_TRUE(store_file(home / "built" / "intruder" / program, intruder, Readers::everyone));
+    write_images(home / "built", "intruder", load_file(INTRUDER_OBJECT, 64 * mib).value());
     Approval approval{file_images(keys.cluster(), home / "built", config.images).value()};
     for (const u16 index : {0, 1}) {
       approval.signatures.push_back(
@@ -90,7 +89,7 @@ class Eviction : public testing::Test {
   void start_intruder(Duration life) {
     start_agent();
     ASSERT_TRUE(hears([] { return true; }));
-    link->send(BayOrder{0, 1, Start{"intruder"}});
+    link->send(BayOrder{0, 1, Start{"intruder0-a"}});
     ASSERT_TRUE(hears([&] { return process() != nullptr && process()->key; }));
     replica = ProcessHandle::open(static_cast<pid_t>(process()->pid)).value();
     lease_end = loop.now() + life;

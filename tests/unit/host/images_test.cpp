@@ -2,8 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <set>
+
 #include "fakes/test_cluster.hpp"
 #include "io/cluster_files.hpp"
+#include "unit/host/built_images.hpp"
 #include "unit/host/scratch.hpp"
 
 namespace keelhold {
@@ -14,22 +18,32 @@ using fakes::TestCluster;
 
 class ImagesTest : public testing::Test {
  protected:
-  Expected<> approve(const std::string& variant,
-                     const std::vector<SigningKey>& keys = {TestCluster::operator_key(0),
-                                                            TestCluster::operator_key(1)}) {
-    const fs::path source = scratch_.path / variant;
-    for (const char* program : {"keelhold-replica", "keelhold-vault"}) {
-      KEELHOLD_TRY(store_file(source / variant / program, bytes_of(variant + program), Readers::everyone));
-    }
-    Approval approval{file_images(cluster_.cluster(), source, store_).value()};
+  ImageList propose(const std::string& name) {
+    write_images(scratch_.path / name, name, object_);
+    return file_images(cluster_.cluster(), scratch_.path / name, store_).value();
+  }
+
+  Approval sign(const ImageList& list, const std::vector<SigningKey>& keys = {TestCluster::operator_key(0),
+                                                                              TestCluster::operator_key(1)}) {
+    Approval approval{list};
     for (u16 index = 0; index < keys.size(); ++index) {
       approval.signatures.push_back({index, cluster_.cluster().sign(keys[index], digest_of(approval.list))});
     }
+    return approval;
+  }
+
+  Expected<> install(const Approval& approval) {
     return install_approval(cluster_.cluster(), approval, store_);
+  }
+  Expected<> approve(const std::string& name) { return install(sign(propose(name))); }
+
+  Expected<Image> load(const ApprovedImages& images, const std::string& name, Role role, u8 layout = 0) {
+    return link_image(images.list(), store_, 0, name + "0-a", role, {layout});
   }
 
   ApprovedImages start_host() { return {cluster_.cluster(), store_, scratch_.path / "memory"}; }
 
+  const Bytes object_ = load_file(INTRUDER_OBJECT, 64 * mib).value();
   Scratch scratch_;
   TestCluster cluster_;
   fs::path store_ = scratch_.path / "store";
@@ -39,23 +53,23 @@ TEST_F(ImagesTest, AChangedImageIsNotStarted) {
   ASSERT_TRUE(approve("one"));
   ApprovedImages images = start_host();
   ASSERT_TRUE(images.refresh());
-  const Image image = images.load("one", Role::replica).value();
-  ASSERT_TRUE(store_file(image.path, bytes_of("changed"), Readers::everyone));
-  EXPECT_FALSE(images.load("one", Role::replica));
-  EXPECT_TRUE(images.load("one", Role::vault));
-  EXPECT_FALSE(images.load("another", Role::vault));
+  const Image image = load(images, "one", Role::replica).value();
+  ASSERT_TRUE(store_file(image.path.string() + ".o", object_, Readers::everyone));
+  EXPECT_FALSE(load(images, "one", Role::replica));
+  EXPECT_TRUE(load(images, "one", Role::vault));
+  EXPECT_FALSE(load(images, "another", Role::vault));
 }
 
 TEST_F(ImagesTest, TooFewOperatorsApproveNothing) {
-  EXPECT_FALSE(approve("one", {TestCluster::operator_key(0), TestCluster::warden_key(0)}));
-  Approval approval{{7, {{"one"}}}};
+  EXPECT_FALSE(install(sign(propose("one"), {TestCluster::operator_key(0), TestCluster::warden_key(0)})));
+  Approval approval{propose("one")};
   const OperatorSignature signature{
       0, cluster_.cluster().sign(TestCluster::operator_key(0), digest_of(approval.list))};
   approval.signatures = {signature, signature};
   ASSERT_TRUE(store_file(store_ / "approved", encode(approval), Readers::everyone));
   ApprovedImages images = start_host();
   EXPECT_FALSE(images.refresh());
-  EXPECT_TRUE(images.list().variants.empty());
+  EXPECT_TRUE(images.list().compilations.empty());
 }
 
 TEST_F(ImagesTest, AHostNeverGoesBackToAnOlderList) {
@@ -67,8 +81,8 @@ TEST_F(ImagesTest, AHostNeverGoesBackToAnOlderList) {
            fs::copy_options::recursive | fs::copy_options::overwrite_existing);
   ApprovedImages images = start_host();
   ASSERT_TRUE(images.refresh());
-  EXPECT_FALSE(images.load("old", Role::replica));
-  EXPECT_TRUE(images.load("new", Role::replica));
+  EXPECT_FALSE(load(images, "old", Role::replica));
+  EXPECT_TRUE(load(images, "new", Role::replica));
 }
 
 TEST_F(ImagesTest, AHostThatCannotReadItsLastListTakesNoOlderOne) {
@@ -83,10 +97,70 @@ TEST_F(ImagesTest, AHostThatCannotReadItsLastListTakesNoOlderOne) {
   fs::create_symlink(memory, memory);
   ApprovedImages images = start_host();
   EXPECT_FALSE(images.refresh());
-  EXPECT_TRUE(images.list().variants.empty());
+  EXPECT_TRUE(images.list().compilations.empty());
   fs::rename(scratch_.path / "away", memory);
   ASSERT_TRUE(images.refresh());
-  EXPECT_TRUE(images.load("new", Role::replica));
+  EXPECT_TRUE(load(images, "new", Role::replica));
+}
+
+TEST_F(ImagesTest, ALayoutAlwaysGivesTheSameProgramAndAnotherLayoutMovesItsCode) {
+  ASSERT_TRUE(approve("one"));
+  ApprovedImages images = start_host();
+  ASSERT_TRUE(images.refresh());
+  const auto link = [&](u8 layout) { return load(images, "one", Role::replica, layout).value(); };
+  EXPECT_EQ(link(2).digest, link(2).digest);
+  // The program holds its seed, so differing digests would show nothing.
+  const Bytes one = link(2).program;
+  const Bytes other = link(4).program;
+  std::size_t differing = 0;
+  for (std::size_t at = 0; at < std::min(one.size(), other.size()); ++at) differing += one[at] != other[at];
+  EXPECT_GT(differing, 1000U);
+}
+
+// A crash can only make a warden order another variant, so this covers every order of crashes.
+TEST_F(ImagesTest, WhateverWardensOrderAtMostFSeatsCanRunACompilation) {
+  write_compilation(scratch_.path / "one" / "extra", 2, object_);
+  const ImageList list = propose("one");
+  for (const std::size_t faults : {1, 2, 3, 4}) {
+    std::map<std::string, std::set<Seat>> seats_of;
+    for (Seat seat = 0; seat < 3 * faults + 1; ++seat) {
+      EXPECT_GE(variants_for(list, seat).size(), 2U);
+      for (const Variant& offered : variants_for(list, seat))
+        seats_of[offered.compilation->name].insert(seat);
+      for (const Compilation& ordered : list.compilations) {
+        if (link_image(list, store_, seat, ordered.name + "-b", Role::replica, {}))
+          seats_of[ordered.name].insert(seat);
+      }
+    }
+    EXPECT_EQ(seats_of.size(), 5U);
+    for (const auto& [name, seats] : seats_of) EXPECT_LE(seats.size(), faults) << name;
+  }
+}
+
+TEST_F(ImagesTest, AListThatCannotKeepSeatsApartIsRefusedEvenIfItIsSigned) {
+  const ImageList sound = propose("one");
+  std::vector<ImageList> unsound(5, sound);
+  unsound[0].compilations.pop_back();
+  unsound[1].compilations[1].programs = sound.compilations[0].programs;
+  unsound[2].compilations[2].allocators.pop_back();
+  unsound[3].compilations[3].programs.pop_back();
+  unsound[4].compilations[0].allocators[1] = sound.compilations[0].allocators[0];
+  for (const ImageList& list : unsound) {
+    EXPECT_FALSE(install(sign(list)));
+    ASSERT_TRUE(store_file(store_ / "approved", encode(sign(list)), Readers::everyone));
+    EXPECT_FALSE(start_host().refresh());
+    fs::remove(store_ / "approved");
+  }
+  fs::remove_all(scratch_.path / "one" / "one3");
+  EXPECT_FALSE(file_images(cluster_.cluster(), scratch_.path / "one", store_));
+}
+
+// Seat 0's hosts may still have the list before.
+TEST_F(ImagesTest, ALaterListCannotMoveACompilationToOtherSeats) {
+  ImageList list = propose("one");
+  ASSERT_TRUE(link_image(list, store_, 0, "one0-a", Role::replica, {}));
+  std::swap(list.compilations[0].seat_group, list.compilations[1].seat_group);
+  EXPECT_FALSE(link_image(list, store_, 1, "one0-a", Role::replica, {}));
 }
 
 }  // namespace

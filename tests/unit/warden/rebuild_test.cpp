@@ -263,6 +263,41 @@ TEST(Rebuild, KillFirstEmptiesTheSeatBeforeTheSuccessorStarts) {
   EXPECT_EQ(rig.warden->status().resumes, 0U);
 }
 
+TEST(Rebuild, RepeatedCrashesRaiseAnAlarmThatOutlastsTheWardenAndEndsAfterAnHour) {
+  SeatRig rig(long_period);
+  for (u64 crashes = 0; crashes < 3; ++crashes) {
+    rig.run_for(1min);
+    EXPECT_EQ(rig.warden->status().crashes, crashes);
+    EXPECT_FALSE(rig.has_alarm("repeated_crashes"));
+    rig.crash(rig.seated);
+  }
+  rig.run_for(1min);
+  rig.kill_warden();
+  rig.start_warden();
+  rig.run_for(50min);
+  EXPECT_TRUE(rig.has_alarm("repeated_crashes"));
+  rig.run_for(10min);
+  EXPECT_FALSE(rig.has_alarm("repeated_crashes"));
+  EXPECT_EQ(rig.warden->status().crashes, 3U);
+}
+
+TEST(Rebuild, CrashesCannotSteerAnIncumbentToItsSuccessorsVariant) {
+  SeatRig rig(long_period);
+  rig.handovers_commit = false;
+  rig.run_for(1s);
+  std::set<std::string> seen;
+  for (int crash = 0; crash < 8; ++crash) {
+    const PublicKey key = rig.process_of(first)->key;
+    rig.crash(first);
+    ASSERT_TRUE(
+        rig.run_until([&] { return rig.process_of(first) && rig.process_of(first)->key != key; }, 1min));
+    ASSERT_NE(rig.process_of(second), nullptr);
+    EXPECT_NE(rig.process_of(first)->variant, rig.process_of(second)->variant);
+    seen.insert(rig.process_of(first)->variant);
+  }
+  EXPECT_EQ(seen.size(), 2U);
+}
+
 TEST(Rebuild, TakesUpNewlyApprovedImagesWithinAPeriod) {
   SeatRig rig;
   rig.run_for(10s);

@@ -1,0 +1,52 @@
+#pragma once
+
+// What the operators approve, and which seats may run what.
+
+#include "protocol/lease.hpp"
+
+namespace keelhold {
+
+// Seat s belongs to group s % seat_groups, and a compilation serves one group. No group of 3f + 1 seats has
+// more than f, so neither has any compilation, whatever wardens order and however often processes crash.
+inline constexpr u8 seat_groups = 4;
+
+constexpr u8 group_of(Seat seat) {
+  return seat % seat_groups;
+}
+
+struct ImageFile {
+  std::string name;
+  Digest digest{};
+};
+
+struct Compilation {
+  std::string name;
+  u8 seat_group = 0;
+  std::vector<ImageFile> programs;    // keelhold-replica.o, ...
+  std::vector<ImageFile> allocators;  // jemalloc.a, ...
+};
+
+struct ImageList {
+  static constexpr std::string_view domain = "keelhold/image-list";
+
+  u64 version = 0;  // a host never goes back to a lower one
+  std::vector<Compilation> compilations;
+};
+
+// One compilation with one of its allocators. It points into a list.
+struct Variant {
+  std::string name;  // "gcc-jemalloc"
+  const Compilation* compilation = nullptr;
+  const ImageFile* allocator = nullptr;
+};
+
+std::vector<Variant> variants_for(const ImageList& list, Seat seat);
+
+// Refuses a list that would put one program in two groups, or leave a seat no other variant to change to.
+Expected<> check_diversity(const ImageList& list);
+
+// The group that the build wrote into a program's object. Since it is part of the approved bytes, a
+// compilation cannot move to other seats from one list to the next, while some hosts still have the older.
+std::optional<u8> built_for_group(ByteView object);
+
+}  // namespace keelhold
