@@ -27,15 +27,32 @@ Expected<Bytes> read_copy(File& file, u64 offset, std::size_t size) {
   return Bytes(rest.begin(), rest.begin() + header.length);
 }
 
-}  // namespace
-
-Expected<> write_mirrored(Files& files, const std::string& name, ByteView contents) {
+Bytes copy_of(ByteView contents) {
   Bytes copy = encode(CopyHeader{sha256({contents}), static_cast<u32>(contents.size())});
   copy.insert(copy.end(), contents.begin(), contents.end());
   copy.resize((copy.size() + sector_bytes - 1) / sector_bytes * sector_bytes);
+  return copy;
+}
+
+}  // namespace
+
+Expected<> write_mirrored(Files& files, const std::string& name, ByteView contents) {
+  const Bytes copy = copy_of(contents);
   Bytes both = copy;
   both.insert(both.end(), copy.begin(), copy.end());
   return write_atomically(files, name, both);
+}
+
+Expected<> overwrite_mirrored(Files& files, const std::string& name, ByteView contents) {
+  const auto file = files.open(name);
+  KEELHOLD_TRY(file);
+  const Bytes copy = copy_of(contents);
+  // One at a time, so that a power cut tears at most one.
+  for (const u64 offset : {u64{0}, u64{copy.size()}}) {
+    KEELHOLD_TRY((*file)->write(offset, copy));
+    KEELHOLD_TRY((*file)->sync());
+  }
+  return {};
 }
 
 Expected<Mirrored> read_mirrored(Files& files, const std::string& name, std::size_t max_bytes) {

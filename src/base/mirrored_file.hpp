@@ -15,6 +15,10 @@ struct Mirrored {
 // Atomic, as write_atomically() is.
 Expected<> write_mirrored(Files& files, const std::string& name, ByteView contents);
 
+// For contents as long as those in the file. It takes no new space, so it works on a full disk, unless the
+// file system copies on write. After a power cut the file holds these contents, or those from before.
+Expected<> overwrite_mirrored(Files& files, const std::string& name, ByteView contents);
+
 Expected<Mirrored> read_mirrored(Files& files, const std::string& name, std::size_t max_bytes);
 
 }  // namespace keelhold

@@ -148,7 +148,7 @@ Json evidence_in(const Survey& survey, const Cluster& cluster) {
   Verifier verifier(cluster);
   Evidence evidence;
   for (const SeatSurvey& seat : survey.seats) {
-    for (const Equivocation& proof : seat.status.evidence) evidence.add(verifier, proof);
+    for (const Equivocation& proof : seat.status.evidence) evidence.add(verifier, proof, Clock().now());
   }
   Json all = Json::array();
   for (const Equivocation& proof : evidence.all()) {

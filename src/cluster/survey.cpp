@@ -1,5 +1,6 @@
 #include "cluster/survey.hpp"
 
+#include "base/rank.hpp"
 #include "io/cluster_files.hpp"
 #include "io/disk_files.hpp"
 
@@ -8,6 +9,15 @@ namespace {
 
 void make_printable(std::string& text) {
   std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+}
+
+// Leaves out the f highest claims. A silent warden claims no more than it last saved.
+template <class Figure>
+Figure reached_by_an_honest_seat(const std::vector<SeatSurvey>& seats, Figure WardenStatus::* figure) {
+  std::vector<Figure> claims;
+  claims.reserve(seats.size());
+  for (const SeatSurvey& seat : seats) claims.push_back(seat.status.*figure);
+  return claims.empty() ? Figure{} : nth_highest(std::move(claims), (seats.size() - 1) / 3 + 1);
 }
 
 }  // namespace
@@ -21,6 +31,10 @@ void SeatSurvey::vet() {
   for (std::string* text : {&status.rebuild_reason, &status.rebuild_step, &status.incumbent.variant}) {
     make_printable(*text);
   }
+  if (status.successor) make_printable(status.successor->variant);
+  for (std::vector<DiskStatus>* disks : {&status.kept, &status.shards}) {
+    for (DiskStatus& disk : *disks) make_printable(disk.variant);
+  }
   for (Alarm& alarm : status.alarms) {
     make_printable(alarm.name);
     make_printable(alarm.detail);
@@ -32,15 +46,11 @@ std::size_t Survey::voting() const {
 }
 
 Epoch Survey::epoch() const {
-  Epoch latest;
-  for (const SeatSurvey& seat : seats) latest = std::max(latest, seat.status.epoch);
-  return latest;
+  return reached_by_an_honest_seat(seats, &WardenStatus::epoch);
 }
 
 u64 Survey::journal_size() const {
-  u64 largest = 0;
-  for (const SeatSurvey& seat : seats) largest = std::max(largest, seat.status.journal_size);
-  return largest;
+  return reached_by_an_honest_seat(seats, &WardenStatus::journal_size);
 }
 
 std::optional<Seat> Survey::leader() const {

@@ -20,6 +20,7 @@ struct Survey {
   std::vector<SeatSurvey> seats;
 
   std::size_t voting() const;
+  // No f wardens can raise these two.
   Epoch epoch() const;
   u64 journal_size() const;
   // As the voting replicas see it, leaving out the f that claim the latest view.

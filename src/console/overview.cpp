@@ -151,7 +151,7 @@ Duration Overview::stalled_for() const {
 
 void Overview::follow_evidence(const SeatSurvey& seat) {
   for (const Equivocation& proof : seat.status.evidence) {
-    if (!evidence_.add(verifier_, proof)) continue;
+    if (!evidence_.add(verifier_, proof, time_)) continue;
     const LeaseTerms& accused = proof.first.endorsement.lease.terms;
     note("evidence", accused.seat,
          fmt::format("incarnation {} is proved to have voted twice", accused.incarnation));

@@ -15,6 +15,10 @@ constexpr int greeting_burst = 8;
 // Ten times the rate at which an honest warden probes.
 constexpr Duration signature_gap = 5ms;
 constexpr int signature_burst = 16;
+// For each key of the clerk, an operator or a warden. Their reads need no signature and cost a block each,
+// and none of them has a use for more than a few a second.
+constexpr Duration staff_request_gap = 20ms;
+constexpr int staff_request_burst = 64;
 // As many as a busy gateway gathers while it is kept waiting. Charged for those, it would wait longer still.
 constexpr std::size_t operations_free_with_a_request = 16;
 // From arrival to execution, besides the round trips and syncs.
@@ -148,12 +152,27 @@ void Door::charge(CallerId caller, const ToDoor& message, const Executor* state)
   if (until > now) links_.rest(caller, until);
 }
 
+// By key, so that calling again buys nothing, and a stolen clerk's key takes nothing from an operator's.
+bool Door::is_within_staff_quota(CallerId caller) {
+  const Time now = process_.now();
+  Allowance& quota =
+      staff_quotas_.try_emplace(callers_.at(caller).key, staff_request_burst * staff_request_gap)
+          .first->second;
+  if (!quota.allows(now)) {
+    links_.rest(caller, quota.free_at());
+    return false;
+  }
+  quota.spend(now, staff_request_gap);
+  return true;
+}
+
 void Door::on_submit(CallerId caller, Request request, const Executor* state) {
   const Digest digest = request_digest(request);
   const auto refuse = [&](RefusalReason reason) { links_.send(caller, Refusal{digest, reason}); };
   if (state_ != DoorState::open || state == nullptr) return refuse(RefusalReason::not_open);
   const auto sender = sender_of(caller, request, *state);
   if (!sender) return refuse(RefusalReason::not_admitted);
+  if (sender->institution == staff && !is_within_staff_quota(caller)) return refuse(RefusalReason::busy);
   unclaimed_.trim(state->height(), process_.now());
   if (auto known = unclaimed_.claim(digest)) {
     unattested_[known->height].emplace_back(Pending{caller, process_.now()}, std::move(known->answer));

@@ -74,6 +74,7 @@ class Door {
                                           const Executor& state) const;
   bool has_key(CallerId caller, const PublicKey& key) const;
   std::optional<Seat> seat_of_warden(CallerId caller) const;
+  bool is_within_staff_quota(CallerId caller);
   void on_forged(const Digest& request);
   void greet(CallerId caller);
   void greet_if_members_changed(CallerId caller);
@@ -99,6 +100,7 @@ class Door {
   u64 members_version_ = 0;
   Allowance greetings_;                // that tell of new members
   std::vector<Allowance> signatures_;  // for wardens' probes, by seat
+  std::map<PublicKey, Allowance> staff_quotas_;
   bool draining_ = false;
   std::vector<std::pair<Time, CallerId>> departures_;  // the next at the back
 };

@@ -198,10 +198,13 @@ Expected<> ApprovedImages::refresh() {
   if (list_.version == 0) KEELHOLD_TRY(recall());
   const auto approval = load_approval(cluster_, store_ / approval_name, list_.version);
   KEELHOLD_TRY(approval);
-  if (approval->list.version <= list_.version) return {};
-  KEELHOLD_TRY(check_diversity(approval->list));
-  KEELHOLD_TRY(store_file(memory_, encode(*approval), Readers::everyone));
-  list_ = approval->list;
+  if (approval->list.version > list_.version) {
+    KEELHOLD_TRY(check_diversity(approval->list));
+    list_ = approval->list;
+    unsaved_ = encode(*approval);
+  }
+  if (!unsaved_.empty()) KEELHOLD_TRY(store_file(memory_, unsaved_, Readers::everyone));
+  unsaved_.clear();
   return {};
 }
 

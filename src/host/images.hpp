@@ -57,7 +57,8 @@ class ApprovedImages {
   // The newest approval that the host has seen is kept in the file `memory`.
   ApprovedImages(const Cluster& cluster, std::filesystem::path store, std::filesystem::path memory);
 
-  // Adopts the store's list if it is newer. On failure the last good one stays in force.
+  // Adopts the store's list if it is newer. If that is no good, the last good one stays in force. One that
+  // cannot be remembered, as on a full disk, is in force all the same, and this fails until it has been.
   Expected<> refresh();
 
   const ImageList& list() const { return list_; }
@@ -69,6 +70,7 @@ class ApprovedImages {
   std::filesystem::path store_;
   std::filesystem::path memory_;
   ImageList list_;
+  Bytes unsaved_;  // its approval, until that is in `memory_`
 };
 
 }  // namespace keelhold

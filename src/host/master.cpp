@@ -1,24 +1,39 @@
 #include "host/master.hpp"
 
-#include "io/cluster_files.hpp"
+#include "base/mirrored_file.hpp"
 #include "protocol/agent_messages.hpp"
 
 namespace keelhold {
+namespace {
 
-Expected<Master> Master::load(const Cluster& cluster, Seat seat, std::filesystem::path home) {
-  const auto remembered = load_warden_list(home);
-  KEELHOLD_TRY(remembered);
-  if (!is_authentic(cluster, *remembered)) {
-    return failure("{} is damaged or another cluster's: copy the present one over it",
-                   (home / warden_list_name).string());
+constexpr const char* file_name = "warden";
+
+struct StoredWarden {
+  Digest cluster{};
+  Appointment warden;
+};
+
+}  // namespace
+
+Expected<Master> Master::load(const Cluster& cluster, Seat seat, Files& home) {
+  const Appointment listed = warden_of(cluster, cluster.wardens().list, seat);
+  const auto names = home.list();
+  KEELHOLD_TRY(names);
+  if (std::ranges::count(*names, file_name) == 0)
+    KEELHOLD_TRY(write_mirrored(home, file_name, encode(StoredWarden{cluster.id(), listed})));
+  const auto file = read_mirrored(home, file_name, 1 * kib);
+  if (is_unreadable(file)) return in_context("cannot read which warden this host obeys", file.error());
+  const auto stored = file.and_then([](const Mirrored& read) { return decode<StoredWarden>(read.contents); });
+  if (!stored || stored->cluster != cluster.id() || stored->warden.seat != seat) {
+    return failure(
+        "this host's file `{}` is damaged, or another seat's: put the present warden-list, if there is one, "
+        "beside the genesis file, and then remove it",
+        file_name);
   }
-  const Appointment warden =
-      std::ranges::max(warden_of(cluster, remembered->list, seat),
-                       warden_of(cluster, cluster.wardens().list, seat), {}, &Appointment::term);
-  return Master(cluster, warden, std::move(home));
+  return Master(cluster, std::ranges::max(stored->warden, listed, {}, &Appointment::term), home);
 }
 
-Expected<bool> Master::admits(const PublicKey& key, ByteView hello) {
+bool Master::admits(const PublicKey& key, ByteView hello) {
   const auto said = decode<WardenHello>(hello);
   if (!said || said->cluster != cluster_.id()) return false;
   const SignedWardenList& shown = said->wardens;
@@ -26,9 +41,16 @@ Expected<bool> Master::admits(const PublicKey& key, ByteView hello) {
   if (claimed.key != key) return false;
   if (claimed == warden_) return true;
   if (claimed.term <= warden_.term || !is_authentic(cluster_, shown)) return false;
-  KEELHOLD_TRY(store_file(home_ / warden_list_name, encode(shown), Readers::everyone));
   warden_ = claimed;
+  is_saved_ = false;
   return true;
+}
+
+Expected<> Master::save() {
+  if (is_saved_) return {};
+  KEELHOLD_TRY(overwrite_mirrored(home_, file_name, encode(StoredWarden{cluster_.id(), warden_})));
+  is_saved_ = true;
+  return {};
 }
 
 }  // namespace keelhold

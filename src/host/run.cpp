@@ -25,6 +25,7 @@ namespace keelhold {
 namespace {
 
 constexpr Duration approval_beat = 1s;
+constexpr Duration master_retry_beat = 5s;
 constexpr Duration measuring_beat = 1s;
 // The watchdog waits this long after a lease's end, so that an agent that runs kills first, and logs why.
 constexpr Duration watchdog_grace = 500ms;
@@ -56,9 +57,8 @@ class Host final : public Machine {
   // False unless it is the warden.
   bool accept(Session session) {
     const Term before = master_.warden().term;
-    const auto admitted = master_.admits(session.peer_key, session.peer_hello);
-    if (!admitted) loop_.halt(admitted.error());
-    if (!admitted.value_or(false)) return false;
+    if (!master_.admits(session.peer_key, session.peer_hello)) return false;
+    save_master();
     if (master_.warden().term != before) {
       loop_.warn("obeying the warden of term {} from now on", master_.warden().term);
       agent_.on_new_warden();
@@ -74,6 +74,7 @@ class Host final : public Machine {
   Time poll() {
     if (const auto clock = check_not_set_back(loop_.now()); !clock) loop_.halt(clock.error());
     if (loop_.now() >= next_refresh_) refresh_approval();
+    if (loop_.now() >= next_master_save_) save_master();
     if (loop_.now() >= next_measuring_) measure();
     return agent_.poll();
   }
@@ -237,6 +238,12 @@ class Host final : public Machine {
     for (auto& [bay, process] : processes_) process.usage = usage_of(process.pid);
   }
 
+  void save_master() {
+    const Expected<> saved = master_.save();
+    if (!saved) loop_.warn("cannot record which warden this host obeys: {}", saved.error().message);
+    next_master_save_ = saved ? never : loop_.now() + master_retry_beat;
+  }
+
   void refresh_approval() {
     next_refresh_ = loop_.now() + approval_beat;
     const u64 version = images_.list().version;
@@ -275,6 +282,7 @@ class Host final : public Machine {
   const Sandbox& sandbox_;
   const Watchdog& watchdog_;
   ApprovedImages images_;
+  Time next_master_save_;
   Time next_refresh_;
   bool approval_failed_ = false;
   Time next_measuring_;
@@ -301,10 +309,10 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
     return failure("the cluster has no seat {}: set `seat` in {}", config->seat, config_file.string());
   const auto key = load_key(home / "key");
   KEELHOLD_TRY(key);
-  auto master = Master::load(*cluster, config->seat, home);
-  KEELHOLD_TRY(master);
   const auto files = open_disk_files(home);
   KEELHOLD_TRY(files);
+  auto master = Master::load(*cluster, config->seat, **files);
+  KEELHOLD_TRY(master);
   const auto serial = load_highest_serial(**files, cluster->id(), master->warden().term);
   KEELHOLD_TRY(serial);
 

@@ -7,6 +7,13 @@ Incarnation accused_by(const Equivocation& proof) {
   return proof.first.endorsement.lease.terms.incarnation;
 }
 
+// A replica that can still vote comes first, and of those the latest. Otherwise the one that could vote last.
+std::tuple<bool, Incarnation, Time> urgency(Verifier& verifier, const Equivocation& proof, Time now) {
+  const Lease& lease = proof.first.endorsement.lease;
+  const bool is_live = verifier.is_live(lease, now);
+  return {is_live, is_live ? accused_by(proof) : Incarnation{}, lease.terms.expires};
+}
+
 bool holds(Verifier& verifier, const Equivocation& proof) {
   const auto& [first, second] = proof;
   Ballot same_place = second.ballot;
@@ -20,10 +27,11 @@ bool holds(Verifier& verifier, const Equivocation& proof) {
 
 }  // namespace
 
-bool Evidence::add(Verifier& verifier, const Equivocation& proof) {
+bool Evidence::add(Verifier& verifier, const Equivocation& proof, Time now) {
   const Seat seat = proof.first.endorsement.seat();
   const auto known = by_seat_.find(seat);
-  if (known != by_seat_.end() && accused_by(known->second) >= accused_by(proof)) return false;
+  if (known != by_seat_.end() && urgency(verifier, known->second, now) >= urgency(verifier, proof, now))
+    return false;
   if (!holds(verifier, proof)) return false;
   by_seat_.insert_or_assign(seat, proof);
   return true;

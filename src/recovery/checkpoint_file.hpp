@@ -11,7 +11,8 @@ namespace keelhold {
 
 inline constexpr std::string_view checkpoint_prefix = "checkpoint-";
 inline constexpr std::size_t piece_bytes = 512 * kib;
-inline constexpr std::size_t most_pieces = 16 * 1024;
+// Enough for the most accounts and gateways that the ledger admits, with a manifest that fits one message.
+inline constexpr std::size_t most_pieces = 64 * 1024;
 
 // Immutable. Its methods block, and any thread may call them.
 class CheckpointFile {

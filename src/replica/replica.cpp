@@ -215,7 +215,7 @@ void Replica::send_to_all(OrderingMessage message) {
 }
 
 void Replica::on_equivocation(const Equivocation& proof) {
-  if (!evidence_.add(verifier_, proof)) return;
+  if (!evidence_.add(verifier_, proof, process_.now())) return;
   process_.runtime.warn("seat {} prepared two blocks for height {}", proof.first.endorsement.seat(),
                         proof.first.ballot.height);
   peers_.send_to_all(proof);

@@ -116,7 +116,7 @@ void RosterWatch::learn_door(const Lease& lease) {
 }
 
 void RosterWatch::learn_evidence(const Equivocation& evidence) {
-  if (!evidence_.add(verifier_, evidence)) return;
+  if (!evidence_.add(verifier_, evidence, runtime_.now())) return;
   const LeaseTerms& terms = evidence.first.endorsement.lease.terms;
   runtime_.warn("incarnation {} of seat {} is proved to have voted twice", terms.incarnation, terms.seat);
 }

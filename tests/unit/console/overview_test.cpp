@@ -119,6 +119,38 @@ TEST_F(Overviews, EvidenceCountsOnlyIfItsSignaturesHold) {
   EXPECT_TRUE(overview.evidence().accuses(0, {1}));
 }
 
+TEST_F(Overviews, AWardenCannotHideAProofAgainstItsSeatBehindOneOfItsOwnMaking) {
+  const Equivocation real{vote(1), vote(2)};
+  const auto made_up = [&](Time leased) {
+    const Identity nobody = keys.identity(0, Role::replica, {999'999'999}, leased);
+    const auto vote_for = [&](u8 block) {
+      const Ballot ballot{.block = {block}};
+      return SignedBallot{ballot, nobody.endorse(keys.cluster(), digest_of(ballot))};
+    };
+    return Equivocation{vote_for(1), vote_for(2)};
+  };
+  const auto show = [&](std::vector<Equivocation> proofs) {
+    pass_a_second([&](Survey& survey) { survey.seats[0].status.evidence = proofs; });
+  };
+  show({made_up(Time{}), real, made_up(now + 24h)});
+  EXPECT_TRUE(overview.evidence().accuses(0, {1}));
+  // The alert lasts for an hour after the lease.
+  now += 30min;
+  show({made_up(Time{})});
+  EXPECT_TRUE(overview.evidence().accuses(0, {1}));
+}
+
+TEST_F(Overviews, OneWardenSetsNoFigureOfTheStatus) {
+  for (const u64 extreme : {~u64{0}, u64{0}}) {
+    pass_a_second([&](Survey& survey) {
+      lie(survey, extreme, 1h);
+      EXPECT_EQ(survey.epoch(), Epoch{3});
+      EXPECT_EQ(survey.journal_size(), journal_size);
+      EXPECT_EQ(survey.leader(), leader);
+    });
+  }
+}
+
 TEST(Surveys, KeepNothingThatSteersATerminalOrSpeaksForAnotherSeat) {
   SeatSurvey seat{
       {.settings = {.seat = liar}}, true, {.seat = 0, .alarms = {{"name", "\x1b[2J\nALARM seat 2"}}}};

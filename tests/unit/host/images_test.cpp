@@ -85,6 +85,25 @@ TEST_F(ImagesTest, AHostNeverGoesBackToAnOlderList) {
   EXPECT_TRUE(load(images, "new", Role::replica));
 }
 
+// A replica that was broken into could otherwise keep its own image approved, by filling the disk.
+TEST_F(ImagesTest, AListThatCannotBeRememberedIsInForceAllTheSame) {
+  ASSERT_TRUE(approve("old"));
+  fs::copy(store_ / "approved", scratch_.path / "earlier");
+  ApprovedImages images = start_host();
+  ASSERT_TRUE(images.refresh());
+  ASSERT_TRUE(approve("new"));
+  // No file can be made under this name, even by root.
+  const fs::path obstacle = scratch_.path / "memory.partial";
+  fs::create_directories(obstacle / "in the way");
+  EXPECT_FALSE(images.refresh());
+  EXPECT_EQ(images.list().version, 2U);
+
+  fs::copy(scratch_.path / "earlier", store_ / "approved", fs::copy_options::overwrite_existing);
+  fs::remove_all(obstacle);
+  EXPECT_TRUE(images.refresh());
+  EXPECT_EQ(start_host().list().version, 2U);
+}
+
 TEST_F(ImagesTest, AHostThatCannotReadItsLastListTakesNoOlderOne) {
   ASSERT_TRUE(approve("old"));
   fs::copy(store_ / "approved", scratch_.path / "earlier");

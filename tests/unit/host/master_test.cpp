@@ -2,24 +2,52 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/memory_files.hpp"
 #include "fakes/test_cluster.hpp"
-#include "io/cluster_files.hpp"
 #include "protocol/agent_messages.hpp"
-#include "unit/host/scratch.hpp"
 
 namespace keelhold {
 namespace {
 
 using fakes::TestCluster;
 
-TEST(Masters, AHostFollowsOnlyTheOperatorsAndNeverGoesBack) {
-  const Scratch scratch;
+// It can make no new file.
+struct FullDisk : Files {
+  explicit FullDisk(Files& files) : under(files) {}
+
+  Expected<std::shared_ptr<File>> create(const std::string& /*name*/) override { return failure("no space"); }
+  Expected<std::shared_ptr<File>> open(const std::string& name) override { return under.open(name); }
+  Expected<std::vector<std::string>> list() override { return under.list(); }
+  Expected<> rename(const std::string& from, const std::string& to) override {
+    return under.rename(from, to);
+  }
+  Expected<> remove(const std::string& name) override { return under.remove(name); }
+  Expected<> sync_names() override { return under.sync_names(); }
+
+  Files& under;
+};
+
+struct Masters : testing::Test {
+  Master start(Files& home) const { return Master::load(keys.cluster(), 1, home).value(); }
+
+  bool calls(Master& master, const SigningKey& key, const SignedWardenList& shown) const {
+    return master.admits(key.public_key(), encode(WardenHello{keys.cluster().id(), shown}));
+  }
+
+  bool successor_calls(Master& master) const {
+    return calls(master, TestCluster::later_warden_key(1, 1), keys.replace_warden(1));
+  }
+
   const TestCluster keys;
+  fakes::MemoryFiles files;
+};
+
+TEST_F(Masters, AHostFollowsOnlyTheOperatorsAndNeverGoesBack) {
   const auto admits = [&](const SigningKey& key, const SignedWardenList& shown) {
-    return Master::load(keys.cluster(), 1, scratch.path)
-        .value()
-        .admits(key.public_key(), encode(WardenHello{keys.cluster().id(), shown}))
-        .value();
+    Master master = start(files);
+    const bool admitted = calls(master, key, shown);
+    EXPECT_TRUE(master.save());
+    return admitted;
   };
   const SignedWardenList first = keys.replace_warden(1);
   const SignedWardenList second = keys.replace_warden(1, first.list);
@@ -35,12 +63,43 @@ TEST(Masters, AHostFollowsOnlyTheOperatorsAndNeverGoesBack) {
   EXPECT_FALSE(admits(TestCluster::later_warden_key(1, 1), first));
 }
 
-TEST(Masters, AnUnreadableListDoesNotBringBackTheFirstWarden) {
-  const Scratch scratch;
-  const TestCluster keys;
-  // A link to itself cannot be examined, even by root.
-  std::filesystem::create_symlink(scratch.path / warden_list_name, scratch.path / warden_list_name);
-  EXPECT_FALSE(Master::load(keys.cluster(), 1, scratch.path));
+TEST_F(Masters, AnUnreadableListDoesNotBringBackTheFirstWarden) {
+  start(files);
+  files.set_unreadable([] { return true; });
+  EXPECT_FALSE(Master::load(keys.cluster(), 1, files));
+}
+
+TEST_F(Masters, AFullDiskDoesNotKeepAReplacedWardenInOffice) {
+  start(files);
+  FullDisk full(files);
+  Master master = start(full);
+  EXPECT_TRUE(successor_calls(master));
+  EXPECT_TRUE(master.save());
+  files.cut_power();
+  files.repair();
+  EXPECT_EQ(start(full).warden().term, 1U);
+}
+
+TEST_F(Masters, AFailingDiskDoesNotEither) {
+  Master master = start(files);
+  files.fail_after(0);
+  EXPECT_TRUE(successor_calls(master));
+  EXPECT_FALSE(master.save());
+  EXPECT_FALSE(calls(master, TestCluster::warden_key(1), {}));
+  files.repair();
+  EXPECT_TRUE(master.save());
+  EXPECT_EQ(start(files).warden().term, 1U);
+}
+
+TEST_F(Masters, EachStartRepairsTheFile) {
+  Master master = start(files);
+  ASSERT_TRUE(successor_calls(master) && master.save());
+  for (const u64 bit : {u64{0}, 8 * files.peek("warden")->size() / 2}) {
+    files.flip_bit("warden", bit);
+    Master again = start(files);
+    EXPECT_TRUE(again.save());
+    EXPECT_EQ(again.warden().term, 1U);
+  }
 }
 
 }  // namespace

@@ -192,7 +192,7 @@ TEST_F(Checks, OnlyTwoSignedVotesOfOneIncarnationForOnePlaceAreEvidence) {
   const Ballot rival{{1}, {1}, {1}, Digest{2}};
   const SignedBallot unsigned_rival{rival, one.endorsement};
   const auto accuses = [&](const SignedBallot& first, const SignedBallot& second) {
-    return Evidence().add(verifier, {first, second});
+    return Evidence().add(verifier, {first, second}, fakes::start_of_time);
   };
   for (const SignedBallot& other :
        {one, unsigned_rival, vote(voter, {{2}, {1}, {1}, rival.block}),

@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "fakes/memory_files.hpp"
+#include "fakes/test_cluster.hpp"
+#include "ledger/ledger.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
@@ -22,6 +25,18 @@ TEST(CheckpointFiles, NoFlippedBitChangesTheNameOrThePages) {
     }
     files.flip_bit(file_name, bit);
   }
+}
+
+// Otherwise orders that the ledger accepts would stop every replica at its next checkpoint.
+TEST(CheckpointFiles, HaveRoomForTheLargestLedger) {
+  constexpr u64 scale = 5000;
+  const fakes::TestCluster keys(
+      {.opening = {
+           .accounts = limits::accounts / scale, .gateways = limits::gateways / scale, .institutions = 1}});
+  const Snapshot pages = Ledger::open(keys.cluster(), keys.gateway_keys()).snapshot();
+  // Every piece but the last has at least piece_bytes. The rest is left for the roots of segments.
+  EXPECT_LT(encoded_size(pages) * scale, most_pieces * piece_bytes * 3 / 4);
+  EXPECT_LT(encoded_size(Manifest{{}, std::vector<Digest>(most_pieces)}), limits::peer_message_bytes - kib);
 }
 
 }  // namespace

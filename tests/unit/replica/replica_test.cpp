@@ -232,6 +232,31 @@ TEST_F(OneReplica, TakesARequestOnlyFromAConnectionThatMaySendIt) {
   }
 }
 
+// Their reads carry no signature, so they are the cheapest way to keep every replica busy.
+TEST_F(OneReplica, HoldsEachKeyThatMayReadTheLedgerToAQuota) {
+  fakes::Random nonces(1);
+  for (const SigningKey& thief : {keys.operator_key(1), keys.warden_key(2)}) {
+    std::vector<Request> reads;
+    for (int connection = 0; connection < 5; ++connection) {
+      const CallerId caller = call(thief);
+      for (int count = 0; count < 60; ++count) {
+        reads.emplace_back(ledger_read(nonces.bytes<16>()));
+        replica->on_caller_message(caller, Submit{reads.back()});
+      }
+      settle();
+    }
+    settle(200ms);
+    const auto taken =
+        std::ranges::count_if(reads, [&](const Request& read) { return is_in_own_lane(read); });
+    EXPECT_GT(taken, 0);
+    EXPECT_LT(taken, 100);
+  }
+  const Request funding = keys.request(OperatorOrder{1, FundAccount{0, 5}});
+  ask(call(keys.operator_key(0)), Submit{funding});
+  settle(200ms);
+  EXPECT_TRUE(is_in_own_lane(funding));
+}
+
 TEST_F(OneReplica, ShowsHistoryOnlyToThoseWhoseItIs) {
   execute({payment()});
   const auto shows_entries = [&](GatewayId key, const ToDoor& query) {
