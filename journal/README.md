@@ -49,6 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Recovering from the survivors](recovering.md)
 - [Signing all that matters, and seeing all that is signed](signed-unseen.md)
 - [The deployer hands over input, never state](joining.md)
+- [Keeping a thief out of the operators' way](the-operators-way.md)
 - [Withdrawing a motion](withdrawing-a-motion.md)
 - [Recovering from damaged logs](recovering-from-damaged-logs.md)
 

@@ -34,6 +34,9 @@ One old warden state revives a replaced key. Warden 3 is down while seat 0's war
 state, which no agent can tell, since it gave no order in between. Wardens 1 and 3 and the thief now confirm each other's clocks, and sign leases without the news. The old key and one of seat 1's
 replicas then forge a receipt for a verifier that has only the genesis file. A cure, not yet tried: a warden says that it has saved an appointment only once its agents hold an order from after that save.
 
+A stolen gateway key can use up its number's ids with one order, whose floor is 2^64 - 1. No answer is wrong: the gateway refuses payments until it is admitted under a new number.
+A cap on each step of the floor would only slow the thief, and would add a rule to the ledger, the audit and `recover`, so we left it.
+
 ## Suspected, and not fixed
 These come from reading, and have not been reproduced.
 

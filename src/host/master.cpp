@@ -21,6 +21,8 @@ Expected<Master> Master::load(const Cluster& cluster, Seat seat, Files& home) {
   KEELHOLD_TRY(names);
   if (std::ranges::count(*names, file_name) == 0)
     KEELHOLD_TRY(write_mirrored(home, file_name, encode(StoredWarden{cluster.id(), listed})));
+  // An earlier agent may have died before it had made the name durable.
+  KEELHOLD_TRY(home.sync_names());
   const auto file = read_mirrored(home, file_name, 1 * kib);
   if (is_unreadable(file)) return in_context("cannot read which warden this host obeys", file.error());
   const auto stored = file.and_then([](const Mirrored& read) { return decode<StoredWarden>(read.contents); });

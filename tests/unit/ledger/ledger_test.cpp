@@ -116,5 +116,13 @@ TEST_F(LedgerRules, AnOperatorsOrderExecutesOnceAndInTurn) {
   EXPECT_EQ(ledger_.owner(18), std::nullopt);
 }
 
+// The threat model states this limit, and its remedy.
+TEST_F(LedgerRules, AStolenKeyCanUseUpItsOwnNumbersIdsAndNoOthers) {
+  run(ReadAccount{0}, top);
+  EXPECT_EQ(pay(top - 1), Outcome::decided_earlier);
+  EXPECT_EQ(pay(top), Outcome::too_early);
+  EXPECT_EQ(run(Transfer{1, 0, 1, 1}, 1, 2).outcome, Outcome::ok);
+}
+
 }  // namespace
 }  // namespace keelhold
