@@ -46,6 +46,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Old and borrowed answers](old-and-borrowed-answers.md)
 - [A clock that was wrong leaves no lasting harm](wrong-clocks.md)
 - [Replacing a warden](replacing-a-warden.md)
+- [Witnessing a warden's state, and an unbounded window](witnessing-a-wardens-state.md)
 - [Recovering from the survivors](recovering.md)
 - [Signing all that matters, and seeing all that is signed](signed-unseen.md)
 - [The deployer hands over input, never state](joining.md)

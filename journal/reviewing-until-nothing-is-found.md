@@ -23,17 +23,13 @@ that did nothing, and advice to members that could pay a key twice.
 
 None of the finds was in the rules of ordering, which have a proof and a model. They cluster where there is neither:
 
-- **The reported window.** Six finds were ways for `status` to call a seat whole too early, five of them after its warden was replaced. The simulator's moving attacker never steals a warden.
+- **The reported window.** Six finds were ways for `status` to call a seat whole too early, five of them after its warden was replaced. The simulator's moving attacker never stole a warden. [Witnesses for the warden's state](witnessing-a-wardens-state.md) closed that class.
 - **Calling a payment void.** Most of the gateway's finds were cases in which one copy of an outbox said `void` and another paid. Each fix added a case, until the third review
   removed the answer: a payment that loses its id is now always held. We should have done that first.
 - **`recover`,** which no random run exercises.
 - **A dishonest deployer,** who writes every file that a warden and a replica start from. Each fix closed one file, until [machines made those files themselves](joining.md).
 
 ## Reproduced, and not fixed
-One old warden state revives a replaced key. Warden 3 is down while seat 0's warden is replaced. Warden 1 saves the news and stops, and seat 0's window passes. Warden 1 returns on its earlier
-state, which no agent can tell, since it gave no order in between. Wardens 1 and 3 and the thief now confirm each other's clocks, and sign leases without the news. The old key and one of seat 1's
-replicas then forge a receipt for a verifier that has only the genesis file. A cure, not yet tried: a warden says that it has saved an appointment only once its agents hold an order from after that save.
-
 A stolen gateway key can use up its number's ids with one order, whose floor is 2^64 - 1. No answer is wrong: the gateway refuses payments until it is admitted under a new number.
 A cap on each step of the floor would only slow the thief, and would add a rule to the ledger, the audit and `recover`, so we left it.
 
@@ -42,4 +38,3 @@ These come from reading, and have not been reproduced.
 
 - `recover` does not tell a vault's disk, or a segment file, of an earlier incarnation from a present one.
 - A range of dates that `audit` has called closed can reopen, if an order to set the time was pending. Positions are final.
-- The window does not cover a warden that raises `warden_lists_differ`, and counts an inherited vault disk's age from the takeover.

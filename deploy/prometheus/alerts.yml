@@ -49,7 +49,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "A break-in at seat {{ $labels.seat }} may count as a fault for {{ $value | humanizeDuration }}"
+          summary: "A break-in at seat {{ $labels.seat }} may count as a fault for {{ if gt $value 1e12 }}an unbounded time{{ else }}{{ $value | humanizeDuration }}{{ end }}"
 
       # The replica is gone within a second or so. This stays until an hour after its stolen key has ended.
       - alert: KeelholdEvidence
@@ -60,7 +60,7 @@ groups:
 
       - alert: KeelholdUrgentAlarm
         expr: |
-          keelhold_alarm{name=~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|votes_lost|warden_silent"}
+          keelhold_alarm{name=~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|state_unwitnessed|votes_lost|warden_silent"}
         for: 1m
         labels: {severity: page}
         annotations:
@@ -68,7 +68,7 @@ groups:
 
       - alert: KeelholdAlarm
         expr: |
-          keelhold_alarm{name!~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|votes_lost|warden_silent"}
+          keelhold_alarm{name!~"clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|state_unwitnessed|votes_lost|warden_silent"}
         for: 5m
         labels: {severity: ticket}
         annotations:

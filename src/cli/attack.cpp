@@ -163,9 +163,9 @@ bool wait_until_whole(Raid& raid, const Surveyor& surveyor, Seat seat, Commentar
   for (; !raid.is_interrupted(); raid.run_until(comment, window_check_interval)) {
     const Duration passed = raid.now() - broken_into;
     const auto status = surveyor.status_of(seat, longest_look);
-    if (!status || passed <= status->window_of_vulnerability) continue;
+    if (!status || !status->window_of_vulnerability.has_passed(passed)) continue;
     output.say("Seat {} is whole again after {:.1f} s: its window is {:.1f} s.", seat, in_seconds(passed),
-               in_seconds(status->window_of_vulnerability));
+               in_seconds(*status->window_of_vulnerability.length));
     return true;
   }
   return false;

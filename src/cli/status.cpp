@@ -51,6 +51,7 @@ class Describer {
  private:
   Json seat(const SeatSurvey& seat) const {
     const WardenStatus& status = seat.status;
+    const std::optional<Duration> window = status.window_of_vulnerability.length;
     Json all{{"seat", status.seat}};
     all.update(disk(seat, status.incumbent));
     all.update({{"voting", seat.is_voting()},
@@ -63,8 +64,9 @@ class Describer {
                 {"shard_rebuilds", status.shard_rebuilds},
                 {"next_rebuild_s",
                  seat.answered ? Json(std::max(0.0, in_seconds(status.next_turn - now_))) : Json()},
-                {"window_of_vulnerability_s",
-                 seat.answered ? Json(in_seconds(status.window_of_vulnerability)) : Json()},
+                {"window_of_vulnerability_s", !seat.answered ? Json()
+                                              : window       ? Json(in_seconds(*window))
+                                                             : Json("unbounded")},
                 {"rebuild", rebuild(seat)},
                 {"warden_pid", or_null(process_lock_holder(directory_.warden_home(status.seat) / "lock"))}});
     for (const char* list : {"kept", "shards", "hosts", "alarms"}) all[list] = Json::array();
@@ -180,7 +182,8 @@ std::string next_step(const Json& seat) {
 }
 
 void print_table(const Json& cluster, const Output& output) {
-  // A silent warden may be keeping a disk of any age, so then the window is unknown.
+  // A silent warden may be keeping a disk of any age, so then the window is unknown. "unbounded" sorts
+  // above every number.
   Json window = 0;
   for (const Json& seat : cluster["seats"]) {
     const Json& own = seat["window_of_vulnerability_s"];

@@ -66,8 +66,9 @@ class SeatMetrics {
   void add_warden() {
     const DiskStatus& incumbent = status_.incumbent;
     const MetricsPage::Labels seat = labels();
+    const std::optional<Duration> window = status_.window_of_vulnerability.length;
     page_.gauge("keelhold_window_of_vulnerability_seconds", "How long a break-in may count as a fault", seat,
-                in_seconds(status_.window_of_vulnerability));
+                window ? in_seconds(*window) : std::numeric_limits<double>::infinity());
     page_.gauge("keelhold_incumbent_info", "What fills the seat",
                 labels({{"variant", incumbent.variant}, {"host", host_of(incumbent)}}), 1);
     page_.gauge("keelhold_incarnation", "The incarnation that fills the seat", seat,

@@ -37,13 +37,14 @@ Json describe(const SeatSurvey& seat, const Evidence& evidence) {
     all["alarms"].push_back({{"name", alarm.name}, {"detail", alarm.detail}});
   }
   if (!seat.answered) return all;
+  const std::optional<Duration> window = status.window_of_vulnerability.length;
   all.update(describe(seat, status.incumbent));
   all.update({{"voting", voter_of(seat) != nullptr},
               {"accused", evidence.accuses(status.seat, status.incumbent.incarnation)},
               {"next_rebuild_s", tenths(std::max(0.0, seconds_between(status.clock, status.next_turn)))},
               {"rebuild", describe_rebuild(seat)},
               {"last_rebuild_s", status.last_rebuild ? Json(in_seconds(*status.last_rebuild)) : Json()},
-              {"window_of_vulnerability_s", in_seconds(status.window_of_vulnerability)},
+              {"window_of_vulnerability_s", window ? Json(in_seconds(*window)) : Json("unbounded")},
               {"history_bytes", status.history_bytes},
               {"history_complete", status.history_complete}});
   return all;

@@ -28,7 +28,6 @@ void Agent::look_into(Bay bay) {
 }
 
 void Agent::on_new_warden() {
-  machine_.remember_serial(0);
   for (auto& [bay, state] : bays_) {
     state.serial = state.crashed_serial = 0;
     state.pending = BayOrder{bay, 0, Kill{}};
@@ -37,7 +36,8 @@ void Agent::on_new_warden() {
 
 void Agent::on_warden_message(const ToAgent& message) {
   std::visit(Overloaded{[&](const BayOrder& order) { on_order(order); },
-                        [&](const Relay& relay) { on_relay(relay); }},
+                        [&](const Relay& relay) { on_relay(relay); },
+                        [&](const WardenRecord& record) { on_record(record); }},
              message);
 }
 
@@ -47,7 +47,6 @@ void Agent::on_order(const BayOrder& order) {
   if (order.serial <= state.serial) return;
   state.serial = order.serial;
   state.pending = order;
-  if (order.serial > machine_.highest_serial()) machine_.remember_serial(order.serial);
   news_ = true;
 }
 
@@ -69,6 +68,22 @@ void Agent::on_relay(const Relay& relay) {
     process->report.draining = std::get<Drain>(relay.message).within > 0s;
   }
   machine_.tell(relay.bay, relay.message);
+  news_ = true;
+}
+
+void Agent::on_record(const WardenRecord& record) {
+  // A warden that could name a later term would keep its successor from ever saving a state.
+  if (record.term != machine_.warden_term()) return;
+  const WardenRecord latest = records_being_saved_ > 0 ? last_record_ : machine_.saved_record();
+  if (record.term == latest.term && record.generation <= latest.generation) return;
+  ++records_being_saved_;
+  last_record_ = record;
+  machine_.save_record(record);
+}
+
+void Agent::on_record_saved(const Expected<>& outcome) {
+  --records_being_saved_;
+  if (!outcome) runtime_.warn("cannot record the warden's state: {}", outcome.error().message);
   news_ = true;
 }
 
@@ -189,7 +204,7 @@ void Agent::carry_out(Bay bay, BayState& state) {
 
 AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}, {.clock = now}};
-  report.highest_serial = machine_.highest_serial();
+  report.record = machine_.saved_record();
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(BayReport{
         bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});

@@ -28,9 +28,12 @@ class Machine {
   // Nothing runs in the bay. Agent::on_wiped follows.
   virtual void wipe(Bay bay) = 0;
 
-  // The highest serial from the present warden. It outlasts the agent, but saving it delays no order.
-  virtual u64 highest_serial() = 0;
-  virtual void remember_serial(u64 serial) = 0;
+  // Of the warden that the host obeys.
+  virtual Term warden_term() = 0;
+  // The one on the host's disk, which may be an earlier warden's.
+  virtual WardenRecord saved_record() = 0;
+  // Records are saved in order. Agent::on_record_saved follows.
+  virtual void save_record(const WardenRecord& record) = 0;
 
   // Lost if the warden is not connected.
   virtual void report_to_warden(const AgentReport& report) = 0;
@@ -51,6 +54,7 @@ class Agent {
   void on_process_message(Bay bay, FromProcess message);
   void on_exit(Bay bay, std::string reason);
   void on_wiped(Bay bay, const Expected<>& outcome);
+  void on_record_saved(const Expected<>& outcome);
 
   // Called after every run of events, and no later than the time that it returns.
   Time poll();
@@ -79,6 +83,7 @@ class Agent {
   void look_into(Bay bay);
   void on_order(const BayOrder& order);
   void on_relay(const Relay& relay);
+  void on_record(const WardenRecord& record);
   Process* process_in(Bay bay);
   void kill(Bay bay, BayState& state, std::string_view why);
   void carry_out(Bay bay, BayState& state);
@@ -88,6 +93,8 @@ class Agent {
   Runtime& runtime_;
   Machine& machine_;
   std::map<Bay, BayState> bays_;
+  std::size_t records_being_saved_ = 0;
+  WardenRecord last_record_;  // of those
   bool news_ = true;
   Time next_report_;
   Time last_poll_;

@@ -7,8 +7,8 @@
 #include "host/disks.hpp"
 #include "host/log_relay.hpp"
 #include "host/master.hpp"
-#include "host/order_record.hpp"
 #include "host/sandbox.hpp"
+#include "host/warden_record.hpp"
 #include "host/watchdog.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
@@ -35,12 +35,13 @@ constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 
 class Host final : public Machine {
  public:
   Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master,
-       Files& home_files, u64 highest_serial, const Sandbox& sandbox, const Watchdog& watchdog,
+       Files& home_files, WardenRecord record, const Sandbox& sandbox, const Watchdog& watchdog,
        LogicLoop& loop)
       : config_(config),
         master_(std::move(master)),
         home_files_(home_files),
-        orders_{cluster.id(), master_.warden().term, highest_serial},
+        cluster_id_(cluster.id()),
+        record_(std::move(record)),
         loop_(loop),
         home_(home),
         disks_(home),
@@ -171,15 +172,15 @@ class Host final : public Machine {
         [this, bay](const Expected<>& outcome) { agent_.on_wiped(bay, outcome); });
   }
 
-  u64 highest_serial() override { return orders_.serial; }
+  Term warden_term() override { return master_.warden().term; }
+  WardenRecord saved_record() override { return record_; }
 
-  void remember_serial(u64 serial) override {
-    orders_.term = master_.warden().term;
-    orders_.serial = serial;
+  void save_record(const WardenRecord& record) override {
     loop_.run(
-        Queue::log, [this, record = orders_] { return save_order_record(home_files_, record); },
-        [this](const Expected<>& saved) {
-          if (!saved) loop_.warn("cannot record the warden's order: {}", saved.error().message);
+        Queue::log, [this, record] { return save_warden_record(home_files_, cluster_id_, record); },
+        [this, record](const Expected<>& saved) {
+          if (saved) record_ = record;
+          agent_.on_record_saved(saved);
         });
   }
 
@@ -275,7 +276,8 @@ class Host final : public Machine {
   const AgentConfig& config_;
   Master master_;
   Files& home_files_;
-  OrderRecord orders_;
+  const Digest cluster_id_;
+  WardenRecord record_;
   LogicLoop& loop_;
   const std::filesystem::path home_;
   const HostDisks disks_;
@@ -313,8 +315,8 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(files);
   auto master = Master::load(*cluster, config->seat, **files);
   KEELHOLD_TRY(master);
-  const auto serial = load_highest_serial(**files, cluster->id(), master->warden().term);
-  KEELHOLD_TRY(serial);
+  const auto record = load_warden_record(**files, cluster->id());
+  KEELHOLD_TRY(record);
 
   // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -328,7 +330,7 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   const Watch watchdog_ending(loop, watchdog->process().descriptor(),
                               [&] { loop.halt(failure("the watchdog has ended").value()); });
   Handshaker handshaker;
-  Host host(*config, home, *cluster, std::move(*master), **files, *serial, sandbox, *watchdog, loop);
+  Host host(*config, home, *cluster, std::move(*master), **files, *record, sandbox, *watchdog, loop);
   const Expected<std::unique_ptr<Listener>> listener =
       Listener::open(loop, handshaker, config->listen, {*key}, [&](Session session) {
         const u32 source = session.peer_address.ip;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+
 namespace keelhold {
 namespace {
 
@@ -33,7 +35,8 @@ MetricsPage::Family& MetricsPage::family(std::string_view name, std::string_view
 void MetricsPage::add(std::string_view name, std::string_view help, std::string_view type,
                       const Labels& labels, double value) {
   const std::string series = text_of(labels);
-  family(name, help, type).lines.try_emplace(series, fmt::format("{}{} {}\n", name, series, value));
+  const std::string number = std::isinf(value) && value > 0 ? "+Inf" : fmt::format("{}", value);
+  family(name, help, type).lines.try_emplace(series, fmt::format("{}{} {}\n", name, series, number));
 }
 
 void MetricsPage::histogram(std::string_view name, std::string_view help, const Labels& labels,

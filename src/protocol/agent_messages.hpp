@@ -44,7 +44,18 @@ struct Relay {
   ToProcess message;
 };
 
-using ToAgent = std::variant<BayOrder, Relay>;
+// Stands for one state of a warden. Agents keep the latest on their own disks, which is what shows a warden
+// that its state is an old copy: see StateStore.
+struct WardenRecord {
+  Term term = 0;
+  u64 generation = 0;  // counts that warden's states
+  Digest state{};
+  SignedWardenList wardens;  // from that state, for the warden's successor
+
+  bool operator==(const WardenRecord&) const = default;
+};
+
+using ToAgent = std::variant<BayOrder, Relay, WardenRecord>;
 
 // What a process has cost, by the kernel's word. Nothing acts on it.
 struct Usage {
@@ -99,7 +110,7 @@ struct AgentReport {
   bool sandboxed = false;
   std::vector<BayReport> bays;  // leaves out empty bays that have had no order
   HostReport host;
-  u64 highest_serial = 0;  // of all orders from this warden, before the agent's restarts too
+  WardenRecord record;  // the one that is on the host's disk
 };
 
 }  // namespace keelhold

@@ -13,8 +13,12 @@ struct ClockQuery {
 struct ClockReading {
   u64 nonce = 0;  // the query's
   Time time;
-  SignedWardenList wardens;      // names the sender, in case the asker has not heard of its appointment
-  bool has_saved_asker = false;  // the list on the sender's disk, which goes into its leases, names the asker
+  // The list that the sender has saved, and so can never forget. It names the sender, in case the asker has
+  // not heard of its appointment.
+  SignedWardenList wardens;
+  // The sender has just started, and its state may be an old copy. The reading brings news, but confirms
+  // nothing.
+  bool is_provisional = false;
 };
 
 using ClockMessage = std::variant<ClockQuery, ClockReading>;

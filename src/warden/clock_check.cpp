@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "base/rank.hpp"
+#include "warden/state.hpp"
 
 namespace keelhold {
 namespace {
@@ -17,12 +18,14 @@ constexpr Duration alarm_delay = 5s;
 
 }  // namespace
 
-ClockCheck::ClockCheck(Verifier& verifier, Seat seat, Runtime& runtime, WardenLinks& links)
+ClockCheck::ClockCheck(Verifier& verifier, const SignedWardenList& carried, Seat seat, Runtime& runtime,
+                       WardenLinks& links)
     : verifier_(verifier),
       cluster_(verifier.cluster()),
       seat_(seat),
       runtime_(runtime),
       links_(links),
+      carried_(carried),
       peers_(cluster_.seats()),
       last_confirmed_(runtime.now()) {}
 
@@ -38,18 +41,17 @@ void ClockCheck::on_query(Seat from, const PublicKey& key, const ClockQuery& que
   const Time now = runtime_.now();
   if (key != verifier_.warden(from).key || now < peers_[from].next_reply) return;
   peers_[from].next_reply = now + reply_interval;
-  const bool has_saved_asker = warden_of(cluster_, saved_, from).key == key;
-  links_.send_to_warden(from, ClockReading{query.nonce, now, verifier_.wardens(), has_saved_asker});
+  links_.send_to_warden(from, ClockReading{query.nonce, now, saved_.value_or(carried_), !saved_});
 }
 
 void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading& reading) {
   const auto query = std::ranges::find(queries_, reading.nonce, &Query::nonce);
   std::optional<Reading>& known = peers_[from].reading;
   if (query == queries_.end() || (known && known->asked >= query->asked)) return;
-  verifier_.learn(reading.wardens);
-  if (key != verifier_.warden(from).key) return;
+  if (!verifier_.learn(reading.wardens) || key != verifier_.warden(from).key || reading.is_provisional)
+    return;
   known = Reading{key, query->asked, runtime_.now(), is_date(reading.time) ? reading.time : Time{},
-                  reading.has_saved_asker};
+                  reading.wardens.list};
 }
 
 Time ClockCheck::poll() {
@@ -74,19 +76,24 @@ const ClockCheck::Reading* ClockCheck::reading_of(Seat seat, Time now) const {
   return counts ? &*reading : nullptr;
 }
 
+bool ClockCheck::confirms(const Reading* reading) const {
+  return reading != nullptr && reading->agrees() && carries_news_of(carried_.list, reading->saved);
+}
+
 bool ClockCheck::confirms(Time now) const {
   std::size_t agreeing = 0;
   for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
-    if (const Reading* reading = reading_of(seat, now); reading != nullptr && reading->agrees()) ++agreeing;
+    if (confirms(reading_of(seat, now))) ++agreeing;
   }
   return agreeing >= 2 * cluster_.f();
 }
 
 bool ClockCheck::is_announced(Time now) const {
+  const Appointment own = warden_of(cluster_, carried_.list, seat_);
   std::size_t saved = 0;
   for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
-    if (const Reading* reading = reading_of(seat, now); reading != nullptr && reading->has_saved_asker)
-      ++saved;
+    const Reading* reading = reading_of(seat, now);
+    if (reading != nullptr && warden_of(cluster_, reading->saved, seat_) == own) ++saved;
   }
   return saved >= 2 * cluster_.f();
 }
@@ -117,9 +124,10 @@ void ClockCheck::describe(WardenStatus& status) const {
   std::vector<std::string> reasons;
   for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
     const Reading* reading = reading_of(seat, now);
-    if (seat == seat_ || (reading != nullptr && reading->agrees())) continue;
-    reasons.push_back(reading == nullptr
-                          ? fmt::format("seat {}'s does not answer", seat)
+    if (seat == seat_ || confirms(reading)) continue;
+    reasons.push_back(reading == nullptr ? fmt::format("seat {}'s does not answer", seat)
+                      : reading->agrees()
+                          ? fmt::format("seat {}'s has another list of wardens", seat)
                           : fmt::format("seat {}'s is {} this one", seat, describe_lead(-reading->lead())));
   }
   status.alarms.push_back(

@@ -16,6 +16,10 @@ namespace keelhold {
 // believe keys whose leases have ended. So it signs, believes and wipes nothing unless 2f others agree with
 // its clock. Any 2f will do, so f wardens that are down or lie stop nothing. With f, the hostile ones alone
 // could confirm a wrong clock.
+//
+// The same 2f make sure that its leases tell of every replaced warden. Each answers with the list of wardens
+// that it has saved, and counts only if this warden's leases carry that news. So once 2f + 1 seats have saved
+// a replacement, no lease is signed without it.
 class ClockCheck {
  public:
   // How long a reading counts, from when it was asked for. The warden's time only goes forwards, so a step of
@@ -26,20 +30,21 @@ class ClockCheck {
   // How far a clock can be from true time, and still be confirmed by one that is within the skew.
   static constexpr Duration error_max = limits::clock_skew + tolerance + reading_lifetime;
 
-  // `verifier` says who the wardens are, and learns of new ones from their readings.
-  ClockCheck(Verifier& verifier, Seat seat, Runtime& runtime, WardenLinks& links);
+  // `verifier` says who the wardens are, and learns of new ones from their readings. `carried` is the list
+  // that goes into this warden's leases, and may change.
+  ClockCheck(Verifier& verifier, const SignedWardenList& carried, Seat seat, Runtime& runtime,
+             WardenLinks& links);
 
   // From whoever has proved `key`, on a link to or from the warden of seat `from`.
   void on_message(Seat from, const PublicKey& key, const ClockMessage& message);
-  // The list of wardens that a restart would find.
-  void on_saved(const WardenList& wardens) { saved_ = wardens; }
+  // Until the first call, this warden's readings are provisional.
+  void on_saved(const SignedWardenList& wardens) { saved_ = wardens; }
   // Asks again when that is due. Returns when it next will be.
   Time poll();
 
   // `now` is what the warden's clock has just shown.
   bool confirms(Time now) const;
-  // 2f others have this warden's appointment on disk. From then on no warden gets its clock confirmed anew
-  // without hearing of it, whichever of them restart.
+  // 2f others have saved this warden's appointment.
   bool is_announced(Time now) const;
 
   void describe(WardenStatus& status) const;
@@ -56,7 +61,7 @@ class ClockCheck {
     Time asked;
     Time answered;
     Time time;
-    bool has_saved_asker = false;
+    WardenList saved;
 
     bool agrees() const { return time >= asked - tolerance && time <= answered + tolerance; }
     // Of this warden's clock over the other: the least that fits.
@@ -72,6 +77,7 @@ class ClockCheck {
   void on_reading(Seat from, const PublicKey& key, const ClockReading& reading);
   // Null unless the seat's present warden has given one lately.
   const Reading* reading_of(Seat seat, Time now) const;
+  bool confirms(const Reading* reading) const;
   std::optional<Duration> lead(Time now) const;
 
   Verifier& verifier_;
@@ -79,7 +85,8 @@ class ClockCheck {
   Seat seat_;
   Runtime& runtime_;
   WardenLinks& links_;
-  WardenList saved_;
+  const SignedWardenList& carried_;
+  std::optional<SignedWardenList> saved_;
   std::vector<Peer> peers_;    // by seat
   std::deque<Query> queries_;  // those whose readings would still count, oldest first
   Time last_confirmed_;        // or else when the warden started

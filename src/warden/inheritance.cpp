@@ -1,19 +1,74 @@
 #include "warden/inheritance.hpp"
 
-#include <set>
-
 namespace keelhold {
+namespace {
 
-void Inheritance::decide() {
+// For a silent host to answer, or a wipe to end, before a stray is given up to make room.
+constexpr Duration make_room_delay = 5s;
+
+}  // namespace
+
+void Inheritance::decide(const ReplicaKeeper& replicas, const VaultKeeper& vault) {
   if (!watch_.header()) return;
   std::erase_if(state_.unsurveyed, [&](HostId host) { return survey(host); });
-  std::erase_if(state_.inherited, [&](const Disk& disk) { return is_gone(disk); });
-  for (Disk& disk : state_.inherited) {
-    if (disk.is_ordered_to<Wipe>() || is_whole_without_them()) pool_.wipe(disk);
+  std::erase_if(state_.strays, [&](const Disk& disk) { return is_gone(disk); });
+  adopt_strays();
+  for (Disk& disk : state_.strays) {
+    if (disk.is_ordered_to<Wipe>() ||
+        (is_whole_without_them() && (role_of(disk) == Role::replica || has_vault_all_of_theirs(vault))))
+      pool_.wipe(disk);
+  }
+  if (state_.strays.empty() || !replicas.lacks_host()) {
+    lacks_host_since_.reset();
+  } else if (!lacks_host_since_) {
+    lacks_host_since_ = runtime_.now();
+  } else if (runtime_.now() > *lacks_host_since_ + make_room_delay) {
+    make_room(vault);
+  }
+  // The replica holds what too few vaults do. That it votes also shows that the header is no older than the
+  // takeover.
+  if (state_.term > 0 && !state_.has_regained_history)
+    state_.has_regained_history = is_whole_without_them() && vault.holds_all();
+}
+
+void Inheritance::adopt_strays() {
+  for (const Place place : state_.own_bays) {
+    // The configuration may have lost a bay that was empty.
+    if (place.host >= settings_.hosts.size() || place.bay >= settings_.hosts[place.host].bays) continue;
+    const AgentReport* report = pool_.report(place.host);
+    const auto is_filled = [&](const BayReport& bay) {
+      return bay.bay == place.bay && !bay.empty && !bay.busy;
+    };
+    if (report == nullptr || std::ranges::none_of(report->bays, is_filled) || pool_.is_used(place)) continue;
+    runtime_.info("keeping the stray disk in bay {} of {}", place.bay, settings_.hosts[place.host].name);
+    state_.strays.push_back({.place = place, .created = runtime_.now()});
+    read_after_strays_.reset();
   }
 }
 
-// Wiped, or moved aside by an operator because the last warden left no host free.
+void Inheritance::make_room(const VaultKeeper& vault) {
+  const auto stray = std::ranges::find_if(state_.strays, [&](const Disk& disk) {
+    return role_of(disk) == Role::replica && !disk.is_ordered_to<Wipe>() &&
+           pool_.report(disk.place.host) != nullptr;
+  });
+  if (stray == state_.strays.end() || state_.vacancy > state_.seated) return;
+  const ReplicaReport* incumbent = incumbents_report();
+  // In either case the seat's own disk is none of the strays.
+  if (state_.seated == state_.vacancy || (incumbent != nullptr && incumbent->phase == ReplicaPhase::voting)) {
+    if (!are_predecessors_outlived() || !has_vault_all_of_theirs(vault)) return;
+    runtime_.warn("no host is free: wiping the stray disk on {}", settings_.hosts[stray->place.host].name);
+    lacks_host_since_.reset();
+    return pool_.wipe(*stray);
+  }
+  // A seat that might yet vote is not given up, or several could be left empty at once.
+  const bool never_votes = state_.replica(state_.seated) == nullptr ||
+                           (incumbent != nullptr && incumbent->phase == ReplicaPhase::unfit);
+  if (!never_votes || !watch_.others_can_commit()) return;
+  state_.vacancy = ++state_.last_incarnation;
+  runtime_.warn("no host is free: handing the seat to incarnation {}, which has no disk", state_.vacancy);
+}
+
+// Wiped, or moved aside by an operator.
 bool Inheritance::is_gone(const Disk& disk) const {
   if (disk.is_ordered_to<Wipe>()) return pool_.condition(disk) == Condition::wiped;
   const AgentReport* report = pool_.report(disk.place.host);
@@ -36,34 +91,47 @@ bool Inheritance::survey(HostId host) {
     if (!reads_.contains(host)) reads_[host] = watch_.read_ledger();
     if (!watch_.has_read(reads_[host])) return false;
   }
-  std::set<Bay> seen;
+  for (Bay bay = 0; bay < machine.bays; ++bay) state_.note_own_bay({host, bay});
+  // A host that answers only after the takeover has nothing that the seat needs.
+  if (machine.role == Role::replica || state_.has_regained_history) return true;
   for (const BayReport& bay : report->bays) {
-    if (bay.empty || bay.bay >= machine.bays || !seen.insert(bay.bay).second) continue;
     const Place place{host, bay.bay};
-    if (machine.role == Role::replica) {
-      runtime_.info("keeping the last warden's disk on {}", machine.name);
-      state_.inherited.push_back({.place = place, .created = runtime_.now()});
-    } else if (bay.segment && !is_beyond(bay)) {
-      const auto shard = static_cast<u32>(*bay.segment / settings_.shard_segments);
-      runtime_.info("taking over a copy of shard {} on {}", shard, machine.name);
-      state_.shards.push_back({{++state_.last_shard_incarnation, place}, shard});
-    }
+    if (bay.empty || bay.bay >= machine.bays || !bay.segment || is_beyond(bay) || pool_.is_used(place))
+      continue;
+    const auto shard = static_cast<u32>(*bay.segment / settings_.shard_segments);
+    runtime_.info("taking over a copy of shard {} on {}", shard, machine.name);
+    state_.shards.push_back(
+        {.disk = {++state_.last_shard_incarnation, place}, .shard = shard, .inherited = true});
   }
   return true;
 }
 
+const ReplicaReport* Inheritance::incumbents_report() const {
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  return incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
+}
+
+bool Inheritance::are_predecessors_outlived() const {
+  return watch_.is_outlived(state_.seated - 1);
+}
+
 // As for any predecessor: 2f + 1 seats have the handover on disk, and so has the heir its state and segments.
 bool Inheritance::is_whole_without_them() const {
-  const ReplicaDisk* incumbent = state_.replica(state_.seated);
-  const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
+  const ReplicaReport* report = incumbents_report();
   return report != nullptr && report->phase == ReplicaPhase::voting && report->archive.holds_the_rest &&
-         watch_.is_outlived(start_of_term(state_.term));
+         are_predecessors_outlived();
+}
+
+// Whatever segments the strays have were sealed before they were found, so a later read covers them.
+bool Inheritance::has_vault_all_of_theirs(const VaultKeeper& vault) {
+  if (!read_after_strays_) read_after_strays_ = watch_.read_ledger();
+  return watch_.has_read(*read_after_strays_) && vault.holds_all();
 }
 
 void Inheritance::describe(WardenStatus& status) const {
-  for (const Disk& disk : state_.inherited) {
+  for (const Disk& disk : state_.strays) {
     if (runtime_.now() < disk.created + schedule_.slack()) continue;
-    status.alarms.push_back({"wipe_delayed", fmt::format("the last warden's disk on {} is still kept",
+    status.alarms.push_back({"wipe_delayed", fmt::format("a stray disk on {} is still kept",
                                                          settings_.hosts[disk.place.host].name)});
   }
 }

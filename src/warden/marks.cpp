@@ -1,5 +1,7 @@
 #include "warden/marks.hpp"
 
+#include <limits>
+
 #include "base/mirrored_file.hpp"
 
 namespace keelhold {
@@ -20,7 +22,7 @@ Expected<> Marks::format(Files& files) {
   return write_mirrored(files, file_name, encode(std::vector<SavedMark>{}));
 }
 
-Expected<Marks> Marks::load(Runtime& runtime, Files& files) {
+Expected<Marks> Marks::load(Runtime& runtime, Files& files, const WardenState& state) {
   const auto file = read_mirrored(files, file_name, file_bytes_max);
   if (is_unreadable(file)) return in_context("cannot read the warden's marks", file.error());
   const auto saved =
@@ -28,8 +30,11 @@ Expected<Marks> Marks::load(Runtime& runtime, Files& files) {
   Marks marks(runtime, files);
   marks.changed_ = !saved || file->needs_repair;
   if (!saved) {
-    runtime.warn("the marks are lost, so an old disk would not be noticed at this start: {}",
+    runtime.warn("the marks are lost, so a replica that is resumed on its present disk will not vote: {}",
                  saved.error().message);
+    for (const ReplicaDisk& replica : state.replicas) {
+      if (replica.disk.leased) marks.marks_[replica.disk.incarnation] = {std::numeric_limits<u64>::max()};
+    }
     return marks;
   }
   if (file->needs_repair) runtime.warn("one copy of the marks is damaged, and is repaired from the other");

@@ -16,9 +16,9 @@ class Marks {
  public:
   // For a warden that has no disks yet.
   static Expected<> format(Files& files);
-  // Fails only if the file is unreadable. One that is lost leaves the disks unprotected until they report
-  // again.
-  static Expected<Marks> load(Runtime& runtime, Files& files);
+  // Fails only if the file is unreadable. If it is lost, nothing can show that a disk of `state` has all its
+  // votes, so each gets a mark that it cannot reach.
+  static Expected<Marks> load(Runtime& runtime, Files& files, const WardenState& state);
 
   void note(Incarnation incarnation, VoteMark mark);
   VoteMark of(Incarnation incarnation) const;

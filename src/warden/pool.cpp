@@ -40,14 +40,10 @@ Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const Signing
       state_(state),
       marks_(marks),
       schedule_(settings, cluster.seats()),
-      hosts_(settings.hosts.size(), Host{{}, runtime.now()}) {
-  state_.sent_serials.resize(std::max(state_.sent_serials.size(), hosts_.size()));
-}
+      hosts_(settings.hosts.size(), Host{{}, runtime.now()}) {}
 
 void Pool::on_report(HostId host, AgentReport report) {
   if (host >= hosts_.size()) return;
-  if (report.highest_serial > state_.sent_serials[host] && !std::exchange(state_.is_old, true))
-    runtime_.warn("{} has had orders that this warden does not remember", settings_.hosts[host].name);
   hosts_[host] = {std::move(report), runtime_.now(), runtime_.now()};
   count_crashes(host);
   // Whatever runs on a disk may be voting, even if this warden's clock or orders say that it has ended.
@@ -218,6 +214,7 @@ void Pool::wipe(Disk& disk) {
   if (!disk.is_ordered_to<Wipe>())
     record_wipe(state_, disk, settings_.hosts[disk.place.host].role, schedule_, runtime_.now());
   if (!disk.is_ordered_to<Wipe>() || failed) order(disk, Wipe{});
+  state_.note_own_bay(disk.place);
 }
 
 void Pool::grant(Disk& disk, Role role, Grant duties) {
@@ -246,17 +243,9 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   disk.pid = report->process->pid;
 }
 
-void Pool::release_orders() {
-  WardenState::for_each_disk(state_, [&](const Disk& disk) {
-    u64& sent = state_.sent_serials[disk.place.host];
-    if (hosts_[disk.place.host].report) sent = std::max(sent, disk.order.serial);
-  });
-}
-
 void Pool::send_orders(WardenLinks& links) {
   WardenState::for_each_disk(state_, [&](const Disk& disk) {
     if (disk.order.serial == 0 || !hosts_[disk.place.host].report) return;
-    if (disk.order.serial > state_.sent_serials[disk.place.host]) return;
     const BayReport* report = bay(disk.place);
     if (report == nullptr || report->serial < disk.order.serial) {
       if (!disk.grant) send(disk, disk.order, links);

@@ -48,6 +48,8 @@ class Pool {
   std::string trouble(const Disk& disk) const;
   bool lease_has_ended(const Disk& disk) const;
 
+  // The state has a disk there.
+  bool is_used(Place place) const;
   // An empty bay that the state has no use for, on a host that answers and can start something.
   std::optional<Place> free_place(HostId host, Role role) const;
   // Empty unless the host answers.
@@ -63,10 +65,6 @@ class Pool {
   void wipe(Disk& disk);
   // Signs the lease of a process that has been born, unless its order has had one. `duties` lacks just that.
   void grant(Disk& disk, Role role, Grant duties = {});
-
-  // Allows the standing orders to go to the hosts that have reported, and so have not shown the state to be
-  // old.
-  void release_orders();
 
   // These act on the state, which must be saved.
   void send_orders(WardenLinks& links);
@@ -92,7 +90,6 @@ class Pool {
   void count_crashes(HostId host);
   std::string counterpart_variant(const Disk& disk) const;
   bool is_silent(HostId host) const;
-  bool is_used(Place place) const;
   const BayReport* bay(Place place) const;
   const ProcessReport* process(const Disk& disk) const;
   Condition condition_after_start(const Disk& disk, const BayReport& bay) const;

@@ -276,10 +276,13 @@ ReplicaDisk* ReplicaKeeper::heir_of(const ReplicaDisk& passed) {
 }
 
 std::optional<HandoverOrder> ReplicaKeeper::handover() const {
-  if (!state_.rebuild || !state_.rebuild->successor) return {};
-  const ReplicaDisk* successor = state_.replica(*state_.rebuild->successor);
-  if (successor == nullptr || !successor->offered) return {};
-  return HandoverOrder{settings_.seat, state_.seated, successor->disk.incarnation};
+  const std::optional<Rebuild>& rebuild = state_.rebuild;
+  const ReplicaDisk* successor =
+      rebuild && rebuild->successor ? state_.replica(*rebuild->successor) : nullptr;
+  const Incarnation next =
+      successor != nullptr && successor->offered ? successor->disk.incarnation : state_.vacancy;
+  if (next <= state_.seated) return {};
+  return HandoverOrder{settings_.seat, state_.seated, next};
 }
 
 bool ReplicaKeeper::awaits_roster() const {
@@ -351,7 +354,7 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
     alarm("rebuild_late", fmt::format("under way for {:.0f} s, with {} successors given up",
                                       in_seconds(now - rebuild.since), rebuild.failures));
   }
-  if (!rebuild.successor && !fresh_place()) alarm("no_free_host", "no replica host is empty and answering");
+  if (lacks_host()) alarm("no_free_host", "no replica host is empty and answering");
 }
 
 }  // namespace keelhold

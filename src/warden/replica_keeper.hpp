@@ -17,6 +17,8 @@ class ReplicaKeeper : Keeper {
 
   // The handover to submit, if any.
   std::optional<HandoverOrder> handover() const;
+  // A rebuild waits for an empty host.
+  bool lacks_host() const { return state_.rebuild && !state_.rebuild->successor && !fresh_place(); }
   // Something waits for news of the roster.
   bool awaits_roster() const;
 

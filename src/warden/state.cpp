@@ -23,6 +23,10 @@ ReplicaDisk* WardenState::replica(Incarnation incarnation) {
   return const_cast<ReplicaDisk*>(std::as_const(*this).replica(incarnation));
 }
 
+void WardenState::note_own_bay(Place place) {
+  if (std::ranges::count(own_bays, place) == 0) own_bays.push_back(place);
+}
+
 void WardenState::forget_future(Time now) {
   const auto limit = [now](Time& time) { time = std::min(time, now); };
   for_each_disk(*this, [&](Disk& disk) {
@@ -39,6 +43,15 @@ void WardenState::forget_future(Time now) {
   if (rebuild->killed_first_at) limit(*rebuild->killed_first_at);
   if (rebuild->drain_ends)
     rebuild->drain_ends = std::min(*rebuild->drain_ends, now + Schedule::longest_drain);
+}
+
+// Unlike WardenList::covers(), it lets two keys for one term pass. Their seat is faulty until it is replaced
+// again, and whoever holds an abandoned motion must not be able to stop the other seats with it.
+bool carries_news_of(const WardenList& own, const WardenList& other) {
+  return std::ranges::all_of(other.appointments, [&](const Appointment& theirs) {
+    const auto found = std::ranges::find(own.appointments, theirs.seat, &Appointment::seat);
+    return found != own.appointments.end() && found->term >= theirs.term;
+  });
 }
 
 Expected<> save_state(const WardenState& state, Files& files) {

@@ -52,18 +52,13 @@ struct ReplicaDisk {
 struct ShardDisk {
   Disk disk;
   u32 shard = 0;
+  bool inherited = false;  // from an earlier warden, so its age is unknown
 };
 
 // What is remembered of a disk from the order to wipe it until its last lease has ended.
 struct WipedDisk {
   Duration exposure{};  // its term of the window of vulnerability
   Time harmless_at;
-};
-
-// The warden has signed a lease that started in the future, when most seats' clocks were ahead together.
-struct Postdating {
-  Time noticed;
-  Time ends;  // no such lease is live after this
 };
 
 struct Rebuild {
@@ -88,17 +83,22 @@ struct WardenState {
   Seat seat = 0;
   SegmentNumber shard_segments = 0;
   u64 last_serial = 0;
-  // By HostId: the highest serial that may have been sent there. An agent that remembers a higher one shows
-  // that this state is an old copy.
-  std::vector<u64> sent_serials;
-  bool is_old = false;  // shown so, for good
+
+  // See StateStore.
+  u64 generation = 1;
+  HostId hosts = 0;     // in the pool
+  bool is_old = false;  // an agent has witnessed a later state
 
   Term term = 0;
   SignedWardenList wardens;        // for its leases; it names this warden
   std::vector<HostId> unsurveyed;  // hosts that may hold an earlier warden's disks
-  std::vector<Disk> inherited;     // that warden's replicas' disks
   std::optional<Time> announced;   // by when 2f other wardens had saved this one's appointment
   bool has_regained_history = false;  // the seat has held the whole journal under this warden
+
+  // See Inheritance.
+  std::vector<Place> own_bays;  // it has wiped or inherited them, so whatever turns up there is this seat's
+  std::vector<Disk> strays;
+  Incarnation vacancy;  // the last that it has offered the seat to without giving it a disk
 
   std::vector<ReplicaDisk> replicas;  // by incarnation
   Incarnation seated;                 // the latest that was attested to fill the seat
@@ -121,10 +121,14 @@ struct WardenState {
 
   // Of the lease with the latest start. Unlike the times that forget_future() moves, it is never lowered.
   Time latest_lease_start;
-  std::optional<Postdating> postdating;
+  // It has signed a lease that started in the future, when most seats' clocks were ahead together. No such
+  // lease is live after this.
+  std::optional<Time> postdated_until;
 
   ReplicaDisk* replica(Incarnation incarnation);
   const ReplicaDisk* replica(Incarnation incarnation) const;
+
+  void note_own_bay(Place place);
 
   // Moves to `now` whatever is said to have happened later, by a clock that was ahead.
   void forget_future(Time now);
@@ -134,9 +138,12 @@ struct WardenState {
   static void for_each_disk(Self& state, Visit visit) {
     for (auto& replica : state.replicas) visit(replica.disk);
     for (auto& shard : state.shards) visit(shard.disk);
-    for (auto& disk : state.inherited) visit(disk);
+    for (auto& disk : state.strays) visit(disk);
   }
 };
+
+// Leases that carry `own` shut out every warden that `other` replaces.
+bool carries_news_of(const WardenList& own, const WardenList& other);
 
 Expected<> save_state(const WardenState& state, Files& files);
 

@@ -35,6 +35,13 @@ struct Alarm {
 
 void add_flood_alarm(std::vector<Alarm>& alarms, u32 source, std::string_view victim);
 
+// How long after a break-in a seat may still count as faulty: see window.hpp.
+struct Window {
+  std::optional<Duration> length;  // nothing if it is unbounded: no break-in is too old to count
+
+  bool has_passed(Duration since_break_in) const { return length && since_break_in > *length; }
+};
+
 struct WardenStatus {
   Seat seat = 0;
   Epoch epoch;  // attested, as are the next two
@@ -57,8 +64,7 @@ struct WardenStatus {
   u64 history_bytes = 0;
   bool history_complete = false;
 
-  // How long a seat that was broken into may count as faulty: see docs/auditor/threat-model.md.
-  Duration window_of_vulnerability{};
+  Window window_of_vulnerability;
   std::vector<Alarm> alarms;
   std::vector<Equivocation> evidence;  // verified; the newest against each seat
 

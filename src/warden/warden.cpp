@@ -6,6 +6,7 @@
 #include "recovery/first_disk.hpp"
 #include "warden/inheritance.hpp"
 #include "warden/replica_keeper.hpp"
+#include "warden/state_store.hpp"
 #include "warden/vault_keeper.hpp"
 #include "warden/window.hpp"
 
@@ -40,7 +41,7 @@ WardenStatus describe_state(const WardenState& state, Describe describe) {
       status.kept.push_back(describe(disk));
     }
   }
-  for (const Disk& disk : state.inherited) status.kept.push_back(describe(disk));
+  for (const Disk& disk : state.strays) status.kept.push_back(describe(disk));
   for (const ShardDisk& copy : state.shards)
     status.shards.emplace_back(describe(copy.disk)).shard = copy.shard;
   std::ranges::sort(status.shards, {},
@@ -60,15 +61,16 @@ struct Warden::Parts {
   WardenState state;
   Marks marks;
 
-  WardenState saved_state = state;
-  Bytes saved = encode(state);
-  bool saving = false;
   Time unconfirmed_until = runtime.now();  // when the clock was last seen not to be confirmed
   Time last_poll = runtime.now();
   Time next_submit{};
 
   RosterWatch watch{cluster, settings.seat, runtime, links};
-  ClockCheck clocks{watch.verifier(), settings.seat, runtime, links};
+  ClockCheck clocks{watch.verifier(), state.wardens, settings.seat, runtime, links};
+  StateStore store{
+      settings, runtime, files, links, watch.verifier(), state, [this](const WardenState& saved) {
+        clocks.on_saved(saved.wardens);
+      }};
   Pool pool{cluster, settings, key, runtime, clocks, state, marks};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
@@ -76,7 +78,7 @@ struct Warden::Parts {
 
   Expected<> check_still_appointed() {
     // Its standing orders could wipe disks that are in use, and it would issue incarnations a second time.
-    if (state.is_old && encode(state) == saved) {
+    if (store.is_old()) {
       return failure("the state of seat {}'s warden is an old copy: the operators must replace this warden",
                      settings.seat);
     }
@@ -102,14 +104,13 @@ struct Warden::Parts {
 
   void pass_on_newest_wardens() {
     const SignedWardenList& newest = watch.verifier().wardens();
-    if (warden_of(cluster, newest.list, settings.seat).key == key.public_key() &&
+    if (newest != state.wardens && warden_of(cluster, newest.list, settings.seat).key == key.public_key() &&
         newest.list.covers(state.wardens.list))
       state.wardens = newest;
   }
 
   void add_alarms_about_wardens(std::vector<Alarm>& alarms) const {
-    for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-      if (watch.verifier().warden(seat) == warden_of(cluster, state.wardens.list, seat)) continue;
+    for (const Seat seat : seats_with_uncarried_news(state, watch.verifier())) {
       alarms.push_back(
           {"warden_lists_differ",
            fmt::format("this seat's leases cannot say that seat {}'s warden is replaced", seat)});
@@ -120,47 +121,26 @@ struct Warden::Parts {
   void notice_future_times(Time now) {
     state.forget_future(now);
     if (state.latest_lease_start > now + future_margin) {
-      const Time ends = state.latest_lease_start + cluster.genesis().max_lease + limits::clock_skew;
-      state.postdating = {state.postdating ? state.postdating->noticed : now, ends};
-    } else if (state.postdating && now >= state.postdating->ends) {
-      state.postdating.reset();
+      state.postdated_until = state.latest_lease_start + cluster.genesis().max_lease + limits::clock_skew;
+    } else if (state.postdated_until && now >= *state.postdated_until) {
+      state.postdated_until.reset();
     }
   }
 
   void add_alarms_about_future_times(std::vector<Alarm>& alarms) const {
     const Time now = runtime.now();
-    if (state.postdating) {
+    if (state.postdated_until) {
       alarms.push_back(
           {"postdated_lease",
            fmt::format("this warden signed leases that may be live for {:.0f} s more: the seat counts "
                        "as faulty until the warden is replaced",
-                       in_seconds(state.postdating->ends - now))});
+                       in_seconds(*state.postdated_until - now))});
     }
     if (const auto& header = watch.header();
         header && clocks.confirms(now) && header->time > now + future_margin) {
       alarms.push_back({"ledger_time_ahead", fmt::format("the ledger's time is {} the wardens' clocks",
                                                          describe_lead(header->time - now))});
     }
-  }
-
-  // The replica holds what too few vaults do. That it votes also shows that the header is no older than the
-  // takeover.
-  void notice_regained_history() {
-    if (state.term > 0 && !state.has_regained_history)
-      state.has_regained_history = inheritance.is_whole_without_them() && vault.holds_all();
-  }
-
-  void save(Bytes encoded) {
-    saving = true;
-    runtime.run(
-        Queue::log, [&disk = files, copy = state] { return save_state(copy, disk); },
-        [this, copy = state, encoded = std::move(encoded)](const Expected<>& outcome) {
-          if (!outcome) return runtime.halt(outcome.error());
-          saved_state = copy;
-          clocks.on_saved(copy.wardens.list);
-          saved = encoded;
-          saving = false;
-        });
   }
 
   void act() {
@@ -179,6 +159,7 @@ Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& file
   WardenState state{
       .seat = settings.seat,
       .shard_segments = settings.shard_segments,
+      .hosts = static_cast<HostId>(settings.hosts.size()),
       .replicas = {{.disk = {first_incarnation, settings.first_replica_place()}, .seated = true}},
       .seated = first_incarnation,
       .last_incarnation = first_incarnation,
@@ -199,6 +180,7 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
                                Files& files) {
   WardenState state{.seat = settings.seat,
                     .shard_segments = settings.shard_segments,
+                    .hosts = static_cast<HostId>(settings.hosts.size()),
                     .term = term,
                     .wardens = wardens,
                     .last_incarnation = start_of_term(term),
@@ -221,14 +203,13 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   const auto repaired = repair_state(files);
   KEELHOLD_TRY(repaired);
   if (*repaired) runtime.warn("one copy of the warden's state was damaged, and is repaired from the other");
-  auto marks = Marks::load(runtime, files);
+  auto marks = Marks::load(runtime, files, *state);
   KEELHOLD_TRY(marks);
   // The last warden may have died between naming this state and making that name durable.
   KEELHOLD_TRY(files.sync_names());
   std::unique_ptr<Parts> parts(new Parts{cluster, std::move(settings), key, runtime, files, links,
                                          std::move(*state), std::move(*marks)});
   parts->watch.verifier().learn(parts->state.wardens);
-  parts->clocks.on_saved(parts->state.wardens.list);
   KEELHOLD_TRY(parts->check_still_appointed());
   return std::unique_ptr<Warden>(new Warden(std::move(parts)));
 }
@@ -238,6 +219,7 @@ Warden::Warden(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Warden::~Warden() = default;
 
 void Warden::on_agent_report(HostId host, AgentReport report) {
+  parts_->store.on_report(host, report.record);
   parts_->pool.on_report(host, std::move(report));
 }
 
@@ -276,7 +258,7 @@ void Warden::rebuild_now() {
 }
 
 bool Warden::is_saved() const {
-  return encode(parts_->state) == parts_->saved;
+  return parts_->store.is_saved();
 }
 
 Time Warden::poll() {
@@ -287,33 +269,31 @@ Time Warden::poll() {
     parts.runtime.halt(appointed.error());
     return never;
   }
+  parts.pass_on_newest_wardens();
   const bool is_clock_confirmed = parts.clocks.confirms(now);
   if (!is_clock_confirmed) parts.unconfirmed_until = now;
-  if (is_clock_confirmed && !parts.saving && is_saved()) {
+  if (is_clock_confirmed && is_saved()) {
     parts.act();
     parts.notice_future_times(parts.runtime.now());
-    parts.pass_on_newest_wardens();
     if (!parts.state.announced && parts.clocks.is_announced(now)) parts.state.announced = now;
-    parts.inheritance.decide();
+    parts.inheritance.decide(parts.replicas, parts.vault);
     parts.replicas.decide();
     parts.vault.decide();
-    parts.notice_regained_history();
-    parts.pool.release_orders();
   }
-  if (!parts.saving && !is_saved()) parts.save(encode(parts.state));
+  parts.store.poll();
   parts.marks.poll(parts.state);
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;
   return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), wake);
 }
 
-Duration Warden::window_of_vulnerability() const {
-  const Schedule schedule(parts_->settings, parts_->cluster.seats());
-  const auto window_of = [&, now = parts_->runtime.now()](const WardenState& state) {
-    return keelhold::window_of_vulnerability(state, schedule, parts_->cluster.genesis().max_lease, now);
-  };
-  // A restart may find either state. If it loses an order to wipe a disk, that disk can be leased again.
-  return std::max(window_of(parts_->state), window_of(parts_->saved_state));
+Window Warden::window_of_vulnerability() const {
+  const Parts& parts = *parts_;
+  const Time now = parts.runtime.now();
+  // Not the state as it stands: if a restart loses an order to wipe a disk, that disk can be leased again.
+  return keelhold::window_of_vulnerability(
+      parts.store.saved(), Schedule(parts.settings, parts.cluster.seats()), parts.watch.verifier(),
+      parts.clocks.confirms(now) ? std::optional(now) : std::nullopt);
 }
 
 WardenStatus Warden::status() const {
@@ -334,6 +314,7 @@ WardenStatus Warden::status() const {
       !parts.watch.has_heard_since(quiet_since)) {
     status.alarms.push_back({"cluster_silent", "fewer than f+1 seats show an attested header"});
   }
+  parts.store.add_alarms(status.alarms);
   parts.clocks.describe(status);
   parts.add_alarms_about_future_times(status.alarms);
   parts.replicas.describe(status);

@@ -15,9 +15,9 @@ Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& file
 Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens,
                                Files& files);
 
-// A seat's warden, without any I/O. Each poll decides, saves what it decided, and only then acts, and every
-// action follows from the saved state, so it may be killed at any moment. It does none of that, and ignores
-// the doors, while the other wardens do not confirm its clock: see ClockCheck.
+// A seat's warden, without any I/O. Each poll decides, saves what it decided (see StateStore), and only then
+// acts, and every action follows from the saved state, so it may be killed at any moment. It does none of
+// that, and ignores the doors, while the other wardens do not confirm its clock: see ClockCheck.
 class Warden {
  public:
   // Fails on bad settings, and on a missing, damaged or old state: a warden that has forgotten what it signed
@@ -41,7 +41,7 @@ class Warden {
   const SignedWardenList& wardens() const;
   WardenHello hello() const;
 
-  // Brings the seat's rebuild forward. It is on disk once is_saved().
+  // Brings the seat's rebuild forward. It cannot be forgotten once is_saved().
   void rebuild_now();
   bool is_saved() const;
 
@@ -49,7 +49,7 @@ class Warden {
   Time poll();
 
   // As it stands: a break-in that was longer ago than this no longer counts against the seat.
-  Duration window_of_vulnerability() const;
+  Window window_of_vulnerability() const;
   WardenStatus status() const;
 
  private:

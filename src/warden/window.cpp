@@ -15,14 +15,49 @@ Duration exposure_of(const Disk& disk, Role role, const Schedule& schedule, Time
   return std::max(disk.leases_span, role == Role::replica ? age + schedule.slack() : age);
 }
 
+// A new warden knows neither what its predecessor signed, nor how old its disks are, nor what a thief of its
+// key destroyed. None of that matters any more once:
+bool is_takeover_complete(const WardenState& state, Duration max_lease, Time now) {
+  // every lease that does not carry the news has ended (see ClockCheck),
+  const bool has_news_spread =
+      state.announced && now > *state.announced + ClockCheck::reading_lifetime + max_lease + skew_allowance;
+  // no disk of the predecessor's is in use,
+  const auto is_inherited = [](const ShardDisk& copy) {
+    return copy.inherited && !copy.disk.is_ordered_to<Wipe>();
+  };
+  // and a replica of its own has voted while the seat held the whole journal.
+  return has_news_spread && std::ranges::none_of(state.shards, is_inherited) && state.has_regained_history;
+}
+
+// The formula covers the leases and disks in the state, at their true ages. This says that there are no
+// others.
+bool can_account_for_seat(const WardenState& state, const Verifier& wardens, Time now) {
+  const bool has_postdated = state.postdated_until || state.latest_lease_start > now;
+  return !has_postdated && seats_with_uncarried_news(state, wardens).empty() &&
+         (state.term == 0 || is_takeover_complete(state, wardens.cluster().genesis().max_lease, now));
+}
+
+Duration longest_exposure(const WardenState& state, const Schedule& schedule, Time now) {
+  Duration longest = schedule.lease();
+  const auto count = [&](const Disk& disk, Role role) {
+    if (disk.leased && !disk.is_ordered_to<Wipe>())
+      longest = std::max(longest, exposure_of(disk, role, schedule, now));
+  };
+  for (const ReplicaDisk& replica : state.replicas) count(replica.disk, Role::replica);
+  for (const ShardDisk& copy : state.shards) count(copy.disk, Role::vault);
+  for (const WipedDisk& one : state.wiped) {
+    if (one.harmless_at > now) longest = std::max(longest, one.exposure);
+  }
+  return longest;
+}
+
 }  // namespace
 
 Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now) {
   if (!disk.leased) disk.first_leased = now;
   const bool is_resumed_replica = disk.leased && role == Role::replica;
   Time expires = now + schedule.lease();
-  if (is_resumed_replica)
-    expires = std::min(expires, std::max(disk.leased_until + 1us, now + schedule.slack()));
+  if (is_resumed_replica) expires = std::min(expires, std::max(disk.leased_until, now + schedule.slack()));
   disk.leases_span = std::max(disk.leases_span, expires - (is_resumed_replica ? disk.first_leased : now));
   disk.leased_until = std::max(disk.leased_until, expires);
   disk.leased = true;
@@ -36,29 +71,18 @@ void record_wipe(WardenState& state, const Disk& disk, Role role, const Schedule
     state.wiped.push_back({exposure_of(disk, role, schedule, now), harmless_at});
 }
 
-Duration window_of_vulnerability(const WardenState& state, const Schedule& schedule, Duration max_lease,
-                                 Time now) {
-  Duration longest = schedule.lease();
-  const auto count = [&](const Disk& disk, Role role) {
-    if (disk.leased && !disk.is_ordered_to<Wipe>())
-      longest = std::max(longest, exposure_of(disk, role, schedule, now));
-  };
-  for (const ReplicaDisk& replica : state.replicas) count(replica.disk, Role::replica);
-  for (const ShardDisk& copy : state.shards) count(copy.disk, Role::vault);
-  for (const WipedDisk& one : state.wiped) {
-    if (one.harmless_at > now) longest = std::max(longest, one.exposure);
+Window window_of_vulnerability(const std::optional<WardenState>& saved, const Schedule& schedule,
+                               const Verifier& wardens, std::optional<Time> now) {
+  if (!saved || !now || !can_account_for_seat(*saved, wardens, *now)) return {};
+  return {longest_exposure(*saved, schedule, *now) + skew_allowance};
+}
+
+std::vector<Seat> seats_with_uncarried_news(const WardenState& state, const Verifier& wardens) {
+  std::vector<Seat> seats;
+  for (Seat seat = 0; seat < wardens.cluster().seats(); ++seat) {
+    if (wardens.warden(seat) != warden_of(wardens.cluster(), state.wardens.list, seat)) seats.push_back(seat);
   }
-  // A new warden knows neither how old the last one's disks are, nor what it signed. So no break-in is too
-  // old to count until every lease that does not carry the news of the replacement has ended.
-  const bool has_news_spread =
-      state.announced && now > *state.announced + ClockCheck::reading_lifetime + max_lease + skew_allowance;
-  if (state.term > 0 && (term_of(state.seated) < state.term || !has_news_spread))
-    longest = std::max<Duration>(longest, now.time_since_epoch());
-  // Nor while the seat may lack segments that an attacker destroyed, on disks that this warden never leased.
-  if (state.term > 0 && !state.has_regained_history)
-    longest = std::max<Duration>(longest, now.time_since_epoch());
-  if (state.postdating) longest += state.postdating->ends - state.postdating->noticed;
-  return longest + skew_allowance;
+  return seats;
 }
 
 }  // namespace keelhold

@@ -2,14 +2,16 @@
 
 // The window of vulnerability: how long after a break-in a seat may still count as faulty.
 //
-//     W = max(L, A + slack, B) + 2S
+//     W = max(L, A + slack, B) + 2S    if the warden can account for its seat, and unbounded otherwise
 //
 // L is the length of a lease, A and B are the ages of the seat's oldest replica disk and oldest vault disk,
 // and S is the clock skew. docs/auditor/threat-model.md derives it. This file is its only statement in code:
 // `status`, the metric, `attack --roam` and the simulator's attacker all take it from here.
 
+#include "protocol/verifier.hpp"
 #include "warden/schedule.hpp"
 #include "warden/state.hpp"
+#include "warden/status.hpp"
 
 namespace keelhold {
 
@@ -24,8 +26,12 @@ Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now);
 // leases have ended.
 void record_wipe(WardenState& state, const Disk& disk, Role role, const Schedule& schedule, Time now);
 
-// `max_lease` is the genesis file's, which alone bounds the leases of other wardens.
-Duration window_of_vulnerability(const WardenState& state, const Schedule& schedule, Duration max_lease,
-                                 Time now);
+// `saved` is the latest state that is known to be saved, `wardens` all that the warden has heard of
+// replacements, and `now` the time if the other wardens confirm it.
+Window window_of_vulnerability(const std::optional<WardenState>& saved, const Schedule& schedule,
+                               const Verifier& wardens, std::optional<Time> now);
+
+// The seats whose warden, as `wardens` knows it, is not the one that `state` puts into leases.
+std::vector<Seat> seats_with_uncarried_news(const WardenState& state, const Verifier& wardens);
 
 }  // namespace keelhold

@@ -112,9 +112,12 @@ def test_two_replacements_that_are_proposed_at_once_cannot_leave_an_old_key_coun
     assert not lists_differ()
 
     in_the_same_moment.rename(cluster.dir / "warden-list")
-    takes_over(2)
     wait_until("the alarm is raised", lists_differ)
-    assert [one["seat"] for one in admin("replace-warden", "--dir", cluster.dir, "--seat", 3)["wardens"]] == [1, 2, 3]
+    # Its leases could not say that seat 1's warden is replaced, so it signs none.
+    wait_until("it has stood idle", lambda: "state_unwitnessed" in str(cluster.seat(2)["alarms"]))
+    assert not cluster.seat(2)["voting"]
+    assert [(one["seat"], one["term"]) for one in admin("replace-warden", "--dir", cluster.dir, "--seat", 2)["wardens"]] == [(1, 1), (2, 2)]
+    takes_over(2)
     wait_until("the alarm ends", lambda: not lists_differ())
 
 

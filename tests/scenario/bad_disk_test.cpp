@@ -328,14 +328,17 @@ TEST_F(BadDisks, VotesOutlastARestartWithoutTheirState) {
   const Height locked = report(1).executed + 1;
   cut_power();
   flip_block(1, Height{5});
-  // A warden grants nothing until others confirm its clock. Their replicas stay down.
-  for (const Seat seat : all_seats) machines(seat).boot_warden();
+  // A warden grants nothing until others confirm its clock, and they need most of their hosts. Their replicas
+  // stay down.
+  stage().remove_cuts();
+  for (const Seat seat : all_seats) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
   for (int start = 0; start < 2; ++start) {
     machines(1).boot();
     stage().run_for(1s);
     EXPECT_EQ(report(1).executed, Height{4});
     machines(1).cut_power();
   }
+  keep_rosters();
   boot();
   // The simulator's watch checks the locks in it, too.
   const ViewChange change = next_from<SignedViewChange>(1).value().change;

@@ -120,7 +120,7 @@ TEST_P(MovingForgers, AWipeThatTheWardenHasNotSavedDoesNotCloseTheWindow) {
   break_into(0);
   const Time broken_into = stage().now();
   const auto has_window_passed = [&] {
-    return stage().now() > broken_into + machines(0).warden()->window_of_vulnerability();
+    return machines(0).warden()->window_of_vulnerability().has_passed(stage().now() - broken_into);
   };
 
   bool has_decided = false;
@@ -173,7 +173,7 @@ TEST_P(MovingForgers, ANewWardensWindowCoversTheLeasesOfTheLast) {
   ASSERT_TRUE(until([&] { return by_clean_process->has_value(); }, 20s));
   pass(broken_into + lease() + 5s - stage().now());
   const auto has_window_passed = [&] {
-    return stage().now() > broken_into + machines(0).warden()->window_of_vulnerability();
+    return machines(0).warden()->window_of_vulnerability().has_passed(stage().now() - broken_into);
   };
   ASSERT_FALSE(has_window_passed());
 
@@ -197,7 +197,7 @@ class StolenWardens : public MovingAttacker {
 
   bool window_passes(Time broken_into) {
     const auto has_passed = [&] {
-      return stage().now() > broken_into + machines(0).warden()->window_of_vulnerability();
+      return machines(0).warden()->window_of_vulnerability().has_passed(stage().now() - broken_into);
     };
     return until(has_passed, 2 * lease());
   }
@@ -270,7 +270,9 @@ TEST_P(StolenWardens, TheWindowStaysOpenUntilTheSeatHasItsHistoryBack) {
     wardens = stage().keys.replace_warden(seat, wardens.list);
     machines(seat).replace_warden(TestCluster::later_warden_key(seat, 1), wardens);
     may_move = until(
-        [&] { return stage().now() > broken_into + machines(seat).warden()->window_of_vulnerability(); },
+        [&] {
+          return machines(seat).warden()->window_of_vulnerability().has_passed(stage().now() - broken_into);
+        },
         2 * lease());
   }
   EXPECT_EQ(robbed, 1) << "a seat that has no history is called whole";
@@ -280,8 +282,8 @@ TEST_P(StolenWardens, TheWindowStaysOpenUntilTheSeatHasItsHistoryBack) {
     EXPECT_TRUE(until([&] { return machines(seat).warden()->status().history_complete; }, lease()))
         << "no copy of the journal is left for seat " << seat;
   }
-  EXPECT_TRUE(
-      until([&] { return machines(0).warden()->window_of_vulnerability() < 2 * lease(); }, 4 * lease()));
+  EXPECT_TRUE(until([&] { return machines(0).warden()->window_of_vulnerability().has_passed(2 * lease()); },
+                    4 * lease()));
   EXPECT_TRUE(settles());
 }
 

@@ -52,7 +52,7 @@ void MovingAttacker::broadcast(const Identity& stolen, const PeerMessage& messag
 
 void MovingAttacker::wait_out_window() {
   const Warden& warden = *machines(0).warden();
-  while (stage().now() <= first_break_in_ + warden.window_of_vulnerability()) pass(100ms);
+  while (!warden.window_of_vulnerability().has_passed(stage().now() - first_break_in_)) pass(100ms);
   EXPECT_LT(stage().now() - first_break_in_, lease() + 30s) << "the window is much longer than a lease";
   ASSERT_TRUE(warden.status().kept.empty());
   ASSERT_EQ(stage().failure(), std::nullopt);

@@ -56,23 +56,57 @@ TEST_P(NewWardensMidRebuild, TakeTheLeadersSeatOverAndItCountsAgain) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(NewWardens, FindingEveryHostFullKeepEachDiskUntilAnOperatorMovesOneAside) {
-  begin();
-  machines(1).stop_warden();
-  for (const auto& host : machines(1).hosts()) {
-    if (host->role() != Role::replica) continue;
-    host->stop();
-    ASSERT_TRUE(write_atomically(host->disk(0).files, "junk", Bytes{1}));
-    host->boot();
+class NewWardensWithFullPools : public NewWardens {
+ protected:
+  void replace_in_full_pool() {
+    begin();
+    seal_segments();
+    machines(1).stop_warden();
+    for (const auto& host : machines(1).hosts()) {
+      host->stop();
+      if (host->role() == Role::replica)
+        KEELHOLD_ASSERT(write_atomically(host->disk(0).files, "junk", Bytes{1}).has_value());
+      host->boot();
+    }
+    replace(1);
   }
-  replace(1);
-  stage().run_for(10s);
-  const WardenStatus status = machines(1).warden()->status();
-  ASSERT_EQ(status.kept.size(), 3U);
-  EXPECT_EQ(std::ranges::count(status.alarms, "no_free_host", &Alarm::name), 1);
-  machines(1).hosts()[2]->move_disk_aside(0);
+
+  std::size_t disks_kept() {
+    return std::ranges::count_if(
+        machines(1).hosts(), [](const auto& host) { return host->disk(0).files.peek("junk") != nullptr; });
+  }
+};
+
+TEST_F(NewWardensWithFullPools, WipeOneDiskToMakeRoomAndTheRestOnceTheSeatIsWhole) {
+  replace_in_full_pool();
+  ASSERT_TRUE(eventually([&] { return disks_kept() < 3; }));
+  EXPECT_EQ(disks_kept(), 2);
   ASSERT_TRUE(takes_over(1));
+  EXPECT_TRUE(eventually([&] { return disks_kept() == 0; }));
+  silence(3);
   EXPECT_TRUE(settles());
+}
+
+TEST_F(NewWardensWithFullPools, KeepEveryDiskUntilAQuorumHasTheHandoverOnDisk) {
+  replace_in_full_pool();
+  stage().run_for(3s);
+  replica(3).runtime().stall_log(40s);
+  stage().run_for(30s);
+  EXPECT_EQ(disks_kept(), 3);
+  EXPECT_TRUE(takes_over(1));
+}
+
+TEST_F(NewWardensWithFullPools, KeepEveryDiskUntilTheVaultHasTheJournal) {
+  replace_in_full_pool();
+  drop([](Seat, Seat to, const PeerMessage& message) {
+    return to == 1 && std::holds_alternative<HistoryMessage>(message);
+  });
+  seal_segments();
+  stage().run_for(30s);
+  ASSERT_EQ(term_of(seated(1)), 1);
+  EXPECT_EQ(disks_kept(), 3);
+  heal();
+  EXPECT_TRUE(takes_over(1));
 }
 
 TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {

@@ -161,18 +161,18 @@ TEST_F(WrongClocks, AWardenThatPostdatedALeaseSaysSoUntilItIsReplaced) {
   restart({1});
   stage().run_for(period);
   EXPECT_NE(alarm(1, "postdated_lease"), "");
-  EXPECT_GT(machines(1).warden()->window_of_vulnerability(), year - 1h);
+  EXPECT_FALSE(machines(1).warden()->window_of_vulnerability().length);
 
   machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
   ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1; }));
   EXPECT_EQ(alarm(1, "postdated_lease"), "");
   // Until the other seats' leases all carry the news, the postdated ones still count beside them.
-  EXPECT_GT(machines(1).warden()->window_of_vulnerability(), year - 1h);
+  EXPECT_FALSE(machines(1).warden()->window_of_vulnerability().length);
   // They may sign for a moment more on an earlier reading of the clocks.
   stage().run_for(lease() + 5s);
-  EXPECT_GT(machines(1).warden()->window_of_vulnerability(), year - 1h);
+  EXPECT_FALSE(machines(1).warden()->window_of_vulnerability().length);
   stage().run_for(2s);
-  EXPECT_LT(machines(1).warden()->window_of_vulnerability(), 2 * lease());
+  EXPECT_TRUE(machines(1).warden()->window_of_vulnerability().has_passed(2 * lease()));
 }
 
 // The hostile seat dates its summaries decades ahead, so that one honest clock is the f + 1st highest.

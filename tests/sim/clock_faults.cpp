@@ -172,13 +172,6 @@ bool ClockFaults::has_healed(SeatMachines& seat) {
     record.leased_until = {};
     return false;
   }
-  if (being_replaced_ == seat.seat() &&
-      status.kept.size() == stage_.cluster().genesis().seats[seat.seat()].replica_hosts.size() &&
-      has_alarm(status, "no_free_host")) {
-    // The last warden filled every host. docs/operator/replacing-a-warden.md has the operators do this.
-    const Place place = status.kept.front().place;
-    seat.hosts()[place.host]->move_disk_aside(place.bay);
-  }
   const Schedule schedule(seat.settings(), stage_.cluster().seats());
   const auto is_fresh = [&](const SeatMachines::Room& room) {
     // A new warden has nothing to wipe where the last one's vault never wrote a file.
@@ -188,7 +181,7 @@ bool ClockFaults::has_healed(SeatMachines& seat) {
   };
   return being_replaced_ != seat.seat() && std::ranges::all_of(seat.rooms(), is_fresh) &&
          record.leased_until <= stage_.now() + schedule.lease() + limits::clock_skew &&
-         status.window_of_vulnerability <= schedule.lease() + schedule.slack() &&
+         status.window_of_vulnerability.has_passed(schedule.lease() + schedule.slack() + 1us) &&
          !has_alarm(status, "clock_wrong") && !has_alarm(status, "clock_unconfirmed");
 }
 

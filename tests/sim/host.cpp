@@ -118,10 +118,10 @@ void Host::tell(Bay bay, const ToProcess& message) {
   });
 }
 
-void Host::move_disk_aside(Bay bay) {
-  stop();
-  disk(bay).empty();
-  boot();
+void Host::save_record(const WardenRecord& record) {
+  runtime_->run(
+      Queue::log, [this, record] { return record_ = record, true; },
+      [this](bool /*saved*/) { agent_->on_record_saved({}); });
 }
 
 void Host::wipe(Bay bay) {

@@ -41,8 +41,6 @@ class Host final : Machine {
   bool obeys(Term term);
   void deliver(const ToAgent& message, Duration delay);
   void crash(Bay bay, std::string reason);
-  // As an operator does, who then restarts the agent.
-  void move_disk_aside(Bay bay);
 
   Site site() const { return site_; }
   Role role() const { return role_; }
@@ -67,8 +65,9 @@ class Host final : Machine {
   void tell(Bay bay, const ToProcess& message) override;
   void kill(Bay bay) override { crash(bay, "killed"); }
   void wipe(Bay bay) override;
-  u64 highest_serial() override { return highest_serial_; }
-  void remember_serial(u64 serial) override { highest_serial_ = serial; }
+  Term warden_term() override { return term_; }
+  WardenRecord saved_record() override { return record_; }
+  void save_record(const WardenRecord& record) override;
   void report_to_warden(const AgentReport& report) override { to_warden_(report); }
 
   // Runs `event` on the agent's thread, unless the bay's present process is gone by then.
@@ -86,7 +85,7 @@ class Host final : Machine {
   std::vector<Slot> slots_;
   std::unique_ptr<FakeRuntime> runtime_;
   std::unique_ptr<Agent> agent_;
-  u64 highest_serial_ = 0;
+  WardenRecord record_;
 };
 
 // As it arrives at the other end of a stream.

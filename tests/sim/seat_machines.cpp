@@ -57,6 +57,13 @@ void SeatMachines::boot() {
   boot_warden();
 }
 
+void SeatMachines::boot_all_but(const Host& dead) {
+  for (const auto& host : hosts_) {
+    if (host.get() != &dead) host->boot();
+  }
+  boot_warden();
+}
+
 void SeatMachines::boot_warden() {
   if (running_) return;
   warden_disk_.repair();

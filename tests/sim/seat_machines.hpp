@@ -14,6 +14,7 @@ class SeatMachines final : WardenLinks {
 
   // Starts whatever is down.
   void boot();
+  void boot_all_but(const Host& dead);
   void boot_warden();
   void stop_warden() { running_.reset(); }
   void cut_power();

@@ -20,7 +20,7 @@ void WindowWatch::check() {
       if (terms.role == Role::replica && terms.incarnation == break_in.replica)
         break_in.last_lease_ends = std::max(break_in.last_lease_ends, terms.expires);
     }
-    if (seat.warden() != nullptr && now > break_in.when + seat.warden()->window_of_vulnerability())
+    if (seat.warden() != nullptr && seat.warden()->window_of_vulnerability().has_passed(now - break_in.when))
       break_in.window_has_passed = true;
     if (break_in.window_has_passed && now - limits::clock_skew < break_in.last_lease_ends)
       whole_too_soon_ = break_in.seat;

@@ -25,7 +25,7 @@ bool World::is_faulty(Seat seat) {
   if (is_harmed_since(seat, stage.now()) || !seats[seat]->is_voting()) return true;
   if (const auto broken_into = broken_into_.find(seat); broken_into != broken_into_.end()) {
     const Warden* warden = seats[seat]->warden();
-    if (warden == nullptr || stage.now() <= broken_into->second + warden->window_of_vulnerability())
+    if (warden == nullptr || !warden->window_of_vulnerability().has_passed(stage.now() - broken_into->second))
       return true;
     broken_into_.erase(broken_into);
   }

@@ -75,7 +75,8 @@ function figures({ seats, f, points, journal_size, epoch }) {
     figure("Slowest 1%", p99_ms === null ? UNKNOWN : `${number(p99_ms, 1)} ms`, "from a door's receipt to its answer"),
     figure("Seats voting", `${seats.filter((seat) => seat.voting).length} of ${seats.length}`,
       `${2 * f + 1} are needed; epoch ${number(epoch)}`),
-    figure("Window of vulnerability", windows.length ? duration(Math.max(...windows)) : UNKNOWN,
+    figure("Window of vulnerability",
+      windows.includes("unbounded") ? "unbounded" : windows.length ? duration(Math.max(...windows)) : UNKNOWN,
       `safe while at most ${f} seat${f > 1 ? "s fall" : " falls"} in that time`),
   ];
 }

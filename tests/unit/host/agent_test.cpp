@@ -24,8 +24,9 @@ struct Agents : testing::Test, Machine {
   void tell(Bay /*bay*/, const ToProcess& /*message*/) override { acts.emplace_back("tell"); }
   void kill(Bay /*bay*/) override { acts.emplace_back("kill"); }
   void wipe(Bay /*bay*/) override { acts.emplace_back("wipe"); }
-  u64 highest_serial() override { return 0; }
-  void remember_serial(u64 /*serial*/) override {}
+  Term warden_term() override { return 0; }
+  WardenRecord saved_record() override { return {}; }
+  void save_record(const WardenRecord& record) override { records.push_back(record.generation); }
   void report_to_warden(const AgentReport& report) override {
     if (!report.bays.empty()) bay = report.bays.front();
   }
@@ -55,6 +56,7 @@ struct Agents : testing::Test, Machine {
   const PublicKey key{1};
   Acts acts;
   bool is_linked = true;
+  std::vector<u64> records;  // the generations that it was asked to save
   BayReport bay;
   fakes::Scheduler scheduler;
   fakes::FakeRuntime runtime{scheduler};
@@ -141,6 +143,12 @@ TEST_F(Agents, EndWhatAReplacedWardenStarted) {
   start_process();
   agent.on_new_warden();
   EXPECT_EQ(after(), Acts{"kill"});
+}
+
+TEST_F(Agents, SaveOnlyEverLaterRecordsOfTheWardenThatTheyObey) {
+  for (const u64 generation : {2, 2, 1, 3}) after(WardenRecord{.generation = generation});
+  after(WardenRecord{.term = 1, .generation = 4});
+  EXPECT_EQ(records, (std::vector<u64>{2, 3}));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "fakes/memory_files.hpp"
 #include "fakes/test_cluster.hpp"
+#include "host/warden_record.hpp"
 #include "protocol/agent_messages.hpp"
 
 namespace keelhold {
@@ -67,6 +68,15 @@ TEST_F(Masters, AnUnreadableListDoesNotBringBackTheFirstWarden) {
   start(files);
   files.set_unreadable([] { return true; });
   EXPECT_FALSE(Master::load(keys.cluster(), 1, files));
+}
+
+TEST_F(Masters, AFullDiskDoesNotKeepAHostFromWitnessingItsWardensState) {
+  const Digest cluster = keys.cluster().id();
+  ASSERT_EQ(load_warden_record(files, cluster).value(), WardenRecord{});
+  FullDisk full(files);
+  const WardenRecord record{.term = 1, .generation = 7, .wardens = keys.replace_warden(1)};
+  ASSERT_TRUE(save_warden_record(full, cluster, record));
+  EXPECT_EQ(load_warden_record(full, cluster).value(), record);
 }
 
 TEST_F(Masters, AFullDiskDoesNotKeepAReplacedWardenInOffice) {

@@ -33,7 +33,7 @@ class ClockChecks : public testing::Test, public WardenLinks {
   fakes::FakeRuntime runtime{scheduler};
   TestCluster keys;
   Verifier verifier{keys.cluster()};
-  ClockCheck check{verifier, 0, runtime, *this};
+  ClockCheck check{verifier, verifier.wardens(), 0, runtime, *this};
   u64 nonce = 0;
 };
 

@@ -132,7 +132,7 @@ TEST(Rebuild, HostsDoNotRunOutWhileNoHandoverCommits) {
   EXPECT_TRUE(rig.has_alarm("lease_ended"));
   EXPECT_TRUE(rig.has_alarm("rebuild_late"));
   EXPECT_EQ(rig.warden->status().rebuilds, 0U);
-  EXPECT_GT(rig.warden->status().window_of_vulnerability, 5min);
+  EXPECT_GT(rig.warden->status().window_of_vulnerability.length.value(), 5min);
   EXPECT_TRUE(rig.run_until([&] { return rig.process_of(first) != nullptr; }, 1s));
   rig.handovers_commit = true;
   EXPECT_TRUE(settles(rig, 5s));
@@ -319,6 +319,7 @@ TEST(Warden, DoesNotWaitForTimesThatItSavedWhileItsClockWasAhead) {
   rig.files.repair();
   WardenState state = load_state(rig.settings, rig.files).value();
   ASSERT_TRUE(state.rebuild && state.rebuild->failures == 1 && !state.rebuild->successor);
+  ++state.generation;
   state.rebuild->last_start += 1h;
   WardenState::for_each_disk(state, [](Disk& disk) {
     disk.created += 1h;

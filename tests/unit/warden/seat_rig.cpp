@@ -63,6 +63,13 @@ void RigHost::wipe(Bay bay) {
   runtime_->post(latency, [this, bay] { agent_->on_wiped(bay, {}); });
 }
 
+void RigHost::save_record(const WardenRecord& record) {
+  runtime_->post(latency, [this, record] {
+    record_ = record;
+    agent_->on_record_saved({});
+  });
+}
+
 void RigHost::report_to_warden(const AgentReport& report) {
   AgentReport sent = report;
   if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);

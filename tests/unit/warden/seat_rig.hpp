@@ -43,7 +43,10 @@ class RigHost final : public Machine {
   void power_off();
   void deliver(const ToAgent& message);
   void tick();
-  void meet_new_warden() { agent_->on_new_warden(); }
+  void meet_new_warden() {
+    ++term_;
+    agent_->on_new_warden();
+  }
 
   std::vector<std::string> approved_variants() override;
   bool has_sandbox() override { return true; }
@@ -54,8 +57,9 @@ class RigHost final : public Machine {
   void tell(Bay bay, const ToProcess& message) override;
   void kill(Bay bay) override;
   void wipe(Bay bay) override;
-  u64 highest_serial() override { return highest_serial_; }
-  void remember_serial(u64 serial) override { highest_serial_ = serial; }
+  Term warden_term() override { return term_; }
+  WardenRecord saved_record() override { return record_; }
+  void save_record(const WardenRecord& record) override;
   void report_to_warden(const AgentReport& report) override;
 
   std::map<Bay, Disk> disks;
@@ -68,7 +72,8 @@ class RigHost final : public Machine {
   HostId id_;
   std::unique_ptr<fakes::FakeRuntime> runtime_;
   std::unique_ptr<Agent> agent_;
-  u64 highest_serial_ = 0;
+  Term term_ = 0;
+  WardenRecord record_;
 };
 
 class SeatRig final : public WardenLinks {

@@ -3,39 +3,43 @@
 #include <gtest/gtest.h>
 
 #include "fakes/random.hpp"
+#include "fakes/test_cluster.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
 
 constexpr Duration skew_allowance = 2 * limits::clock_skew;
+constexpr Duration unbounded = Duration::max();
 
 // One replica disk and one vault disk on the default schedule: 16 minutes, and 4 of slack.
-class Window : public testing::Test {
+class WindowFormula : public testing::Test {
  protected:
   Disk& disk(Role role) { return role == Role::replica ? state.replicas[0].disk : state.shards[0].disk; }
   Time lease(Role role, Duration at) { return record_lease(disk(role), role, schedule, start + at); }
   Duration window(Duration at) const {
-    return window_of_vulnerability(state, schedule, Schedule::promise, start + at);
+    return window_of_vulnerability(state, schedule, wardens, start + at).length.value_or(unbounded);
   }
   void wipe(Role role, Duration at) {
     record_wipe(state, disk(role), role, schedule, start + at);
     disk(role).order = {.serial = 1, .action = Wipe{}};
   }
 
+  fakes::TestCluster keys;
+  Verifier wardens{keys.cluster()};
   Time start = Time{} + 1000h;
   Schedule schedule{WardenSettings(), 4};
   WardenState state{.replicas = {{}}, .shards = {{}}};
 };
 
-TEST_F(Window, AResumedReplicasLeaseEndsWithTheFirstOrAfterTheSlack) {
+TEST_F(WindowFormula, AResumedReplicasLeaseEndsWithTheFirstOrAfterTheSlack) {
   EXPECT_EQ(lease(Role::replica, 0min), start + 20min);
-  EXPECT_LT(lease(Role::replica, 15min), start + 20min + 1ms);
+  EXPECT_EQ(lease(Role::replica, 15min), start + 20min);
   EXPECT_EQ(lease(Role::replica, 18min), start + 22min);
   EXPECT_EQ(lease(Role::replica, 3h), start + 3h + 4min);
 }
 
-TEST_F(Window, IsALeaseAndTheTimeOfARebuildWhileHandoversCommit) {
+TEST_F(WindowFormula, IsALeaseAndTheTimeOfARebuildWhileHandoversCommit) {
   lease(Role::replica, 0min);
   EXPECT_EQ(window(10min), 20min + skew_allowance);
   wipe(Role::replica, 16min + 8s);
@@ -43,7 +47,7 @@ TEST_F(Window, IsALeaseAndTheTimeOfARebuildWhileHandoversCommit) {
   EXPECT_EQ(window(21min), 20min + skew_allowance);
 }
 
-TEST_F(Window, StretchesWhileADiskIsKeptAndUntilItsLastLeaseEnds) {
+TEST_F(WindowFormula, StretchesWhileADiskIsKeptAndUntilItsLastLeaseEnds) {
   lease(Role::replica, 0min);
   lease(Role::replica, 59min);
   EXPECT_EQ(window(60min), 64min + skew_allowance);
@@ -52,14 +56,14 @@ TEST_F(Window, StretchesWhileADiskIsKeptAndUntilItsLastLeaseEnds) {
   EXPECT_EQ(window(64min), 20min + skew_allowance);
 }
 
-TEST_F(Window, CountsAVaultsDiskByItsAge) {
+TEST_F(WindowFormula, CountsAVaultsDiskByItsAge) {
   lease(Role::vault, 0min);
   EXPECT_EQ(lease(Role::vault, 15min), start + 35min);
   EXPECT_EQ(window(19min), 20min + skew_allowance);
   EXPECT_EQ(window(25min), 25min + skew_allowance);
 }
 
-TEST_F(Window, CountsLeasesOfAnEarlierLongerSchedule) {
+TEST_F(WindowFormula, CountsLeasesOfAnEarlierLongerSchedule) {
   lease(Role::replica, 0min);
   schedule = Schedule({.period = 20s}, 4);
   wipe(Role::replica, 1min);
@@ -67,9 +71,40 @@ TEST_F(Window, CountsLeasesOfAnEarlierLongerSchedule) {
   EXPECT_EQ(window(21min), 35s + skew_allowance);
 }
 
+TEST_F(WindowFormula, IsUnboundedWithoutASavedStateOrAConfirmedClock) {
+  EXPECT_TRUE(window_of_vulnerability(state, schedule, wardens, start).length);
+  EXPECT_FALSE(window_of_vulnerability(std::nullopt, schedule, wardens, start).length);
+  EXPECT_FALSE(window_of_vulnerability(state, schedule, wardens, std::nullopt).length);
+}
+
+TEST_F(WindowFormula, IsUnboundedWhileItsLeasesLackNews) {
+  wardens.learn(keys.replace_warden(1));
+  EXPECT_EQ(window(0s), unbounded);
+  state.wardens = wardens.wardens();
+  EXPECT_EQ(window(0s), 20min + skew_allowance);
+}
+
+TEST_F(WindowFormula, IsUnboundedUntilEveryPartOfATakeoverIsDone) {
+  state.term = 1;
+  state.announced = start;
+  state.has_regained_history = true;
+  ASSERT_EQ(window(1h), 20min + skew_allowance);
+  EXPECT_EQ(window(keys.cluster().genesis().max_lease + skew_allowance), unbounded);
+
+  state.has_regained_history = false;
+  EXPECT_EQ(window(1h), unbounded);
+  state.has_regained_history = true;
+
+  state.shards[0].inherited = true;
+  lease(Role::vault, 59min);
+  EXPECT_EQ(window(1h), unbounded);
+  wipe(Role::vault, 1h);
+  EXPECT_EQ(window(1h), 20min + skew_allowance);
+}
+
 // The claim itself: once the window has passed since the earliest possible break-in, the disk is gone, and no
 // clock within the skew takes any of its leases for live.
-TEST_F(Window, NeverClosesOnALiveLeaseOrADiskThatIsKept) {
+TEST_F(WindowFormula, NeverClosesOnALiveLeaseOrADiskThatIsKept) {
   fakes::Random random(1);
   for (int history = 0; history < 2000; ++history) {
     state = {.replicas = {{}}, .shards = {{}}};

@@ -1,0 +1,101 @@
+#include "warden/state_store.hpp"
+
+#include <utility>
+
+namespace keelhold {
+namespace {
+
+constexpr Duration resend_interval = 200ms;
+// For the agents to start, or a connection to come back, before an alarm is raised.
+constexpr Duration alarm_delay = 5s;
+
+}  // namespace
+
+StateStore::StateStore(const WardenSettings& settings, Runtime& runtime, Files& files, WardenLinks& links,
+                       Verifier& verifier, WardenState& state, OnSaved on_saved)
+    : runtime_(runtime),
+      files_(files),
+      links_(links),
+      verifier_(verifier),
+      state_(state),
+      on_saved_(std::move(on_saved)),
+      witnesses_(settings.hosts.size()) {
+  on_written(state);
+  state_.hosts = static_cast<HostId>(witnesses_.size());
+}
+
+void StateStore::on_report(HostId host, const WardenRecord& record) {
+  if (host >= witnesses_.size()) return;
+  if (record.term == state_.term && record.generation > state_.generation &&
+      !std::exchange(state_.is_old, true))
+    runtime_.warn("host {} has witnessed a later state than this warden's", host);
+  Witness& witness = witnesses_[host];
+  witness.record = record;
+  witness.knows_more = record.term < state_.term && verifier_.learn(record.wardens) &&
+                       !carries_news_of(record_.wardens.list, record.wardens.list);
+  if (is_witnessed_ || is_writing_ || state_.is_old || !has_majority()) return;
+  is_witnessed_ = true;
+  saved_ = decode<WardenState>(written_).value();
+  on_saved_(*saved_);
+}
+
+// Hosts may have been added since the state was written. A later state, which this one may be an old copy of,
+// was witnessed by a majority of however many there were at that time.
+bool StateStore::has_majority() const {
+  std::size_t holders = 0;
+  for (std::size_t hosts = 1; hosts <= witnesses_.size(); ++hosts) {
+    if (witnesses_[hosts - 1].record == record_) ++holders;
+    if (hosts >= std::min(hosts_when_written_, witnesses_.size()) && 2 * holders <= hosts) return false;
+  }
+  return true;
+}
+
+void StateStore::poll() {
+  if (is_writing_) return;
+  if ((is_witnessed_ || state_.is_old) && encode(state_) != written_) return write();
+  if (!state_.is_old) send_record();
+}
+
+void StateStore::write() {
+  is_writing_ = true;
+  is_witnessed_ = false;
+  ++state_.generation;
+  runtime_.run(
+      Queue::log, [&files = files_, state = state_] { return save_state(state, files); },
+      [this, state = state_](const Expected<>& outcome) {
+        if (!outcome) return runtime_.halt(outcome.error());
+        on_written(state);
+      });
+}
+
+void StateStore::on_written(const WardenState& state) {
+  is_writing_ = false;
+  written_ = encode(state);
+  record_ = {state.term, state.generation, sha256({written_}), state.wardens};
+  hosts_when_written_ = state.hosts;
+  written_at_ = runtime_.now();
+}
+
+void StateStore::send_record() {
+  const Time now = runtime_.now();
+  for (HostId host = 0; host < static_cast<HostId>(witnesses_.size()); ++host) {
+    Witness& witness = witnesses_[host];
+    if (!witness.record || witness.record == record_ || witness.knows_more) continue;
+    if (witness.sent_generation == record_.generation && now < witness.sent + resend_interval) continue;
+    witness.sent_generation = record_.generation;
+    witness.sent = now;
+    links_.send_to_agent(host, record_);
+  }
+}
+
+void StateStore::add_alarms(std::vector<Alarm>& alarms) const {
+  if (is_witnessed_ || is_writing_ || runtime_.now() < written_at_ + alarm_delay) return;
+  const auto holders =
+      std::ranges::count_if(witnesses_, [&](const Witness& one) { return one.record == record_; });
+  alarms.push_back(
+      {"state_unwitnessed",
+       fmt::format("the warden does nothing until most of its agents have recorded its state: {} of {} have",
+                   holders, witnesses_.size())});
+}
+
+}  // namespace keelhold

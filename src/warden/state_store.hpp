@@ -1,0 +1,73 @@
+#pragma once
+
+#include "base/runtime.hpp"
+#include "protocol/verifier.hpp"
+#include "warden/links.hpp"
+#include "warden/state.hpp"
+#include "warden/status.hpp"
+
+namespace keelhold {
+
+// Saves a warden's state so that it cannot be rolled back unnoticed.
+//
+// A state is *saved* once it is on the warden's disk, and a majority of the seat's agents have its
+// WardenRecord on theirs. The next state is written only then, and an agent never goes back to an earlier
+// record. Any two majorities share an agent, so an older state can never be saved again. That goes for the
+// state that a start finds on the disk too: it is not saved until the agents say so anew.
+//
+// A new warden has none of its predecessor's state, but gets the same guarantee for the list of wardens: it
+// leaves alone any agent whose record tells of a replacement that its own list lacks.
+class StateStore {
+ public:
+  using OnSaved = std::function<void(const WardenState&)>;
+
+  // `state` is as it was read from `files`. `verifier` learns what earlier wardens left with the agents.
+  StateStore(const WardenSettings& settings, Runtime& runtime, Files& files, WardenLinks& links,
+             Verifier& verifier, WardenState& state, OnSaved on_saved);
+
+  void on_report(HostId host, const WardenRecord& record);
+  // Takes the next step towards saving the state as it stands.
+  void poll();
+
+  // The state as it stands is saved.
+  bool is_saved() const { return is_witnessed_ && encode(state_) == written_; }
+  // The latest that is known to be saved. Nothing, for a while after a start.
+  const std::optional<WardenState>& saved() const { return saved_; }
+  // An agent has shown the state to be an old copy, and a restart would remember that.
+  bool is_old() const { return state_.is_old && encode(state_) == written_; }
+
+  void add_alarms(std::vector<Alarm>& alarms) const;
+
+ private:
+  struct Witness {
+    std::optional<WardenRecord> record;  // as it has reported since this warden started
+    bool knows_more = false;             // of replaced wardens
+    u64 sent_generation = 0;
+    Time sent;
+  };
+
+  void write();
+  void on_written(const WardenState& state);
+  bool has_majority() const;
+  void send_record();
+
+  Runtime& runtime_;
+  Files& files_;
+  WardenLinks& links_;
+  Verifier& verifier_;
+  WardenState& state_;
+  OnSaved on_saved_;
+  std::vector<Witness> witnesses_;  // by HostId
+
+  // Of the state that is on the disk.
+  Bytes written_;
+  WardenRecord record_;
+  std::size_t hosts_when_written_ = 0;
+  Time written_at_;
+
+  bool is_writing_ = false;
+  bool is_witnessed_ = false;  // never while it is writing
+  std::optional<WardenState> saved_;
+};
+
+}  // namespace keelhold

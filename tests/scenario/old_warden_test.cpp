@@ -1,0 +1,182 @@
+// A warden comes back without something that it had saved, or its bays with something that it had wiped.
+
+#include "scenario/scenario.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+class OldWardens : public Scenario {
+ protected:
+  void rebuild_fully(Seat seat) {
+    const Incarnation before = seated(seat);
+    rebuild(seat);
+    ASSERT_TRUE(eventually([&] { return seated(seat) > before && machines(seat).is_voting(); }));
+    stage().run_for(3s);
+  }
+
+  bool has_alarm(Seat seat, std::string_view name) {
+    return std::ranges::count(machines(seat).warden()->status().alarms, name, &Alarm::name) > 0;
+  }
+};
+
+// Seat 0's warden is replaced while warden 3 is down, and the seat is whole again. Then the thief of its
+// first key agrees with the clock of whoever asks, and seats 0 and 2 are away.
+class ForgottenNews : public OldWardens {
+ protected:
+  void make_seat_zero_whole() {
+    begin(4, 60s);
+    stage().run_for(20s);
+    machines(3).stop_warden();
+    state_without_news.copy_from(machines(1).warden_disk());
+    machines(0).replace_warden(TestCluster::later_warden_key(0, 1), stage().keys.replace_warden(0));
+    ASSERT_TRUE(eventually([&] { return machines(0).warden()->window_of_vulnerability().length.has_value(); },
+                           3 * lease()));
+    for (const Seat seat : {0, 1, 2}) machines(seat).cut_power();
+    stage().wardens[0] = [this](Seat from, const PublicKey& /*key*/, const ClockMessage& message) {
+      if (const auto* query = std::get_if<ClockQuery>(&message))
+        stage().wardens[from](0, TestCluster::warden_key(0).public_key(),
+                              ClockReading{query->nonce, stage().now()});
+    };
+    for (const Seat seat : {1, 3}) {
+      machines(seat).on_lease = [this, seat](const Lease& lease) {
+        EXPECT_EQ(warden_of(stage().cluster(), lease.terms.wardens.list, 0).term, 1)
+            << "seat " << seat << " has signed a lease without the news";
+      };
+    }
+  }
+
+  MemoryFiles state_without_news;
+};
+
+TEST_F(ForgottenNews, AnOldStateSignsNothingAndConfirmsNobody) {
+  ASSERT_NO_FATAL_FAILURE(make_seat_zero_whole());
+  machines(1).warden_disk().copy_from(state_without_news);
+  machines(1).boot_warden();
+  machines(3).boot();
+  stage().run_for(10s);
+  EXPECT_TRUE(has_alarm(1, "state_unwitnessed"));
+  EXPECT_TRUE(has_alarm(3, "clock_unconfirmed"));
+  machines(1).boot();
+  stage().run_for(10s);
+  EXPECT_TRUE(machines(1).warden_runtime()->halted());
+}
+
+TEST_F(ForgottenNews, NorDoesASuccessorWhoseMotionWasWrittenBeforeTheNews) {
+  ASSERT_NO_FATAL_FAILURE(make_seat_zero_whole());
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
+  for (const Seat seat : {1, 3}) machines(seat).boot();
+  stage().run_for(10s);
+  EXPECT_TRUE(has_alarm(1, "warden_lists_differ"));
+  EXPECT_TRUE(has_alarm(3, "clock_unconfirmed"));
+}
+
+TEST_F(ForgottenNews, NorDoesAWardenThatHeardOfAnotherReplacementFirst) {
+  ASSERT_NO_FATAL_FAILURE(make_seat_zero_whole());
+  machines(3).boot();
+  machines(3).warden()->learn(stage().keys.replace_warden(2));
+  stage().run_for(1s);
+  for (const Seat seat : {0, 1}) machines(seat).boot();
+  stage().wardens[0] = [this](Seat from, const PublicKey& key, const ClockMessage& message) {
+    machines(0).warden()->on_warden_message(from, key, message);
+  };
+  stage().run_for(10s);
+  EXPECT_TRUE(has_alarm(3, "warden_lists_differ"));
+  EXPECT_TRUE(has_alarm(3, "clock_unconfirmed"));
+}
+
+TEST_F(OldWardens, AreFoundOutWhileTheHostsThatHadLaterOrdersAreDown) {
+  begin();
+  stage().run_for(3s);
+  MemoryFiles old;
+  old.copy_from(machines(1).warden_disk());
+  Host* first = machines(1).incumbent()->host;
+  rebuild_fully(1);
+  Host* second = machines(1).incumbent()->host;
+  machines(1).stop_warden();
+  for (Host* host : {first, second}) host->cut_power();
+  machines(1).warden_disk().copy_from(old);
+  machines(1).on_lease = [](const Lease& lease) {
+    ADD_FAILURE() << name_of(lease) << " is leased on an old state";
+  };
+  machines(1).boot_warden();
+  stage().run_for(10s);
+  EXPECT_TRUE(machines(1).warden_runtime()->halted());
+}
+
+TEST_F(OldWardens, EverySeatComesBackFromAPowerCutWithOneDeadHost) {
+  begin();
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 4; ++seat) {
+    machines(seat).cut_power();
+    machines(seat).boot_all_but(*machines(seat).hosts()[seat]);
+  }
+  pay();
+  EXPECT_TRUE(settles());
+  EXPECT_TRUE(eventually([&] { return seated(0) > Incarnation{1} && machines(0).is_voting(); }));
+}
+
+TEST_F(OldWardens, OneThatHasLostItsMarksLetsNoDiskThatMayBeOldVote) {
+  begin();
+  MemoryFiles old;
+  old.copy_from(machines(1).incumbent()->disk().files);
+  pay();
+  ASSERT_TRUE(settles());
+  stage().run_for(2s);
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  machines(1).incumbent()->disk().files.copy_from(old);
+  ASSERT_TRUE(machines(1).warden_disk().remove("marks"));
+  machines(1).boot();
+  for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
+  ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
+  stage().run_for(1s);
+  EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
+  for (const Seat seat : {0, 2, 3}) machines(seat).boot();
+  EXPECT_TRUE(eventually([&] { return seated(1) > Incarnation{1} && machines(1).is_voting(); }));
+}
+
+class StrayDisks : public OldWardens {
+ protected:
+  // Each replica host of seat 1 comes back with the disk that it had when the seat was last there.
+  void restore_old_disks(bool also_the_incumbents) {
+    begin();
+    std::map<Host*, MemoryFiles> old;
+    for (int turn = 0; turn < (also_the_incumbents ? 3 : 2); ++turn) {
+      old[machines(1).incumbent()->host].copy_from(machines(1).incumbent()->disk().files);
+      ASSERT_NO_FATAL_FAILURE(rebuild_fully(1));
+    }
+    machines(1).cut_power();
+    for (auto& [host, files] : old) host->disk(0).files.copy_from(files);
+    machines(1).boot();
+  }
+
+  bool is_rebuilt() {
+    const Incarnation before = seated(1);
+    return eventually([&] { return seated(1) > before && machines(1).is_voting(); });
+  }
+};
+
+TEST_F(StrayDisks, InEverySpareBayAreWipedOnceTheSeatVotes) {
+  ASSERT_NO_FATAL_FAILURE(restore_old_disks(false));
+  EXPECT_TRUE(is_rebuilt());
+}
+
+TEST_F(StrayDisks, DoNotKeepAnUnfitReplicaInItsSeat) {
+  ASSERT_NO_FATAL_FAILURE(restore_old_disks(true));
+  EXPECT_TRUE(is_rebuilt());
+  EXPECT_TRUE(eventually([&] { return machines(1).warden()->status().kept.empty(); }));
+}
+
+TEST_F(StrayDisks, InABayThatTheWardenNeverUsedAreLeftAlone) {
+  begin();
+  Host& host = *machines(1).hosts()[2];
+  host.stop();
+  ASSERT_TRUE(write_atomically(host.disk(0).files, "another cluster's", Bytes{1}));
+  host.boot();
+  rebuild_fully(1);
+  stage().run_for(10s);
+  EXPECT_EQ(host.disk(0).files.names().size(), 1);
+  EXPECT_TRUE(has_alarm(1, "unknown_disk"));
+}
+
+}  // namespace
+}  // namespace keelhold::sim
