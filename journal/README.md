@@ -53,6 +53,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Keeping a thief out of the operators' way](the-operators-way.md)
 - [Withdrawing a motion](withdrawing-a-motion.md)
 - [Recovering from damaged logs](recovering-from-damaged-logs.md)
+- [What `recover` promises, and testing it at random](what-recover-promises.md)
 
 ## History
 - [What a segment's file stores besides its entries](segment-file.md)

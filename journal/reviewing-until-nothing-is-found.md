@@ -26,7 +26,7 @@ None of the finds was in the rules of ordering, which have a proof and a model. 
 - **The reported window.** Six finds were ways for `status` to call a seat whole too early, five of them after its warden was replaced. The simulator's moving attacker never stole a warden. [Witnesses for the warden's state](witnessing-a-wardens-state.md) closed that class.
 - **Calling a payment void.** Most of the gateway's finds were cases in which one copy of an outbox said `void` and another paid. Each fix added a case, until the third review
   removed the answer: a payment that loses its id is now always held. We should have done that first.
-- **`recover`,** which no random run exercises.
+- **`recover`,** which no random run exercised. [Now they do](what-recover-promises.md).
 - **A dishonest deployer,** who writes every file that a warden and a replica start from. Each fix closed one file, until [machines made those files themselves](joining.md).
 
 ## Reproduced, and not fixed
@@ -36,5 +36,3 @@ A cap on each step of the floor would only slow the thief, and would add a rule 
 ## Suspected, and not fixed
 These come from reading, and have not been reproduced.
 
-- `recover` does not tell a vault's disk, or a segment file, of an earlier incarnation from a present one.
-- A range of dates that `audit` has called closed can reopen, if an order to set the time was pending. Positions are final.

@@ -59,7 +59,7 @@ the era is only counted, in the header. Net positions count misdated entries as 
 | A process's own time never goes back, and it ends only after a step of over 4 s. A step of 3.9 s and back left it ahead for good, which could now leave a warden unconfirmed for good | It runs a sixteenth slow until the two meet |
 | A replica that alone saw a short step stayed ahead until its lease ended; the console, for ever | They end, like wardens and agents |
 | A gateway kept the highest ledger time that it had seen, which guards its idempotency keys against its own clock | No higher than its own clock, at a moment when leases showed that to be right |
-| `audit` called a range of dates closed once the ledger's time had passed it | The auditor's clock must have passed it too. That was not enough, since `set-time` goes by the seats' clocks, so no range of dates is closed while the ledger is ahead |
+| `audit` called a range of dates closed once the ledger's time had passed it | The auditor's clock must have passed it too. That was not enough, since `set-time` goes by the seats' clocks, and one that is under way can be dated before the newest block. So only ranges of positions are called closed |
 
 The alarm for a postdated lease was first meant to stay until the warden was replaced, whatever happened. But when all clocks are *behind* together, yesterday's good leases look
 postdated too, and every warden would have had to be replaced for nothing. So it also ends when the last such lease does.

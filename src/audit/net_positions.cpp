@@ -1,7 +1,5 @@
 #include "audit/net_positions.hpp"
 
-#include "protocol/limits.hpp"
-
 namespace keelhold {
 namespace {
 
@@ -12,11 +10,9 @@ bool is_before(Position position, const JournalEntry& entry, const JournalMark& 
 
 }  // namespace
 
-bool is_closed(const JournalRange& range, const BlockHeader& header, Time now) {
-  const auto* time = std::get_if<Time>(&range.to);
-  if (time == nullptr) return std::get<Position>(range.to) <= header.journal_size;
-  // A time that is in the future will be set back, and the auditor's clock does not say how far.
-  return *time <= std::min(header.time, now) && header.time <= now + 2 * limits::clock_skew;
+bool is_closed(const JournalRange& range, const BlockHeader& header) {
+  const auto* end = std::get_if<Position>(&range.to);
+  return end != nullptr && *end <= header.journal_size && std::holds_alternative<Position>(range.from);
 }
 
 void NetPositions::add(Position position, const JournalEntry& entry) {

@@ -8,7 +8,7 @@
 
 namespace keelhold {
 
-// The journal's times never go back, so a time marks a place in it as a position does.
+// A time marks a place in the journal as a position does, but setting the ledger's time back can move it.
 using JournalMark = std::variant<Position, Time>;
 
 struct JournalRange {
@@ -16,8 +16,9 @@ struct JournalRange {
   JournalMark to = no_position;  // not included
 };
 
-// No entry can be added to the range any more. `now` is by the auditor's clock.
-bool is_closed(const JournalRange& range, const BlockHeader& header, Time now);
+// The range will never hold other entries. That is known only of positions: an order to set the ledger's time
+// may be on its way, and date later entries before a time that has passed.
+bool is_closed(const JournalRange& range, const BlockHeader& header);
 
 class NetPositions {
  public:

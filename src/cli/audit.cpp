@@ -8,7 +8,6 @@
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
-#include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 #include "ledger/preload.hpp"
 
@@ -79,8 +78,9 @@ Expected<JournalRange> parse_range(const Options& options) {
 void print(const NetPositions& positions, bool is_closed, Output& output) {
   auto rows = nlohmann::ordered_json::array();
   constexpr std::string_view columns = "  {:>11} {:>17} {:>17} {:>17} {:>17} {:>17}";
-  output.say("Net positions for the entries from position {} up to {}{}:", positions.first(), positions.end(),
-             is_closed ? "" : ", where the journal ends so far");
+  output.say(
+      "Net positions for the entries from position {} up to {}{}:", positions.first(), positions.end(),
+      is_closed ? "" : " (these positions are final, but the range that you asked for may still change)");
   output.say(columns, "institution", "received", "paid", "net", "within", "funded");
   for (const auto& [institution, flows] : positions.flows()) {
     output.say(columns, institution, flows.received, flows.paid, flows.net(), flows.within, flows.funded);
@@ -155,7 +155,7 @@ Expected<> run_audit(const Options& options, Output& output) {
         "  TRIAL     the first {} entries are invented, as the genesis file says: no gateway signed them",
         cluster->invented_entries());
   }
-  print(positions, is_closed(*range, report->header, Clock().now()), output);
+  print(positions, is_closed(*range, report->header), output);
   return {};
 }
 

@@ -192,15 +192,24 @@ Lines describe(const Descent& descent, std::size_t seats) {
                 : "They were in flight. Their senders did send them, but may have been told otherwise.");
   }
   // To trust one seat is to overrule any other that is ahead of it.
-  if (const std::vector<Seat> intact = intact_logs(survivors, flaws); intact.size() > f && !trusted) {
+  const std::vector<Seat> intact = trusted ? std::vector<Seat>{} : intact_logs(survivors, flaws);
+  if (intact.size() > 2 * f) {
+    add(lines,
+        "  Complete: unless more than {} of seats {} were broken into or rolled back, every saved transfer "
+        "is here.",
+        f, intact);
+    return lines;
+  }
+  add(lines,
+      "  NOT known: whether all that was saved from position {} on is here. Whatever is not is GIVEN UP. "
+      "Have "
+      "gateways compare their records, and repeat the last revocations.",
+      proved_size);
+  if (intact.size() > f) {
     add(lines,
         "  If {} of the logs of seats {} are honest and were in use to the end, every saved transfer is "
         "here.",
         f + 1, intact);
-  } else {
-    add(lines,
-        "  NOT known: whether later transfers were saved. Any that were are GIVEN UP. Have gateways compare "
-        "their records, and repeat the last revocations.");
   }
   return lines;
 }

@@ -60,8 +60,9 @@ class Reader {
       note_reach(disk.seat, Height{height});
       if (!file) continue;
       remains_.checkpoints[file->name()].emplace(author, *file);
-      if (auto roster = roster_in(*file); roster && roster->size() == cluster_.seats())
-        remains_.rosters.push_back({std::move(*roster), Height{height}, disk.seat});
+      const Roster roster = roster_in(*file).value_or(Roster{});
+      for (std::size_t member = 0; member < roster.size(); ++member)
+        note_seated(disk.seat, member, roster[member]);
     }
     for (const std::string& name : *names) {
       const auto number = segment_number(name);
@@ -107,7 +108,8 @@ class Reader {
           // the seat's word, which a damaged or nameless log cannot give.
           const bool is_seats_word =
               std::holds_alternative<LogStart>(record) || std::holds_alternative<LoggedBlock>(record);
-          if ((!is_seats_word || (is_intact && is_own)) && keep(author, record)) load.log_bytes += bytes;
+          if ((!is_seats_word || (is_intact && is_own)) && keep(author, record, is_intact))
+            load.log_bytes += bytes;
           return load.log_bytes <= log_bytes_per_seat;
         });
     if (flaw || !is_own) remains_.flaws.insert({seat, flaw.value_or(LogFlaw::Kind::damaged)});
@@ -116,26 +118,37 @@ class Reader {
 
   void note_reach(Seat seat, Height height) { remains_.reach[seat] = std::max(remains_.reach[seat], height); }
 
-  bool keep_start(Seat seat, const LogStart& start) {
-    if (start.unfit) remains_.flaws.insert({seat, LogFlaw::Kind::forgetful});
-    note_reach(seat, start.executed);
-    return remains_.logs[seat].insert(start.incarnation).second;
+  void note_seated(Seat reporter, std::size_t member, Incarnation incarnation) {
+    Roster& roster =
+        remains_.rosters.try_emplace(reporter, cluster_.seats(), first_incarnation).first->second;
+    if (member < roster.size()) roster[member] = std::max(roster[member], incarnation);
+  }
+
+  bool keep_start(Author author, const LogStart& start) {
+    if (start.unfit) remains_.flaws.insert({author.seat, LogFlaw::Kind::forgetful});
+    note_reach(author.seat, start.executed);
+    remains_.survivors.insert(author.seat);
+    return start.incarnation == author.incarnation && remains_.logs.insert(author).second;
+  }
+
+  bool keep_lock(Author author, const Lock& lock, bool is_intact) {
+    remains_.locks.emplace(lock.block.height, Remains::HeldLock{lock, author});
+    if (!is_intact) return true;
+    for (const Endorsement& vote : lock.prepares)
+      note_seated(author.seat, vote.seat(), vote.lease.terms.incarnation);
+    return true;
   }
 
   // False if it took no memory.
-  bool keep(Author author, const LogRecord& record) {
+  bool keep(Author author, const LogRecord& record, bool is_intact) {
     const Seat seat = author.seat;
     const auto keep_batch = [&](const SharedBatch& batch) {
       return remains_.batches.try_emplace(batch->digest(), batch).second;
     };
     const auto keep_vote =
-        Overloaded{keep_batch,
-                   [&](const Lock& lock) {
-                     remains_.locks.emplace(lock.block.height, Remains::HeldLock{lock, seat});
-                     return true;
-                   },
+        Overloaded{keep_batch, [&](const Lock& lock) { return keep_lock(author, lock, is_intact); },
                    [](const auto& /*its own vote*/) { return false; }};
-    return std::visit(Overloaded{[&](const LogStart& start) { return keep_start(seat, start); },
+    return std::visit(Overloaded{[&](const LogStart& start) { return keep_start(author, start); },
                                  [&](const OrderingRecord& vote) { return std::visit(keep_vote, vote); },
                                  [&](const FetchedBatch& fetched) { return keep_batch(fetched.batch); },
                                  [&](const LoggedBlock& logged) {

@@ -33,22 +33,17 @@ struct Remains {
 
   struct HeldLock {
     Lock lock;
-    Seat seat = 0;
+    Author author;
   };
 
-  // What a seat's checkpoint says.
-  struct HeldRoster {
-    Roster roster;
-    Height height;
-    Seat seat = 0;
-  };
-
-  std::map<Seat, std::set<Incarnation>> logs;  // of this cluster
+  std::set<Seat> survivors;  // have a log of this cluster
+  std::set<Author> logs;     // those that are by the replica whose lease is on the disk
   std::set<LogFlaw> flaws;
   std::map<Seat, Height> reach;  // the last block that the seat says it executed
   std::map<CheckpointName, std::multimap<Author, CheckpointFile>, std::greater<>>
       checkpoints;  // the newest first
-  std::vector<HeldRoster> rosters;
+  std::map<Seat, Roster>
+      rosters;  // the latest incarnations that this seat's checkpoints and locks show seated
   std::map<Height, std::map<Digest, Claim>> executed;
   std::multimap<Height, HeldLock> locks;
   std::map<Digest, SharedBatch> batches;

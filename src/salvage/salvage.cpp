@@ -30,18 +30,15 @@ bool pays(const GatewayOrder& order) {
 }
 
 std::vector<Seat> survivors_of(const Remains& remains) {
-  std::vector<Seat> seats;
-  seats.reserve(remains.logs.size());
-  for (const auto& [seat, incarnations] : remains.logs) seats.push_back(seat);
-  return seats;
+  return {remains.survivors.begin(), remains.survivors.end()};
 }
 
+// Every survivor that is not shown to be a witness has a flaw, so whatever is unknown lowers the claim.
 std::vector<LogFlaw> flaws_of(const Remains& remains, const Trail& trail) {
   std::set<LogFlaw> flaws = remains.flaws;
   for (const Seat seat : trail.unfollowed) flaws.insert({seat, LogFlaw::Kind::unfollowed});
-  for (const auto& [seat, incarnations] : remains.logs) {
-    // Only the seated incarnation voted. A predecessor or a successor may be any distance behind.
-    if (trail.state && !incarnations.contains(trail.state->chain().terms.roster[seat]))
+  for (const Seat seat : remains.survivors) {
+    if (!trail.witnesses.contains(seat) && !trail.unfollowed.contains(seat))
       flaws.insert({seat, LogFlaw::Kind::unseated});
   }
   return {flaws.begin(), flaws.end()};
@@ -74,7 +71,6 @@ class Salvager {
         remains_(remains),
         trail_(trail),
         proved_(proved),
-        proved_size_(proved.size),
         reenactment_(cluster, orders.opening_keys, trail.state ? &trail.state->ledger() : nullptr) {}
 
   Expected<> run() {
@@ -85,7 +81,8 @@ class Salvager {
       if (!*taken) break;
     }
     if (journal().size() < proved_.size) return contradiction("it ends too soon");
-    // A block without entries moves the time too, and `audit` may have called all before it closed.
+    // A block without entries moves the time too, and no entry may be dated before a time that a block has
+    // shown.
     if (trail_.state && trail_.state->ledger().era() == reenactment_.ledger().era())
       reenactment_.advance_to(trail_.state->chain().header.time);
     take_stragglers();
@@ -99,7 +96,7 @@ class Salvager {
                           .time = reenactment_.time(),
                           .journal_size = journal().size(),
                           .journal_root = journal().root(),
-                          .proved_size = proved_size_,
+                          .proved_size = proved_.size,
                           .survivors = survivors_of(remains_),
                           .trusted = trail_needed_trust || used_trust_ ? orders_.trusted : std::nullopt,
                           .flaws = flaws_of(remains_, trail_)};
@@ -107,11 +104,6 @@ class Salvager {
   }
 
  private:
-  struct Copy {
-    Bytes entries;
-    std::set<Seat> seats;
-  };
-
   Journal& journal() { return reenactment_.ledger().journal(); }
   SegmentNumber sealed() { return journal().segment_roots().size(); }
 
@@ -122,55 +114,40 @@ class Salvager {
         how);
   }
 
-  // By root. It reads no more once `needed` seats have shown the one that is `wanted`.
-  std::map<Digest, Copy> copies_of(SegmentNumber number, const std::optional<Digest>& wanted,
-                                   std::size_t needed) const {
-    std::map<Digest, Copy> copies;
+  std::vector<SurvivingDisk> holders_of(SegmentNumber number) const {
     const auto found = remains_.segments.find(number);
-    if (found == remains_.segments.end()) return copies;
-    for (const SurvivingDisk& disk : found->second) {
-      const auto file = disk.files->open(segment_name(number));
-      if (!file) continue;
-      DamagedCopy stored = read_as_is(layout_, SegmentReader(layout_, number, *file), disk.seat);
-      // With no root to compare, a flipped bit in an amount would obey every rule of the ledger.
-      if (!wanted && !is_intact(stored)) continue;
-      const Digest root = root_of_entries(stored.entries);
-      if (root != wanted.value_or(root)) continue;
-      Copy& copy = copies[root];
-      copy.entries = std::move(stored.entries);
-      copy.seats.insert(disk.seat);
-      if (wanted && copy.seats.size() >= needed) break;
-    }
-    return copies;
+    return found != remains_.segments.end() ? found->second : std::vector<SurvivingDisk>{};
   }
 
-  std::optional<Bytes> pieced_together(SegmentNumber number, const Digest& root) const {
-    const auto found = remains_.segments.find(number);
-    if (found == remains_.segments.end()) return std::nullopt;
-    std::vector<DamagedCopy> copies;
-    for (const SurvivingDisk& disk : found->second) {
-      if (const auto file = disk.files->open(segment_name(number)))
-        copies.push_back(read_as_is(layout_, SegmentReader(layout_, number, *file), disk.seat));
+  std::optional<DamagedCopy> read_copy(const SurvivingDisk& disk, SegmentNumber number) const {
+    const auto file = disk.files->open(segment_name(number));
+    if (!file) return std::nullopt;
+    return read_as_is(layout_, SegmentReader(layout_, number, *file), disk.seat);
+  }
+
+  std::optional<Bytes> entries_with(SegmentNumber number, const Digest& root) const {
+    if (const auto fresh = trail_.sealed.find(number); fresh != trail_.sealed.end()) return *fresh->second;
+    std::vector<DamagedCopy> damaged;
+    for (const SurvivingDisk& disk : holders_of(number)) {
+      auto copy = read_copy(disk, number);
+      if (!copy) continue;
+      if (root_of_entries(copy->entries) == root) return std::move(copy->entries);
+      damaged.push_back(std::move(*copy));
     }
-    return piece_together(layout_, root, copies, cluster_.f());
+    return damaged.empty() ? std::nullopt : piece_together(layout_, root, damaged, cluster_.f());
   }
 
   Expected<> take_journal(const Journal& followed) {
     for (SegmentNumber number = 0; number < followed.segment_roots().size(); ++number) {
       const Digest root = followed.segment_roots().leaf(number);
-      const bool adds_proof = proved_size_ / cluster_.segment_entries() == number;
-      auto copies = copies_of(number, root, adds_proof ? cluster_.weak_quorum() : 1);
-      if (const auto fresh = trail_.sealed.find(number); fresh != trail_.sealed.end())
-        copies[root].entries = *fresh->second;
-      if (auto entries = copies.empty() ? pieced_together(number, root) : std::nullopt)
-        copies[root].entries = std::move(*entries);
-      if (copies.empty()) {
+      const auto entries = entries_with(number, root);
+      if (!entries) {
         return failure(
             "no survivor has {} intact, and a ledger cannot run without its history: add the disks of a "
             "vault that has it",
             segment_name(number));
       }
-      KEELHOLD_TRY(take_segment(root, copies[root]));
+      KEELHOLD_TRY(take_segment(root, *entries));
     }
     KEELHOLD_TRY(take_entries(followed.tail_entries()));
     if (journal().root() != followed.root())
@@ -178,17 +155,10 @@ class Salvager {
     return {};
   }
 
-  // A vault may have outlived its seat's replica, and be ahead of every surviving log.
+  // A vault may have outlived its seat's replica, and be ahead of every surviving log. But nothing shows when
+  // a segment's file was written, so an attacker that moves could have left it in any number of seats. Only
+  // the trusted seat's word counts.
   Expected<bool> take_later_segment() {
-    const std::map<Digest, Copy> copies = copies_of(sealed(), {}, 0);
-    for (const bool on_trust : {false, true}) {
-      for (const auto& [root, copy] : copies) {
-        const bool is_trusted = orders_.trusted && copy.seats.contains(*orders_.trusted);
-        if (on_trust ? !is_trusted : copy.seats.size() < cluster_.weak_quorum()) continue;
-        used_trust_ = used_trust_ || on_trust;
-        return take_segment(root, copy).map([] { return true; });
-      }
-    }
     std::set<Seat> ahead;
     for (auto later = remains_.segments.lower_bound(sealed()); later != remains_.segments.end(); ++later) {
       for (const SurvivingDisk& disk : later->second) ahead.insert(disk.seat);
@@ -198,24 +168,38 @@ class Salvager {
                                   segment_name(sealed()), ahead,
                                   segment_name(remains_.segments.rbegin()->first)));
     }
-    if (ahead.contains(*orders_.trusted)) {
+    used_trust_ = true;
+    if (!ahead.contains(*orders_.trusted)) {
+      if (ahead.size() < cluster_.weak_quorum()) return false;
+      // Most likely they are right, so their segments are not given up unasked.
+      return failure(
+          "seats {} have segments from {} on, and the trusted seat has none: trust one of them, or leave "
+          "them out with --ignore-seat",
+          ahead, segment_name(sealed()));
+    }
+    std::map<Digest, Bytes> versions;
+    for (const SurvivingDisk& disk : holders_of(sealed())) {
+      const auto copy = disk.seat == orders_.trusted ? read_copy(disk, sealed()) : std::nullopt;
+      // With no root to compare, a flipped bit in an amount would obey every rule of the ledger.
+      if (copy && is_intact(*copy)) versions[root_of_entries(copy->entries)] = copy->entries;
+    }
+    if (versions.empty()) {
       return failure(
           "seat {} has no intact {}: copy its disks again, or add or trust another survivor. To give up the "
           "journal from there on, remove that segment and the later ones from the copy",
           *orders_.trusted, segment_name(sealed()));
     }
-    used_trust_ = true;
-    return false;
+    if (versions.size() > 1)
+      return contradiction(fmt::format("the trusted seat's disks differ on {}", segment_name(sealed())));
+    return take_segment(versions.begin()->first, versions.begin()->second).map([] { return true; });
   }
 
-  Expected<> take_segment(const Digest& root, const Copy& copy) {
+  Expected<> take_segment(const Digest& root, ByteView entries) {
     const SegmentNumber number = sealed();
-    KEELHOLD_TRY(take_entries(ByteView(copy.entries).subspan(journal().tail_entries().size())));
+    KEELHOLD_TRY(take_entries(entries.subspan(journal().tail_entries().size())));
     const SealedSegment segment = journal().take_sealed().at(0);
     if (segment.root != root)
       return contradiction(fmt::format("{} does not follow from what goes before", segment_name(number)));
-    if (copy.seats.size() >= cluster_.weak_quorum() && proved_size_ / cluster_.segment_entries() == number)
-      proved_size_ = journal().size();
     return sink_(segment);
   }
 
@@ -274,7 +258,6 @@ class Salvager {
   const Remains& remains_;
   const Trail& trail_;
   const JournalPrefix proved_;
-  u64 proved_size_;  // that, and the segments after it that f + 1 seats hold
   bool used_trust_ = false;
   Reenactment reenactment_;
 };
@@ -296,7 +279,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
     return disputed(findings + *checked.dispute);
   }
   const Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted) : Trail{};
-  if (checked.dispute && !believed.state && remains->logs.contains(*orders.trusted)) {
+  if (checked.dispute && !believed.state && remains->survivors.contains(*orders.trusted)) {
     return failure(
         "seat {} has no intact checkpoint: trust another, or remove the replicas' disks to recover from "
         "vaults alone",

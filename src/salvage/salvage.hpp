@@ -4,7 +4,7 @@
 //
 //   1. remains       what each seat's disks say
 //   2. trail         the journal, from a checkpoint and the blocks after it
-//   3. reenactment   the ledger, from that whole journal, and from any later segments that vaults hold
+//   3. reenactment   the ledger, from that whole journal, and from any later segments of the trusted seat
 //   4. stragglers    signed requests that survivors hold outside any block: they may have been saved too
 //
 // The same disks always give the same ledger, so each operator can check the result alone.

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "ordering/view_change.hpp"
 
 namespace keelhold {
@@ -43,6 +45,7 @@ class Tracker {
     while (trail_.state && !trail_.dispute && step()) {
     }
     look_further();
+    find_witnesses();
     if (trusted_) trail_.dispute.reset();
     return std::move(trail_);
   }
@@ -51,43 +54,29 @@ class Tracker {
   bool is_proof(const std::set<Seat>& seats) const { return seats.size() >= cluster_.weak_quorum(); }
   bool is_trusted(const std::set<Seat>& seats) const { return trusted_ && seats.contains(*trusted_); }
 
-  // A checkpoint's own roster may be forged with it, so this asks the earlier checkpoints and locks. A seat
-  // that lies here can only make a checkpoint count for less, and the trusted seat overrules it.
-  bool was_replaced(Author author, Height before) const {
-    const auto is_heard = [&](Seat seat) { return seat == trusted_.value_or(seat); };
-    const auto is_successor = [&](const Endorsement& vote) {
-      return vote.seat() == author.seat && vote.lease.terms.incarnation > author.incarnation;
-    };
-    const auto seats_successor = [&](const Remains::HeldRoster& held) {
-      return is_heard(held.seat) && held.height < before && held.roster[author.seat] > author.incarnation;
-    };
-    const auto has_successors_vote = [&](const auto& held) {
-      return is_heard(held.second.seat) && std::ranges::any_of(held.second.lock.prepares, is_successor);
-    };
-    return std::ranges::any_of(remains_.rosters, seats_successor) ||
-           std::any_of(remains_.locks.begin(), remains_.locks.lower_bound(before), has_successors_vote);
+  // A seat that lies here can only make a disk count for less, and cannot silence the trusted seat.
+  bool was_replaced(Author author) const {
+    if (trail_.state && trail_.state->chain().terms.roster[author.seat] > author.incarnation) return true;
+    return std::ranges::any_of(remains_.rosters, [&](const auto& shown) {
+      const bool is_heard = author.seat != trusted_ || shown.first == trusted_;
+      return is_heard && shown.second[author.seat] > author.incarnation;
+    });
   }
 
-  // A replica's word counts only for the heights up to its handover.
-  std::set<Seat> backers_of(const std::multimap<Author, CheckpointFile>& copies, Height height) const {
+  template <class Authors>
+  std::set<Seat> backers_among(const Authors& authors) const {
     std::set<Seat> seats;
-    for (const auto& [author, file] : copies) {
-      if (!was_replaced(author, height)) seats.insert(author.seat);
+    for (const Author& author : authors) {
+      if (!was_replaced(author)) seats.insert(author.seat);
     }
     return seats;
   }
 
-  std::set<Seat> backers_of(const Claim& claim) const {
-    std::set<Seat> seats;
-    for (const Author& author : claim.authors) {
-      if (author.incarnation >= trail_.state->chain().terms.roster[author.seat]) seats.insert(author.seat);
-    }
-    return seats;
-  }
+  std::set<Seat> backers_of(const Claim& claim) const { return backers_among(claim.authors); }
 
   void take_checkpoint() {
     for (const auto& [name, copies] : remains_.checkpoints) {
-      const std::set<Seat> seats = backers_of(copies, name.height);
+      const std::set<Seat> seats = backers_among(std::views::keys(copies));
       if (!is_proof(seats) && !is_trusted(seats)) continue;
       auto state = pages_of(copies).and_then(
           [&](const Snapshot& pages) { return StateMachine::restore(cluster_, pages); });
@@ -108,10 +97,16 @@ class Tracker {
   bool step() {
     const std::vector<const Claim*> claims = next_claims();
     for (const Claim* claim : claims) {
-      if (const auto seats = backers_of(*claim); is_proof(seats)) return execute(claim->block, seats);
+      if (const auto seats = backers_of(*claim); is_trusted(seats)) return execute(claim->block, seats);
+    }
+    // Where seats contradict each other, one has lied, and it may have had help from an old disk.
+    if (claims.size() > 1 && !trusted_) {
+      trail_.dispute = fmt::format("seats {} and seats {} say that they executed different blocks {}",
+                                   backers_of(*claims[0]), backers_of(*claims[1]), claims[0]->block.height);
+      return false;
     }
     for (const Claim* claim : claims) {
-      if (const auto seats = backers_of(*claim); is_trusted(seats)) return execute(claim->block, seats);
+      if (const auto seats = backers_of(*claim); is_proof(seats)) return execute(claim->block, seats);
     }
     return follow_lock(claims);
   }
@@ -144,14 +139,23 @@ class Tracker {
       trail_.dispute = fmt::format("seats {} hold another block {} than the one that seats {} locked", rivals,
                                    block.height, holders);
     } else if (!batches) {
-      trail_.unfollowed = holders;
+      trail_.unfollowed.merge(holders);
     } else if (!is_trusted(holders) && !is_proof(holders) && !are_signed(*batches)) {
       trail_.dispute = fmt::format("block {}, which only seats {} locked, has a request that nobody signed",
                                    block.height, holders);
     } else {
+      note_unheard(block.height, claims);
       return execute(block, {});
     }
     return false;
+  }
+
+  // A seat that is past this height, and no longer has its block, cannot object to a false one.
+  void note_unheard(Height height, const std::vector<const Claim*>& claims) {
+    for (const auto& [seat, reach] : remains_.reach) {
+      const auto is_own = [&](const Claim* claim) { return backers_of(*claim).contains(seat); };
+      if (reach >= height && std::ranges::none_of(claims, is_own)) trail_.unfollowed.insert(seat);
+    }
   }
 
   bool are_signed(const std::vector<SharedBatch>& batches) const {
@@ -167,7 +171,8 @@ class Tracker {
     const auto found = remains_.executed.find(trail_.state->height() + 1);
     if (found == remains_.executed.end()) return claims;
     for (const auto& [digest, claim] : found->second) {
-      if (claim.block.epoch == trail_.state->chain().terms.epoch) claims.push_back(&claim);
+      if (claim.block.epoch == trail_.state->chain().terms.epoch && !backers_of(claim).empty())
+        claims.push_back(&claim);
     }
     return claims;
   }
@@ -176,8 +181,9 @@ class Tracker {
   std::map<Seat, const Lock*> latest_locks() {
     std::map<Seat, const Lock*> latest;
     for (auto [next, end] = remains_.locks.equal_range(trail_.state->height() + 1); next != end; ++next) {
-      const auto& [lock, seat] = next->second;
-      if ((!latest.contains(seat) || lock.view > latest[seat]->view) &&
+      const auto& [lock, author] = next->second;
+      const Seat seat = author.seat;
+      if (!was_replaced(author) && (!latest.contains(seat) || lock.view > latest[seat]->view) &&
           is_valid(verifier_, trail_.state->chain().terms, lock))
         latest[seat] = &lock;
     }
@@ -218,6 +224,17 @@ class Tracker {
         trail_.state ? fmt::format("nothing beyond block {} can be checked", trail_.state->height())
                      : fmt::format("no {} seats have an intact checkpoint in common", cluster_.weak_quorum());
     trail_.dispute = fmt::format("{}, and seats {} claim up to block {}", reach, ahead, furthest);
+  }
+
+  // Only the seated replica voted. A successor may be any distance behind, even one that an unproved block
+  // seats.
+  void find_witnesses() {
+    if (!trail_.certain) return;
+    for (const Author& author : remains_.logs) {
+      if (trail_.certain->terms.roster[author.seat] == author.incarnation && !was_replaced(author) &&
+          !trail_.unfollowed.contains(author.seat))
+        trail_.witnesses.insert(author.seat);
+    }
   }
 
   const Cluster& cluster_;

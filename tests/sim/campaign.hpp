@@ -9,6 +9,7 @@ struct Campaign {
   u64 last_seed = 0;
   unsigned jobs = 1;
   bool only_moving = false;  // skips the seeds without a MovingAttacker
+  bool only_drills = false;
   bool only_clocks = false;  // and those without ClockFaults
 };
 

@@ -29,7 +29,8 @@ int run_many(const Campaign& campaign) {
     fmt::print("replay the first failure with: keelhold-sim --seed {}\n", result.failures.begin()->first);
     return 1;
   }
-  if (seeds < seeds_for_coverage || campaign.only_moving || campaign.only_clocks) return 0;
+  if (seeds < seeds_for_coverage || campaign.only_moving || campaign.only_clocks || campaign.only_drills)
+    return 0;
   const std::vector<std::string_view> missing = never_exercised(result.counts, seeds);
   for (const std::string_view what : missing) fmt::print("failed: these seeds brought about no {}\n", what);
   return missing.empty() ? 0 : 1;
@@ -59,6 +60,7 @@ int run(int argc, char** argv) {
   app.add_flag("--messages", messages, "Log every message too")->needs(one);
   app.add_flag("--only-moving", campaign.only_moving, "Skip the seeds that have no moving attacker");
   app.add_flag("--only-clocks", campaign.only_clocks, "Skip the seeds in which no clock steps");
+  app.add_flag("--only-drills", campaign.only_drills, "Skip the seeds that never run `recover`");
   app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);

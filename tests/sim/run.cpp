@@ -6,6 +6,7 @@
 #include "sim/moving_attacker.hpp"
 #include "sim/nemesis.hpp"
 #include "sim/operators.hpp"
+#include "sim/recovery_drills.hpp"
 #include "sim/segment_faults.hpp"
 #include "sim/slow_syncs.hpp"
 #include "sim/wipe_watch.hpp"
@@ -84,7 +85,7 @@ void await_rebuilds(World& world, const Roster& before) {
   });
 }
 
-void audit(World& world, const Operators& operators, GatewayFaults& careless) {
+void audit(World& world, const Operators& operators, GatewayFaults& careless, const RecoveryDrills& drills) {
   Stage& stage = world.stage;
   if (stage.failure()) return;
   const auto journal = read_journal(stage, history_limit);
@@ -97,6 +98,7 @@ void audit(World& world, const Operators& operators, GatewayFaults& careless) {
   if (const auto checked = check_operator_record(operators.record(), *journal); !checked) {
     return stage.fail("{}", checked.error().message);
   }
+  if (const auto checked = drills.check(*journal); !checked) return stage.fail("{}", checked.error().message);
   expect(world, "a vault lacks a sealed segment", history_limit, [&] {
     return std::ranges::all_of(
         world.seats, [&](const auto& seat) { return holds_history(stage.cluster(), *seat, *journal); });
@@ -122,6 +124,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   if (plan.has_operators) operators.begin();
   GatewayFaults careless(world);
   ClockFaults clock_faults(world);
+  RecoveryDrills drills(world, seed);
   weather_storm(world);
 
   nemesis.calm();
@@ -143,7 +146,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   operators.finish();
   workload.finish();
   await_answers(world);
-  audit(world, operators, careless);
+  audit(world, operators, careless, drills);
 
   stage.count("simulated seconds", static_cast<u64>(in_seconds(stage.scheduler.elapsed())));
   stage.count("messages", stage.network.messages_sent());

@@ -66,19 +66,24 @@ TEST(NetPositions, CountMisdatedEntriesAtTheTimeWhenThatWasPutRight) {
 }
 
 // The order is dated by the seats' clocks, which may be behind the auditor's, or be quoted late.
-TEST(NetPositions, NoRangeOfDatesIsClosedWhileTheTimeIsYetToBeSetBack) {
+TEST(NetPositions, NoRangeOfDatesIsClosedSinceTheTimeMayBeSetBack) {
   const JournalRange range{Time(0s), Time(10s)};
   NetPositions positions(opening, range);
   positions.add(0, {.debit = 0, .credit = 1, .amount = 1, .time = Time(5s)});
   positions.add(1, {.debit = 0, .credit = 1, .amount = 10, .time = Time(1000h)});
   ASSERT_TRUE(positions.flows().at(0).paid == 1);
   const BlockHeader misdated{.time = Time(1000h), .journal_size = 2};
-  EXPECT_FALSE(is_closed(range, misdated, Time(11s)));
-  EXPECT_TRUE(is_closed({Position{0}, Position{2}}, misdated, Time(11s)));
+  EXPECT_FALSE(is_closed(range, misdated));
+  EXPECT_TRUE(is_closed({Position{0}, Position{2}}, misdated));
+  EXPECT_FALSE(is_closed({Position{0}, Position{3}}, misdated));
   positions.add(2, {.kind = EntryKind::set_time, .time = Time(9s)});
   ASSERT_TRUE(positions.flows().at(0).paid == 11);
-  EXPECT_FALSE(is_closed(range, {.time = Time(9s)}, Time(11s)));
-  EXPECT_TRUE(is_closed(range, {.time = Time(12s)}, Time(11s)));
+  // Even with every clock right, an order that is under way may be dated before the newest block.
+  EXPECT_FALSE(is_closed(range, {.time = Time(12s), .journal_size = 3}));
+  positions.add(3, {.time = Time(12s)});
+  positions.add(4, {.kind = EntryKind::set_time, .time = Time(9s)});
+  positions.add(5, {.debit = 0, .credit = 1, .amount = 100, .time = Time(9s)});
+  EXPECT_TRUE(positions.flows().at(0).paid == 111);
 }
 
 TEST(NetPositions, DoNotOverflow) {

@@ -163,6 +163,11 @@ TEST_F(Foundings, OfARecoveryCannotChangeHowTheLedgerBegan) {
 TEST_F(Foundings, VouchForSavedTransfersOnlyWithEnoughIntactLogs) {
   Genesis next = recovery();
   EXPECT_THAT(words_of(founding(next)), HasSubstr("every saved transfer is here"));
+  EXPECT_THAT(words_of(founding(next)), HasSubstr("NOT known")) << "one of two survivors may be lying";
+  Genesis with_three = next;
+  with_three.descent->survivors = {0, 1, 2};
+  EXPECT_THAT(words_of(founding(with_three)),
+              testing::AllOf(HasSubstr("Complete"), Not(HasSubstr("NOT known"))));
   next.descent->flaws = {{1, LogFlaw::Kind::damaged}};
   EXPECT_THAT(words_of(founding(next)), testing::AllOf(HasSubstr("seat 1 is damaged"), HasSubstr("NOT known"),
                                                        Not(HasSubstr("every saved transfer is here"))));
