@@ -62,4 +62,4 @@ With 2 million accounts and 6,000 gateways at 15,000 transfers a second, on 32 c
 | Threads | 41 | 1,024 |
 
 ## What is left
-No cgroup limits processor time, kernel memory or the sum of a disk's files, and the sandbox still shares the host's network. [The threat model](../docs/auditor/threat-model.md#code-that-runs-in-a-replica) lists what follows.
+The network, processors and the sum of a disk's files were [limited later](limits-without-privileges.md). [The threat model](../docs/auditor/threat-model.md#code-that-runs-in-a-replica) lists what remains.

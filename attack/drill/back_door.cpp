@@ -16,8 +16,9 @@ constexpr FrameLimits frame_limits{.frame_bytes = 1 * mib, .send_queue_bytes = 1
 BackDoor::BackDoor(LeasedProcess& process, CallerLinks* callers)
     : process_(process),
       wires_(process.loop(), handshaker_, most_calls),
+      system_calls_(process),
       attacker_({process.cluster(), process.identity(), process.loop(), process.files(), wires_,
-                 process.mesh(), callers}),
+                 process.mesh(), callers, &system_calls_}),
       textbook_({process.cluster(), process.identity(), process.loop(), process.files(), wires_, attacker_,
                  &attacker_}),
       beat_(process.loop(), [this] { tell_all(); }) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "attack/drill/socket_wires.hpp"
+#include "attack/drill/system_calls.hpp"
 #include "attack/interposer.hpp"
 #include "io/leased_process.hpp"
 #include "io/link.hpp"
@@ -27,6 +28,7 @@ class BackDoor {
   LeasedProcess& process_;
   Handshaker handshaker_;
   SocketWires wires_;
+  SystemCalls system_calls_;
   Interposer attacker_;
   Interposer textbook_;
   std::unique_ptr<Listener> listener_;

@@ -268,7 +268,9 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
                             config.agents[index].address,
                             directory.genesis().lexically_relative(home),
                             directory.images().lexically_relative(home),
-                            plan.allow_no_sandbox};
+                            plan.allow_no_sandbox,
+                            {},
+                            {.vault_bays = plan.vault_bays, .drill = plan.drill}};
     KEELHOLD_TRY(store_file(directory.agent_config(host.name), bytes_of(to_toml(agent)), Readers::everyone));
     fs::permissions(home, fs::perms::owner_all);
   }

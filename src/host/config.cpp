@@ -1,5 +1,7 @@
 #include "host/config.hpp"
 
+#include <fmt/ranges.h>
+
 #include "io/config_file.hpp"
 
 namespace keelhold {
@@ -21,12 +23,32 @@ Expected<AgentConfig> load_agent_config(const std::filesystem::path& file) {
   limits = {.memory = table->size("max_memory", limits.memory),
             .file_size = table->size("max_file_size", limits.file_size),
             .open_files = table->number<u32>("max_open_files", limits.open_files),
-            .threads = table->number<u32>("max_threads", limits.threads)};
+            .threads = table->number<u32>("max_threads", limits.threads),
+            .processors = table->number<u32>("max_processors", limits.processors),
+            .disk = table->size("max_disk", limits.disk),
+            .files = table->number<u32>("max_files", limits.files)};
+  const auto addresses = [&](std::string_view key) {
+    return table->has(key) ? table->addresses(key) : std::vector<Address>{};
+  };
+  NetworkConfig& network = config.network;
+  network = {.restricted = table->flag("restrict_network", network.restricted),
+             .vault_bays = table->number<Bay>("vault_bays", network.vault_bays),
+             .more_replicas = addresses("more_replicas"),
+             .more_vaults = addresses("more_vaults"),
+             .more_doors = addresses("more_doors"),
+             .archive = addresses("archive_addresses"),
+             .drill = table->flag("drill", network.drill)};
   KEELHOLD_TRY(table->finish());
   return config;
 }
 
 std::string to_toml(const AgentConfig& config) {
+  const NetworkConfig& network = config.network;
+  const auto texts = [](const std::vector<Address>& addresses) {
+    std::vector<std::string> all;
+    for (const Address& address : addresses) all.push_back(to_string(address));
+    return all;
+  };
   return fmt::format(
       R"(# keelhold agent --config FILE. The agent's key and the host's disks are beside this file.
 name = "{}"
@@ -42,10 +64,24 @@ max_memory = {}
 max_file_size = {}
 max_open_files = {}
 max_threads = {}
+max_processors = {}  # 0 is all but one
+max_disk = {}  # 0 is nine tenths of the file system
+max_files = {}
+# A process may connect only to the hosts in the genesis file and to these, as far as its role needs them.
+restrict_network = {}
+vault_bays = {}  # the most that any vault host has
+more_replicas = {}  # hosts that were added later: the agent's address, with the next port
+more_vaults = {}
+more_doors = {}  # one for each bay
+archive_addresses = {}
+drill = {}
 )",
       config.name, config.seat, config.role == Role::vault ? "vault" : "replica", config.bays,
       to_string(config.listen), config.genesis.string(), config.images.string(), config.allow_no_sandbox,
-      config.limits.memory, config.limits.file_size, config.limits.open_files, config.limits.threads);
+      config.limits.memory, config.limits.file_size, config.limits.open_files, config.limits.threads,
+      config.limits.processors, config.limits.disk, config.limits.files, network.restricted,
+      network.vault_bays, texts(network.more_replicas), texts(network.more_vaults), texts(network.more_doors),
+      texts(network.archive), network.drill);
 }
 
 }  // namespace keelhold

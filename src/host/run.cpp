@@ -7,6 +7,8 @@
 #include "host/disks.hpp"
 #include "host/log_relay.hpp"
 #include "host/master.hpp"
+#include "host/meter.hpp"
+#include "host/network_rules.hpp"
 #include "host/sandbox.hpp"
 #include "host/warden_record.hpp"
 #include "host/watchdog.hpp"
@@ -29,6 +31,7 @@ constexpr Duration master_retry_beat = 5s;
 constexpr Duration measuring_beat = 1s;
 // The watchdog waits this long after a lease's end, so that an agent that runs kills first, and logs why.
 constexpr Duration watchdog_grace = 500ms;
+constexpr Duration refusal_remembered = 10min;
 constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 1 * mib};
 
 // The real host under an Agent.
@@ -38,6 +41,7 @@ class Host final : public Machine {
        Files& home_files, WardenRecord record, const Sandbox& sandbox, const Watchdog& watchdog,
        LogicLoop& loop)
       : config_(config),
+        destinations_(allowed_destinations(cluster.genesis(), config)),
         master_(std::move(master)),
         home_files_(home_files),
         cluster_id_(cluster.id()),
@@ -52,7 +56,12 @@ class Host final : public Machine {
     if (const auto& missing = sandbox_.missing()) {
       loop_.warn("NO SANDBOX: a replica that is broken into can read and change all that this agent can. {}",
                  missing->message);
+      return;
     }
+    const Expected<> guarded =
+        config.network.restricted ? NetworkGuard::try_out() : failure("`restrict_network` is off");
+    guards_network_ = guarded.has_value();
+    if (!guarded) loop_.warn("processes can reach all that this host can: {}", guarded.error().message);
   }
 
   // False unless it is the warden.
@@ -121,13 +130,20 @@ class Host final : public Machine {
     KEELHOLD_TRY(output);
     auto errors = CellStream::open();
     KEELHOLD_TRY(errors);
-    const Cell cell{config_.genesis,      disks_.path(bay), input->inside.get(),
-                    output->inside.get(), lock->get(),      errors->inside.get()};
+    auto network = NetworkGuard::make();
+    KEELHOLD_TRY(network);
+    const Cell cell{config_.genesis,
+                    disks_.path(bay),
+                    input->inside.get(),
+                    output->inside.get(),
+                    lock->get(),
+                    errors->inside.get(),
+                    guards_network_ ? &*network : nullptr};
     auto inmate = sandbox_.start(
         *image, {"--genesis", cell.genesis, order.is_unused ? "--unused-dir" : "--dir", cell.disk}, cell);
     KEELHOLD_TRY(inmate);
 
-    Process& process = processes_.try_emplace(bay, std::move(*inmate)).first->second;
+    Process& process = processes_.try_emplace(bay, std::move(*inmate), std::move(*network)).first->second;
     process.layout = image->layout;
     process.ending.emplace(loop_, process.inmate.child.descriptor(), [this, bay] { on_child_ended(bay); });
     // A process that closes its end says nothing more, so the warden takes it for hung.
@@ -156,7 +172,7 @@ class Host final : public Machine {
     Process& process = processes_.at(bay);
     if (const auto* grant = std::get_if<Grant>(&message)) {
       process.log_fields.emplace_back("incarnation", grant->lease.terms.incarnation.value);
-      if (const Expected<> bounded = bound(process.inmate, grant->lease.terms.expires); !bounded) {
+      if (const Expected<> bounded = bound(bay, grant->lease.terms); !bounded) {
         loop_.warn("killing the process in bay {}: {}", bay, bounded.error().message);
         return process.inmate.kill();
       }
@@ -200,9 +216,11 @@ class Host final : public Machine {
   using WardenLink = Link<ToAgent, AgentReport>;
 
   struct Process {
-    explicit Process(Inmate started) : inmate(std::move(started)) {}
+    Process(Inmate started, NetworkGuard guard) : inmate(std::move(started)), network(std::move(guard)) {}
 
     Inmate inmate;
+    NetworkGuard network;
+    std::optional<Meter> meter;
     std::optional<ChannelToProcess> channel;
     std::optional<Watch> ending;
     std::optional<LogRelay> log;
@@ -218,9 +236,21 @@ class Host final : public Machine {
     std::optional<Expected<Image>> image;  // once the linker has ended
   };
 
-  Expected<> bound(const Inmate& inmate, Time lease_end) {
-    KEELHOLD_TRY(inmate.limit(config_.limits));
-    return kill_after(inmate, lease_end);
+  Expected<> bound(Bay bay, const LeaseTerms& lease) {
+    Process& process = processes_.at(bay);
+    KEELHOLD_TRY(process.inmate.limit(config_.limits));
+    auto meter = Meter::start(process.inmate, disks_.path(bay), config_.limits);
+    KEELHOLD_TRY(meter);
+    process.meter = std::move(*meter);
+    process.network.allow(destinations_, allowed_listeners(lease, config_));
+    return kill_after(process.inmate, lease.expires);
+  }
+
+  void log_refusal(Bay bay) {
+    const std::optional<Address> address = processes_.at(bay).network.take_refusal();
+    if (!address) return;
+    loop_.warn("the process in bay {} may not use the address {}", bay, to_string(*address));
+    refusal_forgotten_ = loop_.now() + refusal_remembered;
   }
 
   Expected<> kill_after(const Inmate& inmate, Time end) {
@@ -235,8 +265,13 @@ class Host final : public Machine {
     host_report_ = {.disk_bytes = space.capacity,
                     .free_disk_bytes = space.available,
                     .agent = usage_of(::getpid()),
-                    .flooded_from = flood_source(loop_.now())};
-    for (auto& [bay, process] : processes_) process.usage = usage_of(process.pid);
+                    .flooded_from = flood_source(loop_.now()),
+                    .open_network = has_sandbox() && !guards_network_};
+    for (auto& [bay, process] : processes_) {
+      process.usage = usage_of(process.pid);
+      log_refusal(bay);
+    }
+    host_report_.refused_address = loop_.now() < refusal_forgotten_;
   }
 
   void save_master() {
@@ -269,11 +304,17 @@ class Host final : public Machine {
     processes_.at(bay).log->finish();
     // For whoever looks into a crash. Now that the process is gone, it is no secret.
     loop_.info("the process in bay {} had the layout {}", bay, to_hex(processes_.at(bay).layout));
+    log_refusal(bay);
+    const std::optional<Meter> meter = std::move(processes_.at(bay).meter);
+    const std::optional<std::string> verdict = meter ? meter->verdict() : std::nullopt;
     processes_.erase(bay);
-    agent_.on_exit(bay, describe_exit(status));
+    agent_.on_exit(bay, verdict ? "killed, because " + *verdict : describe_exit(status));
   }
 
   const AgentConfig& config_;
+  const std::vector<PortRange> destinations_;
+  bool guards_network_ = false;
+  Time refusal_forgotten_;
   Master master_;
   Files& home_files_;
   const Digest cluster_id_;

@@ -1,6 +1,7 @@
 #include "host/sandbox.hpp"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 #include "host/linker.hpp"
 #include "host/system_call_filter.hpp"
 #include "io/cluster_files.hpp"
+#include "io/random.hpp"
 
 namespace keelhold {
 namespace {
@@ -30,6 +32,8 @@ std::vector<std::string> bubblewrap_arguments(const Image& image, const Cell& ce
   std::vector<std::string> all{"bwrap"};
   const auto add = [&](std::initializer_list<std::string> more) { all.insert(all.end(), more); };
   add({"--unshare-user", "--unshare-pid", "--unshare-ipc", "--unshare-uts", "--unshare-cgroup-try"});
+  // A process that forbids debugging has its /proc files owned by its namespace's root. A Meter reads them.
+  add({"--uid", "0", "--gid", "0"});
   add({"--cap-drop", "ALL", "--die-with-parent", "--chdir", "/"});
   for (const char* path :
        {"/usr/lib", "/usr/lib64", "/lib", "/lib64", "/etc/ld.so.cache", "/sys/devices/system/cpu"}) {
@@ -77,10 +81,12 @@ Expected<Inmate> start_confined(const Image& image, const std::vector<std::strin
       bubblewrap_arguments(image, cell),
       {cell.input, cell.output, cell.errors, program->get(), cell.lock, filter->get(), info->write.get()}};
   launch.arguments.insert(launch.arguments.end(), arguments.begin(), arguments.end());
+  if (cell.network != nullptr) launch.before_exec = cell.network->entrance();
   auto child = spawn(launch);
   KEELHOLD_TRY(child);
   info->write = {};
-  auto init = find_init(info->read);
+  const Expected<> guarded = cell.network != nullptr ? cell.network->start() : Expected<>{};
+  auto init = guarded ? find_init(info->read) : tl::unexpected(guarded.error());
   if (init) return Inmate{std::move(*child), std::move(*init)};
   child->signal(SIGKILL);
   child->wait(setup_limit);
@@ -130,6 +136,26 @@ Expected<> lower_limit(pid_t pid, decltype(RLIMIT_AS) resource, rlim_t most) {
   return system_failure("cannot limit process", std::to_string(pid));
 }
 
+// The process cannot undo this, and its later threads inherit it. The cell's init is left alone, so that it
+// can run, and end the cell, however busy the process's own processors are.
+Expected<> limit_processors(pid_t pid, u32 most) {
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) return system_failure("cannot count processors");
+  const auto count = static_cast<u32>(CPU_COUNT(&allowed));
+  if (most == 0) most = count > 2 ? count - 1 : count;
+  // At random, so that the processes of one machine spread over all of them.
+  while (static_cast<u32>(CPU_COUNT(&allowed)) > most) CPU_CLR(random_u64() % CPU_SETSIZE, &allowed);
+  std::error_code error;
+  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end; !error && thread != end;
+       thread.increment(error)) {
+    const pid_t id = std::atoi(thread->path().filename().c_str());
+    if (::sched_setaffinity(id, sizeof allowed, &allowed) != 0 && errno != ESRCH)
+      return system_failure("cannot limit the processors of process", std::to_string(pid));
+  }
+  if (error) return failure("cannot list the threads of process {}: {}", pid, error.message());
+  return {};
+}
+
 }  // namespace
 
 Expected<CellStream> CellStream::open() {
@@ -148,6 +174,7 @@ Expected<> Inmate::limit(const ResourceLimits& limits) const {
   KEELHOLD_TRY(lower_limit(process, RLIMIT_NOFILE, limits.open_files));
   // Threads are counted for each user namespace. Without one, all of the user's would count.
   if (init) KEELHOLD_TRY(lower_limit(process, RLIMIT_NPROC, limits.threads));
+  KEELHOLD_TRY(limit_processors(process, limits.processors));
   return lower_limit(process, RLIMIT_CORE, 0);
 }
 

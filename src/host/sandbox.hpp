@@ -3,11 +3,12 @@
 #include <unistd.h>
 
 #include "host/images.hpp"
+#include "host/network_guard.hpp"
 #include "io/spawn.hpp"
 
 namespace keelhold {
 
-// What one process may touch, besides the system's libraries and the network.
+// What one process may touch, besides the system's libraries.
 struct Cell {
   std::filesystem::path genesis;  // to read
   std::filesystem::path disk;     // to read and write
@@ -15,6 +16,7 @@ struct Cell {
   int output = -1;
   int lock = -1;  // stays open for as long as anything runs in the cell
   int errors = STDERR_FILENO;
+  NetworkGuard* network = nullptr;  // without one, it reaches all that the host does
 };
 
 // What one process may use. These need no cgroups.
@@ -22,7 +24,11 @@ struct ResourceLimits {
   u64 memory = 16'000'000'000;  // address space, beyond what it has mapped when the limits are set
   u64 file_size = 64'000'000'000;
   u32 open_files = 65'536;
-  u32 threads = 1024;  // the kernel does not hold root to this one
+  u32 threads = 1024;
+  u32 processors = 0;  // 0 is all of the agent's but one, unless it has only two
+  // A Meter enforces these.
+  u64 disk = 0;  // 0 is nine tenths of the file system that holds the host's disks
+  u32 files = 100'000;
 };
 
 // Two connected sockets, for a cell's input, output or errors. A pipe would not do: its two ends share a lock

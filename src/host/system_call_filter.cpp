@@ -40,7 +40,7 @@ constexpr const char* allowed[] = {
     // Waiting for events.
     "epoll_create1", "epoll_ctl", "epoll_wait", "epoll_pwait", "poll", "ppoll", "eventfd2", "timerfd_create",
     "timerfd_settime",
-    // Connections.
+    // Connections. A NetworkGuard checks their addresses.
     "bind", "listen", "accept4", "connect", "shutdown", "getsockname", "recvfrom"};
 
 // Compares the bits of `mask`. The kernel ignores the upper half of an int, so the filter must too.
@@ -62,7 +62,8 @@ Expected<> write_system_call_filter(const Descriptor& out) {
   };
   for (const char* name : allowed) allow(name);
 
-  allow("clone", {is(0, CLONE_THREAD, CLONE_THREAD)});
+  // A thread with descriptors of its own could hold deleted files that a Meter does not see.
+  allow("clone", {is(0, CLONE_THREAD | CLONE_FILES, CLONE_THREAD | CLONE_FILES)});
   // Shared memory can stay in use after it is unmapped, which would defeat the limit on address space.
   allow("mmap", {is(3, MAP_PRIVATE, MAP_TYPE)});
   // The host's network is shared, and with it the abstract Unix sockets of its services. So only TCP.

@@ -7,9 +7,10 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstring>
 #include <ctime>
 #include <optional>
+
+#include "host/descriptor_message.hpp"
 
 namespace keelhold {
 namespace {
@@ -34,17 +35,6 @@ struct Deadline {
   }
 };
 
-// A deadline and, beside it, the descriptor of a process. A pid could be another's by the time it is read.
-struct Message {
-  Message() = default;
-  Message(const Message&) = delete;
-
-  Deadline deadline{};
-  iovec data{&deadline, sizeof deadline};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
-  msghdr header{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-};
-
 struct Watched {
   Descriptor process;
   Deadline deadline;
@@ -56,13 +46,10 @@ struct Watched {
 };
 
 std::optional<Watched> receive(int socket) {
-  Message message;
-  if (::recvmsg(socket, &message.header, 0) != sizeof message.deadline) return {};
-  const cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
-  if (rights == nullptr) return {};
-  int process = -1;
-  std::memcpy(&process, CMSG_DATA(rights), sizeof process);
-  return Watched{Descriptor(process), message.deadline};
+  Watched watched{};
+  watched.process = DescriptorMessage<Deadline>::receive(socket, watched.deadline);
+  if (!watched.process) return {};
+  return watched;
 }
 
 [[noreturn]] void keep_watch(int socket) {
@@ -106,15 +93,9 @@ Expected<Watchdog> Watchdog::start() {
 }
 
 Expected<> Watchdog::watch(const ProcessHandle& process, Time deadline, Duration left) const {
-  Message message;
-  message.deadline = {process.pid(), deadline.time_since_epoch(), read_clock(CLOCK_BOOTTIME) + left};
-  const int descriptor = process.descriptor();
-  cmsghdr* rights = CMSG_FIRSTHDR(&message.header);
-  rights->cmsg_len = CMSG_LEN(sizeof descriptor);
-  rights->cmsg_level = SOL_SOCKET;
-  rights->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(rights), &descriptor, sizeof descriptor);
-  if (::sendmsg(socket_.get(), &message.header, MSG_DONTWAIT | MSG_NOSIGNAL) < 0)
+  const Deadline both{process.pid(), deadline.time_since_epoch(), read_clock(CLOCK_BOOTTIME) + left};
+  // With the descriptor, since the pid could be another's by the time it is read.
+  if (!DescriptorMessage<Deadline>::send(socket_.get(), both, process.descriptor()))
     return system_failure("cannot reach the watchdog");
   return {};
 }

@@ -63,6 +63,7 @@ struct LeasedProcess::State {
     auto directory = open_disk_files(arguments.directory);
     KEELHOLD_TRY(directory);
     files = std::move(*directory);
+    disk = arguments.directory;
     if (arguments.is_unused && screen != nullptr) KEELHOLD_TRY(screen(*cluster, *files));
 
     const SigningKey key = fresh_key();
@@ -116,6 +117,7 @@ struct LeasedProcess::State {
   std::optional<Cluster> cluster;
   Grant grant;
   std::optional<Identity> identity;
+  std::filesystem::path disk;
   std::unique_ptr<Files> files;
   std::unique_ptr<Mesh> mesh;
   std::function<void(const Drain&)> on_drain;
@@ -169,6 +171,10 @@ LogicLoop& LeasedProcess::loop() {
 
 Files& LeasedProcess::files() {
   return *state_->files;
+}
+
+const std::filesystem::path& LeasedProcess::directory() const {
+  return state_->disk;
 }
 
 Mesh& LeasedProcess::mesh() {

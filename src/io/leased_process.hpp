@@ -1,5 +1,7 @@
 #pragma once
 
+#include <filesystem>
+
 #include "base/files.hpp"
 #include "io/logic_loop.hpp"
 #include "io/mesh.hpp"
@@ -35,6 +37,7 @@ class LeasedProcess {
   const Grant& grant() const;
   LogicLoop& loop();
   Files& files();
+  const std::filesystem::path& directory() const;  // of those files
   Mesh& mesh();
 
   // Sends a report now, between the regular ones.

@@ -49,6 +49,10 @@ bool seal_code() {
   for (const __u32 call : {SYS_execve, SYS_execveat, SYS_personality, SYS_shmat, SYS_seccomp}) {
     filter.insert(filter.end(), {only_if(BPF_JEQ, call, 1), refuse});
   }
+  // A mapping would keep a deleted file on the disk, where the agent cannot count it.
+  filter.insert(filter.end(), {only_if(BPF_JEQ, SYS_mmap, 4), load(offsetof(seccomp_data, args[3])),
+                               BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, MAP_ANONYMOUS, 1, 0), refuse,
+                               load(offsetof(seccomp_data, nr))});
   for (const __u32 call : {SYS_mmap, SYS_mprotect, SYS_pkey_mprotect}) {
     filter.insert(filter.end(), {only_if(BPF_JEQ, call, 4), load(offsetof(seccomp_data, args[2])),
                                  only_if(BPF_JSET, PROT_EXEC, 1), refuse, allow});

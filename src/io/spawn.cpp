@@ -96,6 +96,7 @@ Expected<ProcessHandle> spawn(const Launch& launch) {
   const pid_t child = ::fork();
   if (child < 0) return system_failure("cannot start", launch.program);
   if (child == 0) {
+    if (launch.before_exec && !launch.before_exec()) ::_exit(exit_cannot_run);
     prepare_child(descriptors, launch.outlives_parent, parent);
     ::execve(launch.program.c_str(), argv.data(), envp.data());
     ::_exit(exit_cannot_run);

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "base/time.hpp"
@@ -38,6 +39,8 @@ struct Launch {
   std::vector<int> descriptors;
   // Otherwise it is killed when the calling thread ends.
   bool outlives_parent = false;
+  // Runs in the child, where it may make only system calls. If it returns false, the program is not run.
+  std::function<bool()> before_exec;
 };
 
 // The child leads a session of its own. Of the environment it gets only PATH and KEELHOLD_DEBUG.

@@ -27,4 +27,13 @@ Usage usage_of(pid_t pid) {
           .resident_bytes = static_cast<u64>(fields[resident_pages] * ::sysconf(_SC_PAGESIZE))};
 }
 
+pid_t process_of_thread(pid_t thread) {
+  constexpr std::string_view label = "Tgid:";
+  std::ifstream status(fmt::format("/proc/{}/status", thread));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(label)) return std::atoi(line.c_str() + label.size());
+  }
+  return 0;
+}
+
 }  // namespace keelhold

@@ -70,6 +70,8 @@ struct HostReport {
   u64 free_disk_bytes = 0;
   Usage agent;
   std::optional<u32> flooded_from;  // an IPv4 address that floods the agent with connections
+  bool open_network = false;        // its sandboxed processes can reach all that the host can
+  bool refused_address = false;     // one of them has lately tried to connect or listen where it may not
 };
 
 // Decides the order of a program's functions and data. Whoever has it and the approved image can make the

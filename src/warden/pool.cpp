@@ -305,6 +305,10 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
   }
   raise_for_reports("no_sandbox", "images run WITHOUT A SANDBOX",
                     [](HostId /*host*/, const AgentReport& report) { return !report.sandboxed; });
+  raise_for_reports("open_network", "nothing limits what a process can connect to",
+                    [](HostId /*host*/, const AgentReport& report) { return report.host.open_network; });
+  raise_for_reports("forbidden_address", "a process tried to use an address that its role does not need",
+                    [](HostId /*host*/, const AgentReport& report) { return report.host.refused_address; });
   raise_for_reports("too_few_variants", "fewer than two variants are approved",
                     [](HostId /*host*/, const AgentReport& report) { return report.variants.size() < 2; });
   raise_for_reports(

@@ -16,6 +16,7 @@ from harness.processes import Process, paused
 from harness.programs import BUILD
 from harness.rebuilds import SHORT_PERIOD, lease_s
 from harness.trace import mixed_rows
+from test_native_attacks import NATIVE_KINDS
 
 # Enough gateways that some choose each door, and segments small enough that history moves all the time.
 DRILL = {"drill": True, "shape": Shape(gateways=100), "segment_bits": 6}
@@ -211,7 +212,7 @@ def test_a_takeover_ends_with_its_replica(new_cluster):
 
 
 def test_every_kind_is_tested():
-    assert keelhold("attack", "--list").stdout.split() == list(KINDS)
+    assert keelhold("attack", "--list").stdout.split() == [*KINDS, *NATIVE_KINDS]
     assert keelhold("attack", "--list-gateways").stdout.split() == list(MISCHIEF)
 
 

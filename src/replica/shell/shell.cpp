@@ -12,8 +12,9 @@ constexpr std::size_t max_door_threads = 4;
 ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thread)
     : process_(LeasedProcess::start(Role::replica, argc, argv, screen_unused_disk)) {
   const Identity& identity = process_->identity();
-  const DoorLimits limits{
-      .threads = std::clamp<std::size_t>(available_cores() / cores_per_door_thread, 1, max_door_threads)};
+  // By default the agent keeps one of the host's cores from this process.
+  const DoorLimits limits{.threads = std::clamp<std::size_t>((available_cores() + 1) / cores_per_door_thread,
+                                                             1, max_door_threads)};
   auto door = DoorServer::open(process_->loop(), identity.lease.terms.addresses.door, identity.key, limits);
   if (!door) process_->loop().halt(door.error());
   door_ = std::move(*door);

@@ -107,7 +107,8 @@ class Eviction : public testing::Test {
                      .listen = {private_loopback_ip(), 7100},
                      .genesis = home / "genesis",
                      .images = home / "images",
-                     .allow_no_sandbox = true};
+                     .allow_no_sandbox = true,
+                     .network = {.restricted = false}};  // the intruder connects to itself
   EventLoop loop;
   std::optional<Handshaker> handshaker;  // has threads, so it is made after the fork
   std::optional<AgentLink> link;

@@ -100,6 +100,7 @@ TEST_F(SandboxTest, KeepsItFromOtherProcesses) {
   EXPECT_EQ(attempt("signal", std::to_string(::getpid())), refused);
   EXPECT_EQ(attempt("fork"), refused);
   EXPECT_EQ(attempt("unshare"), refused);
+  EXPECT_EQ(attempt("own-descriptors"), refused);
 }
 
 TEST_F(SandboxTest, RefusesCallsThatAreNotListed) {
@@ -115,7 +116,7 @@ TEST_F(SandboxTest, RefusesCallsThatAreNotListed) {
 }
 
 TEST_F(SandboxTest, LetsNoCodeBeLoadedOnceSealed) {
-  for (const char* how : {"exec", "map", "protect"}) {
+  for (const char* how : {"exec", "map", "map-file", "protect"}) {
     EXPECT_EQ(attempt("load", how), worked) << how;
     EXPECT_EQ(attempt("load-sealed", how), refused) << how;
   }

@@ -9,6 +9,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -51,6 +52,8 @@ void* map(std::size_t bytes, int protection, int sharing = MAP_PRIVATE) {
 bool load_code(std::string_view how, const char* self) {
   if (how == "exec") return ::execl(self, self, "nothing", "", nullptr) == 0;
   if (how == "map") return map(1, PROT_READ | PROT_EXEC) != nullptr;
+  if (how == "map-file")
+    return ::mmap(nullptr, 1, PROT_READ, MAP_PRIVATE, ::open(self, O_RDONLY), 0) != MAP_FAILED;
   return ::mprotect(map(1, PROT_READ | PROT_WRITE), 1, PROT_READ | PROT_EXEC) == 0;
 }
 
@@ -121,11 +124,47 @@ void pose_as_replica(const std::string& disk) {
   ::sleep(120);
 }
 
+// As a real image does, it forbids debugging, which also hides its /proc files from most users.
+bool get_ready() {
+  return ::prctl(PR_SET_DUMPABLE, 0) == 0 && greet("!");
+}
+
+bool use_port(std::string_view how, const char* port) {
+  const sockaddr_in address{AF_INET, htons(std::atoi(port)), {htonl(INADDR_LOOPBACK)}};
+  const auto* name = reinterpret_cast<const sockaddr*>(&address);
+  const int own = ::socket(AF_INET, SOCK_STREAM, 0);
+  if (how == "connect") return ::connect(own, name, sizeof address) == 0;
+  return (address.sin_port == 0 || ::bind(own, name, sizeof address) == 0) && ::listen(own, 1) == 0;
+}
+
+// Puts 4 MB on the disk, and keeps it from being counted in one way or another.
+bool occupy(std::string_view how, const std::string& disk) {
+  const std::string junk(4'000'000, 'x'), names[] = {disk + "/a", disk + "/b"};
+  const int file = ::open(names[0].c_str(), O_RDWR | O_CREAT, 0600);
+  if (::write(file, junk.data(), junk.size()) < 0) return false;
+  if (how == "delete" || how == "exit-first-thread") ::unlinkat(AT_FDCWD, names[0].c_str(), 0);
+  if (how == "exit-first-thread") {
+    std::thread([] { ::sleep(120); }).detach();
+    ::syscall(SYS_exit, 0);
+  }
+  if (how != "delete") ::close(file);
+  for (int count = 0; how == "many" && count < 100; ++count)
+    std::ofstream(disk + "/" + std::to_string(count));
+  for (long turn = 0; how == "rename" && turn < 100'000'000; ++turn)
+    ::renameat(AT_FDCWD, names[turn % 2].c_str(), AT_FDCWD, names[1 - turn % 2].c_str());
+  return ::sleep(120) == 0;
+}
+
 bool attempt(std::string_view deed, const char* target, const char* self) {
   if (deed == "call") return reaches_kernel(std::atol(target));
   if (deed == "load") return load_code(target, self);
   if (deed == "load-sealed") return load_code_when_sealed(target, self);
   if (deed == "hoard") return greet("!") && hoard(target);
+  if (deed == "connect" || deed == "listen")
+    return get_ready() && std::async(std::launch::async, use_port, deed, target).get();
+  if (deed.starts_with("occupy-")) return get_ready() && occupy(deed.substr(deed.find('-') + 1), target);
+  if (deed == "own-descriptors")
+    return ::syscall(SYS_clone, CLONE_THREAD, 0L, 0L, 0L, 0L) != -1 || errno != ENOSYS;
   if (deed == "share") return map(1, PROT_READ, MAP_SHARED) != nullptr;
   if (deed == "socket") return ::socket(AF_INET, std::atoi(target), 0) >= 0;
   if (deed == "read") return ::open(target, O_RDONLY) >= 0;

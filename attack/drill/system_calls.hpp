@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "attack/native_code.hpp"
+#include "io/leased_process.hpp"
+
+namespace keelhold::attack {
+
+class SystemCalls final : public NativeCode {
+ public:
+  explicit SystemCalls(LeasedProcess& process);
+
+  void start(Deed deed) override;
+  std::map<std::string, u64> take_acts() override;
+
+ private:
+  class Intruder;
+
+  std::shared_ptr<Intruder> intruder_;
+};
+
+}  // namespace keelhold::attack

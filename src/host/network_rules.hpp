@@ -1,0 +1,15 @@
+#pragma once
+
+#include "host/config.hpp"
+#include "host/network_guard.hpp"
+#include "protocol/lease.hpp"
+
+namespace keelhold {
+
+// Where a process of this host may connect to. It follows from the process's role.
+std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentConfig& config);
+
+// Where the holder of this lease may listen.
+std::vector<PortRange> allowed_listeners(const LeaseTerms& lease, const AgentConfig& config);
+
+}  // namespace keelhold
