@@ -23,6 +23,9 @@ using Clock = std::chrono::steady_clock;
 constexpr u32 source_ip = 0x7f420001;
 // At each port: more than a listener has room for, and few enough for the limit on open files.
 constexpr std::size_t connections_held = 1400;
+// On loopback the caller's thread also does the listener's share of the kernel's work, and wakes the
+// listener's threads. That can take longer than the 50 us between two connections of a peak flood.
+constexpr std::size_t threads_per_port = 4;
 constexpr Duration pause_at_an_empty_host = 2ms;
 constexpr Duration most_catching_up = 50ms;
 
@@ -49,7 +52,7 @@ struct Totals {
 
 void flood(const Address& target, Clock::time_point end, std::chrono::nanoseconds gap, ByteView hello,
            Totals& totals) {
-  std::vector<Descriptor> held(connections_held);
+  std::vector<Descriptor> held(connections_held / threads_per_port);
   u64 count = 0;
   for (auto due = Clock::now(), now = due; now < end; now = Clock::now()) {
     Descriptor socket = try_connect(target);
@@ -70,7 +73,8 @@ void flood(const Address& target, Clock::time_point end, std::chrono::nanosecond
 int run(const std::vector<std::string>& words) {
   raise_open_file_limit();
   const auto end = Clock::now() + std::chrono::seconds(std::stoi(words.at(0)));
-  const auto gap = std::chrono::nanoseconds(1s) / std::stoi(words.at(1));
+  const std::chrono::nanoseconds gap =
+      std::chrono::nanoseconds(1s) * threads_per_port / std::stoi(words.at(1));
   Tls dialler(std::make_shared<const TlsContext>(), Side::dialler);
   if (words.at(2) == "stalling") std::ignore = dialler.handshake();
   Totals totals;
@@ -78,10 +82,12 @@ int run(const std::vector<std::string>& words) {
   for (const std::string& word : std::span(words).subspan(3)) {
     const Address target = parse_address(word).value();
     KEELHOLD_ASSERT(target.ip >> 24 == IN_LOOPBACKNET);
-    threads.emplace_back([&, target] { flood(target, end, gap, dialler.output(), totals); });
+    for (std::size_t count = 0; count < threads_per_port; ++count)
+      threads.emplace_back([&, target] { flood(target, end, gap, dialler.output(), totals); });
   }
   threads.clear();
-  fmt::print("{}\n", totals.connections * 1'000'000'000 / std::max<u64>(totals.listening_ns, 1));
+  fmt::print("{}\n",
+             totals.connections * threads_per_port * 1'000'000'000 / std::max<u64>(totals.listening_ns, 1));
   return 0;
 }
 
