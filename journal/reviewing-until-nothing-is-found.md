@@ -32,7 +32,3 @@ None of the finds was in the rules of ordering, which have a proof and a model. 
 ## Reproduced, and not fixed
 A stolen gateway key can use up its number's ids with one order, whose floor is 2^64 - 1. No answer is wrong: the gateway refuses payments until it is admitted under a new number.
 A cap on each step of the floor would only slow the thief, and would add a rule to the ledger, the audit and `recover`, so we left it.
-
-## Suspected, and not fixed
-These come from reading, and have not been reproduced.
-
