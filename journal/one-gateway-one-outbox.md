@@ -110,10 +110,22 @@ A fourth review found five more.
 
 It also asked whether `discarded` is false when a copy pays the key. It is not: it says that a copy may.
 
+A fifth review wrote a [random search](../tests/unit/client/outbox_search_test.cpp) over real outbox files, since the simulator's outbox is damaged
+all at once, and its member never releases. What it found, and what reading found, had one cause: `resume` kept every intact row, though rows need not fit together.
+
+| Fault | Cure |
+|---|---|
+| A bit flipped in the key of a waiting payment. After `resume` it was released, its key was retried for the outcome, and it was paid twice | A waiting row says whether it had a key. If so, a rescue keeps it only if an intact key still leads to it |
+| The record of a release was damaged while the new id waited. The key read `discarded`, and the same outbox then released and paid it | The same |
+| A stale page brought back a discarded payment, which was then released | A rescue drops a row whose discard or release is on record |
+
+Discarding every waiting payment of a damaged outbox would be simpler, but its intact keys would all read `discarded`, and a caller without keys would hear nothing.
+
 ## What is left
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.
 - Once a held payment is released or discarded, the receipt for its old id is the ledger's entry for that id, which may be another process's payment.
+- A rescue also discards a waiting payment whose key has expired, or that had none and was released. It names each.
 - A payment that names no gateway pays again through another.
 - A machine that is restored with its memory shares its origin and its session with the original.
 - `recover` executes signed requests that it finds outside any block. It skips those that a survivor's state shows as fenced, but cannot know of a session that was opened only on lost disks.

@@ -8,16 +8,6 @@ bool is_same(const Payment& payment, const Transfer& transfer) {
                   payment.amount, payment.reference, transfer.origin} == transfer;
 }
 
-// No request can name these, since an idempotency key has no spaces. They never expire, since an id can be
-// looked up for ever.
-std::string release_key(TransferId id) {
-  return fmt::format("release of {}", id);
-}
-
-std::string held_key(TransferId id) {
-  return fmt::format("held as {}", id);
-}
-
 }  // namespace
 
 void KeyedTransfers::submit(KeyedPayments keyed, Time deadline, Done done) {

@@ -86,7 +86,13 @@ Expected<> run(const OutboxOptions& options, Verb verb, Output& output) {
   if (verb == Verb::resume) {
     const auto claim = local->claim(id, 1, 0s);
     KEELHOLD_TRY(claim);
-    const auto aside = SqliteOutbox::set_aside_if_damaged(local->outbox_file(id), local->cluster(), id);
+    const auto tell = [&output](const Transfer& transfer) {
+      output.say(
+          "Id {} has lost its key, and will not be sent again: {}. The statement shows whether it was paid.",
+          transfer.id, describe(transfer));
+      output.json["lost_keys"].push_back(transfer.id);
+    };
+    const auto aside = SqliteOutbox::set_aside_if_damaged(local->outbox_file(id), local->cluster(), id, tell);
     KEELHOLD_TRY(aside);
     if (*aside) {
       output.say("The damaged outbox is now {}. Its intact rows were kept.", (*aside)->string());

@@ -3,6 +3,7 @@
 #include <sqlite3.h>
 
 #include <cerrno>
+#include <set>
 
 #include "base/hash.hpp"
 
@@ -91,9 +92,10 @@ Expected<OutboxContents> OutboxFile::open() {
 
   OutboxContents contents{.next_id = record_.next_id, .state = record_.state};
   u64 total = 0;
-  const auto transfers = select<Transfer>("SELECT rowid, record FROM transfers");
+  const auto transfers = select<Waiting>("SELECT rowid, record FROM transfers");
   KEELHOLD_TRY(transfers);
-  for (const auto& [rowid, checksum, transfer] : *transfers) {
+  for (const auto& [rowid, checksum, waiting] : *transfers) {
+    const Transfer& transfer = waiting.transfer;
     if (rowid != transfer.id) return damaged("a transfer is filed under another id");
     contents.transfers.push_back(transfer);
     transfer_checksums_[transfer.id] = checksum;
@@ -137,8 +139,12 @@ Expected<> OutboxFile::commit(const Changes& changes) {
 Expected<> OutboxFile::write(const Changes& changes) {
   KEELHOLD_TRY(execute("BEGIN"));
   if (changes.state) record_.state = *changes.state;
+  std::set<TransferId> keyed_ids;
+  for (const Keyed& keyed : changes.keys) {
+    for (const Transfer& transfer : keyed.transfers) keyed_ids.insert(keyed_ids.end(), transfer.id);
+  }
   for (const Transfer& transfer : changes.to_save) {
-    const Sealed row(transfer);
+    const Sealed row(Waiting{transfer, keyed_ids.contains(transfer.id)});
     KEELHOLD_TRY(run("INSERT INTO transfers VALUES (?1, ?2)", transfer.id, row.bytes));
     transfer_checksums_[transfer.id] = row.checksum;
     record_.total += row.checksum;
@@ -218,7 +224,7 @@ Expected<> OutboxFile::check() {
   return {};
 }
 
-Expected<OutboxFile::Changes> OutboxFile::intact_rows() {
+Expected<OutboxFile::IntactRows> OutboxFile::intact_rows() {
   const auto gather = [this]<class T>(const char* sql, std::vector<T>& values) {
     // Damage ends the scan, and what came before it is kept.
     const auto scanned = run(sql, 0, {}, [&](sqlite3_stmt* statement) {
@@ -227,11 +233,12 @@ Expected<OutboxFile::Changes> OutboxFile::intact_rows() {
     });
     return has_read_failed_ ? scanned : Expected<>();
   };
-  Changes rows;
-  KEELHOLD_TRY(gather("SELECT rowid, record FROM transfers", rows.to_save));
+  IntactRows rows;
+  KEELHOLD_TRY(gather("SELECT rowid, record FROM transfers", rows.waiting));
   KEELHOLD_TRY(gather("SELECT rowid, record FROM keys", rows.keys));
-  std::ranges::sort(rows.to_save, {}, &Transfer::id);
-  rows.to_save.erase(std::ranges::unique(rows.to_save, {}, &Transfer::id).begin(), rows.to_save.end());
+  const auto id_of = [](const Waiting& waiting) { return waiting.transfer.id; };
+  std::ranges::sort(rows.waiting, {}, id_of);
+  rows.waiting.erase(std::ranges::unique(rows.waiting, {}, id_of).begin(), rows.waiting.end());
   return rows;
 }
 

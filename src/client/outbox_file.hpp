@@ -32,6 +32,16 @@ class OutboxFile {
     Time oldest_kept;  // of the keys
   };
 
+  struct Waiting {
+    Transfer transfer;
+    bool has_key = false;  // whether a key of the same commit named it
+  };
+
+  struct IntactRows {
+    std::vector<Waiting> waiting;  // by increasing id
+    std::vector<Keyed> keys;
+  };
+
   OutboxFile(std::filesystem::path path, const Digest& ledger, GatewayId gateway);
   OutboxFile(const OutboxFile&) = delete;
   ~OutboxFile() { close(); }
@@ -45,8 +55,8 @@ class OutboxFile {
   Expected<std::vector<Transfer>> find(std::string_view key);
   // Reads every key.
   Expected<> check();
-  // The transfers and keys that are intact. Fails if a read does, since that is no damage.
-  Expected<Changes> intact_rows();
+  // Fails if a read does, since that is no damage.
+  Expected<IntactRows> intact_rows();
 
   // Set once a call has failed because of what is stored, and not because the disk would not answer.
   const std::optional<Error>& damage() const { return damage_; }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <set>
 
 #include "io/descriptor.hpp"
 
@@ -52,7 +53,52 @@ Expected<fs::path> replace_with_rescued_copy(const fs::path& path) {
   return aside;
 }
 
+// Intact rows need not fit together. A payment that has lost its key would be paid by a release and again by
+// a retry. One that has lost the record of its release, or that a stale page has brought back, would be
+// released although its key reads `discarded`. So a payment stays only if its key still leads to it.
+OutboxFile::Changes keep_what_fits(OutboxFile::IntactRows rows,
+                                   const std::function<void(const Transfer&)>& on_discarded) {
+  std::map<std::string, TransferId> records;
+  for (const OutboxFile::Keyed& keyed : rows.keys) {
+    if (keyed.saved == never) records.emplace(keyed.key, keyed.transfers.at(0).id);
+  }
+  // As a retry does. A release gives a higher id, so this ends.
+  const auto follow = [&](TransferId id) {
+    while (records.contains(release_key(id))) id = records.at(release_key(id));
+    return id;
+  };
+  std::set<TransferId> unreached;
+  for (const auto& [transfer, has_key] : rows.waiting) {
+    if (has_key) unreached.insert(transfer.id);
+  }
+  for (const OutboxFile::Keyed& keyed : rows.keys) {
+    if (keyed.saved == never) continue;
+    for (const Transfer& named : keyed.transfers) unreached.erase(follow(named.id));
+  }
+
+  OutboxFile::Changes kept{.keys = std::move(rows.keys)};
+  for (const auto& [transfer, has_key] : rows.waiting) {
+    const bool was_dealt_with = records.contains(held_key(transfer.id)) || follow(transfer.id) != transfer.id;
+    if (was_dealt_with) continue;
+    if (!unreached.contains(transfer.id)) {
+      kept.to_save.push_back(transfer);
+      continue;
+    }
+    kept.keys.push_back({held_key(transfer.id), never, {transfer}});
+    if (on_discarded) on_discarded(transfer);
+  }
+  return kept;
+}
+
 }  // namespace
+
+std::string release_key(TransferId id) {
+  return fmt::format("release of {}", id);
+}
+
+std::string held_key(TransferId id) {
+  return fmt::format("held as {}", id);
+}
 
 struct SqliteOutbox::Shared {
   OutboxFile file;
@@ -80,16 +126,16 @@ Expected<std::unique_ptr<SqliteOutbox>> SqliteOutbox::open(Runtime& runtime, con
   return outbox;
 }
 
-Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::path& path,
-                                                                     const Cluster& cluster,
-                                                                     GatewayId gateway) {
+Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(
+    const fs::path& path, const Cluster& cluster, GatewayId gateway,
+    const std::function<void(const Transfer&)>& on_discarded) {
   const auto is_half_rescued = is_present(rescued_copy_of(path));
   KEELHOLD_TRY(is_half_rescued);
   if (*is_half_rescued) return replace_with_rescued_copy(path);
   OutboxFile old(path, cluster.ledger_id(), gateway);
   const auto checked = old.open().and_then([&](const OutboxContents& /*contents*/) { return old.check(); });
   if (!old.damage()) return checked.map([] { return std::optional<fs::path>(); });
-  const auto intact = old.intact_rows();
+  auto intact = old.intact_rows();
   KEELHOLD_TRY(intact);
   old.close();
   // The copy is finished under another name, so that after a crash or on a full disk this can be run again.
@@ -102,7 +148,7 @@ Expected<std::optional<fs::path>> SqliteOutbox::set_aside_if_damaged(const fs::p
   }
   OutboxFile fresh(copy, cluster.ledger_id(), gateway);
   KEELHOLD_TRY(fresh.open());
-  KEELHOLD_TRY(fresh.commit(*intact));
+  KEELHOLD_TRY(fresh.commit(keep_what_fits(std::move(*intact), on_discarded)));
   // Keys may be missing, so it must not pass for an outbox that knows all of some process's payments.
   KEELHOLD_TRY(fresh.commit({.state = OutboxState{}}));
   fresh.close();

@@ -5,6 +5,12 @@
 
 namespace keelhold {
 
+// The keys of what became of a held payment: the transfer that it was released as, and the one that it was.
+// No request can name these, since an idempotency key has no spaces. They never expire, since an id can be
+// looked up for ever.
+std::string release_key(TransferId id);
+std::string held_key(TransferId id);
+
 // An outbox in one SQLite file, which no other process can open meanwhile. Saves that arrive during one
 // commit share the next. A commit that fails, as on a full disk, halts the runtime.
 class SqliteOutbox final : public Outbox {
@@ -19,9 +25,11 @@ class SqliteOutbox final : public Outbox {
                                                       TransferId least_id = 1);
   // Reads the whole file. If it is damaged, gives it another name, which is returned, and copies its intact
   // rows to a new outbox. That one knows nothing of its past, so it is behind the ledger, and holds back what
-  // waits. If this is cut short, it can be run again.
+  // waits. A payment that no intact key leads to any more is discarded instead, and `on_discarded` is told.
+  // If this is cut short, it can be run again.
   static Expected<std::optional<std::filesystem::path>> set_aside_if_damaged(
-      const std::filesystem::path& path, const Cluster& cluster, GatewayId gateway);
+      const std::filesystem::path& path, const Cluster& cluster, GatewayId gateway,
+      const std::function<void(const Transfer&)>& on_discarded = {});
   ~SqliteOutbox() override;
 
   OutboxContents recover() override { return std::move(recovered_); }

@@ -609,6 +609,64 @@ TEST_F(OutboxFaults, APaymentWhoseReleaseWasLostToDamageIsNotCalledVoid) {
   EXPECT_EQ(machine.post("rent"), "discarded");
 }
 
+TEST_F(OutboxFaults, APaymentWhoseKeyIsDamagedIsNotBothReleasedAndRetried) {
+  leave_unsent(machine, "order-4711");
+  machine.flip_a_bit_in("order-4711");
+  machine.resume();
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_EQ(machine.look_up(1), "discarded");
+  EXPECT_EQ(machine.post("order-4711"), "settled");
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, AKeyThatReadsDiscardedAfterDamageHasNothingLeftToRelease) {
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.start();
+  withhold_payments();
+  EXPECT_TRUE(machine.release(1));
+  machine.stop();
+  stop_withholding();
+  machine.flip_a_bit_in("release of 1");
+  machine.resume();
+  EXPECT_EQ(machine.post("rent"), "discarded");
+  EXPECT_FALSE(machine.release(2));
+  EXPECT_EQ(paid(), 0U);
+}
+
+TEST_F(OutboxFaults, AStalePageDoesNotBringBackADiscardedPayment) {
+  leave_unsent(machine, "rent");
+  const std::string older = read_file(machine.path());
+  admit(old_key);
+  machine.start();
+  EXPECT_TRUE(machine.discard(1));
+  EXPECT_EQ(machine.post("rent"), "discarded");
+  machine.stop();
+  constexpr std::size_t page_bytes = 4096;
+  constexpr std::size_t transfers = 2 * page_bytes;
+  write_file(machine.path(),
+             read_file(machine.path()).replace(transfers, page_bytes, older, transfers, page_bytes));
+  machine.resume();
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_EQ(paid(), 0U);
+}
+
+TEST_F(OutboxFaults, ARescueHoldsWhatHasAnIntactKeyOrNeverHadOne) {
+  EXPECT_EQ(machine.post("order-4711", 1), "settled");
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.start();
+  withhold_payments();
+  EXPECT_TRUE(machine.release(2));
+  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 20}}, never, [](auto /*replies*/) {}));
+  leave_unsent(machine, "water", 3000);
+  machine.flip_a_bit_in("order-4711");
+  machine.resume();
+  for (TransferId id = 3; id <= 5; ++id) EXPECT_TRUE(machine.release(id));
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(paid(), 3121U);
+}
+
 TEST_F(OutboxFaults, AResumeThatMeetsAFullDiskLosesNoIntactKey) {
   EXPECT_EQ(machine.post("order-4711"), "settled");
   EXPECT_EQ(machine.post("intact", 1), "settled");

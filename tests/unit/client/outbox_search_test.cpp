@@ -1,0 +1,350 @@
+// Random sequences of crashes, copies, damage and commands, on two machines with one gateway number and real
+// outbox files. Calls overlap, and doors keep, reorder and replay orders. The staff follow the guide.
+// For a longer search, add --gtest_repeat=N: each repeat takes new seeds, from KEELHOLD_FIRST_SEED on.
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "api/keyed_transfers.hpp"
+#include "unit/client/fake_service.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+namespace fs = std::filesystem;
+using IfBehind = GatewaySession::IfBehind;
+// Key k stands for the amounts from 10k on, so the journal shows how often each was paid.
+using Key = u64;
+
+constexpr std::size_t page_bytes = 4096;
+
+// An outbox's files, and what the test knows of their past.
+struct Disk {
+  std::string file;
+  std::string log;
+  std::vector<std::string> older_files;
+  std::set<Key> keys;  // that it has named ids for
+  std::set<Amount> discards;
+  std::set<Amount> told_discarded;
+  bool was_damaged = false;
+};
+
+struct Machine {
+  Machine() {
+    std::string name = testing::TempDir() + "keelhold-outbox-XXXXXX";
+    directory = ::mkdtemp(name.data());
+  }
+  Machine(const Machine&) = delete;
+  ~Machine() {
+    stop();
+    fs::remove_all(directory);
+  }
+
+  fs::path path() const { return directory / "outbox"; }
+  Gateway& gateway() { return **process; }
+
+  Disk back_up() {
+    const auto read = [](const fs::path& from) {
+      std::ostringstream bytes;
+      bytes << std::ifstream(from, std::ios::binary).rdbuf();
+      return bytes.str();
+    };
+    disk.file = read(path());
+    disk.log = read(directory / "outbox-wal");
+    return disk;
+  }
+
+  void stop() {
+    keyed.reset();
+    process.reset();
+  }
+
+  void restore(const Disk& backup) {
+    stop();
+    disk = backup;
+    std::ofstream(path(), std::ios::binary) << disk.file;
+    std::ofstream(directory / "outbox-wal", std::ios::binary) << disk.log;
+  }
+
+  void crash() { restore(back_up()); }
+
+  fs::path directory;
+  Disk disk;
+  SqliteOutbox* outbox = nullptr;
+  std::optional<TestGateway> process;
+  std::optional<KeyedTransfers> keyed;
+};
+
+class Search {
+ public:
+  explicit Search(u64 seed) : random_(seed) {
+    service_.has_other_traffic = false;
+    for (Manners& manners : service_.manners) {
+      manners.misread = [this](ToDoor& message) {
+        const auto* submit = std::get_if<Submit>(&message);
+        if (submit == nullptr) return;
+        const GatewayOrder& order = orders_.emplace_back(std::get<GatewayRequest>(submit->request).order);
+        const bool pays = std::holds_alternative<Transfer>(order.operations.back());
+        if (random_.percent(pays ? withheld_percent_ : withheld_percent_ / 5)) message = ReadJournal{};
+      };
+    }
+  }
+
+  void run() {
+    for (int step = 0; step < 120 && !testing::Test::HasFailure(); ++step) {
+      act(machines_[random_.percent(70) ? 0 : 1]);
+      run_for(random_.between(0us, random_.one_of<Duration>({1ms, 20ms, 300ms})));
+    }
+    heal();
+    check();
+  }
+
+  std::string story;
+
+ private:
+  void note(const Machine& at, const std::string& what) {
+    story += fmt::format("machine {} {}\n", &at - machines_.data(), what);
+  }
+
+  Time in(Duration duration) const { return service_.scheduler.now() + duration; }
+
+  void run_for(Duration duration) { service_.scheduler.run_for(duration); }
+
+  void act(Machine& at) {
+    if (!at.process) return start(at);
+    const u64 choice = random_.below(100);
+    if (at.gateway().refusal() && choice < 25) return resume(at);
+    if (!at.gateway().held().empty() && random_.percent(30)) return decide_on_held(at);
+    if (choice < 20) return post(at, ++last_key_);
+    if (choice < 48) return post(at, last_key_ - random_.below(std::min<u64>(last_key_, 6)));
+    if (choice < 56) return void(withheld_percent_ = random_.one_of<u64>({0, 70, 100, 100}));
+    if (choice < 62) return replay();
+    if (choice < 70) return admit(at);
+    if (choice < 71) return operators(RevokeGateway{0});
+    if (choice < 72) return bench();
+    if (choice < 80) return backups_.push_back(at.back_up());
+    if (choice < 86) return restore(at);
+    if (choice < 89) return damage(at);
+    note(at, "ends");
+    choice < 95 ? at.crash() : stop(at);
+  }
+
+  void start(Machine& at, IfBehind if_behind = IfBehind::refuse) {
+    at.stop();
+    const auto open = [&](Runtime& runtime) {
+      auto opened = std::move(SqliteOutbox::open(runtime, at.path(), service_.cluster(), 0).value());
+      at.outbox = opened.get();
+      return opened;
+    };
+    at.process.emplace(service_, trust_, 0, open, key_, if_behind);
+    at.keyed.emplace(at.gateway(), *at.outbox);
+    if (random_.percent(70)) run_for(100ms);
+  }
+
+  void stop(Machine& at) {
+    at.stop();
+    at.disk.older_files.push_back(at.back_up().file);
+  }
+
+  void operators(const OperatorAction& action) {
+    is_revoked_ = std::holds_alternative<RevokeGateway>(action);
+    service_.ledger.execute(OperatorOrder{++serial_, action}, in(0s));
+  }
+
+  void admit(Machine& at) {
+    const bool is_new_key = random_.percent(30);
+    if (is_new_key) key_ = TestCluster::gateway_key(static_cast<GatewayId>(100 + serial_));
+    note(at, "is admitted again");
+    operators(AdmitGateway{0, 0, key_.public_key()});
+    ++admissions_;
+    if (is_new_key) std::ranges::for_each(machines_, &Machine::crash);
+  }
+
+  void replay() {
+    if (orders_.empty()) return;
+    service_.ledger.execute(orders_[orders_.size() - 1 - random_.below(std::min<u64>(orders_.size(), 20))],
+                            in(0s));
+  }
+
+  void bench() {
+    const TransferId id = (orders_.empty() ? 0 : orders_.back().floor) + 1 + random_.below(3);
+    service_.ledger.execute(
+        GatewayOrder{.key = key_.public_key(), .floor = id, .operations = {Transfer{id, 0, 1, 1}}}, in(0s));
+  }
+
+  void restore(Machine& at) {
+    note(at, "is restored");
+    const bool is_lost = backups_.empty() || random_.percent(10);
+    at.restore(is_lost ? Disk{}
+                       : backups_[backups_.size() - 1 - random_.below(std::min<u64>(backups_.size(), 2))]);
+  }
+
+  // A flipped bit among a page's rows, or a write that the disk lost.
+  void damage(Machine& at) {
+    if (at.gateway().refusal()) return;
+    stop(at);
+    Disk disk = at.disk;
+    const std::size_t start = (1 + random_.below(disk.file.size() / page_bytes - 1)) * page_bytes;
+    const std::string& older = disk.older_files[random_.below(disk.older_files.size())];
+    if (start < older.size() && random_.percent(50)) {
+      note(at, fmt::format("has a stale page {}", start / page_bytes));
+      disk.file.replace(start, page_bytes, older, start, page_bytes);
+    } else {
+      note(at, fmt::format("has a flipped bit in page {}", start / page_bytes));
+      std::size_t used = start + 200;
+      while (used + 1 < start + page_bytes && disk.file[used] == 0) ++used;
+      disk.file[used + random_.below(start + page_bytes - used)] ^= 1;
+    }
+    disk.was_damaged = true;
+    at.restore(disk);
+  }
+
+  void resume(Machine& at) {
+    note(at, "is resumed");
+    std::ranges::for_each(machines_, &Machine::crash);
+    const u64 before = std::exchange(withheld_percent_, 0);
+    for (bool is_cut_short = true; is_cut_short;) {
+      at.crash();
+      // Reading every bucket is slow.
+      if (at.disk.was_damaged)
+        ASSERT_TRUE(SqliteOutbox::set_aside_if_damaged(at.path(), service_.cluster(), 0));
+      if (is_revoked_) admit(at);
+      start(at, IfBehind::resume);
+      is_cut_short = random_.percent(30);
+      run_for(random_.between(0us, 30ms));
+      replay();
+    }
+    const auto is_ready = [&] { return at.gateway().is_started() && at.gateway().unsettled() == 0; };
+    EXPECT_TRUE(service_.scheduler.run_until(is_ready, 1min));
+    EXPECT_FALSE(at.gateway().refusal());
+    withheld_percent_ = before;
+    at.disk.older_files.clear();
+    for (const auto& [amount, position] : paid()) found_paid_.insert(amount);
+  }
+
+  void decide_on_held(Machine& at) {
+    if (at.gateway().refusal()) return;
+    const auto& held = at.gateway().held();
+    const Transfer chosen =
+        std::next(held.begin(), static_cast<std::ptrdiff_t>(random_.below(held.size())))->second;
+    if (found_paid_.contains(chosen.amount) || random_.percent(25)) {
+      note(at, fmt::format("discards id {} for {}", chosen.id, chosen.amount));
+      at.disk.discards.insert(chosen.amount);
+      EXPECT_TRUE(at.keyed->discard(chosen.id));
+      at.outbox->save({}, [] {});
+    } else {
+      note(at, fmt::format("releases id {} for {}", chosen.id, chosen.amount));
+      EXPECT_FALSE(at.disk.told_discarded.contains(chosen.amount)) << chosen.amount;
+      offered_.emplace(admissions_, chosen.amount);
+      EXPECT_TRUE(at.keyed->release(chosen.id, never, [](auto /*replies*/) {}));
+    }
+    // The commands run while nothing is served.
+    run_for(random_.between(0us, 2ms));
+    random_.percent(50) ? at.crash() : stop(at);
+  }
+
+  void post(Machine& at, Key key) {
+    std::vector<Payment> payments{{0, 1, 10 * key}};
+    if (key % 3 == 0) payments.push_back({0, 1, 10 * key + 1});
+    if (std::ranges::any_of(payments, [&](const Payment& one) { return found_paid_.contains(one.amount); }))
+      return;
+    note(at, fmt::format("is sent key {}", key));
+    const bool is_known = at.disk.keys.contains(key) && !at.disk.was_damaged;
+    if (!is_known) {
+      for (const Payment& payment : payments) offered_.emplace(admissions_, payment.amount);
+    }
+    at.keyed->submit({std::to_string(key), payments}, in(500ms), [=, this, &at](const auto& replies) {
+      if (!replies) return;
+      EXPECT_TRUE(replies->is_retry || !is_known) << key;
+      at.disk.keys.insert(key);
+      for (std::size_t index = 0; index < payments.size(); ++index) {
+        const Amount amount = payments[index].amount;
+        const TransferReply& reply = replies->transfers.at(index);
+        note(at, fmt::format("says {} of {}, id {}", to_string(reply.fate), amount, reply.transfer.id));
+        EXPECT_EQ(reply.transfer.amount, amount);
+        told_.push_back(reply);
+        if (!replies->is_retry) at.disk.told_discarded.erase(amount);
+        if (reply.fate != Fate::discarded) continue;
+        EXPECT_TRUE(at.disk.discards.contains(amount) || at.disk.was_damaged) << amount;
+        at.disk.told_discarded.insert(amount);
+      }
+    });
+    // So that it is taken in under this admission.
+    run_for(2ms);
+  }
+
+  void heal() {
+    Machine& at = machines_[0];
+    resume(at);
+    withheld_percent_ = 0;
+    const std::size_t before = told_.size();
+    const Key fresh = ++last_key_;
+    for (Key key = 1; key <= fresh; ++key) post(at, key);
+    run_for(1s);
+    for (const TransferReply& reply : std::span(told_).subspan(before)) EXPECT_NE(reply.fate, Fate::unknown);
+    EXPECT_TRUE(paid().contains(10 * fresh));
+  }
+
+  std::multimap<Amount, Position> paid() const {
+    std::multimap<Amount, Position> positions;
+    for (Position position = 0; position < service_.ledger.journal().size(); ++position) {
+      const JournalEntry entry = service_.ledger.journal().entry(position);
+      if (entry.kind == EntryKind::transfer && entry.origin != 0) positions.emplace(entry.amount, position);
+    }
+    return positions;
+  }
+
+  void check() const {
+    const auto positions = paid();
+    const auto& journal = service_.ledger.journal();
+    for (const auto& [amount, position] : positions) EXPECT_EQ(positions.count(amount), 1U) << amount;
+    for (const TransferReply& reply : told_) {
+      EXPECT_TRUE(reply.fate != Fate::void_id && reply.fate != Fate::id_conflict);
+      const auto found = positions.find(reply.transfer.amount);
+      const bool has_executed =
+          found != positions.end() && journal.entry(found->second).transfer() == reply.transfer;
+      if (reply.fate == Fate::unknown) continue;
+      EXPECT_EQ(has_executed, reply.fate == Fate::decided) << reply.transfer.amount;
+      if (has_executed) EXPECT_EQ(reply.position, found->second);
+    }
+    // Under each admission, only what was taken in or released under it is paid.
+    u64 admissions = 0;
+    for (Position position = 0; position < journal.size(); ++position) {
+      const JournalEntry entry = journal.entry(position);
+      if (entry.kind == EntryKind::admission) ++admissions;
+      if (entry.kind == EntryKind::transfer && entry.origin != 0)
+        EXPECT_TRUE(offered_.contains({admissions, entry.amount})) << entry.amount;
+    }
+  }
+
+  Random random_;
+  FakeService service_;
+  Trust trust_{service_.cluster()};
+  std::array<Machine, 2> machines_;
+  SigningKey key_ = TestCluster::gateway_key(0);
+  std::vector<Disk> backups_;
+  std::vector<GatewayOrder> orders_;
+  std::vector<TransferReply> told_;
+  std::set<Amount> found_paid_;               // on the statement, after a resume
+  std::set<std::pair<u64, Amount>> offered_;  // with the count of admissions then
+  u64 withheld_percent_ = 0;
+  u64 admissions_ = 0;
+  u64 serial_ = 0;
+  bool is_revoked_ = false;
+  Key last_key_ = 1;
+};
+
+TEST(OutboxSearch, NoKeyIsPaidTwiceAndNothingFalseIsTold) {
+  static u64 next_seed =
+      std::getenv("KEELHOLD_FIRST_SEED") ? std::stoull(std::getenv("KEELHOLD_FIRST_SEED")) : 0;
+  for (int seeds = 0; seeds < 10 && !HasFailure(); ++seeds) {
+    const u64 seed = next_seed++;
+    Search search(seed);
+    search.run();
+    EXPECT_FALSE(HasFailure()) << "seed " << seed << ":\n" << search.story;
+  }
+}
+
+}  // namespace
+}  // namespace keelhold::fakes
