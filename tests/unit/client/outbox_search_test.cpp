@@ -25,6 +25,7 @@ struct Disk {
   std::string log;
   std::vector<std::string> older_files;
   std::set<Key> keys;  // that it has named ids for
+  std::map<TransferId, Amount> ids;
   std::set<Amount> discards;
   std::set<Amount> told_discarded;
   bool was_damaged = false;
@@ -117,6 +118,7 @@ class Search {
     if (at.gateway().refusal() && choice < 25) return resume(at);
     if (!at.gateway().held().empty() && random_.percent(30)) return decide_on_held(at);
     if (choice < 20) return post(at, ++last_key_);
+    if (choice < 25) return look_up(at);
     if (choice < 48) return post(at, last_key_ - random_.below(std::min<u64>(last_key_, 6)));
     if (choice < 56) return void(withheld_percent_ = random_.one_of<u64>({0, 70, 100, 100}));
     if (choice < 62) return replay();
@@ -247,10 +249,11 @@ class Search {
   void post(Machine& at, Key key) {
     std::vector<Payment> payments{{0, 1, 10 * key}};
     if (key % 3 == 0) payments.push_back({0, 1, 10 * key + 1});
-    if (std::ranges::any_of(payments, [&](const Payment& one) { return found_paid_.contains(one.amount); }))
+    const bool is_known = at.disk.keys.contains(key) && !at.disk.was_damaged;
+    if (!is_known &&
+        std::ranges::any_of(payments, [&](const Payment& one) { return found_paid_.contains(one.amount); }))
       return;
     note(at, fmt::format("is sent key {}", key));
-    const bool is_known = at.disk.keys.contains(key) && !at.disk.was_damaged;
     if (!is_known) {
       for (const Payment& payment : payments) offered_.emplace(admissions_, payment.amount);
     }
@@ -264,6 +267,7 @@ class Search {
         note(at, fmt::format("says {} of {}, id {}", to_string(reply.fate), amount, reply.transfer.id));
         EXPECT_EQ(reply.transfer.amount, amount);
         told_.push_back(reply);
+        at.disk.ids[reply.transfer.id] = amount;
         if (!replies->is_retry) at.disk.told_discarded.erase(amount);
         if (reply.fate != Fate::discarded) continue;
         EXPECT_TRUE(at.disk.discards.contains(amount) || at.disk.was_damaged) << amount;
@@ -272,6 +276,19 @@ class Search {
     });
     // So that it is taken in under this admission.
     run_for(2ms);
+  }
+
+  void look_up(Machine& at) {
+    // Damage may take all that the outbox knew of an id.
+    if (at.disk.ids.empty() || at.disk.was_damaged) return;
+    const auto [id, amount] = random_.pick(at.disk.ids);
+    at.keyed->look_up(id, in(500ms), [=, this, &at](const TransferReply& reply) {
+      note(at, fmt::format("says {} of id {}", to_string(reply.fate), id));
+      if (reply.fate == Fate::unknown) return;
+      EXPECT_EQ(reply.transfer.amount, amount);
+      EXPECT_TRUE(reply.fate != Fate::discarded || at.disk.discards.contains(amount)) << amount;
+      told_.push_back(reply);
+    });
   }
 
   void heal() {
