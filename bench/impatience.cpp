@@ -5,7 +5,7 @@ namespace keelhold::bench {
 DoorId Impatience::dial(const Address& address) {
   Shown& shown = shown_[++last_shown_];
   for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
-    const auto& hosts = cluster_.genesis().seats[seat].replica_hosts;
+    const auto& hosts = cluster_.genesis().seats[seat].entry_hosts();
     if (std::ranges::count(hosts, address, &HostAddresses::door) > 0) shown.seat = seat;
   }
   return last_shown_;
@@ -82,7 +82,7 @@ Time Impatience::redial() {
   Time wake = never;
   for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
     Line& line = lines_[seat];
-    const auto& hosts = cluster_.genesis().seats[seat].replica_hosts;
+    const auto& hosts = cluster_.genesis().seats[seat].entry_hosts();
     if (!line.door && line.dial_at <= runtime_.now())
       line.door = sockets_.dial(hosts[line.dials++ % hosts.size()].door);
     if (!line.door) wake = std::min(wake, line.dial_at);

@@ -17,7 +17,7 @@ Mob::Mob(LogicLoop& loop, const Cluster& cluster, std::vector<StolenGateway> gat
   for (StolenGateway& gateway : gateways) {
     Member& member = members_.emplace_back(Member{gateway});
     for (const SeatCharter& seat : cluster.genesis().seats) {
-      for (const HostAddresses& host : seat.replica_hosts) member.lines.emplace_back().door = host.door;
+      for (const HostAddresses& host : seat.entry_hosts()) member.lines.emplace_back().door = host.door;
     }
   }
 }

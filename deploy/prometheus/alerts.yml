@@ -1,6 +1,6 @@
 # Each alert has an entry under its name in docs/operator/runbook.md, and a test in alerts_test.yml.
 #
-# A keelhold_replica_* or keelhold_vault_* series is a sandboxed process's own word. No rule pages on such
+# A keelhold_replica_*, keelhold_door_* or keelhold_vault_* series is a sandboxed process's own word. No rule pages on such
 # words unless more than f seats say the same.
 
 groups:
@@ -35,6 +35,15 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "One more fault would stop the service"
+
+      # Gateways use any seat's doors, so one seat without any is only a ticket: see the alarm door_down.
+      - alert: KeelholdDoorsDown
+        expr: |
+          count without (seat) (keelhold_doors_serving == 0 and keelhold_doors_wanted > 0) > keelhold_tolerated_faults
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} seats have no door that serves"
 
       # A journal may stand still at night, but some seat hands over at least every five minutes.
       - alert: KeelholdHandoversStopped
@@ -76,20 +85,22 @@ groups:
 
       - alert: KeelholdSlowAnswers
         expr: |
-          count without (seat) (histogram_quantile(0.99, rate(keelhold_replica_wait_seconds_bucket[5m])) > 0.25)
+          count without (seat) (
+            max without (host, bay) (histogram_quantile(0.99, rate(keelhold_door_wait_seconds_bucket[5m]))) > 0.25)
           > keelhold_tolerated_faults
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "At {{ $value }} doors the slowest 1% wait over 250 ms"
+          summary: "At {{ $value }} seats' doors the slowest 1% wait over 250 ms"
 
       - alert: KeelholdShedding
         expr: |
-          count without (seat) (rate(keelhold_replica_shed_requests_total[5m]) > 1) > keelhold_tolerated_faults
+          count without (seat) (sum without (host, bay) (rate(keelhold_door_shed_requests_total[5m])) > 1)
+          > keelhold_tolerated_faults
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} doors keep refusing requests as busy"
+          summary: "{{ $value }} seats' doors keep refusing requests as busy"
 
       - alert: KeelholdHistoryUnsafe
         expr: count without (seat) (keelhold_replica_unsafe_segments > 16) > keelhold_tolerated_faults

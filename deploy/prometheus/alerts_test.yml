@@ -18,9 +18,15 @@ tests:
       - &voting1 {series: 'keelhold_replica_voting{seat="1"}', values: 1x70}
       - {series: 'keelhold_replica_voting{seat="2"}', values: 1x70}
       - {series: 'keelhold_replica_voting{seat="3"}', values: 1x18 0x2}
-      - &quick0 {series: 'keelhold_replica_wait_seconds_bucket{seat="0",le="1"}', values: 0x70}
-      - &slow0 {series: 'keelhold_replica_wait_seconds_bucket{seat="0",le="+Inf"}', values: 0+600x70}
-      - &shed0 {series: 'keelhold_replica_shed_requests_total{seat="0"}', values: 0+600x70}
+      - &quick0 {series: 'keelhold_door_wait_seconds_bucket{seat="0",le="1"}', values: 0x70}
+      - &slow0 {series: 'keelhold_door_wait_seconds_bucket{seat="0",le="+Inf"}', values: 0+600x70}
+      - &shed0 {series: 'keelhold_door_shed_requests_total{seat="0"}', values: 0+600x70}
+      # However many doors a seat has, it counts once.
+      - {series: 'keelhold_door_wait_seconds_bucket{seat="0",bay="1",le="1"}', values: 0x70}
+      - {series: 'keelhold_door_wait_seconds_bucket{seat="0",bay="1",le="+Inf"}', values: 0+600x70}
+      - {series: 'keelhold_door_shed_requests_total{seat="0",bay="1"}', values: 0+600x70}
+      - &wanted0 {series: 'keelhold_doors_wanted{seat="0"}', values: 2x70}
+      - &closed0 {series: 'keelhold_doors_serving{seat="0"}', values: 0x70}
       - &unsafe0 {series: 'keelhold_replica_unsafe_segments{seat="0"}', values: 99x70}
       - {series: 'keelhold_window_of_vulnerability_seconds{seat="0"}', values: 1204x20}
       - {series: 'keelhold_alarm{seat="0",name="host_silent"}', values: _x18 1x2}
@@ -46,9 +52,13 @@ tests:
       - *slow0
       - *shed0
       - *unsafe0
-      - {series: 'keelhold_replica_wait_seconds_bucket{seat="1",le="1"}', values: 0x20}
-      - {series: 'keelhold_replica_wait_seconds_bucket{seat="1",le="+Inf"}', values: 0+600x20}
-      - {series: 'keelhold_replica_shed_requests_total{seat="1"}', values: 0+600x20}
+      - *wanted0
+      - *closed0
+      - {series: 'keelhold_doors_wanted{seat="1"}', values: 2x20}
+      - {series: 'keelhold_doors_serving{seat="1"}', values: 0x20}
+      - {series: 'keelhold_door_wait_seconds_bucket{seat="1",le="1"}', values: 0x20}
+      - {series: 'keelhold_door_wait_seconds_bucket{seat="1",le="+Inf"}', values: 0+600x20}
+      - {series: 'keelhold_door_shed_requests_total{seat="1"}', values: 0+600x20}
       - {series: 'keelhold_replica_unsafe_segments{seat="1"}', values: 99x20}
     promql_expr_test:
       - expr: *firing
@@ -56,6 +66,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelholdSlowAnswers"}', value: 1}
           - {labels: '{alertname="KeelholdShedding"}', value: 1}
+          - {labels: '{alertname="KeelholdDoorsDown"}', value: 1}
           - {labels: '{alertname="KeelholdHistoryUnsafe"}', value: 1}
 
   - name: one seat is lost, and then another

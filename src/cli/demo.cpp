@@ -180,8 +180,9 @@ Expected<nlohmann::ordered_json> load_and_attack(const DemoOptions& options, boo
 Expected<> show(const DemoOptions& options, const ClusterDirectory& directory, HeldSignals& interruptions,
                 Output& output) {
   // The Debian package has no drill images, so its demo has no attack.
-  const ClusterPlan plan{.seats = *loopback_seats(4),
+  const ClusterPlan plan{.seats = *loopback_seats(4, default_doors > 0),
                          .segment_bits = 10,
+                         .doors = default_doors,
                          .one_machine = true,
                          .drill = fs::exists(built_images(true)),
                          .rebuild_period = period};

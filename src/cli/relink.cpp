@@ -58,6 +58,7 @@ Expected<> verify_running(const Options& options, const Approved& approved, Outp
     if (status.successor) check(Role::replica, *status.successor);
     for (const DiskStatus& disk : status.kept) check(Role::replica, disk);
     for (const DiskStatus& disk : status.shards) check(Role::vault, disk);
+    for (const DoorStatus& door : status.doors) check(Role::door, door.process);
   }
   if (unverified > 0)
     return failure("{} processes or seats are not shown to run list {}", unverified, approved.list.version);

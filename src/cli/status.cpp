@@ -62,6 +62,9 @@ class Describer {
                 {"resumes", status.resumes},
                 {"crashes", status.crashes},
                 {"shard_rebuilds", status.shard_rebuilds},
+                {"doors_wanted", seat.config.settings.doors},
+                {"doors_serving", seat.serving_doors()},
+                {"door_rebuilds", status.door_rebuilds},
                 {"next_rebuild_s",
                  seat.answered ? Json(std::max(0.0, in_seconds(status.next_turn - now_))) : Json()},
                 {"window_of_vulnerability_s", !seat.answered ? Json()
@@ -69,13 +72,13 @@ class Describer {
                                                              : Json("unbounded")},
                 {"rebuild", rebuild(seat)},
                 {"warden_pid", or_null(process_lock_holder(directory_.warden_home(status.seat) / "lock"))}});
-    for (const char* list : {"kept", "shards", "hosts", "alarms"}) all[list] = Json::array();
+    for (const char* list : {"kept", "shards", "doors", "hosts", "alarms"}) all[list] = Json::array();
     for (const DiskStatus& kept : status.kept) all["kept"].push_back(disk(seat, kept));
     for (const DiskStatus& copy : status.shards) all["shards"].push_back(shard(seat, copy));
+    for (const DoorStatus& one : status.doors) all["doors"].push_back(door(seat, one));
     for (const PoolHost& host : seat.config.settings.hosts) {
-      all["hosts"].push_back({{"host", host.name},
-                              {"role", host.role == Role::replica ? "replica" : "vault"},
-                              {"agent_pid", agent_pid(host)}});
+      all["hosts"].push_back(
+          {{"host", host.name}, {"role", keelhold::name_of(host.role)}, {"agent_pid", agent_pid(host)}});
     }
     for (const Alarm& alarm : status.alarms)
       all["alarms"].push_back({{"name", alarm.name}, {"detail", alarm.detail}});
@@ -102,11 +105,26 @@ class Describer {
     return all;
   }
 
-  Json disk(const SeatSurvey& seat, const DiskStatus& disk) const {
+  Json door(const SeatSurvey& seat, const DoorStatus& door) const {
+    Json all{{"door", door.door}};
+    all.update(disk(seat, door.process));
+    const DoorReport report = door.process.door.value_or(DoorReport{});
+    all.update({{"gateway_address",
+                 to_string(host_of(seat, door.process).addresses_of(door.process.place.bay).door)},
+                {"serving", report.serving},
+                {"draining", door.draining},
+                {"callers", report.callers}});
+    return all;
+  }
+
+  static PoolHost host_of(const SeatSurvey& seat, const DiskStatus& disk) {
     const std::vector<PoolHost>& hosts = seat.config.settings.hosts;
     // The warden's own configuration may name hosts that this copy of it does not.
-    const PoolHost host =
-        disk.place.host < hosts.size() ? hosts[disk.place.host] : PoolHost{.name = "unknown"};
+    return disk.place.host < hosts.size() ? hosts[disk.place.host] : PoolHost{.name = "unknown"};
+  }
+
+  Json disk(const SeatSurvey& seat, const DiskStatus& disk) const {
+    const PoolHost host = host_of(seat, disk);
     Json all{{"incarnation", disk.incarnation.value},
              {"pid", is_alive(disk.pid) ? Json(disk.pid) : Json()},
              {"variant", disk.variant},
@@ -192,15 +210,18 @@ void print_table(const Json& cluster, const Output& output) {
   output.say("epoch {}, leader {}, {} journal entries, window of vulnerability {}\n",
              text_of(cluster["epoch"]), text_of(cluster["leader"]), text_of(cluster["journal_size"]),
              text_of(window));
-  static constexpr auto row = "{:<4} {:<11} {:<11} {:<8} {:<20} {:<8} {:<16} {:>6} {:>8}  {:<20} {}";
+  static constexpr auto row = "{:<4} {:<11} {:<11} {:<8} {:<20} {:<8} {:<16} {:>6} {:>8} {:>5}  {:<20} {}";
   output.say(row, "SEAT", "INCARNATION", "PHASE", "PID", "VARIANT", "PROGRAM", "HOST", "AGE", "REBUILDS",
-             "HISTORY", "NEXT REBUILD");
+             "DOORS", "HISTORY", "NEXT REBUILD");
   for (const Json& seat : cluster["seats"]) {
     const std::string history =
         format_size(seat["history_bytes"]) + (seat["history_complete"] ? ", complete" : ", incomplete");
+    const std::string doors = seat["doors_wanted"] == 0
+                                  ? "-"
+                                  : text_of(seat["doors_serving"]) + "/" + text_of(seat["doors_wanted"]);
     output.say(row, text_of(seat["seat"]), text_of(seat["incarnation"]), text_of(seat.value("phase", Json())),
                text_of(seat["pid"]), text_of(seat["variant"]), text_of(seat["program_sha256"]).substr(0, 8),
-               text_of(seat["host"]), text_of(seat["age_s"]), text_of(seat["rebuilds"]), history,
+               text_of(seat["host"]), text_of(seat["age_s"]), text_of(seat["rebuilds"]), doors, history,
                next_step(seat));
   }
   for (const Json& seat : cluster["seats"]) {

@@ -3,6 +3,7 @@
 #include "cluster/local.hpp"
 #include "host/sandbox.hpp"
 #include "io/units.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -11,6 +12,7 @@ struct UpOptions {
   std::filesystem::path directory;
   std::optional<std::filesystem::path> images;
   std::optional<std::size_t> replicas;
+  std::optional<u16> doors;
   std::optional<u64> accounts;
   std::optional<u32> gateways;
   std::optional<u32> institutions;
@@ -37,11 +39,16 @@ Expected<> parse_flag(const char* flag, const std::optional<std::string>& text,
 }
 
 Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
+  plan.doors = options.doors.value_or(plan.seats.empty() ? default_doors : plan.doors);
+  if (plan.doors > limits::lanes_per_seat / 2)
+    return failure("--doors: at most {}", limits::lanes_per_seat / 2);
   if (const std::size_t seats = options.replicas.value_or(4);
       plan.seats.empty() || (options.replicas && seats != plan.seats.size())) {
-    auto drawn = loopback_seats(seats);
+    auto drawn = loopback_seats(seats, plan.doors > 0);
     KEELHOLD_TRY(drawn);
     plan.seats = std::move(*drawn);
+    // Either door host can then carry all of its seat's doors.
+    plan.door_bays = std::max<Bay>(plan.doors, 1);
   }
   Opening& opening = plan.opening;
   opening = {options.accounts.value_or(opening.accounts), options.gateways.value_or(opening.gateways),
@@ -63,6 +70,7 @@ Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
 Expected<> check_unchanged(const ClusterPlan& made, const ClusterPlan& asked) {
   const std::tuple<const char*, u64, u64> fixed[] = {
       {"--replicas", made.seats.size(), asked.seats.size()},
+      {"--doors", made.doors, asked.doors},
       {"--accounts", made.opening.accounts, asked.opening.accounts},
       {"--gateways", made.opening.gateways, asked.opening.gateways},
       {"--institutions", made.opening.institutions, asked.opening.institutions},
@@ -173,6 +181,8 @@ Action up_command(CLI::App& command) {
   auto options = std::make_shared<UpOptions>();
   add_directory(command, options->directory);
   add_number(command, "--replicas", options->replicas, "3f+1: 4 (the default), 7, 10, ...");
+  add_number(command, "--doors", options->doors,
+             "Door processes for each seat; with 0 the replicas serve gateways themselves");
   add_number(command, "--accounts", options->accounts, "Accounts to open (10000)");
   add_number(command, "--gateways", options->gateways, "Gateways to admit (100)");
   add_number(command, "--institutions", options->institutions, "Institutions that share them (4)");

@@ -50,6 +50,7 @@ void apply_schedule(const ClusterPlan& plan, Time origin, WardenSettings& settin
   settings.period = plan.rebuild_period;
   settings.origin = origin;
   settings.kill_first = plan.kill_first;
+  settings.doors = plan.seats[settings.seat].door_hosts.empty() ? 0 : plan.doors;
   settings.copy_bytes_per_second = plan.copy_bytes_per_second.value_or(default_copy_rate(plan, settings));
 }
 
@@ -60,7 +61,7 @@ Expected<> store_warden_config(WardenConfig config, const ClusterDirectory& dire
 }
 
 std::string host_name(std::size_t seat, Role role, std::size_t index) {
-  return fmt::format("seat{}-{}{}", seat, role == Role::replica ? "replica" : "vault", index);
+  return fmt::format("seat{}-{}{}", seat, name_of(role), index);
 }
 
 // A recovered cluster keeps its people's keys, and only its machines get new ones.
@@ -93,7 +94,8 @@ Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor,
     };
     keys.seats.push_back({make(directory.warden_home(seat) / unused_key_name),
                           for_hosts(Role::replica, plan.seats[seat].replica_hosts.size()),
-                          for_hosts(Role::vault, plan.seats[seat].vault_hosts.size())});
+                          for_hosts(Role::vault, plan.seats[seat].vault_hosts.size()),
+                          for_hosts(Role::door, plan.seats[seat].door_hosts.size())});
   }
   return keys;
 }
@@ -111,6 +113,7 @@ WardenConfig draft_seat(const ClusterPlan& plan, const PlanKeys& keys, Seat seat
   };
   add_hosts(plan.seats[seat].replica_hosts, keys.seats[seat].replica_hosts, Role::replica, 1);
   add_hosts(plan.seats[seat].vault_hosts, keys.seats[seat].vault_hosts, Role::vault, plan.vault_bays);
+  add_hosts(plan.seats[seat].door_hosts, keys.seats[seat].door_hosts, Role::door, plan.door_bays);
   return config;
 }
 
@@ -118,11 +121,10 @@ SeatCharter charter_of(const WardenConfig& config, const PublicKey& warden) {
   SeatCharter charter{.warden = warden};
   for (const AgentContact& agent : config.agents) charter.agents.push_back(agent.key);
   for (const PoolHost& host : config.settings.hosts) {
-    if (host.role == Role::replica) {
-      charter.replica_hosts.push_back(host.addresses);
-    } else {
-      charter.vault_hosts.push_back(host.addresses.peers);
-    }
+    if (host.role == Role::replica) charter.replica_hosts.push_back(host.addresses);
+    if (host.role == Role::vault) charter.vault_hosts.push_back(host.addresses.peers);
+    for (Bay bay = 0; host.role == Role::door && bay < host.bays; ++bay)
+      charter.door_hosts.push_back(host.addresses_of(bay));
   }
   return charter;
 }
@@ -165,6 +167,7 @@ Expected<> check_keys(const PlanKeys& keys) {
     all.push_back(seat.warden);
     add(seat.replica_hosts);
     add(seat.vault_hosts);
+    add(seat.door_hosts);
   }
   std::ranges::sort(all);
   const auto twice = std::ranges::adjacent_find(all);
@@ -180,7 +183,7 @@ Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
     for (const PoolHost& host : seat.settings.hosts) {
       for (Bay bay = 0; bay < host.bays; ++bay) {
         all.push_back(host.addresses_of(bay).peers);
-        if (host.role == Role::replica) all.push_back(host.addresses_of(bay).door);
+        if (host.role != Role::vault) all.push_back(host.addresses_of(bay).door);
       }
     }
   }
@@ -188,8 +191,8 @@ Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
   const auto twice = std::ranges::adjacent_find(all);
   if (twice == all.end()) return {};
   return failure(
-      "{} is used twice: a replica host takes the two ports after its agent's, and a vault host one for each "
-      "bay",
+      "{} is used twice: a replica host takes the two ports after its agent's, a vault host one for each "
+      "bay, and a door host two for each bay",
       to_string(*twice));
 }
 
@@ -201,6 +204,8 @@ Expected<> check_plan(const ClusterPlan& plan) {
     return failure("a cluster opens with at most {} gateways", limits::gateways);
   if (plan.operators > most_operators) return failure("a cluster has at most {} operators", most_operators);
   if (plan.segment_bits < 4 || plan.segment_bits > 18) return failure("segment_bits must be 4 to 18");
+  const auto lacks_doors = [](const SeatPlan& seat) { return seat.door_hosts.empty(); };
+  if (plan.doors > 0 && std::ranges::all_of(plan.seats, lacks_doors)) return failure("doors need door_hosts");
   const auto lacks_vault = [](const SeatPlan& seat) { return seat.vault_hosts.empty(); };
   if (std::ranges::any_of(plan.seats, lacks_vault)) return failure("every seat needs vault hosts");
   return {};
@@ -222,10 +227,12 @@ Expected<PlanKeys> keys_in(const Genesis& genesis, const ClusterPlan& plan, cons
   for (std::size_t seat = 0; seat < plan.seats.size(); ++seat) {
     const std::vector<PublicKey>& agents = genesis.seats[seat].agents;
     const SeatPlan& hosts = plan.seats[seat];
-    if (agents.size() != hosts.replica_hosts.size() + hosts.vault_hosts.size())
+    if (agents.size() != hosts.replica_hosts.size() + hosts.vault_hosts.size() + hosts.door_hosts.size())
       return failure("seat {} has different hosts", seat);
     const auto vaults = agents.begin() + std::ssize(hosts.replica_hosts);
-    keys.seats.push_back({genesis.seats[seat].warden, {agents.begin(), vaults}, {vaults, agents.end()}});
+    const auto doors = vaults + std::ssize(hosts.vault_hosts);
+    keys.seats.push_back(
+        {genesis.seats[seat].warden, {agents.begin(), vaults}, {vaults, doors}, {doors, agents.end()}});
   }
   return keys;
 }

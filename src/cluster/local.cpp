@@ -51,13 +51,19 @@ Expected<> await_service(const ClusterDirectory& directory, const ProcessHandle&
     if (supervisor.wait(0s)) return failure("the supervisor ended at once: see {}", logs);
     const Survey survey = surveyor->survey(survey_limit);
     const std::size_t seats = survey.seats.size();
-    const bool serves = survey.voting() > 2 * seats / 3;
+    const auto has_its_doors = [](const SeatSurvey& seat) {
+      return seat.serving_doors() == seat.config.settings.doors;
+    };
+    const auto open = static_cast<std::size_t>(std::ranges::count_if(survey.seats, has_its_doors));
+    const bool serves = std::min(survey.voting(), open) > 2 * seats / 3;
     if (serves) enough = std::min(enough, clock.now() + (await_history ? history_limit : straggler_limit));
     const auto is_whole = [&](const SeatSurvey& seat) {
-      return seat.is_voting() && (!await_history || seat.status.history_complete);
+      return seat.is_voting() && has_its_doors(seat) && (!await_history || seat.status.history_complete);
     };
     if (std::ranges::all_of(survey.seats, is_whole) || (serves && clock.now() >= enough)) return {};
     if (serves || clock.now() < deadline) continue;
+    if (survey.voting() > open)
+      return failure("only {} of {} seats opened their doors: see {}", open, seats, logs);
     return failure("only {} of {} replicas came to vote{}: see {}", survey.voting(), seats,
                    first_trouble(survey), logs);
   }

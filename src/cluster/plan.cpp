@@ -14,6 +14,7 @@ namespace {
 // Few, because gateways and peers try them all when they look for the cluster.
 constexpr std::size_t loopback_replica_hosts = 4;
 constexpr std::size_t loopback_vault_hosts = 2;
+constexpr std::size_t loopback_door_hosts = 2;
 // Below the ports that the kernel gives to outgoing connections.
 constexpr u16 lowest_port = 10'000;
 constexpr u16 port_choices = 6'000;
@@ -46,7 +47,8 @@ SeatKeys read_keys(ConfigTable& table, const SeatPlan& seat) {
     return keys;
   };
   return {table.public_key("warden_key"), for_each("replica_host_keys", seat.replica_hosts),
-          for_each("vault_host_keys", seat.vault_hosts)};
+          for_each("vault_host_keys", seat.vault_hosts),
+          seat.door_hosts.empty() ? std::vector<PublicKey>() : for_each("door_host_keys", seat.door_hosts)};
 }
 
 }  // namespace
@@ -66,6 +68,8 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   read("operator_threshold", plan.operator_threshold);
   read("segment_bits", plan.segment_bits);
   read("vault_bays", plan.vault_bays);
+  read("door_bays", plan.door_bays);
+  read("doors", plan.doors);
   plan.shard_bytes = table->size("shard_size", plan.shard_bytes);
   plan.history_bytes = table->size("history", 0);
   plan.created = Time(std::chrono::seconds(table->number<u32>("created", 0)));
@@ -79,6 +83,7 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   for (ConfigTable& seat : table->tables("seat")) {
     plan.seats.push_back(
         {seat.address("warden"), seat.addresses("replica_hosts"), seat.addresses("vault_hosts")});
+    if (seat.has("door_hosts")) plan.seats.back().door_hosts = seat.addresses("door_hosts");
     if (plan.keys) plan.keys->seats.push_back(read_keys(seat, plan.seats.back()));
     if (!plan.keys && seat.has("warden_key")) {
       return failure("{} names some keys, so it must name all: add operator_keys", file.string());
@@ -101,6 +106,8 @@ std::string to_toml(const ClusterPlan& plan) {
   write("operator_threshold", plan.operator_threshold);
   write("segment_bits", plan.segment_bits);
   write("vault_bays", plan.vault_bays);
+  write("door_bays", plan.door_bays);
+  write("doors", plan.doors);
   write("shard_size", plan.shard_bytes);
   write("history", plan.history_bytes);
   write("created", plan.created.time_since_epoch() / 1s);
@@ -114,6 +121,7 @@ std::string to_toml(const ClusterPlan& plan) {
     text += fmt::format("\n[[seat]]\nwarden = \"{}\"\n", to_string(seat.warden));
     write("replica_hosts", texts_of(seat.replica_hosts));
     write("vault_hosts", texts_of(seat.vault_hosts));
+    if (!seat.door_hosts.empty()) write("door_hosts", texts_of(seat.door_hosts));
   }
   return text;
 }
@@ -122,8 +130,10 @@ Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file
   return store_file(file, bytes_of(to_toml(plan)), Readers::everyone);
 }
 
-Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats) {
-  static_assert(limits::seats * (1 + loopback_replica_hosts + loopback_vault_hosts) < 255);
+Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats, bool has_doors) {
+  // The largest cluster spills into the block after its own.
+  static_assert(limits::seats * (1 + loopback_replica_hosts + loopback_vault_hosts + loopback_door_hosts) <
+                511);
   if (seats < 4 || seats % 3 != 1 || seats > limits::seats) {
     return failure("a cluster has 3f+1 replicas (4, 7, 10, ... {}), not {}", limits::seats, seats);
   }
@@ -136,6 +146,7 @@ Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats) {
     seat.warden = next();
     std::generate_n(std::back_inserter(seat.replica_hosts), loopback_replica_hosts, next);
     std::generate_n(std::back_inserter(seat.vault_hosts), loopback_vault_hosts, next);
+    std::generate_n(std::back_inserter(seat.door_hosts), has_doors ? loopback_door_hosts : 0, next);
   }
   return all;
 }

@@ -11,12 +11,14 @@ struct SeatPlan {
   Address warden;
   std::vector<Address> replica_hosts;
   std::vector<Address> vault_hosts;
+  std::vector<Address> door_hosts;
 };
 
 struct SeatKeys {
   PublicKey warden{};
   std::vector<PublicKey> replica_hosts;
   std::vector<PublicKey> vault_hosts;
+  std::vector<PublicKey> door_hosts;
 };
 
 // The public halves of keys that their holders have made.
@@ -38,6 +40,8 @@ struct ClusterPlan {
   u8 segment_bits = 16;
   u64 shard_bytes = 2'000'000'000;
   Bay vault_bays = 128;  // of each vault host
+  u16 doors = 0;         // of each seat that has door hosts; in any other the replica serves gateways itself
+  Bay door_bays = 1;     // of each door host
   u64 history_bytes = 0;
   Time created;  // whole seconds
 
@@ -58,7 +62,10 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file);
 std::string to_toml(const ClusterPlan& plan);
 Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file);
 
+// For each seat of a cluster on one machine.
+inline constexpr u16 default_doors = 0;
+
 // Gives every host its own loopback address, in a block and on a port that are drawn at random.
-Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats);
+Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats, bool has_doors = false);
 
 }  // namespace keelhold

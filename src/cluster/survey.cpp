@@ -1,5 +1,7 @@
 #include "cluster/survey.hpp"
 
+#include <set>
+
 #include "base/rank.hpp"
 #include "io/cluster_files.hpp"
 #include "io/disk_files.hpp"
@@ -24,6 +26,15 @@ Figure reached_by_an_honest_seat(const std::vector<SeatSurvey>& seats, Figure Wa
 
 bool SeatSurvey::is_voting() const {
   return status.incumbent.replica && status.incumbent.replica->phase == ReplicaPhase::voting;
+}
+
+std::size_t SeatSurvey::serving_doors() const {
+  std::set<u16> serving;
+  for (const DoorStatus& door : status.doors) {
+    if (door.process.door && door.process.door->serving && door.door < config.settings.doors)
+      serving.insert(door.door);
+  }
+  return serving.size();
 }
 
 void SeatSurvey::vet() {

@@ -11,6 +11,8 @@ struct SeatSurvey {
   WardenStatus status;
 
   bool is_voting() const;
+  // How many of its doors have a process that says that it serves.
+  std::size_t serving_doors() const;
   // Leaves a faulty warden no way to speak as another seat, or to steer a terminal.
   void vet();
 };

@@ -1,5 +1,6 @@
-// A name says whose word it is. keelhold_replica_* and keelhold_vault_* are a sandboxed process's own, and
-// may be lies. The rest with a `seat` are that seat's warden's and agents'. Those without take f + 1 seats.
+// A name says whose word it is. keelhold_replica_*, keelhold_door_* and keelhold_vault_* are a sandboxed
+// process's own, and may be lies. The rest with a `seat` are that seat's warden's and agents'. Those without
+// take f + 1 seats.
 
 #include "console/pages.hpp"
 #include "io/metrics.hpp"
@@ -50,6 +51,8 @@ class SeatMetrics {
     if (status_.successor) add_process("replica", *status_.successor);
     for (const DiskStatus& kept : status_.kept) add_process("replica", kept);
     for (const DiskStatus& copy : status_.shards) add_vault(copy);
+    for (const DoorStatus& door : status_.doors) add_process("door", door.process);
+    for (const EntryPoint& door : entry_points_of(seat_)) add_door(door);
     if (status_.incumbent.replica) add_replica(*status_.incumbent.replica);
   }
 
@@ -84,6 +87,10 @@ class SeatMetrics {
     page_.counter("keelhold_crashes_total", "Processes that ended early, and not by order", seat,
                   status_.crashes);
     page_.counter("keelhold_shard_rebuilds_total", "Vault shards rebuilt", seat, status_.shard_rebuilds);
+    page_.gauge("keelhold_doors_wanted", "Doors that the warden keeps running", seat,
+                seat_.config.settings.doors);
+    page_.gauge("keelhold_doors_serving", "Those that say that they serve", seat, seat_.serving_doors());
+    page_.counter("keelhold_doors_rebuilt_total", "Doors rebuilt", seat, status_.door_rebuilds);
     page_.gauge("keelhold_vault_complete", "Whether the seat's shards hold all of the history", seat,
                 status_.history_complete);
     if (!status_.last_rebuild) return;
@@ -128,14 +135,21 @@ class SeatMetrics {
   void add_replica(const ReplicaReport& report) {
     const MetricsPage::Labels seat = labels();
     page_.gauge("keelhold_replica_executed_height", "The last block executed", seat, report.executed.value);
-    page_.gauge("keelhold_replica_callers", "Connections to its door", seat, report.callers);
     page_.gauge("keelhold_replica_leader_bound_seconds", "How long it lets the leader take", seat,
                 in_seconds(report.leader_bound));
     page_.gauge("keelhold_replica_unsafe_segments", "Sealed segments that 2f+1 vaults do not hold yet", seat,
                 report.archive.sealed - std::min(report.archive.safe_below, report.archive.sealed));
-    page_.counter("keelhold_replica_shed_requests_total", "Requests refused as busy", seat, report.door.shed);
-    page_.histogram("keelhold_replica_wait_seconds", "From a request's arrival at its door to the answer",
-                    seat, report.door.waits);
+  }
+
+  void add_door(const EntryPoint& door) {
+    const auto& [process, report] = door;
+    const MetricsPage::Labels place =
+        labels({{"host", host_of(process)}, {"bay", std::to_string(process.place.bay)}});
+    page_.gauge("keelhold_door_callers", "Its connections", place,
+                process.replica ? process.replica->callers : report.callers);
+    page_.counter("keelhold_door_shed_requests_total", "Requests refused as busy", place, report.shed);
+    page_.histogram("keelhold_door_wait_seconds", "From a request's arrival to the answer", place,
+                    report.waits);
   }
 
   void add_vault(const DiskStatus& copy) {

@@ -38,6 +38,8 @@ void tame(SeatSurvey& seat) {
   cut(status.rebuild_step, most_text_bytes);
   tame(status.incumbent, hosts);
   if (status.successor) tame(*status.successor, hosts);
+  cut(status.doors, limits::lanes_per_seat);
+  for (DoorStatus& door : status.doors) tame(door.process, hosts);
   for (std::vector<DiskStatus>* disks : {&status.kept, &status.shards}) {
     cut(*disks, most_disks);
     for (DiskStatus& disk : *disks) tame(disk, hosts);
@@ -53,6 +55,17 @@ const ReplicaReport* voter_of(const SeatSurvey& seat) {
   const WardenStatus& status = seat.status;
   if (status.successor && votes(*status.successor)) return &*status.successor->replica;
   return votes(status.incumbent) ? &*status.incumbent.replica : nullptr;
+}
+
+std::vector<EntryPoint> entry_points_of(const SeatSurvey& seat) {
+  std::vector<EntryPoint> points;
+  const DiskStatus& incumbent = seat.status.incumbent;
+  if (seat.config.settings.doors == 0 && incumbent.replica)
+    points.push_back({incumbent, incumbent.replica->door});
+  for (const DoorStatus& door : seat.status.doors) {
+    if (door.process.door) points.push_back({door.process, *door.process.door});
+  }
+  return points;
 }
 
 double seconds_between(Time earlier, Time later) {
@@ -122,19 +135,22 @@ void Overview::follow_leader() {
   }
 }
 
-// Each door times its own requests. Leaving out the f slowest of at least 2f + 1, the next is neither above
-// nor below every honest one.
+// Each door times its own requests, and a seat counts once, with its slowest door. Leaving out the f slowest
+// of at least 2f + 1 seats, the next is neither above nor below every honest one.
 std::optional<Duration> Overview::ranked_p99() const {
   std::vector<Duration> doors;
   for (const SeatSurvey& seat : seats_) {
-    const DiskStatus& disk = seat.status.incumbent;
     const std::optional<Heard>& heard = heard_[seat.status.seat];
-    if (!disk.replica || !heard) continue;
-    const WaitHistogram& waits = disk.replica->door.waits;
-    const bool is_same_door = heard->incarnation == disk.incarnation;
-    if (const auto p99 = (is_same_door ? waits.since(heard->waits) : waits).percentile(0.99)) {
-      doors.push_back(*p99);
+    if (!heard) continue;
+    std::optional<Duration> slowest;
+    for (const auto& [process, report] : entry_points_of(seat)) {
+      const auto before = heard->waits.find(process.place);
+      const bool is_same_door = before != heard->waits.end() && before->second.first == process.incarnation;
+      slowest = std::max(
+          slowest,
+          (is_same_door ? report.waits.since(before->second.second) : report.waits).percentile(0.99));
     }
+    if (slowest) doors.push_back(*slowest);
   }
   if (doors.size() < cluster_.quorum()) return {};
   return nth_highest(doors, cluster_.weak_quorum());
@@ -144,7 +160,10 @@ Duration Overview::stalled_for() const {
   std::vector<Duration> doors;
   for (const SeatSurvey& seat : seats_) {
     const ReplicaReport* voter = voter_of(seat);
-    doors.push_back(voter != nullptr ? voter->door.waiting : 0s);
+    Duration& longest = doors.emplace_back(voter != nullptr ? voter->door.waiting : 0s);
+    for (const DoorStatus& door : seat.status.doors) {
+      if (door.process.door) longest = std::max(longest, door.process.door->waiting);
+    }
   }
   return nth_highest(doors, cluster_.weak_quorum());
 }
@@ -175,7 +194,9 @@ void Overview::follow_seat(const SeatSurvey& seat) {
                      seat.config.settings.hosts[disk.place.host].name));
   }
   heard->incarnation = disk.incarnation;
-  heard->waits = disk.replica ? disk.replica->door.waits : WaitHistogram{};
+  heard->waits.clear();
+  for (const auto& [process, report] : entry_points_of(seat))
+    heard->waits[process.place] = {process.incarnation, report.waits};
 }
 
 void Overview::note(std::string_view kind, Seat seat, std::string text) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "cluster/survey.hpp"
 #include "protocol/evidence.hpp"
@@ -56,7 +57,7 @@ class Overview {
   const std::optional<Progress>& progress() const { return progress_; }
   const std::optional<Leadership>& leadership() const { return leadership_; }
   u64 view_changes() const { return view_changes_; }
-  // For how long f + 1 doors have each left some request unanswered. Replicas vote on through a stall.
+  // For how long f + 1 seats' doors have each left some request unanswered. Replicas vote on through a stall.
   Duration stalled_for() const;
 
   // Checked here, whoever brought it.
@@ -70,7 +71,7 @@ class Overview {
   struct Heard {
     Incarnation incarnation;
     std::vector<Alarm> alarms;
-    WaitHistogram waits;
+    std::map<Place, std::pair<Incarnation, WaitHistogram>> waits;  // of each of entry_points_of()
   };
 
   std::optional<double> follow_progress(Duration elapsed);
@@ -97,6 +98,15 @@ class Overview {
 // The word of whichever of the seat's replicas says that it votes. For a moment in a handover that is the
 // successor. Null if none does.
 const ReplicaReport* voter_of(const SeatSurvey& seat);
+
+// A process that serves the seat's gateways, and what it says of that.
+struct EntryPoint {
+  const DiskStatus& process;
+  const DoorReport& report;
+};
+
+// The seat's doors, or its replica if it has none.
+std::vector<EntryPoint> entry_points_of(const SeatSurvey& seat);
 
 // `later` less `earlier`, in seconds, which overflows for no two times that a seat may claim.
 double seconds_between(Time earlier, Time later);

@@ -45,6 +45,8 @@ Json describe(const SeatSurvey& seat, const Evidence& evidence) {
               {"rebuild", describe_rebuild(seat)},
               {"last_rebuild_s", status.last_rebuild ? Json(in_seconds(*status.last_rebuild)) : Json()},
               {"window_of_vulnerability_s", window ? Json(in_seconds(*window)) : Json("unbounded")},
+              {"doors_wanted", seat.config.settings.doors},
+              {"doors_serving", seat.serving_doors()},
               {"history_bytes", status.history_bytes},
               {"history_complete", status.history_complete}});
   return all;

@@ -9,11 +9,11 @@ namespace keelhold {
 Expected<AgentConfig> load_agent_config(const std::filesystem::path& file) {
   auto table = ConfigTable::load(file);
   KEELHOLD_TRY(table);
-  const std::string role = table->text("role");
-  if (role != "replica" && role != "vault") table->reject("role", R"(must be "replica" or "vault")");
+  const std::optional<Role> role = role_named(table->text("role"));
+  if (!role) table->reject("role", R"(must be "replica", "vault" or "door")");
   AgentConfig config{.name = table->text("name"),
                      .seat = table->number<Seat>("seat"),
-                     .role = role == "vault" ? Role::vault : Role::replica,
+                     .role = role.value_or(Role{}),
                      .bays = table->number<Bay>("bays", 1),
                      .listen = table->address("listen"),
                      .genesis = table->path("genesis"),
@@ -76,11 +76,11 @@ more_doors = {}  # one for each bay
 archive_addresses = {}
 drill = {}
 )",
-      config.name, config.seat, config.role == Role::vault ? "vault" : "replica", config.bays,
-      to_string(config.listen), config.genesis.string(), config.images.string(), config.allow_no_sandbox,
-      config.limits.memory, config.limits.file_size, config.limits.open_files, config.limits.threads,
-      config.limits.processors, config.limits.disk, config.limits.files, network.restricted,
-      network.vault_bays, texts(network.more_replicas), texts(network.more_vaults), texts(network.more_doors),
+      config.name, config.seat, name_of(config.role), config.bays, to_string(config.listen),
+      config.genesis.string(), config.images.string(), config.allow_no_sandbox, config.limits.memory,
+      config.limits.file_size, config.limits.open_files, config.limits.threads, config.limits.processors,
+      config.limits.disk, config.limits.files, network.restricted, network.vault_bays,
+      texts(network.more_replicas), texts(network.more_vaults), texts(network.more_doors),
       texts(network.archive), network.drill);
 }
 

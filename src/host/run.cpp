@@ -153,7 +153,7 @@ class Host final : public Machine {
         [](const Error& /*reason*/) {});
     process.log_fields = {{"bay", bay}, {"variant", order.variant}};
     process.log.emplace(loop_, std::move(errors->outside), [this, &process](std::string_view line) {
-      loop_.logger().relay(config_.role == Role::replica ? "replica" : "vault", line, process.log_fields);
+      loop_.logger().relay(name_of(config_.role), line, process.log_fields);
     });
     // A replica may read its disk before it asks for a lease, so it is watched from the start.
     if (const Expected<> watched = kill_after(process.inmate, loop_.now() + Agent::longest_wait_for_lease);

@@ -20,6 +20,9 @@ struct ReadingPace {
   Duration per_frame;
   std::size_t bytes_per_microsecond;  // as decoded, since many small parts are work to make and to free
   std::size_t awaited_bytes_per_microsecond = bytes_per_microsecond;
+  // The pace is an account's, in equal parts for its connections: more of them gain it nothing, and one that
+  // floods takes nothing from the others.
+  bool is_per_account = false;
 
   Duration cost_of(std::size_t bytes, bool is_awaited) const {
     return per_frame + Duration(bytes / (is_awaited ? awaited_bytes_per_microsecond : bytes_per_microsecond));
@@ -239,10 +242,15 @@ class Carrier {
   void inherit(Line& line, Account account) {
     line.account = account;
     const Duration owed = std::min(owed_until_[account] - loop().now(), ReadingPace::most_inherited);
-    if (owed > -ReadingPace::most_saved) charge(line, ReadingPace::most_saved + owed);
+    ++lines_of_[account];
+    if (owed > -ReadingPace::most_saved) spend(line, ReadingPace::most_saved + owed);
   }
 
   void charge(Line& line, Duration cost) {
+    spend(line, rules_.pace->is_per_account ? cost * lines_of_[line.account] : cost);
+  }
+
+  void spend(Line& line, Duration cost) {
     const Time now = loop().now();
     line.allowance.spend(now, cost);
     Time& owed_until = owed_until_[line.account];
@@ -302,6 +310,7 @@ class Carrier {
     std::size_t wasted = line->connection.partly_read_bytes();
     for (const SharedBytes& frame : line->undecoded) wasted += frame->size();
     keep_pace(*line, wasted);
+    --lines_of_[line->account];
     lines_.erase(id);
   }
 
@@ -367,6 +376,7 @@ class Carrier {
   LoopThread thread_;
   std::unordered_map<Id, Line> lines_;
   std::unordered_map<Account, Time> owed_until_;
+  std::unordered_map<Account, int> lines_of_;
   Bytes encoded_;
   std::optional<Timer> sweep_timer_;
   WorkerPool decoders_{"decode", Priority::normal, decoder_threads};

@@ -30,6 +30,10 @@ ReadingPace pace_of_replicas(const Cluster& cluster) {
 
 constexpr ReadingPace pace_of_history{.per_frame = 40us, .bytes_per_microsecond = 1000};
 
+// For all of one seat's doors together.
+constexpr ReadingPace pace_of_doors{.per_frame = 40us, .bytes_per_microsecond = 160, .is_per_account = true};
+constexpr std::size_t door_carriers = 2;
+
 constexpr Duration bulk_awaited_for = 1s;
 
 bool asks_for_bulk(const PeerMessage& message) {
@@ -62,9 +66,11 @@ SharedBytes frame_of(const PeerMessage& message) {
 
 // The hello is the lease. Checking it during the handshake keeps strangers from the logic's thread.
 Credentials credentials_of(const Cluster& cluster, const Identity& identity, EventLoop& loop) {
-  return {identity.key, encode(identity.lease), [&cluster, &loop](const PublicKey& key, ByteView hello) {
+  return {identity.key, encode(identity.lease),
+          [&cluster, &loop, role = identity.lease.terms.role](const PublicKey& key, ByteView hello) {
             const auto lease = decode<Lease>(hello);
-            return lease && lease->terms.key == key && Verifier(cluster).is_live(*lease, loop.now());
+            return lease && lease->terms.key == key && may_link(role, lease->terms.role) &&
+                   Verifier(cluster).is_live(*lease, loop.now());
           }};
 }
 
@@ -87,20 +93,27 @@ struct Mesh::State {
         [&cluster](const MeshFrame& frame) {
           return std::visit([&](const auto& kind) { return most_bytes(cluster, kind); }, frame) + 1;
         }};
-    carriers.push_back(
-        std::make_unique<PeerCarrier>("mesh-history", loop, peer_rules(pace_of_history), handlers));
-    for (std::size_t count = 0; own_role == Role::replica && count < cluster.f(); ++count) {
-      carriers.push_back(
-          std::make_unique<PeerCarrier>("mesh", loop, peer_rules(pace_of_replicas(cluster)), handlers));
-    }
+    const auto add_carriers = [&](std::size_t count, const char* name, ReadingPace pace) {
+      while (count-- > 0)
+        carriers.push_back(std::make_unique<PeerCarrier>(name, loop, peer_rules(pace), handlers));
+    };
+    add_carriers(1, own_role == Role::door ? "mesh" : "mesh-history", pace_of_history);
+    if (own_role != Role::replica) return;
+    add_carriers(cluster.f(), "mesh", pace_of_replicas(cluster));
+    add_carriers(door_carriers, "mesh-doors", pace_of_doors);
   }
 
-  // Links with vaults share the first carrier, so that history is never in the way of votes. A peer's id
-  // tells its carrier.
-  PeerId new_peer_id(const Lease& lease) {
-    const bool votes = own_role == Role::replica && lease.terms.role == Role::replica;
-    return ++links_made * carriers.size() + (votes ? 1 + lease.terms.seat % (carriers.size() - 1) : 0);
+  // A replica has other carriers for vaults and for doors than for replicas, so that neither history nor
+  // requests are ever in the way of votes. The other roles have only one.
+  std::size_t carrier_for(const LeaseTerms& peer) const {
+    if (own_role != Role::replica || peer.role == Role::vault) return 0;
+    const std::size_t vote_carriers = verifier.cluster().f();
+    return peer.role == Role::replica ? 1 + peer.seat % vote_carriers
+                                      : 1 + vote_carriers + peer.seat % door_carriers;
   }
+
+  // A peer's id tells its carrier.
+  PeerId new_peer_id(const Lease& lease) { return ++links_made * carriers.size() + carrier_for(lease.terms); }
 
   PeerCarrier& carrier_of(PeerId peer) { return *carriers[peer % carriers.size()]; }
 
@@ -135,7 +148,7 @@ struct Mesh::State {
     if (displaced) drop(*displaced, "a newer link takes its place");
     const PeerId peer = new_peer_id(lease);
     carrier_of(peer).attach(peer, std::move(session), lease.terms.seat);
-    if (News news{directory.news()}; !news.leases.empty()) {
+    if (News news{directory.news(lease.terms.role)}; !news.leases.empty()) {
       news.leases.resize(std::min(news.leases.size(), MeshNews::most_leases));
       carrier_of(peer).send(peer, std::make_shared<const Bytes>(encode(MeshFrame{std::move(news)})));
     }
@@ -171,6 +184,8 @@ struct Mesh::State {
     if (loop.now() >= found->second.lease.terms.expires) return tend();
     if (auto* message = std::get_if<PeerMessage>(&frame))
       return logic->on_peer_message(peer, std::move(*message));
+    // A door knows only of replicas, and its news would be checked at the expense of its seat's replica's.
+    if (found->second.lease.terms.role == Role::door) return;
     if (heard.on_news(peer, found->second.lease.terms.seat, std::move(std::get<News>(frame).leases)))
       news_timer.set(loop.now());
   }
@@ -209,6 +224,7 @@ Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& clust
   for (const SeatCharter& seat : cluster.genesis().seats) {
     for (const HostAddresses& host : seat.replica_hosts) state->listener->reserve_room_for(host.peers.ip);
     for (const Address& host : seat.vault_hosts) state->listener->reserve_room_for(host.ip);
+    for (const HostAddresses& host : seat.door_hosts) state->listener->reserve_room_for(host.peers.ip);
   }
   return std::unique_ptr<Mesh>(new Mesh(std::move(state)));
 }

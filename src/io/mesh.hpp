@@ -5,7 +5,7 @@
 
 namespace keelhold {
 
-// One process's links to every other replica and vault shard that holds a live lease.
+// One process's links to every other that holds a live lease, as far as may_link() allows.
 class Mesh final : public PeerLinks {
  public:
   // Listens on the lease's peers address. `loop` and `cluster` outlive the mesh.

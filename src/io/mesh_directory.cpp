@@ -10,13 +10,23 @@ Time link_end(const Lease& lease) {
   return lease.terms.expires - MeshDirectory::lease_margin;
 }
 
+// With processes of one seat, role and slot.
+std::size_t links_max(Role role) {
+  if (role == Role::door) return 1;
+  return role == Role::replica ? MeshDirectory::replica_links_per_seat : MeshDirectory::vault_links_per_seat;
+}
+
 }  // namespace
 
-MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own) : own_(own), churn_(cluster.seats()) {
+MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own) : own_(own) {
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     const SeatCharter& charter = cluster.genesis().seats[seat];
-    for (const HostAddresses& host : charter.replica_hosts) targets_[{seat, host.peers}].in_genesis = true;
-    for (const Address& host : charter.vault_hosts) targets_[{seat, host}].in_genesis = true;
+    const auto add = [&](Role role, const Address& host) {
+      if (may_link(own.terms.role, role)) targets_[{seat, host}].in_genesis = true;
+    };
+    for (const HostAddresses& host : charter.replica_hosts) add(Role::replica, host.peers);
+    for (const Address& host : charter.vault_hosts) add(Role::vault, host);
+    for (const HostAddresses& host : charter.door_hosts) add(Role::door, host.peers);
   }
   targets_.erase(host_of(own));
 }
@@ -27,9 +37,18 @@ bool MeshDirectory::is_dialled_by_lower_key(const Lease& lease, bool dialled_her
 
 MeshDirectory::Admission MeshDirectory::consider(const Lease& lease, bool dialled_here, Time now) {
   if (lease.terms.key == own_.terms.key || now >= link_end(lease)) return {};
-  Churn& churn = churn_[lease.terms.seat];
-  if (now >= churn.second_ends) churn = {now + 1s};
-  if (++churn.links > links_per_seat_per_second) return {};
+  Churn& churn = churn_[{lease.terms.seat, lease.terms.slot}];
+  const bool is_door = lease.terms.role == Role::door;
+  if (is_door) {
+    // A bay has one door at a time, so an older lease for its slot is a thief's.
+    if (churn.newest_door && is_older(lease, *churn.newest_door)) return {};
+    churn.newest_door = lease;
+  }
+  if (now >= churn.second_ends) {
+    churn.second_ends = now + 1s;
+    churn.links = 0;
+  }
+  if (++churn.links > (is_door ? links_per_door_slot_per_second : links_per_seat_per_second)) return {};
   return find_place(lease, dialled_here);
 }
 
@@ -38,7 +57,8 @@ MeshDirectory::Admission MeshDirectory::find_place(const Lease& lease, bool dial
   std::optional<PeerId> oldest;
   for (const auto& [id, peer] : peers_) {
     const LeaseTerms& terms = peer.lease.terms;
-    if (terms.seat != lease.terms.seat || terms.role != lease.terms.role) continue;
+    if (terms.seat != lease.terms.seat || terms.role != lease.terms.role || terms.slot != lease.terms.slot)
+      continue;
     if (terms.key == lease.terms.key) {
       const bool keep_old = peer.dialled_by_lower_key && !is_dialled_by_lower_key(lease, dialled_here);
       return keep_old ? Admission{} : Admission{true, id};
@@ -46,8 +66,7 @@ MeshDirectory::Admission MeshDirectory::find_place(const Lease& lease, bool dial
     ++alike;
     if (!oldest || is_older(peer.lease, peers_.at(*oldest).lease)) oldest = id;
   }
-  const std::size_t limit = lease.terms.role == Role::replica ? replica_links_per_seat : vault_links_per_seat;
-  if (alike < limit) return {true};
+  if (alike < links_max(lease.terms.role)) return {true};
   // Stolen leases are older than those of the processes that replace them.
   return is_older(peers_.at(*oldest).lease, lease) ? Admission{true, oldest} : Admission{};
 }
@@ -70,7 +89,7 @@ void MeshDirectory::on_down(PeerId peer, Time now) {
 
 void MeshDirectory::learn(const Lease& lease) {
   const Host host = host_of(lease);
-  if (host == host_of(own_)) return;
+  if (host == host_of(own_) || !may_link(own_.terms.role, lease.terms.role)) return;
   if (!targets_.contains(host)) {
     const auto learned = std::ranges::count_if(targets_, [&](const auto& other) {
       return other.first.first == host.first && !other.second.in_genesis;
@@ -83,9 +102,10 @@ void MeshDirectory::learn(const Lease& lease) {
   target.backoff = first_redial;
 }
 
-std::vector<Lease> MeshDirectory::news() const {
+std::vector<Lease> MeshDirectory::news(Role listener) const {
   std::vector<Lease> leases;
   for (const auto& [id, peer] : peers_) {
+    if (!may_link(listener, peer.lease.terms.role)) continue;
     const auto target = targets_.find(host_of(peer.lease));
     if (target != targets_.end() && !target->second.in_genesis) leases.push_back(peer.lease);
   }

@@ -22,6 +22,8 @@ class MeshDirectory {
   static constexpr std::size_t replica_links_per_seat = 4;
   static constexpr std::size_t vault_links_per_seat = 64;
   static constexpr std::size_t links_per_seat_per_second = 200;
+  // Counted apart, so that a hostile door keeps out neither its seat's replica nor another door.
+  static constexpr std::size_t links_per_door_slot_per_second = 8;
   static constexpr std::size_t learned_hosts_per_seat = 128;
   // A link goes down this long before its lease ends.
   static constexpr Duration lease_margin = 20ms;
@@ -46,8 +48,8 @@ class MeshDirectory {
 
   // Takes note of where a genuine, live lease says that its process is.
   void learn(const Lease& lease);
-  // Linked peers' leases that the genesis file alone would not lead to.
-  std::vector<Lease> news() const;
+  // Linked peers' leases that a process in that role has a use for, and the genesis file would not lead to.
+  std::vector<Lease> news(Role listener) const;
 
   // Each is due again only after on_dial_ended().
   std::vector<Host> take_due_dials(Time now);
@@ -72,6 +74,7 @@ class MeshDirectory {
   struct Churn {
     Time second_ends;
     std::size_t links = 0;
+    std::optional<Lease> newest_door;
   };
 
   static Host host_of(const Lease& lease) { return {lease.terms.seat, lease.terms.addresses.peers}; }
@@ -81,7 +84,7 @@ class MeshDirectory {
   Lease own_;
   std::map<PeerId, Peer> peers_;
   std::map<Host, Target> targets_;
-  std::vector<Churn> churn_;  // by seat
+  std::map<std::pair<Seat, u8>, Churn> churn_;  // by seat and slot
 };
 
 }  // namespace keelhold

@@ -26,7 +26,9 @@ class Neighbours {
   Neighbours(const Cluster& cluster, Runtime& runtime)
       : runtime_(runtime), seats_(cluster.seats()), weak_quorum_(cluster.weak_quorum()) {}
 
+  // A door is no neighbour: it holds no history, vouches for none, and may fetch none.
   void on_up(PeerId peer, const Lease& lease) {
+    if (lease.terms.role == Role::door) return;
     all_[peer] = {lease.terms.seat, lease.terms.role, lease.terms.incarnation, lease.terms.expires};
   }
   void on_down(PeerId peer) { all_.erase(peer); }

@@ -35,6 +35,7 @@ void Inheritance::adopt_strays() {
   for (const Place place : state_.own_bays) {
     // The configuration may have lost a bay that was empty.
     if (place.host >= settings_.hosts.size() || place.bay >= settings_.hosts[place.host].bays) continue;
+    if (settings_.hosts[place.host].role == Role::door) continue;
     const AgentReport* report = pool_.report(place.host);
     const auto is_filled = [&](const BayReport& bay) {
       return bay.bay == place.bay && !bay.empty && !bay.busy;
@@ -82,6 +83,8 @@ bool Inheritance::survey(HostId host) {
   const AgentReport* report = pool_.report(host);
   if (report == nullptr || std::ranges::any_of(report->bays, &BayReport::busy)) return false;
   const PoolHost& machine = settings_.hosts[host];
+  // Whatever a door has left there is junk, even if it looks like a segment. DoorKeeper wipes it.
+  if (machine.role == Role::door) return true;
   const u64 last_shard = watch_.sealed() / settings_.shard_segments;
   // A copy that is beyond the journal is either junk or a sign that the header is old. A read tells which.
   const auto is_beyond = [&](const BayReport& bay) {

@@ -24,6 +24,7 @@ std::optional<u32> flood_source_in(const AgentReport& report) {
     const auto& process = bay.process;
     if (process && process->replica && process->replica->flooded_from) return process->replica->flooded_from;
     if (process && process->vault && process->vault->flooded_from) return process->vault->flooded_from;
+    if (process && process->door && process->door->flooded_from) return process->door->flooded_from;
   }
   return report.host.flooded_from;
 }
@@ -107,7 +108,7 @@ Condition Pool::condition_after_start(const Disk& disk, const BayReport& bay) co
   if (!bay.process || lease_has_ended(disk)) return Condition::dead;
   const ProcessReport& process = *bay.process;
   if (disk.grant && process.key != disk.grant->lease.terms.key) return Condition::dead;
-  if (!process.granted || (!process.replica && !process.vault)) {
+  if (!process.granted || (!process.replica && !process.vault && !process.door)) {
     return process.silent_for > start_limit ? Condition::hung : Condition::changing;
   }
   return process.silent_for > process_silence_limit ? Condition::hung : Condition::running;
@@ -125,6 +126,11 @@ const ReplicaReport* Pool::replica_report(const Disk& disk) const {
 const VaultReport* Pool::vault_report(const Disk& disk) const {
   const ProcessReport* running = process(disk);
   return running != nullptr && running->vault ? &*running->vault : nullptr;
+}
+
+const DoorReport* Pool::door_report(const Disk& disk) const {
+  const ProcessReport* running = process(disk);
+  return running != nullptr && running->door ? &*running->door : nullptr;
 }
 
 std::string Pool::trouble(const Disk& disk) const {
@@ -230,6 +236,7 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   duties.lease = grant_lease(cluster_, key_,
                              {.seat = settings_.seat,
                               .role = role,
+                              .slot = settings_.slot_of(disk.place),
                               .incarnation = disk.incarnation,
                               .number = disk.order.serial,
                               .key = *report->process->key,
@@ -255,10 +262,11 @@ void Pool::send_orders(WardenLinks& links) {
   });
 }
 
-void Pool::send_drain(const Disk& disk, std::optional<Time> ends, WardenLinks& links) {
+void Pool::send_drain(const Disk& disk, std::optional<Time> ends, WardenLinks& links,
+                      std::optional<Lease> successor) {
   const ProcessReport* running = process(disk);
   if (running == nullptr || running->draining == ends.has_value()) return;
-  const Drain drain{ends ? std::max<Duration>(*ends - runtime_.now(), 1ms) : 0s};
+  const Drain drain{ends ? std::max<Duration>(*ends - runtime_.now(), 1ms) : 0s, std::move(successor)};
   send(disk, Relay{disk.place.bay, disk.order.serial, drain}, links);
 }
 
@@ -326,6 +334,7 @@ DiskStatus Pool::status(const Disk& disk) const {
     status.layout = running->layout;
     status.replica = running->replica;
     status.vault = running->vault;
+    status.door = running->door;
     status.usage = running->usage;
   }
   return status;

@@ -28,8 +28,8 @@ inline bool is_lost(Condition condition) {
   return condition == Condition::dead || condition == Condition::hung || condition == Condition::stopped;
 }
 
-// A seat's hosts: what their agents say, and the orders and leases that go to them. The same for replicas
-// and vault shards.
+// A seat's hosts: what their agents say, and the orders and leases that go to them. The same for replicas,
+// vault shards and doors.
 class Pool {
  public:
   Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
@@ -45,6 +45,7 @@ class Pool {
   // Null unless such a process runs on the disk under its lease.
   const ReplicaReport* replica_report(const Disk& disk) const;
   const VaultReport* vault_report(const Disk& disk) const;
+  const DoorReport* door_report(const Disk& disk) const;
   std::string trouble(const Disk& disk) const;
   bool lease_has_ended(const Disk& disk) const;
 
@@ -68,7 +69,8 @@ class Pool {
 
   // These act on the state, which must be saved.
   void send_orders(WardenLinks& links);
-  void send_drain(const Disk& disk, std::optional<Time> ends, WardenLinks& links);
+  void send_drain(const Disk& disk, std::optional<Time> ends, WardenLinks& links,
+                  std::optional<Lease> successor = {});
 
   void add_alarms(std::vector<Alarm>& alarms) const;
   DiskStatus status(const Disk& disk) const;

@@ -3,7 +3,11 @@
 namespace keelhold {
 
 Schedule::Schedule(const WardenSettings& settings, Seat seats)
-    : period_(settings.period), origin_(settings.origin), seat_(settings.seat), seats_(seats) {}
+    : period_(settings.period),
+      origin_(settings.origin),
+      seat_(settings.seat),
+      seats_(seats),
+      doors_(settings.doors) {}
 
 Duration Schedule::slack() const {
   // The work of a rebuild does not shrink with the period.
@@ -24,6 +28,15 @@ Time Schedule::shard_turn_after(u32 shard, Time time) const {
   const Duration step = period_ * 618 / 1000;
   const Duration between_replica_turns = period_ * (2 * seat_ + 1) / (2 * seats_);
   return turn_after((between_replica_turns + step * shard) % period_, time);
+}
+
+// Gateways keep doors in two seats, so no two doors of the cluster have their turns together. Nor do a door
+// and a replica: a handover and a wave of handshakes would add up.
+Time Schedule::door_turn_after(u16 door, Time time) const {
+  const Duration between_replica_turns = period_ / seats_;
+  return turn_after(between_replica_turns * seat_ +
+                        between_replica_turns * (3 * door + 2) / (3 * std::max<int>(doors_, door + 1)),
+                    time);
 }
 
 Time Schedule::turn_after(Duration offset, Time time) const {

@@ -23,6 +23,7 @@ class Schedule {
   // The first turn after `time`.
   Time replica_turn_after(Time time) const;
   Time shard_turn_after(u32 shard, Time time) const;
+  Time door_turn_after(u16 door, Time time) const;
 
  private:
   // A new schedule begins a moment from now, by a clock that may be ahead of this one.
@@ -34,6 +35,7 @@ class Schedule {
   Time origin_;
   Seat seat_;
   Seat seats_;
+  u16 doors_;
 };
 
 // The wait before another try, after `failures` in a row.

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "protocol/limits.hpp"
 #include "warden/schedule.hpp"
 
 namespace keelhold {
@@ -36,12 +37,31 @@ Expected<> check_pool(const WardenSettings& settings) {
   return {};
 }
 
+Expected<> check_doors(const SeatCharter& charter, const WardenSettings& settings) {
+  std::size_t bays = 0;
+  for (const HostId host : hosts_of(settings, Role::door)) bays += settings.hosts[host].bays;
+  if (!charter.has_doors()) {
+    if (settings.doors == 0 && bays == 0) return {};
+    return failure(
+        "the genesis file names no door host for seat {}, so gateways would never look for its doors",
+        settings.seat);
+  }
+  if (settings.doors == 0) return failure("seat {} needs at least one door", settings.seat);
+  if (bays <= settings.doors) {
+    return failure("seat {} has {} door bays, and needs one for each of its {} doors and one for a successor",
+                   settings.seat, bays, settings.doors);
+  }
+  if (bays >= limits::lanes_per_seat)
+    return failure("a seat has at most {} door bays", limits::lanes_per_seat - 1);
+  return {};
+}
+
 }  // namespace
 
 HostAddresses PoolHost::addresses_of(Bay bay) const {
   HostAddresses shifted = addresses;
   shifted.peers.port += bay;
-  if (role == Role::replica) shifted.door.port += bay;
+  if (role != Role::vault) shifted.door.port += bay;
   return shifted;
 }
 
@@ -53,6 +73,14 @@ Place WardenSettings::first_shard_place(u32 shard) const {
   const std::vector<HostId> vaults = hosts_of(*this, Role::vault);
   KEELHOLD_ASSERT(!vaults.empty());
   return {vaults[shard % vaults.size()], static_cast<Bay>(shard / vaults.size())};
+}
+
+u8 WardenSettings::slot_of(Place place) const {
+  if (hosts[place.host].role != Role::door) return 0;
+  std::size_t slot = 1 + place.bay;
+  for (const PoolHost& host : std::span(hosts).first(place.host))
+    slot += host.role == Role::door ? host.bays : 0;
+  return static_cast<u8>(slot);
 }
 
 Expected<> check_period(Duration period, Seat seats) {
@@ -85,6 +113,7 @@ Expected<> check_settings(const Cluster& cluster, const WardenSettings& settings
   if (settings.shard_segments == 0 || settings.shard_segments > most_shard_segments) {
     return failure("a shard keeps between 1 and {} segments", most_shard_segments);
   }
+  KEELHOLD_TRY(check_doors(genesis.seats[settings.seat], settings));
   return check_pool(settings);
 }
 

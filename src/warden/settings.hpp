@@ -38,12 +38,17 @@ struct WardenSettings {
   SegmentNumber shard_segments = 400;  // shard i keeps [i, i + 1) times this; fixed for a cluster's life
   u64 copy_bytes_per_second = 0;       // for each shard; 0 is no limit
 
+  u16 doors = 0;  // how many to keep running on the door hosts
+
   SegmentRange range_of(u32 shard) const { return {shard * shard_segments, (shard + 1) * shard_segments}; }
 
   // Where the first incarnation, and the first copy of a shard, are put before the warden ever runs: on
   // the first replica host, and round the vault hosts in turn.
   Place first_replica_place() const;
   Place first_shard_place(u32 shard) const;
+
+  // For a lease that is granted there. The door hosts' bays are numbered from 1; all others have 0.
+  u8 slot_of(Place place) const;
 };
 
 // Refuses settings that cannot keep the promise of a rebuild every 20 minutes, and says why.

@@ -34,6 +34,9 @@ void WardenState::forget_future(Time now) {
     limit(disk.first_leased);
     limit(disk.ordered);
   });
+  for (DoorBay& one : doors.bays) {
+    if (one.drain_ends) one.drain_ends = std::min(*one.drain_ends, now + Schedule::longest_drain);
+  }
   for (ReplicaDisk& one : replicas) limit(one.passed_at);
   for (Time& crash : crashes.latest) limit(crash);
   if (announced) limit(*announced);

@@ -9,7 +9,7 @@ namespace keelhold {
 
 // A disk from the moment its bay is chosen until the agent says that it is wiped.
 struct Disk {
-  Incarnation incarnation;  // replicas and shards are numbered apart
+  Incarnation incarnation;  // replicas, shards and doors are numbered apart
   Place place;
   Time created;         // when its first process was ordered
   bool leased = false;  // some process has been granted a lease on it
@@ -53,6 +53,21 @@ struct ShardDisk {
   Disk disk;
   u32 shard = 0;
   bool inherited = false;  // from an earlier warden, so its age is unknown
+};
+
+// One process of one of the seat's doors. A door stores nothing, so `disk` stands only for its bay, which is
+// wiped as soon as the process is of no more use.
+struct DoorBay {
+  Disk disk;
+  u16 door = 0;
+  std::optional<Time> drain_ends;  // once its successor serves
+};
+
+struct DoorsState {
+  std::vector<DoorBay> bays;  // oldest first
+  Incarnation last_incarnation;
+  Incarnation due_up_to;  // an operator has asked for these to be rebuilt
+  u64 rebuilds = 0;
 };
 
 // What is remembered of a disk from the order to wipe it until its last lease has ended.
@@ -115,6 +130,8 @@ struct WardenState {
   Incarnation last_shard_incarnation;
   u64 shard_rebuilds = 0;
 
+  DoorsState doors;
+
   std::vector<WipedDisk> wiped;
 
   Crashes crashes;
@@ -136,6 +153,7 @@ struct WardenState {
   // Calls `visit` with every Disk.
   template <class Self, class Visit>
   static void for_each_disk(Self& state, Visit visit) {
+    for (auto& door : state.doors.bays) visit(door.disk);
     for (auto& replica : state.replicas) visit(replica.disk);
     for (auto& shard : state.shards) visit(shard.disk);
     for (auto& disk : state.strays) visit(disk);

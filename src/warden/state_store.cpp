@@ -20,6 +20,8 @@ StateStore::StateStore(const WardenSettings& settings, Runtime& runtime, Files& 
       state_(state),
       on_saved_(std::move(on_saved)),
       witnesses_(settings.hosts.size()) {
+  for (std::size_t host = 0; host < witnesses_.size(); ++host)
+    witnesses_[host].counts = settings.hosts[host].role != Role::door;
   on_written(state);
   state_.hosts = static_cast<HostId>(witnesses_.size());
 }
@@ -43,9 +45,12 @@ void StateStore::on_report(HostId host, const WardenRecord& record) {
 // was witnessed by a majority of however many there were at that time.
 bool StateStore::has_majority() const {
   std::size_t holders = 0;
+  std::size_t counted = 0;
   for (std::size_t hosts = 1; hosts <= witnesses_.size(); ++hosts) {
-    if (witnesses_[hosts - 1].record == record_) ++holders;
-    if (hosts >= std::min(hosts_when_written_, witnesses_.size()) && 2 * holders <= hosts) return false;
+    const Witness& witness = witnesses_[hosts - 1];
+    if (witness.counts) ++counted;
+    if (witness.counts && witness.record == record_) ++holders;
+    if (hosts >= std::min(hosts_when_written_, witnesses_.size()) && 2 * holders <= counted) return false;
   }
   return true;
 }
@@ -90,12 +95,12 @@ void StateStore::send_record() {
 
 void StateStore::add_alarms(std::vector<Alarm>& alarms) const {
   if (is_witnessed_ || is_writing_ || runtime_.now() < written_at_ + alarm_delay) return;
-  const auto holders =
-      std::ranges::count_if(witnesses_, [&](const Witness& one) { return one.record == record_; });
+  const auto holders = std::ranges::count_if(
+      witnesses_, [&](const Witness& one) { return one.counts && one.record == record_; });
   alarms.push_back(
       {"state_unwitnessed",
        fmt::format("the warden does nothing until most of its agents have recorded its state: {} of {} have",
-                   holders, witnesses_.size())});
+                   holders, std::ranges::count_if(witnesses_, &Witness::counts))});
 }
 
 }  // namespace keelhold

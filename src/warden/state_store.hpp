@@ -10,7 +10,8 @@ namespace keelhold {
 
 // Saves a warden's state so that it cannot be rolled back unnoticed.
 //
-// A state is *saved* once it is on the warden's disk, and a majority of the seat's agents have its
+// A state is *saved* once it is on the warden's disk, and a majority of the agents of the seat's replica and
+// vault hosts have its
 // WardenRecord on theirs. The next state is written only then, and an agent never goes back to an earlier
 // record. Any two majorities share an agent, so an older state can never be saved again. That goes for the
 // state that a start finds on the disk too: it is not saved until the agents say so anew.
@@ -40,6 +41,8 @@ class StateStore {
 
  private:
   struct Witness {
+    // A door host does not: it faces the public, so a flood could take most of a seat's hosts away at once.
+    bool counts = true;
     std::optional<WardenRecord> record;  // as it has reported since this warden started
     bool knows_more = false;             // of replaced wardens
     u64 sent_generation = 0;

@@ -17,10 +17,17 @@ struct DiskStatus {
   // The process's own word.
   std::optional<ReplicaReport> replica;
   std::optional<VaultReport> vault;
+  std::optional<DoorReport> door;
   Usage usage;
   // Of the program that runs, by its agent's word.
   Digest image{};
   LayoutSeed layout{};
+};
+
+struct DoorStatus {
+  DiskStatus process;
+  u16 door = 0;
+  bool draining = false;
 };
 
 struct HostStatus {
@@ -63,6 +70,9 @@ struct WardenStatus {
   u64 shard_rebuilds = 0;
   u64 history_bytes = 0;
   bool history_complete = false;
+
+  std::vector<DoorStatus> doors;  // by door; two of one while it is rebuilt, the older first
+  u64 door_rebuilds = 0;
 
   Window window_of_vulnerability;
   std::vector<Alarm> alarms;

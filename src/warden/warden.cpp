@@ -4,6 +4,7 @@
 
 #include "protocol/limits.hpp"
 #include "recovery/first_disk.hpp"
+#include "warden/door_keeper.hpp"
 #include "warden/inheritance.hpp"
 #include "warden/replica_keeper.hpp"
 #include "warden/state_store.hpp"
@@ -42,6 +43,13 @@ WardenStatus describe_state(const WardenState& state, Describe describe) {
     }
   }
   for (const Disk& disk : state.strays) status.kept.push_back(describe(disk));
+  for (const DoorBay& bay : state.doors.bays) {
+    if (!bay.disk.is_ordered_to<Wipe>())
+      status.doors.push_back({describe(bay.disk), bay.door, bay.drain_ends.has_value()});
+  }
+  std::ranges::sort(status.doors, {},
+                    [](const DoorStatus& one) { return std::pair(one.door, one.process.incarnation); });
+  status.door_rebuilds = state.doors.rebuilds;
   for (const ShardDisk& copy : state.shards)
     status.shards.emplace_back(describe(copy.disk)).shard = copy.shard;
   std::ranges::sort(status.shards, {},
@@ -74,6 +82,7 @@ struct Warden::Parts {
   Pool pool{cluster, settings, key, runtime, clocks, state, marks};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
+  DoorKeeper doors{cluster, settings, runtime, state, pool, watch};
   Inheritance inheritance{cluster, settings, runtime, state, pool, watch};
 
   Expected<> check_still_appointed() {
@@ -145,6 +154,7 @@ struct Warden::Parts {
 
   void act() {
     pool.send_orders(links);
+    doors.send_drains(links);
     if (const ReplicaDisk* incumbent = state.replica(state.seated)) {
       pool.send_drain(incumbent->disk, state.rebuild ? state.rebuild->drain_ends : std::nullopt, links);
     }
@@ -178,13 +188,16 @@ Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& file
 
 Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens,
                                Files& files) {
-  WardenState state{.seat = settings.seat,
-                    .shard_segments = settings.shard_segments,
-                    .hosts = static_cast<HostId>(settings.hosts.size()),
-                    .term = term,
-                    .wardens = wardens,
-                    .last_incarnation = start_of_term(term),
-                    .last_shard_incarnation = start_of_term(term)};
+  WardenState state{
+      .seat = settings.seat,
+      .shard_segments = settings.shard_segments,
+      // Leases are numbered from this, and a door's runs from its lease: they must go on rising.
+      .last_serial = start_of_term(term).value,
+      .hosts = static_cast<HostId>(settings.hosts.size()),
+      .term = term,
+      .wardens = wardens,
+      .last_incarnation = start_of_term(term),
+      .last_shard_incarnation = start_of_term(term)};
   for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host)
     state.unsurveyed.push_back(host);
   KEELHOLD_TRY(Marks::format(files));
@@ -255,6 +268,7 @@ WardenHello Warden::hello() const {
 
 void Warden::rebuild_now() {
   parts_->replicas.begin_rebuild("an operator asked for it");
+  parts_->doors.rebuild_all();
 }
 
 bool Warden::is_saved() const {
@@ -278,6 +292,7 @@ Time Warden::poll() {
     if (!parts.state.announced && parts.clocks.is_announced(now)) parts.state.announced = now;
     parts.inheritance.decide(parts.replicas, parts.vault);
     parts.replicas.decide();
+    parts.doors.decide();
     parts.vault.decide();
   }
   parts.store.poll();
@@ -319,6 +334,7 @@ WardenStatus Warden::status() const {
   parts.add_alarms_about_future_times(status.alarms);
   parts.replicas.describe(status);
   parts.vault.describe(status);
+  parts.doors.describe(status);
   parts.inheritance.describe(status);
   parts.pool.add_alarms(status.alarms);
   parts.add_alarms_about_wardens(status.alarms);

@@ -67,7 +67,8 @@ Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now) {
 void record_wipe(WardenState& state, const Disk& disk, Role role, const Schedule& schedule, Time now) {
   std::erase_if(state.wiped, [&](const WipedDisk& one) { return one.harmless_at <= now; });
   const Time harmless_at = disk.leased_until + skew_allowance;
-  if (disk.leased && harmless_at > now)
+  // A door's lease signs nothing that anybody believes, so it has no part in the window.
+  if (disk.leased && harmless_at > now && role != Role::door)
     state.wiped.push_back({exposure_of(disk, role, schedule, now), harmless_at});
 }
 

@@ -70,7 +70,7 @@ def test_every_process_is_in_the_metrics_and_in_the_log(new_cluster):
         metrics = console.metrics()
         assert metrics['keelhold_window_of_vulnerability_seconds{seat="0"}'] == 20 * 60 + 4
         assert 0 < metrics["keelhold_journal_entries_total"] <= cluster.position()
-        timed = sum(value for series, value in metrics.items() if series.startswith("keelhold_replica_wait_seconds_count"))
+        timed = sum(value for series, value in metrics.items() if series.startswith("keelhold_door_wait_seconds_count"))
         assert 0 < timed <= 4 * answered
         for process in ("warden", "agent", "replica", "vault"):
             prefix = f'keelhold_process_resident_bytes{{seat="0",process="{process}"'

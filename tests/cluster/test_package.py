@@ -62,7 +62,7 @@ def test_bad_configuration_says_what_to_change(deployed):
         (warden, '"10.0.0.1:7000"', '"192.0.2.1:7000"', "set `listen`"),
         (agent, '"10.0.0.11:7000"', '"192.0.2.1:7000"', "set `listen`"),
         (agent, "seat = 0", "seat = 9", "set `seat`"),
-        (agent, 'role = "replica"', 'role = "leader"', 'role: must be "replica" or "vault"'),
+        (agent, 'role = "replica"', 'role = "leader"', 'role: must be "replica", "vault" or "door"'),
         (agent, 'role = "replica"', "role = replica", "agent.toml, line 4"),
         (agent, "/genesis", "/genesys", "genesys"),
     ]:

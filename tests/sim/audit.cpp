@@ -11,7 +11,7 @@ constexpr Duration patience = 200ms;
 // Asks one door after another for the run from `start` on. Empty if none gave it.
 Bytes read_run(Stage& stage, Caller& caller, std::optional<JournalRun>& reply, const ReadJournal& query) {
   const Genesis& genesis = stage.cluster().genesis();
-  for (const HostAddresses& host : stage.random().pick(genesis.seats).replica_hosts)
+  for (const HostAddresses& host : stage.random().pick(genesis.seats).entry_hosts())
     caller.send(host.door, query);
   const auto answered = [&] { return reply && reply->start == query.start; };
   return stage.run_until(answered, patience) ? reply->entries : Bytes{};

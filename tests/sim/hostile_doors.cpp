@@ -43,7 +43,7 @@ HostileDoors::Tactics HostileDoors::draw_tactics(Random& random) {
 
 void HostileDoors::execute(const OperatorRequest& request) {
   const Seat seat = *std::next(seats_.begin(), static_cast<std::ptrdiff_t>(random_.below(seats_.size())));
-  for (const HostAddresses& host : stage_.cluster().genesis().seats[seat].replica_hosts)
+  for (const HostAddresses& host : stage_.cluster().genesis().seats[seat].entry_hosts())
     accomplice_.send(host.door, Submit{request});
   stage_.count("orders sent in by doors");
 }

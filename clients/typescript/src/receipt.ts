@@ -132,7 +132,7 @@ function isAttested(genesis: Genesis, known: Wardens[], { header, endorsements }
 
 function isGenuine(genesis: Genesis, { lease, wardenSignature, signature }: Endorsement, subject: Uint8Array): boolean {
   const charter = genesis.seats[lease.seat];
-  if (lease.role !== 'replica' || lease.slot !== 0) return false;
+  if (lease.role !== "replica" || lease.slot !== 0) return false;
   if (charter === undefined || !isAuthentic(genesis, lease.wardens)) return false;
   const warden = lease.wardens.appointments.find(({ seat }) => seat === lease.seat) ?? { term: 0, key: charter.warden };
   return (

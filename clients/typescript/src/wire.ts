@@ -127,19 +127,19 @@ export function readWardens(r: Reader) {
 }
 
 function readEndorsement(r: Reader) {
-  const lease = r.hashed('keelhold/lease', () => ({
-                                             seat: r.u16(),
-                                             role: r.oneOf(['replica', 'vault', 'door'] as const),
-                                             slot: r.u8(),
-                                             incarnation: r.u64(),
-                                             number: r.u64(),
-                                             key: r.key(),
-                                             image: r.digest(),
-                                             addresses: [r.address(), r.address()],
-                                             starts: r.microseconds(),
-                                             expires: r.microseconds(),
-                                             wardens: readWardens(r),
-                                           }));
+  const lease = r.hashed("keelhold/lease", () => ({
+    seat: r.u16(),
+    role: r.oneOf(["replica", "vault", "door"] as const),
+    slot: r.u8(),
+    incarnation: r.u64(),
+    number: r.u64(),
+    key: r.key(),
+    image: r.digest(),
+    addresses: [r.address(), r.address()],
+    starts: r.microseconds(),
+    expires: r.microseconds(),
+    wardens: readWardens(r),
+  }));
   return { lease, wardenSignature: r.signature(), signature: r.signature() };
 }
 

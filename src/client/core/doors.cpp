@@ -152,13 +152,19 @@ void Doors::on_greeting(DoorId id, const Greeting& greeting) {
   if (door == nullptr) return;
   const Time now = runtime_.now();
   const LeaseTerms& terms = greeting.lease.terms;
-  if (door->key != terms.key || terms.seat != door->seat || !trust_.believes(greeting.lease, now)) {
+  if (door->key != terms.key || terms.seat != door->seat || !trust_.is_door(greeting.lease, now)) {
     return on_down(id);
   }
   if (!door->state) quickest_greeting_ = std::min(quickest_greeting_, now - door->dialled);
   door->ends = terms.expires;
   if (greeting.members.size() == searches_.size()) door->members = greeting.members;
   searches_[door->seat].learn(terms);
+  // Only when it begins to leave, so a door cannot have signatures checked without end.
+  const std::optional<Lease>& successor = greeting.successor;
+  if (successor && greeting.state == DoorState::leaving && door->state != DoorState::leaving &&
+      successor->terms.seat == door->seat && trust_.is_door(*successor, now)) {
+    searches_[door->seat].follow(successor->terms);
+  }
   set_state(*door, greeting.state);
 }
 
@@ -171,7 +177,7 @@ void Doors::on_standing(DoorId id, const DoorStanding& standing) {
   for (const Lease& lease :
        std::span(standing.replicas).first(std::min(standing.replicas.size(), most_leases))) {
     if (lease.terms.seat >= searches_.size() || searches_[lease.terms.seat].failures() == 0) continue;
-    if (trust_.believes(lease, runtime_.now())) searches_[lease.terms.seat].learn(lease.terms);
+    if (trust_.is_door(lease, runtime_.now())) searches_[lease.terms.seat].learn(lease.terms);
   }
   set_state(*door, standing.state);
 }

@@ -1,5 +1,9 @@
 #include "client/core/host_search.hpp"
 
+#include <utility>
+
+#include "protocol/limits.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -15,13 +19,13 @@ void HostSearch::learn(const LeaseTerms& terms) {
   std::erase_if(leased_, [&](const auto& known) { return known.second == terms.addresses.door; });
   leased_.emplace_back(terms.expires, terms.addresses.door);
   std::ranges::sort(leased_);
-  if (leased_.size() > most_leased_hosts) leased_.erase(leased_.begin());
+  if (leased_.size() > (charter_.has_doors() ? limits::lanes_per_seat : most_leased_hosts))
+    leased_.erase(leased_.begin());
 }
 
 std::vector<Address> HostSearch::plan_sweep() {
   std::vector<Address> hosts;
-  hosts.reserve(charter_.replica_hosts.size());
-  for (const HostAddresses& host : charter_.replica_hosts) hosts.push_back(host.door);
+  for (const HostAddresses& host : charter_.entry_hosts()) hosts.push_back(host.door);
   // From a random one, so that a host that swallows connections does not hold up every gateway.
   if (!hosts.empty()) {
     std::ranges::rotate(hosts, hosts.begin() + static_cast<std::ptrdiff_t>(runtime_.random() % hosts.size()));
@@ -31,10 +35,15 @@ std::vector<Address> HostSearch::plan_sweep() {
     std::erase(hosts, address);
     hosts.push_back(address);
   }
+  // A seat has one replica, and the newest lease is the best guess. It may have many doors, and each must get
+  // its share of the gateways, wherever the empty bays are.
+  for (std::size_t left = charter_.has_doors() ? hosts.size() : 0; left > 1; --left)
+    std::swap(hosts[left - 1], hosts[runtime_.random() % left]);
   return hosts;
 }
 
 std::optional<Address> HostSearch::next() {
+  if (successor_) return std::exchange(successor_, std::nullopt);
   if (!sweep_) sweep_ = plan_sweep();
   if (sweep_->empty()) return std::nullopt;
   const Address address = sweep_->back();

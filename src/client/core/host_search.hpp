@@ -5,14 +5,17 @@
 
 namespace keelhold {
 
-// Where to look for one seat's door. A sweep tries the hosts that leases have named, then every host of the
-// genesis file. After a sweep that found nothing the search rests, for longer each time.
+// Where to look for a door of one seat. A sweep tries the successor that the last door named, then the hosts
+// that leases have named, then every host of the genesis file. After a sweep that found nothing the search
+// rests, for longer each time.
 class HostSearch {
  public:
   HostSearch(const SeatCharter& charter, Runtime& runtime) : charter_(charter), runtime_(runtime) {}
 
   // From a genuine, live lease of this seat.
   void learn(const LeaseTerms& terms);
+  // Likewise. The next host to try is this one.
+  void follow(const LeaseTerms& successor) { successor_ = successor.addresses.door; }
 
   // The sweep's next host; nothing once it is over.
   std::optional<Address> next();
@@ -32,6 +35,7 @@ class HostSearch {
   Runtime& runtime_;
   std::vector<std::pair<Time, Address>> leased_;  // by expiry
   std::optional<std::vector<Address>> sweep_;     // tried from the back
+  std::optional<Address> successor_;
   u32 failures_ = 0;
   Time short_rest_ends_;
   Time long_rest_ends_;

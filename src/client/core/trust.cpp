@@ -32,6 +32,12 @@ bool Trust::believes(const Lease& lease, Time now) {
   return lease.terms.role == Role::replica && verifier_.is_live(lease, now);
 }
 
+bool Trust::is_door(const Lease& lease, Time now) {
+  if (!verifier_.is_live(lease, now)) return false;
+  const bool has_doors = cluster().genesis().seats[lease.terms.seat].has_doors();
+  return lease.terms.role == (has_doors ? Role::door : Role::replica);
+}
+
 VerifiedHeader Trust::verify(const AttestedHeader& attested, Time now) {
   return cache_->verify(verifier_, attested, now);
 }

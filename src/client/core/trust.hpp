@@ -41,6 +41,9 @@ class Trust {
 
   // A replica's lease, genuine and live.
   bool believes(const Lease& lease, Time now);
+  // The genuine, live lease of a process that serves its seat's gateways. That says where to send requests,
+  // and nothing about what comes back.
+  bool is_door(const Lease& lease, Time now);
   // The header, if f + 1 seats endorse it under live leases. Only what this returns may be handed on: the
   // endorsements that came with a true header may still be forged.
   VerifiedHeader verify(const AttestedHeader& attested, Time now);

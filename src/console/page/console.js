@@ -120,6 +120,7 @@ function seatCard(seat, { leader, period_s }) {
     Variant: seat.variant,
     Host: seat.host,
     Incarnation: number(seat.incarnation),
+    Doors: seat.doors_wanted > 0 ? `${seat.doors_serving} of ${seat.doors_wanted} serving` : "in the replica",
     History: `${size(seat.history_bytes)}, ${seat.history_complete ? "complete" : "filling"}`,
   };
   card.append(

@@ -10,7 +10,7 @@ namespace keelhold {
 PoolHost pool_host(std::string name, Role role, const Address& agent, Bay bays) {
   const Address peers{agent.ip, static_cast<u16>(agent.port + 1)};
   const Address door{agent.ip, static_cast<u16>(peers.port + bays)};
-  return {std::move(name), role, {peers, role == Role::replica ? door : Address{}}, bays};
+  return {std::move(name), role, {peers, role == Role::vault ? Address{} : door}, bays};
 }
 
 Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
@@ -23,16 +23,17 @@ Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
   settings.seat = table->number<Seat>("seat");
   settings.period = table->duration("rebuild_period", settings.period);
   settings.origin = Time(std::chrono::seconds(table->number<u32>("schedule_origin")));
+  settings.doors = table->number<u16>("doors", 0);
   settings.kill_first = table->flag("kill_first", false);
   settings.shard_segments = table->number<u32>("shard_segments");
   config.first_shards = table->number<u32>("first_shards", 1);
   settings.copy_bytes_per_second = table->size("copy_rate", 0);
   for (ConfigTable& host : table->tables("host")) {
-    const std::string role = host.text("role");
-    if (role != "replica" && role != "vault") host.reject("role", R"(must be "replica" or "vault")");
+    const std::optional<Role> role = role_named(host.text("role"));
+    if (!role) host.reject("role", R"(must be "replica", "vault" or "door")");
     config.agents.push_back({host.address("agent"), host.public_key("key")});
-    settings.hosts.push_back(pool_host(host.text("name"), role == "vault" ? Role::vault : Role::replica,
-                                       config.agents.back().address, host.number<Bay>("bays", 1)));
+    settings.hosts.push_back(pool_host(host.text("name"), role.value_or(Role{}), config.agents.back().address,
+                                       host.number<Bay>("bays", 1)));
   }
   KEELHOLD_TRY(table->finish());
   return config;
@@ -59,6 +60,7 @@ wardens = {}
 rebuild_period = "{}"
 schedule_origin = {}
 
+doors = {}  # how many to keep running; the door hosts need at least one bay more
 kill_first = {}
 shard_segments = {}  # cannot be changed
 first_shards = {}  # with which the cluster began
@@ -67,13 +69,13 @@ copy_rate = {}  # bytes a second for each shard; 0 is no limit
 # Add hosts at the end. Never remove or reorder them.
 )",
       settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console), watcher,
-      wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.kill_first,
-      settings.shard_segments, config.first_shards, settings.copy_bytes_per_second);
+      wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.doors,
+      settings.kill_first, settings.shard_segments, config.first_shards, settings.copy_bytes_per_second);
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];
     text += fmt::format("\n[[host]]\nname = \"{}\"\nrole = \"{}\"\nagent = \"{}\"\nkey = \"{}\"\nbays = {}\n",
-                        host.name, host.role == Role::vault ? "vault" : "replica",
-                        to_string(config.agents[index].address), to_hex(config.agents[index].key), host.bays);
+                        host.name, name_of(host.role), to_string(config.agents[index].address),
+                        to_hex(config.agents[index].key), host.bays);
   }
   return text;
 }

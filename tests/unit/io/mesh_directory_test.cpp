@@ -13,6 +13,13 @@ class MeshDirectories : public testing::Test {
     return keys.identity(seat, Role::replica, {incarnation}).lease;
   }
 
+  Lease door_lease(Seat seat, u8 slot, u64 incarnation = 1) const {
+    Lease door = keys.identity(seat, Role::door, {incarnation}).lease;
+    door.terms.slot = slot;
+    door.terms.key[0] ^= slot;
+    return door;
+  }
+
   // How often `host` is dialled in ten seconds in which every dial fails.
   std::size_t count_dials(const Lease& host) {
     std::size_t dials = 0;
@@ -88,6 +95,26 @@ TEST_F(MeshDirectories, ForgetsALearnedHostWhenItsLeaseEnds) {
   EXPECT_GT(count_dials(unlisted), 0U);
   now = unlisted.terms.expires;
   EXPECT_EQ(count_dials(unlisted), 0U);
+}
+
+TEST_F(MeshDirectories, ADoorThatReconnectsWithoutPauseKeepsOutNeitherItsReplicaNorAnotherDoor) {
+  const Lease restless = door_lease(1, 1);
+  std::size_t admitted = 0;
+  for (int count = 0; count < 1000; ++count)
+    admitted += directory.consider(restless, false, now).admitted ? 1 : 0;
+  EXPECT_EQ(admitted, MeshDirectory::links_per_door_slot_per_second);
+  EXPECT_TRUE(directory.consider(lease(1), false, now).admitted);
+  EXPECT_TRUE(directory.consider(door_lease(1, 2), false, now).admitted);
+}
+
+TEST_F(MeshDirectories, ADoorsSlotHasOneLinkWhichNoOlderLeaseCanTakeOrBlock) {
+  directory.on_up(1, door_lease(1, 1, 5), false, now);
+  directory.on_up(2, door_lease(1, 2, 4), false, now);
+  EXPECT_EQ(directory.consider(door_lease(1, 1, 6), false, now).displaced, 1U);
+  directory.on_down(1, now);
+  const Lease stolen = door_lease(1, 1, 5);
+  for (int count = 0; count < 100; ++count) EXPECT_FALSE(directory.consider(stolen, false, now).admitted);
+  EXPECT_TRUE(directory.consider(door_lease(1, 1, 6), false, now).admitted);
 }
 
 }  // namespace

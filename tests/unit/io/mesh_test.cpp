@@ -60,6 +60,7 @@ class Meshes : public testing::Test {
     const SigningKey key = fresh_key();
     const LeaseTerms terms{.seat = seat,
                            .role = role,
+                           .slot = static_cast<u8>(role == Role::door ? port - listed_port : 0),
                            .incarnation = {1},
                            .number = static_cast<u64>(loop.now().time_since_epoch().count()),
                            .key = key.public_key(),
@@ -226,6 +227,41 @@ TEST_F(Meshes, HostsOutsideTheGenesisFindEachOtherThroughAPeer) {
   const auto replica = start(identity(1, listed_port + 1));
   const auto vault = start(identity(2, listed_port + 1, Role::vault));
   EXPECT_TRUE(run_until(loop, [&] { return replica->peers.size() == 2 && vault->peers.size() == 2; }));
+}
+
+TEST_F(Meshes, ADoorIsLinkedToReplicasAlone) {
+  const auto listed = start(identity(0));
+  const auto unlisted = start(identity(1, listed_port + 1));
+  // These two are where the genesis file has replicas, so the door dials them.
+  const auto vault = start(identity(2, listed_port, Role::vault));
+  Identity misplaced = identity(3, listed_port + 1, Role::door);
+  misplaced.lease.terms.addresses.peers.port = listed_port;
+  misplaced.lease = grant_lease(cluster, TestCluster::warden_key(3), misplaced.lease.terms);
+  const auto other_door = start(misplaced);
+  const auto door = start(identity(0, listed_port + 2, Role::door));
+  ASSERT_TRUE(run_until(loop, [&] { return listed->peers.size() == 4 && unlisted->peers.size() == 4; }));
+  const Time enough = loop.now() + 300ms;
+  ASSERT_TRUE(run_until(loop, [&] { return loop.now() > enough; }));
+  for (const Process* process : {door.get(), other_door.get(), vault.get()}) {
+    for (const auto& [peer, lease] : process->peers) EXPECT_EQ(lease.terms.role, Role::replica);
+  }
+}
+
+TEST_F(Meshes, ASeatsDoorsAreReadNoFasterTogetherThanOneAlone) {
+  const auto replica = start(identity(0));
+  std::vector<std::unique_ptr<Process>> doors;
+  for (u16 slot = 1; slot <= 8; ++slot) doors.push_back(start(identity(1, listed_port + slot, Role::door)));
+  const auto is_linked = [](const auto& door) { return !door->peers.empty(); };
+  ASSERT_TRUE(
+      run_until(loop, [&] { return replica->peers.size() == 8 && std::ranges::all_of(doors, is_linked); }));
+  // Any one of them could send this many in its first burst.
+  constexpr u32 messages = 6'000;
+  const Time began = loop.now();
+  for (const auto& door : doors) {
+    for (u32 index = 0; index < messages; ++index) door->broadcast(index, 0);
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return replica->pieces.size() >= 7 * messages; }));
+  EXPECT_GT(loop.now() - began, 1200ms);
 }
 
 // A faulty warden can sign any number of leases, and each is checked on the thread that votes.

@@ -46,6 +46,7 @@ void RigHost::tell(Bay bay, const ToProcess& message) {
   Process& process = processes.at(bay);
   if (const auto* drain = std::get_if<Drain>(&message)) {
     process.draining = drain->within > 0s;
+    process.successor = drain->successor;
     return;
   }
   rig_.check_grant(std::get<Grant>(message), disks.at(bay));
@@ -102,6 +103,9 @@ void RigHost::tick() {
     if (process.hung || disks.at(bay).hangs) continue;
     if (process.grant->lease.terms.role == Role::replica) {
       agent_->on_process_message(bay, replica_report(process));
+    } else if (process.grant->lease.terms.role == Role::door) {
+      const bool serving = doors_serve && runtime_->now() >= process.granted + time_to_get_ready;
+      agent_->on_process_message(bay, DoorReport{.serving = serving});
     } else {
       const SegmentRange range = process.grant->range;
       SegmentNumber& held = disks.at(bay).held_below;
@@ -114,13 +118,16 @@ void RigHost::tick() {
   }
 }
 
-SeatRig::SeatRig(const std::function<void(WardenSettings&)>& adjust)
-    : settings{.period = 20s, .origin = scheduler.now(), .shard_segments = 8} {
+SeatRig::SeatRig(const std::function<void(WardenSettings&)>& adjust, u16 door_hosts)
+    : cluster({.replica_hosts = 4, .vault_hosts = 2, .door_hosts = door_hosts}),
+      settings{.period = 20s, .origin = scheduler.now(), .shard_segments = 8} {
   const SeatCharter& charter = cluster.cluster().genesis().seats[0];
   for (const HostAddresses& host : charter.replica_hosts)
     settings.hosts.push_back({"replica", Role::replica, host});
   for (const Address& host : charter.vault_hosts)
     settings.hosts.push_back({"vault", Role::vault, {host, {}}, 8});
+  for (const HostAddresses& host : charter.door_hosts)
+    settings.hosts.push_back({"door", Role::door, host, 2});
   if (adjust) adjust(settings);
   for (HostId id = 0; id < settings.hosts.size(); ++id) hosts.push_back(std::make_unique<RigHost>(*this, id));
   hosts[0]->disks[0] = {};
@@ -277,7 +284,7 @@ void SeatRig::check_grant(const Grant& grant, const RigHost::Disk& disk) {
 }
 
 void SeatRig::check_wipe(const RigHost::Disk& disk) const {
-  if (!disk.grant) return;
+  if (!disk.grant || disk.grant->lease.terms.role == Role::door) return;
   const LeaseTerms& terms = disk.grant->lease.terms;
   if (terms.role == Role::vault) {
     bool copied = false;

@@ -23,6 +23,7 @@ class RigHost final : public Machine {
     SegmentNumber held_below = 0;
     // What a hostile shard says, and what its files do to the next process.
     SegmentNumber claims_below = 0;
+    std::optional<SegmentNumber> segment;
     bool hangs = false;
     bool crashes = false;
   };
@@ -35,6 +36,7 @@ class RigHost final : public Machine {
     bool hung = false;
     bool unfit = false;
     bool draining = false;
+    std::optional<Lease> successor;  // as its drain named it
   };
 
   RigHost(SeatRig& rig, HostId id) : rig_(rig), id_(id) {}
@@ -51,7 +53,9 @@ class RigHost final : public Machine {
   std::vector<std::string> approved_variants() override;
   bool has_sandbox() override { return true; }
   bool is_empty(Bay bay) override { return !disks.contains(bay); }
-  std::optional<SegmentNumber> any_segment(Bay /*bay*/) override { return {}; }
+  std::optional<SegmentNumber> any_segment(Bay bay) override {
+    return disks.contains(bay) ? disks.at(bay).segment : std::nullopt;
+  }
   Expected<Digest> start(Bay bay, const Start& order) override;
   u32 pid(Bay /*bay*/) override { return 1; }
   void tell(Bay bay, const ToProcess& message) override;
@@ -62,6 +66,7 @@ class RigHost final : public Machine {
   void save_record(const WardenRecord& record) override;
   void report_to_warden(const AgentReport& report) override;
 
+  bool doors_serve = true;
   std::map<Bay, Disk> disks;
   std::map<Bay, Process> processes;
 
@@ -78,7 +83,7 @@ class RigHost final : public Machine {
 
 class SeatRig final : public WardenLinks {
  public:
-  explicit SeatRig(const std::function<void(WardenSettings&)>& adjust = {});
+  explicit SeatRig(const std::function<void(WardenSettings&)>& adjust = {}, u16 door_hosts = 0);
 
   void start_warden();
   // As by a power cut.
@@ -107,7 +112,7 @@ class SeatRig final : public WardenLinks {
   void check_wipe(const RigHost::Disk& disk) const;
 
   fakes::Scheduler scheduler;
-  fakes::TestCluster cluster{{.replica_hosts = 4, .vault_hosts = 2}};
+  fakes::TestCluster cluster;
   WardenSettings settings;
   fakes::MemoryFiles files;
   std::unique_ptr<Warden> warden;

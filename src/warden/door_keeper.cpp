@@ -1,0 +1,186 @@
+#include "warden/door_keeper.hpp"
+
+namespace keelhold {
+namespace {
+
+// For a door to serve while the cluster does, before its host is suspected.
+constexpr Duration serve_timeout = 15s;
+// A door that lasted this long did not fail because of how it started.
+constexpr Duration stable_run = 10s;
+// Longer than it takes to replace a door that has crashed.
+constexpr Duration alarm_delay = 5s;
+
+}  // namespace
+
+void DoorKeeper::decide() {
+  std::vector<DoorBay>& bays = state_.doors.bays;
+  std::erase_if(bays, [&](const DoorBay& bay) { return pool_.condition(bay.disk) == Condition::wiped; });
+  wipe_leftovers();
+  for (u16 door = 0; door < settings_.doors; ++door) tend(door);
+  for (DoorBay& bay : bays) {
+    if (bay.disk.is_ordered_to<Wipe>() || bay.door >= settings_.doors) pool_.wipe(bay.disk);
+    pool_.grant(bay.disk, Role::door);
+  }
+}
+
+DoorKeeper::Processes DoorKeeper::processes_of(u16 door) const {
+  Processes processes;
+  for (DoorBay& bay : state_.doors.bays) {
+    if (bay.door == door && !bay.disk.is_ordered_to<Wipe>()) processes.push_back(&bay);
+  }
+  return processes;
+}
+
+bool DoorKeeper::serves(const DoorBay& bay) const {
+  const DoorReport* report = pool_.door_report(bay.disk);
+  return report != nullptr && report->serving;
+}
+
+// Such as an earlier warden's doors leave. Nothing on a door host is worth keeping.
+void DoorKeeper::wipe_leftovers() {
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    const AgentReport* report = pool_.report(host);
+    if (settings_.hosts[host].role != Role::door || report == nullptr) continue;
+    for (const BayReport& bay : report->bays) {
+      const Place place{host, bay.bay};
+      if (bay.empty || bay.busy || bay.bay >= settings_.hosts[host].bays || pool_.is_used(place)) continue;
+      pool_.wipe(state_.doors.bays.emplace_back(DoorBay{{.place = place}}).disk);
+    }
+  }
+}
+
+void DoorKeeper::tend(u16 door) {
+  const Time now = runtime_.now();
+  Health& health = health_[door];
+  Processes processes = processes_of(door);
+  if (std::ranges::any_of(processes, [&](const DoorBay* bay) { return serves(*bay); }))
+    last_in_service_[door] = now;
+  if (!watch_.others_can_commit() || (!processes.empty() && serves(*processes.back()))) health.served = now;
+  health.served = std::min(health.served, now);
+  health.started = std::min(health.started, now);
+
+  for (DoorBay* bay : processes) {
+    const bool is_newest = bay == processes.back();
+    const std::optional<std::string> fault = fault_of(*bay, is_newest);
+    if (!fault) continue;
+    runtime_.warn("giving up on incarnation {} of door {}: {}", bay->disk.incarnation, door, *fault);
+    if (is_newest) {
+      health.failures = health.served < bay->disk.created + stable_run ? health.failures + 1 : 0;
+      health.trouble = *fault;
+      health.failed_on = bay->disk.place.host;
+      health.served = now;
+    }
+    pool_.wipe(bay->disk);
+  }
+
+  processes = processes_of(door);
+  if (processes.size() > 1) return retire(*processes.front(), *processes.back());
+  // Its successor was lost while it drained, so it takes its gateways back.
+  if (!processes.empty()) processes.front()->drain_ends.reset();
+  const bool may_retry = health.failures == 0 || now >= health.started + retry_delay(health.failures - 1);
+  if (may_retry && (processes.empty() || is_due(*processes.front()))) start(door);
+}
+
+std::optional<std::string> DoorKeeper::fault_of(const DoorBay& bay, bool is_newest) const {
+  const Condition condition = pool_.condition(bay.disk);
+  // A door on a silent host may well be serving, so it is kept until another does: see is_due().
+  const bool is_successor = processes_of(bay.door).front() != &bay;
+  if (is_lost(condition) ||
+      (condition == Condition::unreachable && (is_successor || pool_.lease_has_ended(bay.disk))))
+    return pool_.trouble(bay.disk);
+  if (is_newest && condition != Condition::unreachable &&
+      runtime_.now() > health_[bay.door].served + serve_timeout)
+    return "it does not serve";
+  return {};
+}
+
+// The predecessor is given time, and is never asked whether that was enough.
+void DoorKeeper::retire(DoorBay& old, const DoorBay& successor) {
+  const Time now = runtime_.now();
+  if (!old.drain_ends && serves(successor)) old.drain_ends = now + schedule_.drain();
+  if (now < old.drain_ends.value_or(never)) return;
+  runtime_.info("incarnation {} of door {} has replaced {}", successor.disk.incarnation, old.door,
+                old.disk.incarnation);
+  pool_.wipe(old.disk);
+  ++state_.doors.rebuilds;
+  health_[old.door].failures = 0;
+  health_[old.door].failed_on.reset();
+}
+
+bool DoorKeeper::is_due(const DoorBay& bay) const {
+  const Disk& disk = bay.disk;
+  if (pool_.condition(disk) == Condition::unreachable) return true;
+  if (!disk.grant) return false;
+  // The lease ends before the turn only if the schedule has changed since it was signed.
+  const Time turn = std::min(schedule_.door_turn_after(bay.door, disk.created),
+                             disk.grant->lease.terms.expires - schedule_.slack() / 2);
+  return runtime_.now() >= turn || disk.incarnation <= state_.doors.due_up_to;
+}
+
+void DoorKeeper::start(u16 door) {
+  const std::optional<Place> place = fresh_place(door);
+  if (!place) return;
+  Health& health = health_[door];
+  const Processes running = processes_of(door);
+  const std::string shunned = running.empty() ? health.last_variant : running.front()->disk.variant;
+  health.last_variant =
+      pool_.variant_after(place->host, health.failures > 0 ? health.last_variant : shunned, shunned);
+  health.started = health.served = runtime_.now();
+
+  Incarnation& last = state_.doors.last_incarnation;
+  last = std::max(last, start_of_term(state_.term)) + 1;
+  pool_.start(state_.doors.bays.emplace_back(DoorBay{{last, *place}, door}).disk, health.last_variant);
+  runtime_.info("starting incarnation {} of door {}: {} on {}", last, door, health.last_variant,
+                settings_.hosts[place->host].name);
+}
+
+// Not where this door last failed, then not beside its predecessor, then on the host with the fewest doors.
+std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
+  std::optional<Place> best;
+  std::tuple<bool, bool, std::ptrdiff_t> best_rank;
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    const std::optional<Place> place = pool_.free_place(host, Role::door);
+    if (!place) continue;
+    const auto is_here = [&](const DoorBay& bay) {
+      return bay.disk.place.host == host && !bay.disk.is_ordered_to<Wipe>();
+    };
+    const auto is_predecessor = [&](const DoorBay& bay) { return is_here(bay) && bay.door == door; };
+    const std::tuple rank(health_[door].failed_on == host,
+                          std::ranges::any_of(state_.doors.bays, is_predecessor),
+                          std::ranges::count_if(state_.doors.bays, is_here));
+    if (best && rank >= best_rank) continue;
+    best = place;
+    best_rank = rank;
+  }
+  return best;
+}
+
+void DoorKeeper::send_drains(WardenLinks& links) {
+  for (u16 door = 0; door < settings_.doors; ++door) {
+    const Processes processes = processes_of(door);
+    if (processes.empty()) continue;
+    const DoorBay& oldest = *processes.front();
+    const std::optional<Grant>& newest = processes.back()->disk.grant;
+    pool_.send_drain(oldest.disk, oldest.drain_ends, links,
+                     oldest.drain_ends && newest ? std::optional(newest->lease) : std::nullopt);
+  }
+}
+
+void DoorKeeper::describe(WardenStatus& status) const {
+  const Time now = runtime_.now();
+  for (u16 door = 0; door < settings_.doors; ++door) {
+    const Processes processes = processes_of(door);
+    const auto alarm = [&](const char* name, std::string_view detail) {
+      status.alarms.push_back({name, fmt::format("door {}: {}", door, detail)});
+    };
+    const Health& health = health_[door];
+    if (now > last_in_service_[door] + alarm_delay)
+      alarm("door_down", processes.empty() && !health.trouble.empty() ? health.trouble : "it does not serve");
+    if (processes.empty() || !processes.front()->disk.grant) continue;
+    if (now > processes.front()->disk.grant->lease.terms.expires - schedule_.slack() / 4)
+      alarm("door_rebuild_late",
+            processes.size() > 1 ? "its successor does not serve" : "it has no successor");
+  }
+}
+
+}  // namespace keelhold

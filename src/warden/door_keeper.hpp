@@ -1,0 +1,52 @@
+#pragma once
+
+#include "warden/keeper.hpp"
+
+namespace keelhold {
+
+// Keeps the seat's doors running, and rebuilds each once a period: a successor starts in another bay, the
+// predecessor sends its gateways there, and is killed.
+//
+// A door has no state and no vote. So nothing is copied, nothing waits for the ledger, and a process that is
+// lost is never restarted: its bay is wiped, and a new incarnation starts wherever there is room.
+class DoorKeeper : Keeper {
+ public:
+  using Keeper::Keeper;
+
+  void decide();
+  // Brings forward the turns of all that run now.
+  void rebuild_all() { state_.doors.due_up_to = state_.doors.last_incarnation; }
+  // Acts on the state, which must be saved.
+  void send_drains(WardenLinks& links);
+  void describe(WardenStatus& status) const;
+
+ private:
+  // One door's bays that are not being wiped, oldest first.
+  using Processes = std::vector<DoorBay*>;
+
+  // What need not survive a restart of the warden.
+  struct Health {
+    Time served;  // when the newest process last did, was started, or could not be expected to serve
+    Time started;
+    u32 failures = 0;  // in a row
+    std::string trouble;
+    std::optional<HostId> failed_on;
+    std::string last_variant;
+  };
+
+  Processes processes_of(u16 door) const;
+  bool serves(const DoorBay& bay) const;
+  void wipe_leftovers();
+  void tend(u16 door);
+  std::optional<std::string> fault_of(const DoorBay& bay, bool is_newest) const;
+  void retire(DoorBay& old, const DoorBay& successor);
+  bool is_due(const DoorBay& bay) const;
+  void start(u16 door);
+  std::optional<Place> fresh_place(u16 door) const;
+
+  Time opened_ = runtime_.now();
+  std::vector<Health> health_ = std::vector<Health>(settings_.doors, Health{.served = opened_});
+  std::vector<Time> last_in_service_ = std::vector<Time>(settings_.doors, opened_);
+};
+
+}  // namespace keelhold
