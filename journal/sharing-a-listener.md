@@ -34,7 +34,23 @@ an alarm named the flooder, every seat was rebuilt, a new gateway connected, and
 | Silent, at the doors | 11,940 | **fails**, since the flood fell short of 20,000 |
 | Stalling, at the doors | 15,958 | **fails** likewise |
 
-Why the flooder is slower at a door has not been traced. The two failing cases stop before their audit.
+The two failing cases stop before their audit.
+
+### Why the flooder was slower at a door
+We suspected a full backlog. But the flooder never waits for the listener: it counts a connection as soon as the SYN is sent. It had one thread for each port, which must spend less than
+50 us on a connection. On loopback that thread also runs the listener's side of TCP, and wakes every thread that waits on the listening socket: one at a peer port, and up to four at a door.
+A silent flood for 3 s, twice, on a machine with four times as many runnable threads as cores:
+
+| For each connection | Peer port, run 1 | Door, run 1 | Peer port, run 2 | Door, run 2 |
+|---|---|---|---|---|
+| Times that a replica's thread went to sleep | 0.39 | 1.21 | 0.46 | 1.83 |
+| The flooder's CPU time | 31 us | 35 us | 42 us | 60 us |
+| The replica's CPU time | 23 us | 28 us | 31 us | 60 us |
+
+A quiet machine has more sleeping threads to wake, so we expect a wider gap there. The flooder now has four threads for each port, with the same rate and the same number of connections held. Under that load it
+reached 16,188 a second at a door where one thread reached 13,399, and 17,993 against 9,019 when stalling. **The test has not yet been run again on a quiet machine.**
+
+We left the listener as it is. `EPOLLEXCLUSIVE` would wake one thread, but nearly always the same one, and each thread has only its share of the room for handshakes.
 
 ## TLS is OpenSSL's again
 In the same change the record layer that we had written ([threads](threads.md)) was deleted. It was fast and passed RFC 8448's vectors, but it was our own code in a
