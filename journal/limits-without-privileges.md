@@ -46,6 +46,9 @@ user to 0. Tests that run as root would never have shown this, so these drop the
 What matters is that the agent, the watchdog and the sandbox's init can always run, so the default takes away one processor. Its effect on latency was not measured.
 
 ## What went wrong
+We took it for harmless that a process cannot connect while its agent is stopped. `test_follower_paused_for_long_catches_up` showed otherwise: the thread that waited in `connect` was also the one that accepts, so
+a replica that had lost its links never got new ones. Dials now start on a thread of their own.
+
 The first test set `max_memory` to 1 GB, and the replica died of it before any attack on memory: the limit is on address space, and a few dozen threads reserve that much for stacks and arenas.
 
 ## What is left

@@ -22,16 +22,16 @@ class HandshakeThread::Attempt {
 
   const Address& peer() const { return peer_; }
 
+  // In a sandbox, connect() waits for the agent, which may be stopped. This thread must go on accepting.
   void connect() {
-    auto socket = start_connecting(peer_);
-    if (!socket) {
-      cannot_connect_ = socket.error();
-      return deadline_.set(loop().now());
-    }
     deadline_.set(loop().now() + Handshaker::deadline);
-    adopt(std::move(*socket));
-    watch_->set_reading(false);
-    watch_->await_writable();
+    dialling_ = std::make_shared<Attempt*>(this);
+    owner_.connector_.submit([&loop = loop(), peer = peer_, dialling = std::weak_ptr(dialling_)] {
+      if (dialling.expired()) return;
+      loop.post([dialling, socket = std::make_shared<Expected<Descriptor>>(start_connecting(peer))] {
+        if (const auto attempt = dialling.lock()) (*attempt)->on_connecting(std::move(*socket));
+      });
+    });
   }
 
   void adopt(Descriptor socket) {
@@ -42,11 +42,17 @@ class HandshakeThread::Attempt {
  private:
   EventLoop& loop() { return owner_.thread_.loop(); }
 
+  void on_connecting(Expected<Descriptor> socket) {
+    if (!socket) return finish(tl::unexpected(socket.error()));
+    adopt(std::move(*socket));
+    watch_->set_reading(false);
+    watch_->await_writable();
+  }
+
   void on_deadline() {
-    if (cannot_connect_) return finish(tl::unexpected(*cannot_connect_));
     // A dial that awaits its turn goes on waiting for as long as others get through.
     const Time patience_ends =
-        socket_ ? Time{} : owner_.destinations_.at(peer_).last_success + Handshaker::deadline;
+        socket_ || dialling_ ? Time{} : owner_.destinations_.at(peer_).last_success + Handshaker::deadline;
     if (loop().now() < patience_ends) return deadline_.set(patience_ends);
     finish(failure("no answer in time"));
   }
@@ -90,7 +96,7 @@ class HandshakeThread::Attempt {
   Address peer_;
   std::shared_ptr<const Credentials> credentials_;
   OnDone on_done_;
-  std::optional<Error> cannot_connect_;
+  std::shared_ptr<Attempt*> dialling_;  // set once it has had its turn
   Timer deadline_;
   Descriptor socket_;
   std::optional<Watch> watch_;

@@ -53,6 +53,7 @@ class HandshakeThread {
 
   std::shared_ptr<const TlsContext> context_;
   LoopThread thread_;
+  WorkerPool connector_{"connect", Priority::normal, 1};  // posts to that thread, so it ends first
   std::map<Id, std::unique_ptr<Attempt>> dials_;
   std::map<Address, Destination> destinations_;
   std::map<Id, std::unique_ptr<Acceptor>> acceptors_;

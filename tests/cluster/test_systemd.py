@@ -24,7 +24,8 @@ BOOTSTRAP_S = 1200
 class Machine:
     def __init__(self, root, log):
         self._container = subprocess.Popen(
-            ["systemd-nspawn", "--boot", "--directory", root, "--private-network", "--register=no", "--keep-unit"],
+            ["systemd-nspawn", "--boot", "--directory", root, "--private-network", "--register=no", "--keep-unit",
+             "--system-call-filter=pidfd_getfd"],  # which a real machine has, and the container would refuse
             stdin=subprocess.DEVNULL, stdout=log, stderr=log, env={**os.environ, "SYSTEMD_NSPAWN_UNIFIED_HIERARCHY": "1"})
 
     def await_boot(self):
