@@ -36,6 +36,10 @@ say that it existed. It now answers at once, with a reading that brings its list
 
 Marks change every second, and five more syncs a second in each seat would compete with the replicas' logs, so they are not witnessed. A lost `marks` file now gives every leased disk a mark that it cannot reach.
 
+## In the simulator
+`warden_thief.cpp` steals wardens in one seed of twenty. With the witnesses taken out, 3 of its first 139 seeds found the lease without the news. Its first run also found that a thief who answers each clock
+query first kept the new warden's answer from being read, so that the takeover never began. Real wardens also learn of a successor when it dials them, which had hidden that.
+
 ## The window
 "The time since 1970" stood for unbounded, and each unknown had its own line that raised the figure. Now the default is unbounded, and the formula is reached only through `can_account_for_seat`. That
 took in four things that had been left out: a state that is not yet witnessed, a clock that is not confirmed, a list that lacks news, and the age of an inherited vault disk.

@@ -47,7 +47,8 @@ void ClockCheck::on_query(Seat from, const PublicKey& key, const ClockQuery& que
 void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading& reading) {
   const auto query = std::ranges::find(queries_, reading.nonce, &Query::nonce);
   std::optional<Reading>& known = peers_[from].reading;
-  if (query == queries_.end() || (known && known->asked >= query->asked)) return;
+  // A thief who answers first must not keep its successor from being heard.
+  if (query == queries_.end() || (known && known->key == key && known->asked >= query->asked)) return;
   if (!verifier_.learn(reading.wardens) || key != verifier_.warden(from).key || reading.is_provisional)
     return;
   known = Reading{key, query->asked, runtime_.now(), is_date(reading.time) ? reading.time : Time{},

@@ -87,12 +87,14 @@ TEST_F(NewWardensWithFullPools, WipeOneDiskToMakeRoomAndTheRestOnceTheSeatIsWhol
   EXPECT_TRUE(settles());
 }
 
-TEST_F(NewWardensWithFullPools, KeepEveryDiskUntilAQuorumHasTheHandoverOnDisk) {
+TEST_F(NewWardensWithFullPools, KeepEveryDiskUntilAQuorumSaysThatItHasTheHandover) {
   replace_in_full_pool();
-  stage().run_for(3s);
-  replica(3).runtime().stall_log(40s);
-  stage().run_for(30s);
+  ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1; }));
+  const u64 cut =
+      stage().add_cut([](Site from, Site to) { return seat_of(from) == 3 && to == warden_site(1); });
+  stage().run_for(20s);
   EXPECT_EQ(disks_kept(), 3);
+  stage().remove_cut(cut);
   EXPECT_TRUE(takes_over(1));
 }
 

@@ -9,6 +9,7 @@
 
 #include "sim/moving_attacker.hpp"
 #include "sim/recovery_drills.hpp"
+#include "sim/warden_thief.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -16,6 +17,8 @@ namespace {
 constexpr rlim_t cpu_seconds_per_seed = 300;
 // Only one seed in ten has a moving attacker, and one in four has recovery drills.
 constexpr u64 seeds_for_rare_events = 300;
+// And one in twenty a thief of wardens.
+constexpr u64 seeds_for_warden_thief = 1000;
 
 // A child's last words. They fit in a pipe, so it can exit before they are read.
 struct Report {
@@ -72,6 +75,7 @@ CampaignResult run_campaign(const Campaign& campaign) {
   for (u64 seed = campaign.first_seed; seed <= campaign.last_seed || !children.empty();) {
     if (seed <= campaign.last_seed && children.size() < campaign.jobs) {
       if ((!campaign.only_moving || draw_plan(seed).break_ins > 0) &&
+          (!campaign.only_wardens || draw_plan(seed).warden_thefts > 0) &&
           (!campaign.only_clocks || draw_plan(seed).has_clock_faults) &&
           (!campaign.only_drills || has_recovery_drills(seed))) {
         children.insert(start_child(seed));
@@ -140,6 +144,8 @@ std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds) {
     missing.insert(missing.end(), moving_attacker_events.begin(), moving_attacker_events.end());
     missing.insert(missing.end(), recovery_drill_events.begin(), recovery_drill_events.end());
   }
+  if (seeds >= seeds_for_warden_thief)
+    missing.insert(missing.end(), warden_thief_events.begin(), warden_thief_events.end());
   std::erase_if(missing, [&](std::string_view what) {
     const auto found = counts.find(what);
     return found != counts.end() && found->second > 0;

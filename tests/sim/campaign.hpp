@@ -11,6 +11,7 @@ struct Campaign {
   bool only_moving = false;  // skips the seeds without a MovingAttacker
   bool only_drills = false;
   bool only_clocks = false;  // and those without ClockFaults
+  bool only_wardens = false;  // and those without a WardenThief
 };
 
 struct CampaignResult {

@@ -29,7 +29,8 @@ int run_many(const Campaign& campaign) {
     fmt::print("replay the first failure with: keelhold-sim --seed {}\n", result.failures.begin()->first);
     return 1;
   }
-  if (seeds < seeds_for_coverage || campaign.only_moving || campaign.only_clocks || campaign.only_drills)
+  if (seeds < seeds_for_coverage || campaign.only_moving || campaign.only_clocks || campaign.only_drills ||
+      campaign.only_wardens)
     return 0;
   const std::vector<std::string_view> missing = never_exercised(result.counts, seeds);
   for (const std::string_view what : missing) fmt::print("failed: these seeds brought about no {}\n", what);
@@ -61,6 +62,7 @@ int run(int argc, char** argv) {
   app.add_flag("--only-moving", campaign.only_moving, "Skip the seeds that have no moving attacker");
   app.add_flag("--only-clocks", campaign.only_clocks, "Skip the seeds in which no clock steps");
   app.add_flag("--only-drills", campaign.only_drills, "Skip the seeds that never run `recover`");
+  app.add_flag("--only-wardens", campaign.only_wardens, "Skip the seeds in which no warden is stolen");
   app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);

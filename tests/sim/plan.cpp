@@ -2,6 +2,7 @@
 
 #include "protocol/limits.hpp"
 #include "sim/moving_attacker.hpp"
+#include "sim/warden_thief.hpp"
 #include "warden/schedule.hpp"
 
 namespace keelhold::sim {
@@ -77,6 +78,7 @@ Plan draw_plan(u64 seed) {
   plan.has_careless_member = !plan.is_siege && plan.break_ins == 0 && Random(seed).percent(25);
   if (plan.has_careless_member) ++plan.shape.opening.gateways;
   plan.has_clock_faults = !plan.is_siege && plan.break_ins == 0 && random.percent(20);
+  draw_warden_thief(seed, plan);
   return plan;
 }
 

@@ -61,6 +61,7 @@ struct Plan {
   // For the MovingAttacker: how many seats it takes in all, and how many gateways, which are the last ones.
   u64 break_ins = 0;
   GatewayId faulty_gateways = 0;
+  u64 warden_thefts = 0;  // see WardenThief
   // Operators give orders and run audits, and some doors deceive them and the wardens.
   bool has_operators = false;
 };

@@ -9,6 +9,7 @@
 #include "sim/recovery_drills.hpp"
 #include "sim/segment_faults.hpp"
 #include "sim/slow_syncs.hpp"
+#include "sim/warden_thief.hpp"
 #include "sim/wipe_watch.hpp"
 #include "sim/workload.hpp"
 
@@ -125,8 +126,10 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   GatewayFaults careless(world);
   ClockFaults clock_faults(world);
   RecoveryDrills drills(world, seed);
+  WardenThief thief(world);
   weather_storm(world);
 
+  thief.calm();
   nemesis.calm();
   segment_faults.calm();
   clock_faults.calm();
@@ -142,6 +145,8 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   expect(world, "a shard is not rebuilt whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
   expect(world, "a seat is not whole after wrong clocks", rebuild_limit,
          [&] { return clock_faults.has_healed(); });
+  expect(world, "a seat is not whole after a stolen warden", rebuild_limit,
+         [&] { return thief.has_healed(); });
   expect(world, "a resumed gateway cannot pay", answer_limit, [&] { return careless.has_healed(); });
   operators.finish();
   workload.finish();

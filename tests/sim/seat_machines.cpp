@@ -1,6 +1,7 @@
 #include "sim/seat_machines.hpp"
 
 #include "recovery/first_disk.hpp"
+#include "warden/state.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -65,7 +66,7 @@ void SeatMachines::boot_all_but(const Host& dead) {
 }
 
 void SeatMachines::boot_warden() {
-  if (running_) return;
+  if (running_ || is_warden_held_down_) return;
   warden_disk_.repair();
   running_ = std::make_unique<Running>(*this);
   auto warden = Warden::open(stage_.cluster(), settings_, key_, running_->runtime, warden_disk_, *this);
@@ -77,14 +78,22 @@ void SeatMachines::boot_warden() {
         if (cuts == power_cuts_) boot_warden();
       });
     }
+    if (may_have_old_state && load_state(settings_, warden_disk_).value().is_old) return;
     return stage_.fail("warden {} cannot start: {}", seat(), warden.error().message);
   }
   running_->warden = std::move(*warden);
   running_->runtime.drive([this] { return running_->warden->poll(); });
 }
 
+void SeatMachines::hold_warden_down(bool is_held) {
+  is_warden_held_down_ = is_held;
+  if (is_held) stop_warden();
+}
+
 void SeatMachines::replace_warden(const SigningKey& key, const SignedWardenList& wardens) {
   stop_warden();
+  is_warden_held_down_ = false;
+  warden_disk_.repair();
   key_ = key;
   term_ = warden_of(stage_.cluster(), wardens.list, seat()).term;
   warden_disk_.wipe();

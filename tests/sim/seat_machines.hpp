@@ -17,6 +17,9 @@ class SeatMachines final : WardenLinks {
   void boot_all_but(const Host& dead);
   void boot_warden();
   void stop_warden() { running_.reset(); }
+  // While it is held down, nothing starts it.
+  void hold_warden_down(bool is_held);
+  bool is_warden_held_down() const { return is_warden_held_down_; }
   void cut_power();
   // Its machine's clock, from true time. If that is set far back, the warden ends and is started again.
   void set_warden_clock(Duration skew);
@@ -28,6 +31,8 @@ class SeatMachines final : WardenLinks {
 
   // Sees each lease that the warden sends out.
   std::function<void(const Lease&)> on_lease;
+  // So the warden may have reason to refuse to start.
+  bool may_have_old_state = false;
 
   Seat seat() const { return settings_.seat; }
   const WardenSettings& settings() const { return settings_; }
@@ -71,6 +76,7 @@ class SeatMachines final : WardenLinks {
   WardenSettings settings_;
   SigningKey key_;
   Term term_ = 0;
+  bool is_warden_held_down_ = false;
   u64 power_cuts_ = 0;
   Duration warden_skew_;
   MemoryFiles warden_disk_;

@@ -86,6 +86,13 @@ TEST_F(ClockChecks, ANewWardenCountsAndTheOneThatItReplacedDoesNot) {
   EXPECT_TRUE(is_confirmed());
 }
 
+TEST_F(ClockChecks, ANewWardenIsHeardThoughAThiefAnswersFirst) {
+  answer(1);
+  const PublicKey successor = TestCluster::later_warden_key(1, 1).public_key();
+  check.on_message(1, successor, ClockReading{nonce, runtime.now(), keys.replace_warden(1)});
+  EXPECT_EQ(verifier.warden(1).key, successor);
+}
+
 TEST(UnconfirmedWarden, SignsAndWipesNothingUntilTheOthersAreBack) {
   SeatRig rig;
   rig.archives_hold_the_rest = false;
