@@ -39,6 +39,7 @@ Marks change every second, and five more syncs a second in each seat would compe
 ## In the simulator
 `warden_thief.cpp` steals wardens in one seed of twenty. With the witnesses taken out, 3 of its first 139 seeds found the lease without the news. Its first run also found that a thief who answers each clock
 query first kept the new warden's answer from being read, so that the takeover never began. Real wardens also learn of a successor when it dials them, which had hidden that.
+[`spec/wardens.pml`](../spec/README.md#a-replaced-warden) checks the argument for four seats, and fails when any one of its five rules is taken out.
 
 ## The window
 "The time since 1970" stood for unbounded, and each unknown had its own line that raised the figure. Now the default is unbounded, and the formula is reached only through `can_account_for_seat`. That

@@ -1,0 +1,80 @@
+/* Seat 0's warden has been replaced, and a thief has the old key. The other three wardens hear that news, save it, crash,
+ * come back on states that lack it, and are replaced by motions that lack it, in any order and any number of times. The
+ * thief confirms whoever asks, so a warden needs one more confirmation to sign. Time passes in ticks. */
+
+#define OTHERS 3
+#define AGENTS 3
+#define READING 2 /* ticks for which a confirmation counts */
+#define LEASE 2
+
+#ifdef BREAK_witnesses
+#define IS_WITNESSED(s) true
+#else
+#define IS_WITNESSED(s) (2 * (on_disk[s] -> recorded[s] : AGENTS - recorded[s]) > AGENTS)
+#endif
+
+#ifdef BREAK_provisional_readings
+#define CONFIRMS_WITHOUT_NEWS(s) (saved[s] == WITHOUT || (saved[s] == NOTHING && !on_disk[s]))
+#elif defined(BREAK_carrying)
+#define CONFIRMS_WITHOUT_NEWS(s) (saved[s] != NOTHING)
+#else
+#define CONFIRMS_WITHOUT_NEWS(s) (saved[s] == WITHOUT)
+#endif
+
+#ifdef BREAK_inherited_records
+#define LEFT_BY_SUCCESSOR(s) 0
+#else
+#define LEFT_BY_SUCCESSOR(s) recorded[s]
+#endif
+
+#ifdef BREAK_last_reading
+#define WAIT LEASE
+#else
+#define WAIT (READING + LEASE)
+#endif
+
+/* The state that a warden knows to be saved: none since its start, one without the news, or one with it. */
+#define NOTHING 0
+#define WITHOUT 1
+#define WITH 2
+
+byte saved[OTHERS];
+bit on_disk[OTHERS];   /* its state has the news */
+byte recorded[OTHERS]; /* agents whose record has it */
+bit vouched[OTHERS];   /* it has told the new warden that it has saved the news */
+byte reading[OTHERS];  /* ticks for which it has confirmed leases without the news */
+byte lease;            /* ticks for which such a lease is live */
+byte since_announced;
+
+#define IS_ANNOUNCED (vouched[0] + vouched[1] + vouched[2] >= 2)
+#define LESS(ticks) (ticks > 0 -> ticks - 1 : 0)
+
+active [OTHERS] proctype warden() {
+  do
+  :: d_step { saved[_pid] == WITHOUT -> on_disk[_pid] = 1 }
+  :: d_step { on_disk[_pid] && recorded[_pid] < AGENTS -> recorded[_pid]++ }
+  :: d_step { IS_WITNESSED(_pid) -> saved[_pid] = (on_disk[_pid] -> WITH : WITHOUT) }
+  :: d_step { saved[_pid] == WITH -> vouched[_pid] = 1 }
+  :: d_step { CONFIRMS_WITHOUT_NEWS(_pid) -> reading[_pid] = READING }
+  :: d_step { /* it signs */
+       saved[_pid] == WITHOUT && !on_disk[_pid] && reading[(_pid + 1) % OTHERS] + reading[(_pid + 2) % OTHERS] > 0 ->
+       lease = LEASE
+     }
+  :: d_step { saved[_pid] = NOTHING }                    /* it crashes */
+  :: d_step { saved[_pid] = NOTHING; on_disk[_pid] = 0 } /* and its state is old */
+  :: d_step { saved[_pid] = NOTHING; on_disk[_pid] = 0; recorded[_pid] = LEFT_BY_SUCCESSOR(_pid) }
+  od
+}
+
+active proctype clock() {
+  do
+  :: d_step {
+       reading[0] = LESS(reading[0]);
+       reading[1] = LESS(reading[1]);
+       reading[2] = LESS(reading[2]);
+       lease = LESS(lease);
+       since_announced = since_announced + (IS_ANNOUNCED && since_announced < WAIT -> 1 : 0)
+     }
+  :: assert(since_announced < WAIT || lease == 0) /* A_REPLACED_KEY_STAYS_DEAD */
+  od
+}
