@@ -18,3 +18,8 @@ believed. `verify` prints what was proved, from the bytes that were hashed.
 
 **Two verifiers.** The TypeScript one shares no code with the C++ one: it follows RFC 9162's algorithm for paths, uses OpenSSL's Ed25519 where the other
 uses libsodium's, and hashes bytes as they came where the other encodes them again. Both must name the same flaw for each of the shared vectors.
+
+**They differed where no vector looked.** A warden list gives a disputed term to "nobody", a key of 32 zero bytes, and operators sign such a list when they replace
+another seat's warden meanwhile. We took that key for one that nobody can sign for. It is a point of order 4: libsodium refuses it, but OpenSSL accepted a signature
+of zeros for 22 messages in 100. So a stranger could grant that seat's leases, and with f real seats forge a receipt that the TypeScript verifier believed. It now refuses
+every key of small order. Refusing only the zeros would have closed this hole, but left the two verifiers at odds over the other seven points.

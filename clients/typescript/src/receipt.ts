@@ -39,6 +39,9 @@ const CLOCK_SKEW_US = 2_000_000n;
 const INCARNATIONS_PER_TERM = 1_000_000_000n;
 const MOST_WARDEN_LIST_BYTES = 768;
 const ED25519_KEY_PREFIX = fromHex("302a300506032b6570032100");
+const FIELD_PRIME = 2n ** 255n - 19n;
+const Y_OF_ORDER_8 = 0x05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826n;
+const YS_OF_SMALL_ORDER = [0n, 1n, FIELD_PRIME - 1n, Y_OF_ORDER_8, FIELD_PRIME - Y_OF_ORDER_8];
 
 /**
  * Says what the journal holds, or throws a ReceiptError. The caller must still see whether `entry` is the payment
@@ -159,7 +162,13 @@ function isIncreasing(numbers: number[]): boolean {
 }
 
 function isSigned(genesis: Genesis, key: Uint8Array | undefined, subject: Uint8Array, signature: Uint8Array): boolean {
-  if (key === undefined) return false;
+  if (key === undefined || hasSmallOrder(key)) return false;
   const publicKey = { key: Uint8Array.of(...ED25519_KEY_PREFIX, ...key), format: "der", type: "spki" } as const;
   return verify(null, Uint8Array.of(...genesis.digest, ...subject), publicKey, signature);
+}
+
+/** Anybody can sign for such a key, and OpenSSL accepts that. One is all zeros, which in a warden list means nobody. */
+function hasSmallOrder(key: Uint8Array): boolean {
+  const y = BigInt.asUintN(255, key.reduceRight((value, byte) => (value << 8n) | BigInt(byte), 0n));
+  return YS_OF_SMALL_ORDER.includes(y % FIELD_PRIME);
 }

@@ -2,6 +2,7 @@
 // format, KEELHOLD_WRITE_VECTORS=1 makes this test write that file anew.
 
 #include <gtest/gtest.h>
+#include <sodium.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -56,6 +57,21 @@ class Forge {
     return endorse(terms, TestCluster::warden_key(terms.seat));
   }
   Endorsement seat(Seat number) const { return endorse({.seat = number}); }
+
+  // Needs no secret. If the key is a point of small order and the challenge a multiple of 8, the key drops
+  // out of Ed25519's equation, and OpenSSL checks no more than that equation.
+  Signature sign_for_weak(const PublicKey& key, const Digest& subject) const {
+    for (std::array<u8, 32> scalar{1};; ++scalar[0]) {
+      std::array<u8, 32> point{};
+      EXPECT_EQ(crypto_scalarmult_ed25519_base_noclamp(point.data(), scalar.data()), 0);
+      const Bytes hashed = encode(std::array{point, key, cluster_.id(), subject});
+      std::array<u8, 64> hash{};
+      std::array<u8, 32> challenge{};
+      crypto_hash_sha512(hash.data(), hashed.data(), hashed.size());
+      crypto_core_ed25519_scalar_reduce(challenge.data(), hash.data());
+      if (challenge[0] % 8 == 0) return std::bit_cast<Signature>(std::array{point, scalar});
+    }
+  }
 
   SignedWardenList appoint(const WardenList& list, const std::vector<u16>& operators = {0, 2}) const {
     SignedWardenList wardens{list};
@@ -116,6 +132,7 @@ class VectorWriter {
     add_wrong_signers();
     add_wrong_times();
     add_replaced_wardens();
+    add_weak_keys();
     Json genesis;
     for (const auto& [name, forge] :
          {std::pair("four", &four_), {"seven", &seven_}, {"recovered", &recovered_}}) {
@@ -244,6 +261,29 @@ class VectorWriter {
         to_hex(encode(wardens));
     add_signed_by("a new warden, for one who has the list", "proved", under(wardens))["warden_list"] =
         to_hex(encode(wardens));
+  }
+
+  void add_weak_keys() {
+    // Operators sign such a list when they replace one seat's warden while another's term has two keys.
+    const SignedWardenList wardens = four_.appoint(WardenList().with_next(0, nobody));
+    Endorsement forged = four_.endorse({.incarnation = start_of_term(1) + 1, .wardens = wardens});
+    forged.lease.signature = four_.sign_for_weak(nobody, digest_of(forged.lease.terms));
+    add_signed_by("a stranger, as the warden of a term that nobody holds", "not_attested", forged);
+
+    for (const auto& [name, hex] :
+         {std::pair("a key of order 1", "0100000000000000000000000000000000000000000000000000000000000000"),
+          {"a key of order 1, not reduced",
+           "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"},
+          {"a key of order 2", "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"},
+          {"a key of order 8", "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"},
+          {"another key of order 8", "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac03fa"}}) {
+      Endorsement weak = four_.seat(0);
+      LeaseTerms terms = weak.lease.terms;
+      from_hex(hex, terms.key);
+      weak.lease = grant_lease(four_.cluster(), TestCluster::warden_key(0), terms);
+      weak.signature = four_.sign_for_weak(terms.key, digest_of(four_.good().attested.header));
+      add_signed_by(name, "not_attested", weak);
+    }
   }
 
   Forge four_{genesis_of(4)};
