@@ -26,6 +26,8 @@ export class ReceiptError extends Error {
 export interface Proof {
   entry: Entry;
   position: bigint;
+  /** The genesis file says that this entry was made up for a trial. No gateway signed it. */
+  invented: boolean;
   /** The journal that the seats attest. */
   journalSize: bigint;
   journalRoot: string;
@@ -73,6 +75,7 @@ export function verifyReceipt(
   return {
     entry: receipt.leaf.entry,
     position: receipt.position,
+    invented: receipt.position < (genesis.invented?.segments ?? 0n) << BigInt(genesis.segmentBits),
     journalSize: header.journalSize,
     journalRoot: toHex(header.journalRoot),
     seats: endorsements.map(({ lease }) => lease.seat),

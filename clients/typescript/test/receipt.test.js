@@ -27,7 +27,8 @@ for (const vector of vectors.receipts) {
   test(vector.name, () => {
     assert.equal(verdictOn(vector), vector.verdict);
     if (vector.verdict !== "proved") return;
-    const { entry, position } = verify(vector);
+    const { entry, position, invented } = verify(vector);
+    assert.equal(invented, vector.genesis === "recovered");
     for (const [name, value] of Object.entries(vector.proves)) assert.equal(String({ ...entry, position }[name]), value);
   });
 }

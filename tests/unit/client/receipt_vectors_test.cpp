@@ -97,7 +97,7 @@ class Forge {
 Genesis genesis_of(Seat seats, std::optional<Descent> descent = {}) {
   Genesis genesis = TestCluster({.seats = seats, .replica_hosts = 1, .vault_hosts = 1}).cluster().genesis();
   // So that the vectors have every part of the format.
-  if (descent) genesis.invented = HistoryPlan{.seed = 7};
+  if (descent) genesis.invented = HistoryPlan{.seed = 7, .segments = 1};
   genesis.seats[0].agents = {test_key("agent").public_key()};
   genesis.descent = std::move(descent);
   return genesis;
