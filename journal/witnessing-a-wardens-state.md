@@ -28,7 +28,8 @@ The argument had always been that two sets of 2f+1 wardens meet. That needs the 
 There is no separate check at a start. The state on the disk is simply not saved yet, and an old one never will be. The record has a digest as well as a number, since after a rollback two states can have
 one number. If hosts have been added, the majority must hold for every size that the pool has had since the state was written.
 
-**The price.** Every decision takes one more round trip and one more sync. A warden stands still while half of its hosts are down, which with the least pool of three means two. Two wardens that are
+**The price.** Every decision takes one more round trip and one more sync. A warden stands still while most of its hosts are down, which with the least pool of three means two. The last host breaks a tie: without that, real tests that pause
+three spare hosts of six stopped the warden. Two wardens that are
 replaced at once, by motions that do not know of each other, can split the others so that nobody signs until the operators sign one list. Before, that raised an alarm and left an old key counting.
 
 **A wrong guess.** At first a warden answered no clock query until its state was witnessed. Two scenarios in which the thief keeps the seat's hosts then failed: the new warden had no agents, so it could not even

@@ -46,11 +46,17 @@ void StateStore::on_report(HostId host, const WardenRecord& record) {
 bool StateStore::has_majority() const {
   std::size_t holders = 0;
   std::size_t counted = 0;
+  bool last_holds = false;
   for (std::size_t hosts = 1; hosts <= witnesses_.size(); ++hosts) {
     const Witness& witness = witnesses_[hosts - 1];
-    if (witness.counts) ++counted;
-    if (witness.counts && witness.record == record_) ++holders;
-    if (hosts >= std::min(hosts_when_written_, witnesses_.size()) && 2 * holders <= counted) return false;
+    if (witness.counts) {
+      ++counted;
+      last_holds = witness.record == record_;
+      if (last_holds) ++holders;
+    }
+    // Of an even number, the last breaks a tie. Any two such halves still share an agent.
+    const bool is_majority = 2 * holders + (last_holds ? 1 : 0) > counted;
+    if (hosts >= std::min(hosts_when_written_, witnesses_.size()) && !is_majority) return false;
   }
   return true;
 }
