@@ -75,11 +75,6 @@ Time Interposer::poll() {
 
 void Interposer::send(std::span<const PeerId> peers, const PeerMessage& message) {
   if (peers.empty()) return;
-  if (const auto* batch = as<SharedBatch>(message); batch && (*batch)->lane == foothold_.seat()) {
-    SharedBatch& last = foothold_.last_batch_;
-    const auto place = [](const SharedBatch& one) { return std::pair(one->epoch, one->number); };
-    if (!last || place(last) < place(*batch)) last = *batch;
-  }
   if (!foothold_.has_whispered_) return attack_->to_peers(peers, message);
   std::vector<PeerId> others(peers.begin(), peers.end());
   std::erase(others, Foothold::own_voice);

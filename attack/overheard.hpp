@@ -13,7 +13,7 @@ class Overheard {
 
   void listen(const PeerMessage& message) {
     const auto* batch = as<SharedBatch>(message);
-    if (batch == nullptr || foothold_.is_hostile((*batch)->lane) || (*batch)->size() == 0) return;
+    if (batch == nullptr || foothold_.is_hostile((*batch)->lane.seat) || (*batch)->size() == 0) return;
     const Request first = (*batch)->request(0);
     const auto* request = as<GatewayRequest>(first);
     if (request == nullptr || request->order.operations.empty() ||

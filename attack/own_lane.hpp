@@ -18,12 +18,14 @@ class OwnLane {
   bool has_credit();
   u64 length() const { return end_.number; }
   SharedBatch next(const std::vector<Request>& requests) const;
-  // The puppet logs the batch, sends it, and vouches for it if it is authentic.
-  void append(const SharedBatch& batch);
+  // Sends the batch to every replica but that of `left_out`. The puppet logs it too, and vouches for it if it
+  // is authentic.
+  void append(const SharedBatch& batch, std::optional<Seat> left_out = std::nullopt);
 
  private:
+  void start_run();
+
   Foothold& foothold_;
-  Time door_is_empty_at_;
   Epoch epoch_;
   Tip end_;
   u64 executed_ = 0;

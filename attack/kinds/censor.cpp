@@ -39,11 +39,9 @@ class Censor final : public Attack {
     const auto* own = as<SharedSummary>(message);
     if (own == nullptr) return Attack::to_peers(to, message);
     Summary summary = (*own)->summary;
-    for (Seat lane = 0; lane < foothold_.cluster.seats(); ++lane) {
-      if (!foothold_.is_victim(lane) || summary.lanes[lane].digests.empty()) continue;
-      summary.lanes[lane].digests.clear();
+    if (std::erase_if(summary.lanes, [&](const LaneAck& ack) { return foothold_.is_victim(ack.lane.seat); }) >
+        0)
       foothold_.count("denied having a batch");
-    }
     foothold_.send(to, foothold_.signed_summary(std::move(summary)));
   }
 };

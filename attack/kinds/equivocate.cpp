@@ -66,7 +66,7 @@ class Equivocate final : public Attack {
   }
 
   SharedBatch twin(const SharedBatch& real) {
-    if (real->lane != foothold_.seat()) return real;
+    if (real->lane.seat != foothold_.seat()) return real;
     std::vector<Request> requests = real->requests();
     std::ranges::reverse(requests);
     requests.push_back(requests.front());
@@ -81,8 +81,10 @@ class Equivocate final : public Attack {
   }
 
   SharedSummary twin(Summary summary) {
-    for (Digest& digest : summary.lanes[foothold_.seat()].digests) {
-      if (const auto found = twins_.find(digest); found != twins_.end()) digest = found->second;
+    for (LaneAck& ack : summary.lanes) {
+      for (Digest& digest : ack.digests) {
+        if (const auto found = twins_.find(digest); found != twins_.end()) digest = found->second;
+      }
     }
     return foothold_.signed_summary(std::move(summary));
   }

@@ -56,11 +56,7 @@ class Flood final : public Attack {
 
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
     lane_.observe(message);
-    std::vector<PeerId> peers(to.begin(), to.end());
-    if (tactic() == Tactic::replays_past_leader && as<SharedBatch>(message)) {
-      std::erase_if(peers, [&](PeerId peer) { return foothold_.seat_of(peer) == foothold_.report().leader; });
-    }
-    Attack::to_peers(peers, message);
+    Attack::to_peers(to, message);
   }
 
  private:
@@ -102,7 +98,9 @@ class Flood final : public Attack {
 
   void fill_batch(std::string_view act, const std::function<Request()>& make) {
     if (!lane_.has_credit()) return;
-    lane_.append(lane_.next(batchful(make)));
+    const bool skips_leader = tactic() == Tactic::replays_past_leader;
+    lane_.append(lane_.next(batchful(make)),
+                 skips_leader ? std::optional(foothold_.report().leader) : std::nullopt);
     foothold_.count(act);
   }
 

@@ -31,7 +31,7 @@ class Mint final : public Attack {
 
   void from_peer(PeerId from, PeerMessage message) override {
     overheard_.listen(message);
-    if (const auto* batch = as<SharedBatch>(message); batch && foothold_.is_hostile((*batch)->lane))
+    if (const auto* batch = as<SharedBatch>(message); batch && foothold_.is_hostile((*batch)->lane.seat))
       note(*batch);
     Attack::from_peer(from, std::move(message));
   }
@@ -42,11 +42,12 @@ class Mint final : public Attack {
     if (own == nullptr) return Attack::to_peers(to, message);
     Summary summary = (*own)->summary;
     for (const auto& [lane, batch] : newest_) {
-      Holding& holding = summary.lanes[lane];
-      const bool is_next =
-          batch->epoch == summary.epoch && batch->number == holding.first + holding.digests.size();
-      if (is_next && holding.digests.size() < limits::lane_batches)
-        holding.digests.push_back(digest_of(*batch));
+      if (batch->epoch != summary.epoch) continue;
+      auto ack = std::ranges::lower_bound(summary.lanes, lane, {}, &LaneAck::lane);
+      if (ack == summary.lanes.end() || ack->lane != lane)
+        ack = summary.lanes.insert(ack, {lane, batch->run, batch->number});
+      const bool is_next = batch->id() == BatchId{ack->run, ack->first + ack->digests.size()};
+      if (is_next && ack->digests.size() < limits::lane_batches) ack->digests.push_back(batch->digest());
     }
     foothold_.send(to, foothold_.signed_summary(std::move(summary)));
   }
@@ -54,7 +55,7 @@ class Mint final : public Attack {
  private:
   void note(const SharedBatch& batch) {
     SharedBatch& newest = newest_[batch->lane];
-    if (!newest || newest->epoch != batch->epoch || newest->number < batch->number) newest = batch;
+    if (!newest || newest->epoch != batch->epoch || newest->id() < batch->id()) newest = batch;
   }
 
   void write_lane() {
@@ -64,9 +65,7 @@ class Mint final : public Attack {
     const SharedBatch batch = lane_.next(forges ? forgeries() : abuses());
     lane_.append(batch);
     note(batch);
-    if (!forges) return;
-    forged_in_ = epoch;
-    foothold_.send(foothold_.honest_replicas(), batch);
+    if (forges) forged_in_ = epoch;
   }
 
   std::vector<Request> abuses() {
@@ -127,7 +126,7 @@ class Mint final : public Attack {
 
   Overheard overheard_{foothold_};
   OwnLane lane_{foothold_};
-  std::map<Seat, SharedBatch> newest_;  // of each hostile lane
+  std::map<LaneId, SharedBatch> newest_;  // of each hostile lane
   std::optional<Epoch> forged_in_;
   u64 batches_ = 0;
 };

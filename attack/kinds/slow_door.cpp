@@ -30,7 +30,7 @@ class SlowDoor final : public Attack {
   }
 
   void from_peer(PeerId from, PeerMessage message) override {
-    if (const auto* batch = as<SharedBatch>(message); batch && (*batch)->lane != foothold_.seat()) {
+    if (const auto* batch = as<SharedBatch>(message); batch && (*batch)->lane.seat != foothold_.seat()) {
       for (const Request& request : (*batch)->requests()) {
         const auto* seen = as<GatewayRequest>(request);
         if (seen == nullptr) continue;

@@ -6,6 +6,7 @@
 
 #include "attack/textbook/designs.hpp"
 #include "attack/textbook/fixed_timeout.hpp"
+#include "ordering/cut.hpp"
 
 namespace keelhold::attack {
 namespace {
@@ -21,7 +22,7 @@ class ThroughLeader final : public FixedTimeout {
   void from_peer(PeerId from, PeerMessage message) override {
     const auto* batch = as<SharedBatch>(message);
     if (batch == nullptr) return Attack::from_peer(from, std::move(message));
-    const Seat lane = (*batch)->lane;
+    const Seat lane = (*batch)->lane.seat;
     if (foothold_.seat_of(from) == lane && foothold_.leads()) take(*batch);
     // The replica takes a batch only from its lane's owner.
     for (const PeerId owner : replicas_where([&](Seat seat) { return seat == lane; })) {
@@ -32,7 +33,8 @@ class ThroughLeader final : public FixedTimeout {
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
     if (const auto* attestation = as<Attestation>(message)) on_executed(attestation->block);
     const auto* batch = as<SharedBatch>(message);
-    if (batch == nullptr || (*batch)->lane != foothold_.seat()) return FixedTimeout::to_peers(to, message);
+    if (batch == nullptr || (*batch)->lane.seat != foothold_.seat())
+      return FixedTimeout::to_peers(to, message);
     if (foothold_.leads()) return take(*batch);
     for (const PeerId peer : to) {
       if (foothold_.seat_of(peer) == foothold_.report().leader) foothold_.send(peer, message);
@@ -57,8 +59,8 @@ class ThroughLeader final : public FixedTimeout {
       waiting_.clear();
       under_way_.clear();
     }
-    if (batch->number <= taken_[batch->lane]) return;
-    taken_[batch->lane] = batch->number;
+    if (batch->id() <= taken_[batch->lane]) return;
+    taken_[batch->lane] = batch->id();
     waiting_.push_back(batch);
     pass_on();
   }
@@ -66,7 +68,7 @@ class ThroughLeader final : public FixedTimeout {
   void on_executed(const Block& block) {
     if (block.epoch != term_.first) return;
     std::erase_if(under_way_, [&](const SharedBatch& batch) {
-      return batch->lane < block.tips.size() && batch->number <= block.tips[batch->lane].number;
+      return batch->id() <= tip_in(block.tips, batch->lane).id();
     });
     pass_on();
   }
@@ -77,12 +79,12 @@ class ThroughLeader final : public FixedTimeout {
     for (; !waiting_.empty() && operations < most_unexecuted_operations; waiting_.pop_front()) {
       const SharedBatch& batch = under_way_.emplace_back(waiting_.front());
       operations += batch->operations();
-      foothold_.send(replicas_where([&](Seat seat) { return seat != batch->lane; }), batch);
+      foothold_.send(replicas_where([&](Seat seat) { return seat != batch->lane.seat; }), batch);
     }
   }
 
   std::pair<Epoch, View> term_;
-  std::map<Seat, u64> taken_;  // the last number of each lane
+  std::map<LaneId, BatchId> taken_;  // the last of each lane
   std::deque<SharedBatch> waiting_;
   std::vector<SharedBatch> under_way_;
 };

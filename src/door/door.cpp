@@ -1,6 +1,7 @@
 #include "door/door.hpp"
 
 #include "base/overloaded.hpp"
+#include "ordering/cut.hpp"
 
 namespace keelhold {
 namespace {
@@ -265,8 +266,13 @@ void Door::on_executed(Height height, Execution& execution) {
   unclaimed_.trim(height, now);
 }
 
-Time Door::take_requests(Lanes& lanes) {
-  return intake_.poll(lanes, [this](const Digest& request) { return pending_.contains(request); });
+void Door::follow(Epoch epoch, const Tips& tips) {
+  if (const auto unexecuted = lane_.begin_epoch(epoch); !unexecuted.empty()) intake_.repack(unexecuted);
+  lane_.on_executed({epoch, tip_in(tips, lane_.lane()).id()});
+}
+
+Time Door::take_requests() {
+  return intake_.poll(lane_, [this](const Digest& request) { return pending_.contains(request); });
 }
 
 Duration Door::attestation_patience() const {

@@ -45,11 +45,14 @@ class Door {
 
   // Looks in every lane's results: a request may have come through another door first.
   void on_executed(Height height, Execution& execution);
-  void on_lane_ended(const std::vector<SharedBatch>& unexecuted) { intake_.repack(unexecuted); }
+  // The state has reached `tips` in `epoch`.
+  void follow(Epoch epoch, const Tips& tips);
   // The replica has skipped blocks, and with them perhaps the results that its callers await.
   void refuse_pending();
 
-  Time take_requests(Lanes& lanes);
+  Time take_requests();
+  std::vector<SharedBatch> take_batches() { return intake_.take_batches(); }
+  LaneWriter& lane() { return lane_; }
   // Returns a height whose attestations are overdue and should be asked for.
   std::optional<Height> send_answers(Attestations& attestations);
   Time poll();
@@ -83,6 +86,7 @@ class Door {
   const Process& process_;
   CallerLinks& links_;
   InstitutionShares shares_;
+  LaneWriter lane_{process_.cluster, process_.identity.lease, process_.runtime};
   Intake intake_;
   DoorState state_ = DoorState::joining;
   boost::unordered_flat_map<CallerId, Caller> callers_;

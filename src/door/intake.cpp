@@ -99,10 +99,10 @@ void Intake::repack(const std::vector<SharedBatch>& batches) {
 }
 
 // All that was taken on a tag has its signature checked, which finds every forgery and whose it is.
-void Intake::take_back(const std::vector<SharedBatch>& withdrawn) {
+void Intake::take_back(const std::vector<SharedBatch>& abandoned) {
   std::map<Digest, InstitutionId> senders;
   for (const Packed& packed : packed_) senders[packed.digest] = packed.institution;
-  repack(withdrawn);
+  repack(abandoned);
   for (Item& item : std::exchange(ready_, {})) {
     if (const auto sender = senders.find(item.digest); !item.institution && sender != senders.end()) {
       item.institution = sender->second;
@@ -112,22 +112,21 @@ void Intake::take_back(const std::vector<SharedBatch>& withdrawn) {
   }
 }
 
-Time Intake::poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted) {
-  if (const auto withdrawn = lanes.withdraw_if_held_up(); !withdrawn.empty()) take_back(withdrawn);
-  for (; !packed_.empty() && packed_.front().place <= lanes.own_executed(); packed_.pop_front()) {
+Time Intake::poll(LaneWriter& lane, const std::function<bool(const Digest&)>& is_wanted) {
+  if (const auto abandoned = lane.restart_if_held_up(); !abandoned.empty()) take_back(abandoned);
+  for (; !packed_.empty() && packed_.front().place <= lane.executed(); packed_.pop_front()) {
     leave_window(packed_.front().institution, packed_.front().bytes);
   }
   while (waiting_.can_pop() && has_room()) let_in(waiting_.pop());
-  if (!ready_.empty() && lanes.next_batch_at() <= process_.now()) pack(lanes, is_wanted);
+  if (!ready_.empty() && lane.next_batch_at() <= process_.now()) pack(lane, is_wanted);
   while (waiting_.can_pop() && has_room()) let_in(waiting_.pop());
-  return std::min(start_checks(), ready_.empty() ? never : lanes.next_batch_at());
+  return std::min(start_checks(), ready_.empty() ? never : lane.next_batch_at());
 }
 
-void Intake::pack(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted) {
+void Intake::pack(LaneWriter& lane, const std::function<bool(const Digest&)>& is_wanted) {
   std::vector<Request> requests;
   requests.reserve(ready_.size());
-  Lanes::Place place = lanes.own_end();
-  ++place.second;
+  const LaneWriter::Place place = lane.next_place();
   std::size_t bytes = batch_overhead_bytes;
   for (; !ready_.empty() && bytes + bytes_of(ready_.front()) <= limits::batch_bytes; ready_.pop_front()) {
     Item& item = ready_.front();
@@ -140,7 +139,7 @@ void Intake::pack(Lanes& lanes, const std::function<bool(const Digest&)>& is_wan
     bytes += bytes_of(item);
     requests.push_back(std::move(item.request));
   }
-  if (!requests.empty()) lanes.add_own(requests);
+  if (!requests.empty()) cut_.push_back(lane.add(requests));
 }
 
 void Intake::enter_window(const Item& item) {

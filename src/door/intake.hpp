@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "door/fair_queue.hpp"
-#include "ordering/lanes.hpp"
+#include "ordering/lane_writer.hpp"
 
 namespace keelhold {
 
@@ -36,11 +36,13 @@ class Intake {
   void repack(const std::vector<SharedBatch>& batches);
 
   // Skips requests that are no longer wanted.
-  Time poll(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted);
+  Time poll(LaneWriter& lane, const std::function<bool(const Digest&)>& is_wanted);
+  // Those that have been cut since the last call, for the replicas.
+  std::vector<SharedBatch> take_batches() { return std::exchange(cut_, {}); }
 
  private:
   struct Packed {
-    Lanes::Place place;
+    LaneWriter::Place place;
     Digest digest{};
     InstitutionId institution = 0;
     std::size_t bytes = 0;
@@ -49,8 +51,8 @@ class Intake {
   bool has_room() const;
   bool has_share(Sender sender, std::size_t cost) const;
   void let_in(Item item);
-  void take_back(const std::vector<SharedBatch>& withdrawn);
-  void pack(Lanes& lanes, const std::function<bool(const Digest&)>& is_wanted);
+  void take_back(const std::vector<SharedBatch>& abandoned);
+  void pack(LaneWriter& lane, const std::function<bool(const Digest&)>& is_wanted);
   void enter_window(const Item& item);
   void leave_window(InstitutionId institution, std::size_t bytes);
   void drop(const Item& item);
@@ -68,6 +70,7 @@ class Intake {
   Time checks_started_at_;
   std::deque<Item> ready_;
   std::size_t let_in_bytes_ = 0;  // unchecked, being checked, or ready
+  std::vector<SharedBatch> cut_;
   std::deque<Packed> packed_;     // and not yet executed
   boost::unordered_flat_map<InstitutionId, std::size_t>
       under_way_bytes_;  // from leaving the queue until execution

@@ -261,7 +261,7 @@ void Agreement::advance_decided() {
   }
 }
 
-void Agreement::on_executed(Height height, const std::vector<Tip>& tips) {
+void Agreement::on_executed(Height height, const Tips& tips) {
   executed_ = height;
   decided_ = std::max(decided_, height);
   raise_tips(decided_tips_, tips);

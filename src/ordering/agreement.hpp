@@ -40,7 +40,7 @@ class Agreement {
   void on_prepare(const Lease& from, const Prepare& prepare);
   void on_commit(const Lease& from, const Commit& commit);
   void on_shown_vote(const SignedBallot& vote);
-  void on_executed(Height height, const std::vector<Tip>& tips);
+  void on_executed(Height height, const Tips& tips);
 
   // Casts the votes that have become possible.
   void poll();
@@ -49,9 +49,9 @@ class Agreement {
 
   // Every block up to here is decided.
   Height decided() const { return decided_; }
-  const std::vector<Tip>& decided_tips() const { return decided_tips_; }
+  const Tips& decided_tips() const { return decided_tips_; }
   // Of the blocks that this view has accepted.
-  const std::vector<Tip>& accepted_tips() const { return accepted_tips_; }
+  const Tips& accepted_tips() const { return accepted_tips_; }
   Height executed() const { return executed_; }
   // The highest block that this view has accepted, or locked before a restart.
   Height accepted() const;
@@ -108,8 +108,8 @@ class Agreement {
   Height accepted_;
   Height decided_;
   Height executed_;
-  std::vector<Tip> decided_tips_;
-  std::vector<Tip> accepted_tips_;
+  Tips decided_tips_;
+  Tips accepted_tips_;
   Reservation before_restart_;
   Reservation synced_reservation_;
   Reservation reservation_;

@@ -59,8 +59,8 @@ class Outlet {
 
   virtual void send(const EpochTerms& terms, Seat member, OrderingMessage message) = 0;
   virtual void send_to_members(const EpochTerms& terms, OrderingMessage message) = 0;
-  // To successors too, which follow the blocks without voting.
-  virtual void send_to_all(OrderingMessage message) = 0;
+  // To whoever writes one of that seat's lanes.
+  virtual void send_to_writers(Seat seat, OrderingMessage message) = 0;
 
   virtual LogMark persist(OrderingRecord record) = 0;
   virtual bool is_synced(LogMark mark) const = 0;
@@ -97,6 +97,9 @@ struct Context : Process {
 
   void send(Seat member, OrderingMessage message) const { outlet.send(terms, member, std::move(message)); }
   void broadcast(OrderingMessage message) const { outlet.send_to_members(terms, std::move(message)); }
+  void send_to_writers(Seat of, OrderingMessage message) const {
+    outlet.send_to_writers(of, std::move(message));
+  }
 };
 
 // The least time between two of a kind. After a quiet spell the first goes at once: these only group a steady

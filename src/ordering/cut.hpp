@@ -8,21 +8,29 @@ namespace keelhold {
 
 using Summaries = std::vector<SharedSummary>;
 
+bool exists(const Cluster& cluster, LaneId lane);
 bool is_well_formed(const Cluster& cluster, const Summary& summary);
+bool is_well_formed(const Cluster& cluster, const Tips& tips);
 
-bool lists(const Holding& holding, const Tip& tip);
+// Null if the summary has nothing of that lane.
+const LaneAck* ack_of(const Summary& summary, LaneId lane);
+bool lists(const Summary& summary, const Tip& tip);
 
-// For each lane, the highest batch that 2f + 1 of the summaries list; the empty tip if there is none.
-std::vector<Tip> certified_tips(const Cluster& cluster, const Summaries& summaries);
+// For each lane in which 2f + 1 of the summaries have opened the same run, the highest batch that as many
+// list, or else just the opening.
+Tips certified_tips(const Cluster& cluster, const Summaries& summaries);
 
 // The (f + 1)th latest time among at least 2f + 1 summaries. It is no later than some honest clock. And f + 1
 // honest seats listed each certified batch after it was made, so it is no earlier than that, skew aside.
 Time agreed_time(const Cluster& cluster, const Summaries& summaries);
 
-// Some lane of `tips` goes beyond `known`. An empty list stands for empty lanes.
-bool advances(const std::vector<Tip>& tips, const std::vector<Tip>& known);
+// The empty tip if the lane is left out.
+Tip tip_in(const Tips& tips, LaneId lane);
+
+// Some lane of `tips` goes beyond `known`.
+bool advances(const Tips& tips, const Tips& known);
 
 // Raises each lane of `known` to `tips`.
-void raise_tips(std::vector<Tip>& known, const std::vector<Tip>& tips);
+void raise_tips(Tips& known, const Tips& tips);
 
 }  // namespace keelhold

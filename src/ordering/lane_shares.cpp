@@ -12,7 +12,7 @@ constexpr u64 request_allowance = 1000;
 constexpr u64 least_operation_allowance = 10'000;
 constexpr u64 most_operation_allowance = 40'000;
 constexpr u64 operations_yielded_per_request = 60;
-// More than a real request takes besides its operations. One that is withdrawn may be padded at will.
+// More than a real request takes besides its operations. One that is never executed may be padded at will.
 constexpr u64 bytes_per_request = 1 * kib;
 // Work is counted in these parts, so that rounding loses little as it fades.
 constexpr u64 parts = 64;
@@ -29,18 +29,18 @@ void LaneShares::advance_to(Time now) {
 }
 
 void LaneShares::charge(const Batch& batch) {
-  recent_requests_[batch.lane] += parts * batch.size();
+  recent_requests_[batch.lane.seat] += parts * batch.size();
   const u64 further_bytes = batch.bytes() - std::min<u64>(batch.bytes(), bytes_per_request * batch.size());
-  recent_operations_[batch.lane] +=
+  recent_operations_[batch.lane.seat] +=
       parts * std::max<u64>(batch.operations(), further_bytes / sizeof(Transfer));
 }
 
-bool LaneShares::has_room(Seat lane) const {
+bool LaneShares::has_room(Seat seat) const {
   const auto is_within = [&](const std::vector<u64>& recent, u64 allowance) {
-    return recent[lane] <= allowance || recent[lane] <= allowance + nth_highest(recent, rank_) * 3 / 2;
+    return recent[seat] <= allowance || recent[seat] <= allowance + nth_highest(recent, rank_) * 3 / 2;
   };
   if (!is_within(recent_requests_, parts * request_allowance)) return false;
-  if (recent_operations_[lane] <= parts * least_operation_allowance) return true;
+  if (recent_operations_[seat] <= parts * least_operation_allowance) return true;
   const u64 yielded = std::min(nth_highest(recent_requests_, rank_) * operations_yielded_per_request,
                                parts * (most_operation_allowance - least_operation_allowance));
   return is_within(recent_operations_, parts * most_operation_allowance - yielded);

@@ -20,247 +20,243 @@ std::vector<u32> find_untagged(const Batch& batch, const TagKeys& keys) {
   return untagged;
 }
 
-std::optional<Forgery> first_forgery_in(const Lane& lane) {
-  for (const auto& [number, held] : lane.held()) {
-    if (!held.withdrawn && *held.trust == Lane::Trust::forged) return Forgery{number, *held.forged_index};
-  }
-  return std::nullopt;
-}
+using Authenticity = Lane::Authenticity;
 
 }  // namespace
 
-Lanes::Lanes(const Context& context, SummaryTable& summaries, const std::vector<Tip>& executed)
+Lanes::Lanes(const Context& context, SummaryTable& summaries, const Tips& executed)
     : context_(context),
       summaries_(summaries),
-      lanes_(executed.begin(), executed.end()),
+      recent_(context.cluster.seats()),
       shares_(context.cluster),
-      vouched_(executed),
-      forgery_heard_in_(executed.size()),
-      excused_until_(executed.size()),
-      check_time_(std::make_shared<Duration>()) {}
+      acknowledged_(executed),
+      excused_until_(context.cluster.seats()),
+      check_time_(std::make_shared<Duration>()) {
+  on_executed(executed);
+}
 
 void Lanes::restore(const SharedBatch& batch) {
-  if (batch->lane < lanes_.size()) lanes_[batch->lane].restore(batch, context_.now());
+  if (exists(context_.cluster, batch->lane)) lane_of(batch->lane).restore(batch, context_.now());
 }
 
 void Lanes::append_records(std::vector<OrderingRecord>& records) const {
-  for (const Lane& lane : lanes_) {
-    for (const auto& [number, held] : lane.held()) records.emplace_back(held.batch);
+  for (const auto& [id, lane] : lanes_) {
+    for (const auto& [batch_id, held] : lane.held()) records.emplace_back(held.batch);
   }
 }
 
-Time Lanes::next_batch_at() const {
-  const Lane& own = lanes_[context_.seat()];
-  const u64 unexecuted = own.end().number - own.executed().number;
-  // The last place is kept for a withdrawal.
-  if (unexecuted + 1 >= limits::lane_batches || own.held_bytes() >= limits::lane_bytes) return never;
-  if (!shares_.has_room(context_.seat())) return shares_.next_change();
-  // Batches grow as the credit runs out, so that it lasts through a long round trip.
-  const Cadence cadence(context_.cluster);
-  return last_batch_at_ +
-         (round_has_batch_ ? cadence.batches_in_round : cadence.batches) * (1 + unexecuted / 8);
+bool Lanes::is_all_within(const Tips& tips) const {
+  return std::ranges::all_of(lanes_, [&](const auto& entry) {
+    const auto& held = entry.second.held();
+    return held.empty() || held.rbegin()->first <= tip_in(tips, entry.first).id();
+  });
 }
 
-bool Lanes::is_all_within(const std::vector<Tip>& tips) const {
-  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
-    if (!lanes_[lane].held().empty() && lanes_[lane].end().number > tips[lane].number) return false;
+Duration Lanes::held_beyond(const Tip& tip) const {
+  const auto lane = lanes_.find(tip.lane);
+  if (lane == lanes_.end()) return {};
+  const auto next = lane->second.held().upper_bound(tip.id());
+  return next != lane->second.held().end() ? context_.now() - next->second.arrived : Duration{};
+}
+
+bool Lanes::is_writer(const Lease& lease, const Batch& batch) const {
+  const LeaseTerms& terms = lease.terms;
+  return LaneId{terms.seat, terms.slot} == batch.lane && terms.number == batch.run.lease &&
+         (terms.role == Role::door || context_.terms.has_member(lease));
+}
+
+bool Lanes::has_room(Seat seat) {
+  std::size_t batches = 0;
+  std::size_t bytes = 0;
+  for (const Lane& lane : lanes_of(seat)) {
+    batches += lane.held().size();
+    bytes += lane.held_bytes();
   }
-  return true;
-}
-
-Duration Lanes::held_for(Seat lane, u64 number) const {
-  const auto found = lanes_[lane].held().find(number);
-  return found != lanes_[lane].held().end() ? context_.now() - found->second.arrived : Duration{};
-}
-
-void Lanes::add_own(const std::vector<Request>& requests) {
-  append_own(requests, 0);
-}
-
-void Lanes::append_own(const std::vector<Request>& requests, u32 withdraws) {
-  Lane& own = lanes_[context_.seat()];
-  const Tip end = own.end();
-  last_batch_at_ = context_.now();
-  round_has_batch_ = true;
-  own.restore(
-      make_batch({context_.terms.epoch, context_.seat(), end.number + 1, end.digest, withdraws}, requests),
-      last_batch_at_);
-  *own.held().at(end.number + 1).trust = Lane::Trust::authentic;
-}
-
-std::vector<SharedBatch> Lanes::unexecuted_own() const {
-  std::vector<SharedBatch> batches;
-  for (const auto& [number, held] : lanes_[context_.seat()].held()) {
-    if (!held.withdrawn) batches.push_back(held.batch);
-  }
-  return batches;
-}
-
-std::vector<SharedBatch> Lanes::withdraw_if_held_up() {
-  const Lane& own = lanes_[context_.seat()];
-  if (!first_forgery_in(own)) return {};
-  std::vector<SharedBatch> batches = unexecuted_own();
-  append_own({}, static_cast<u32>(own.end().number - own.executed().number));
-  return batches;
-}
-
-// The door took the request on its own tag. A complaint costs it one signature check, so a faulty seat can
-// cause one for each batch.
-void Lanes::hear_of_forgeries() {
-  const auto& own = lanes_[context_.seat()].held();
-  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
-    const Summary* summary = summaries_.newest(seat);
-    const auto forgery = summary != nullptr ? summary->lanes[context_.seat()].forgery : std::nullopt;
-    if (!forgery || forgery->batch <= forgery_heard_in_[seat]) continue;
-    const auto held = own.find(forgery->batch);
-    if (held == own.end() || forgery->index >= held->second.batch->size()) continue;
-    forgery_heard_in_[seat] = forgery->batch;
-    context_.runtime.run(
-        Queue::compute,
-        [&cluster = context_.cluster, batch = held->second.batch, index = forgery->index] {
-          return is_authentic(cluster, batch->request(index));
-        },
-        [trust = held->second.trust](bool authentic) {
-          if (!authentic) *trust = Lane::Trust::forged;
-        });
-  }
+  return batches < limits::seat_batches && bytes < limits::seat_bytes;
 }
 
 void Lanes::on_batch(const Lease& from, const SharedBatch& batch) {
-  if (batch->lane >= lanes_.size() || (batch->size() == 0 && batch->withdraws == 0)) return;
-  const bool from_owner = from.terms.seat == batch->lane && context_.terms.has_member(from);
-  lanes_[batch->lane].offer(batch, from_owner, context_.now());
+  if (!exists(context_.cluster, batch->lane) || batch->size() == 0) return;
+  if (batch->bytes() > limits::batch_bytes || batch->operations() > limits::batch_operations) return;
+  const Time now = context_.now();
+  const auto known = lanes_.find(batch->lane);
+  if (known != lanes_.end() && known->second.fill_gap(batch, now)) return;
+  if (is_writer(from, *batch)) lane_of(batch->lane).append(batch, has_room(batch->lane.seat), now);
 }
 
 std::vector<SharedBatch> Lanes::on_fetch(const FetchBatches& fetch) const {
   std::vector<SharedBatch> reply;
-  if (fetch.lane >= lanes_.size()) return reply;
   std::size_t bytes = 0;
   for (Tip tip = fetch.tip; tip.number > fetch.after && bytes < limits::lane_bytes;) {
-    const SharedBatch found = find(fetch.lane, tip);
+    const SharedBatch found = find(tip);
     if (found == nullptr) break;
     reply.push_back(found);
     bytes += found->bytes();
-    tip = {tip.number - 1, found->parent};
+    tip = found->parent_tip();
   }
   return reply;
 }
 
-void Lanes::on_decided(const Block& block) {
-  if (block.tips.size() != lanes_.size()) return;
-  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane)
-    lanes_[lane].on_decided(block.tips[lane], context_.now());
+LaneReport Lanes::on_query(const LaneQuery& query) const {
+  LaneReport report{context_.terms.epoch, query.lane, query.sent};
+  const auto found = lanes_.find(query.lane);
+  if (found == lanes_.end()) return report;
+  const Lane& lane = found->second;
+  report.executed = lane.executed().id();
+  if (lane.run() != query.sent.run) return report;
+  report.received = lane.base().number;
+  for (const auto& [id, held] : lane.current()) {
+    if (id.number != report.received + 1) break;
+    ++report.received;
+    if (!report.forgery && *held.authenticity == Authenticity::forged)
+      report.forgery = Forgery{id.number, *held.forged_index};
+  }
+  return report;
 }
 
-void Lanes::on_executed(const std::vector<Tip>& tips) {
-  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) lanes_[lane].on_executed(tips[lane]);
+void Lanes::on_decided(const Block& block) {
+  if (!is_well_formed(context_.cluster, block.tips)) return;
+  for (const Tip& tip : block.tips) lane_of(tip.lane).on_decided(tip, context_.now());
+}
+
+void Lanes::on_executed(const Tips& tips) {
+  for (const Tip& tip : tips) {
+    for (SharedBatch& batch : lane_of(tip.lane).on_executed(tip))
+      recent_[tip.lane.seat].add(std::move(batch));
+  }
+}
+
+SharedBatch Lanes::find(const Tip& tip) const {
+  const auto lane = lanes_.find(tip.lane);
+  if (lane == lanes_.end()) return nullptr;
+  const SharedBatch held = lane->second.find(tip);
+  return held != nullptr ? held : recent_[tip.lane.seat].find(tip);
 }
 
 Time Lanes::fill_gaps() {
   const Time now = context_.now();
   Time wake = never;
-  for (Seat index = 0; index < context_.cluster.seats(); ++index) {
-    Lane& lane = lanes_[index];
-    u64 after = lane.executed().number;
-    for (auto& [number, gap] : lane.gaps()) {
+  for (auto& [lane_id, lane] : lanes_) {
+    Tip below = lane.executed();
+    for (auto& [id, gap] : lane.gaps()) {
+      const Tip tip{lane_id, id.run, id.number, gap.digest};
       if (gap.ask_at <= now) {
         gap.ask_at = now + least_fetch_retry + 2 * context_.gauge.delay();
-        if (const auto source = next_source(index, number, gap.times_asked++)) {
-          context_.send(*source, FetchBatches{context_.terms.epoch, index, after, {number, gap.digest}});
-        }
+        if (const auto source = next_source(tip, gap.times_asked++))
+          context_.send(*source, FetchBatches{context_.terms.epoch, below.number_in(id.run), tip});
       }
-      after = number;
+      below = tip;
       wake = std::min(wake, gap.ask_at);
     }
   }
   return wake;
 }
 
-// The next seat in turn that is known to have come as far as `number`; failing that, just the next seat. The
-// owner has had its chance. In the end every seat is asked: an owner can stop those who hold a batch from
-// listing it, by withdrawing it too late.
-std::optional<Seat> Lanes::next_source(Seat lane, u64 number, std::size_t times_asked) {
-  if (times_asked > context_.cluster.f()) {
-    return static_cast<Seat>((context_.seat() + 1 + times_asked % (lanes_.size() - 1)) % lanes_.size());
-  }
+// The next seat in turn that is known to have come as far as `tip`; failing that, just the next seat. The
+// lane's own seat has had its chance. In the end every seat is asked: a writer can stop those who hold a
+// batch from listing it, by opening another run.
+std::optional<Seat> Lanes::next_source(const Tip& tip, std::size_t times_asked) {
+  const Seat seats = context_.cluster.seats();
+  if (times_asked > context_.cluster.f())
+    return static_cast<Seat>((context_.seat() + 1 + times_asked % (seats - 1U)) % seats);
   std::optional<Seat> choice;
-  for (std::size_t step = 1; step <= lanes_.size(); ++step) {
-    const auto seat = static_cast<Seat>((last_source_ + step) % lanes_.size());
-    if (seat == context_.seat() || seat == lane) continue;
+  for (std::size_t step = 1; step <= seats; ++step) {
+    const auto seat = static_cast<Seat>((last_source_ + step) % seats);
+    if (seat == context_.seat() || seat == tip.lane.seat) continue;
     const Summary* summary = summaries_.newest(seat);
-    const bool has_it =
-        summary != nullptr && summary->lanes[lane].first + summary->lanes[lane].digests.size() > number;
-    if (has_it || !choice) choice = seat;
-    if (has_it) break;
+    // A seat that has executed all that it had of a lane no longer names it.
+    const LaneAck* ack = summary != nullptr ? ack_of(*summary, tip.lane) : nullptr;
+    const bool may_have_it =
+        summary != nullptr && !summaries_.is_silent(seat) &&
+        (ack == nullptr || BatchId{ack->run, ack->first + ack->digests.size()} > tip.id());
+    if (may_have_it || !choice) choice = seat;
+    if (may_have_it) break;
   }
   if (choice) last_source_ = *choice;
   return choice;
 }
 
-Time Lanes::vouch() {
+Time Lanes::acknowledge() {
   Time wake = never;
   shares_.advance_to(context_.now());
-  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) {
-    for (auto& [number, held] : lanes_[lane].held()) {
-      if (held.logged == 0) {
-        if (lane != context_.seat() && !held.decided && !shares_.has_room(lane)) {
-          wake = std::min(wake, shares_.next_change());
-          break;
-        }
-        shares_.charge(*held.batch);
-        last_logged_ = held.logged = context_.outlet.persist(held.batch);
-      }
-      if (held.withdrawn) continue;
-      if (*held.trust == Lane::Trust::forged) break;
-      if (*held.trust != Lane::Trust::authentic) wake = std::min(wake, authenticate(lane, number, held));
-    }
-  }
-  hear_of_forgeries();
-  send_own();
-  if (resend_at_ <= context_.now()) resend_own();
-  return std::min({wake, summarise(), resend_at_});
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) wake = std::min(wake, log_batches_of(seat));
+  for (auto& [id, lane] : lanes_) wake = std::min(wake, authenticate(lane));
+  return std::min(wake, summarise());
 }
 
-// Tags usually settle it. If not: among f + 1 seats that have a batch, one is honest, so the first honest
-// seat to have it authenticated it. The owner and f more check signatures at once. The rest wait for their
-// word, and check only if it does not come.
-Time Lanes::authenticate(Seat lane, u64 number, Lane::Held& held) {
+// In order of arrival, so that a seat's lanes share its quota fairly.
+Time Lanes::log_batches_of(Seat seat) {
+  while (true) {
+    Lane::Held* oldest = nullptr;
+    for (Lane& lane : lanes_of(seat)) {
+      auto batches = lane.current() | std::views::values;
+      const auto next = std::ranges::find(batches, LogMark{0}, &Lane::Held::logged);
+      if (next != batches.end() && (oldest == nullptr || (*next).arrived < oldest->arrived)) oldest = &*next;
+    }
+    if (oldest == nullptr) return never;
+    if (!oldest->decided && !shares_.has_room(seat)) return shares_.next_change();
+    shares_.charge(*oldest->batch);
+    last_logged_ = oldest->logged = context_.outlet.persist(oldest->batch);
+  }
+}
+
+Time Lanes::authenticate(Lane& lane) {
+  Time wake = never;
+  for (auto& [id, held] : lane.current()) {
+    if (held.logged == 0) break;
+    if (*held.authenticity == Authenticity::forged) {
+      const LaneId lane_id = held.batch->lane;
+      if (!std::exchange(held.forgery_reported, true))
+        context_.send_to_writers(lane_id.seat, on_query({context_.terms.epoch, lane_id, {id.run}}));
+      break;
+    }
+    if (*held.authenticity != Authenticity::authentic) wake = std::min(wake, authenticate(held));
+  }
+  return wake;
+}
+
+// Tags usually settle it. If not: among f + 1 seats that list a batch, one is honest, so the first honest
+// seat to list it authenticated it. f + 1 seats check the signatures at once. The rest wait for their word,
+// and check only if it does not come.
+Time Lanes::authenticate(Lane::Held& held) {
   if (!held.untagged) held.untagged = find_untagged(*held.batch, context_.tag_keys);
-  const Tip tip{number, held.batch->digest()};
-  std::size_t have_it = 0;
-  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) have_it += seat_lists(seat, lane, tip) ? 1 : 0;
-  // An owner that has restarted takes nobody's word: only it can withdraw a forgery that holds up the rest.
-  if (held.untagged->empty() || (lane != context_.seat() && have_it >= context_.cluster.weak_quorum())) {
-    held.trust = std::make_shared<Lane::Trust>(Lane::Trust::authentic);
+  const Tip tip = held.batch->tip();
+  const auto is_listed_by_enough = [&] {
+    std::size_t listing = 0;
+    for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) listing += seat_lists(seat, tip) ? 1 : 0;
+    return listing >= context_.cluster.weak_quorum();
+  };
+  if (held.untagged->empty() || is_listed_by_enough()) {
+    held.authenticity = std::make_shared<Authenticity>(Authenticity::authentic);
     return never;
   }
-  if (*held.trust == Lane::Trust::checking) return never;
+  if (*held.authenticity == Authenticity::checking) return never;
 
-  const std::vector<Seat> checkers = checkers_of(lane);
-  if (lane != context_.seat() && std::ranges::find(checkers, context_.seat()) == checkers.end()) {
+  const std::vector<Seat> checkers = checkers_of(tip.lane.seat);
+  if (std::ranges::find(checkers, context_.seat()) == checkers.end()) {
     const Time now = context_.now();
     const Time overdue = held.arrived + least_check_patience + 2 * context_.gauge.delay() + 3 * *check_time_;
     if (now < overdue) return overdue;
     for (const Seat checker : checkers) {
-      if (!seat_lists(checker, lane, tip)) excused_until_[checker] = now + excused_for;
+      if (!seat_lists(checker, tip)) excused_until_[checker] = now + excused_for;
     }
   }
   check_signatures(held);
   return never;
 }
 
-bool Lanes::seat_lists(Seat seat, Seat lane, const Tip& tip) const {
+bool Lanes::seat_lists(Seat seat, const Tip& tip) const {
   const Summary* summary = summaries_.newest(seat);
-  return summary != nullptr && lists(summary->lanes[lane], tip);
+  return summary != nullptr && lists(*summary, tip);
 }
 
-// The f seats after the owner, passing over those that are silent or were late.
-std::vector<Seat> Lanes::checkers_of(Seat lane) const {
-  const Time now = context_.now();
+// The f + 1 seats from the lane's own on, passing over those that are silent or were late.
+std::vector<Seat> Lanes::checkers_of(Seat owner) const {
+  const Cluster& cluster = context_.cluster;
   std::vector<Seat> checkers;
-  for (std::size_t step = 1; step < lanes_.size() && checkers.size() < context_.cluster.f(); ++step) {
-    const auto seat = static_cast<Seat>((lane + step) % lanes_.size());
-    const bool dependable = excused_until_[seat] <= now && now < summaries_.heard_at(seat) + silence;
+  for (std::size_t step = 0; step < cluster.seats() && checkers.size() < cluster.weak_quorum(); ++step) {
+    const auto seat = static_cast<Seat>((owner + step) % cluster.seats());
+    const bool dependable = excused_until_[seat] <= context_.now() && !summaries_.is_silent(seat);
     if (seat == context_.seat() || dependable) checkers.push_back(seat);
   }
   return checkers;
@@ -268,8 +264,8 @@ std::vector<Seat> Lanes::checkers_of(Seat lane) const {
 
 // A job does nothing once its batch is gone or settled otherwise, so the lane's credit bounds the backlog.
 void Lanes::check_signatures(Lane::Held& held) {
-  *held.trust = Lane::Trust::checking;
-  const std::weak_ptr<Lane::Trust> awaited = held.trust;
+  *held.authenticity = Authenticity::checking;
+  const std::weak_ptr<Authenticity> awaited = held.authenticity;
   const std::size_t count = held.untagged->size();
   auto jobs_left = std::make_shared<std::size_t>((count + requests_per_job - 1) / requests_per_job);
   for (std::size_t first = 0; first < count; first += requests_per_job) {
@@ -287,31 +283,29 @@ void Lanes::check_signatures(Lane::Held& held) {
          check_time = check_time_, started = context_.now()](std::optional<u32> forged) {
           const bool is_last = --*jobs_left == 0;
           if (is_last) *check_time += (runtime.now() - started - *check_time) / 8;
-          const auto trust = awaited.lock();
-          if (!trust) return;
-          if (forged) *trust = Lane::Trust::forged;
+          const auto authenticity = awaited.lock();
+          if (!authenticity) return;
+          if (forged) *authenticity = Authenticity::forged;
           if (forged) *forged_index = *forged;
-          if (is_last && *trust == Lane::Trust::checking) *trust = Lane::Trust::authentic;
+          if (is_last && *authenticity == Authenticity::checking) *authenticity = Authenticity::authentic;
         });
   }
 }
 
-Holding Lanes::holding_of(const Lane& lane) const {
-  Holding holding{.first = lane.executed().number + 1, .forgery = first_forgery_in(lane)};
-  Tip end = lane.executed();
+LaneAck Lanes::ack_for(const Lane& lane, std::size_t batches_max) const {
+  Tip end = lane.base();
+  LaneAck ack{end.lane, end.run, end.number + 1};
   std::size_t bytes = 0;
-  for (const auto& [number, held] : lane.held()) {
-    if (holding.digests.size() == limits::lane_batches) break;
-    if (bytes >= limits::lane_bytes && held.batch->size() > 0) break;
-    if (number != end.number + 1 || held.batch->parent != end.digest) break;
-    if (!held.withdrawn && *held.trust != Lane::Trust::authentic) break;
+  for (const auto& [id, held] : lane.current()) {
+    if (ack.digests.size() == batches_max || bytes >= limits::lane_bytes) break;
+    if (held.batch->parent_tip() != end) break;
+    if (*held.authenticity != Authenticity::authentic) break;
     if (!context_.outlet.is_synced(held.logged)) break;
-    holding.digests.push_back(held.withdrawn ? Digest{} : held.batch->digest());
-    end = {number, held.batch->digest()};
+    end = held.batch->tip();
+    ack.digests.push_back(end.digest);
     bytes += held.batch->bytes();
   }
-  while (!holding.digests.empty() && holding.digests.back() == Digest{}) holding.digests.pop_back();
-  return holding;
+  return ack;
 }
 
 bool Lanes::is_syncing() const {
@@ -324,15 +318,20 @@ Time Lanes::summarise() {
   const Time earliest = last_summary_at_ + (is_syncing() ? cadence.summaries_in_sync : cadence.summaries);
   if (now < earliest) return earliest;
   Summary summary{context_.terms.epoch, summary_serial_ + 1, now};
-  std::vector<Tip> ends(lanes_.size());
-  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) {
-    const Holding& holding = summary.lanes.emplace_back(holding_of(lanes_[lane]));
-    if (!holding.digests.empty())
-      ends[lane] = {holding.first + holding.digests.size() - 1, holding.digests.back()};
+  Tips ends;
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
+    std::size_t room = limits::seat_batches;
+    for (const Lane& lane : lanes_of(seat)) {
+      LaneAck ack = ack_for(lane, std::clamp<std::size_t>(room, 1, limits::lane_batches));
+      if (ack.end().id() <= lane.executed().id()) continue;
+      room -= std::min(room, ack.digests.size());
+      ends.push_back(ack.end());
+      summary.lanes.push_back(std::move(ack));
+    }
   }
-  if (!advances(ends, vouched_) && now < last_summary_at_ + beat) return last_summary_at_ + beat;
+  if (!advances(ends, acknowledged_) && now < last_summary_at_ + beat) return last_summary_at_ + beat;
 
-  raise_tips(vouched_, ends);
+  raise_tips(acknowledged_, ends);
   ++summary_serial_;
   last_summary_at_ = now;
   Endorsement endorsement = context_.endorse(digest_of(summary));
@@ -341,33 +340,6 @@ Time Lanes::summarise() {
   summaries_.on_summary(context_.identity.lease, signed_summary);
   context_.broadcast(signed_summary);
   return now + beat;
-}
-
-// Only once it is synced, so that a crash cannot make an honest owner use a number twice.
-void Lanes::send_own() {
-  const auto& held = lanes_[context_.seat()].held();
-  for (auto next = held.upper_bound(own_sent_); next != held.end(); ++next) {
-    if (!context_.outlet.is_synced(next->second.logged)) break;
-    context_.outlet.send_to_all(next->second.batch);
-    own_sent_ = next->first;
-  }
-}
-
-void Lanes::resend_own() {
-  const Seat own = context_.seat();
-  const Time now = context_.now();
-  const auto& held = lanes_[own].held();
-  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
-    const Summary* summary = summaries_.newest(seat);
-    if (seat == own || summary == nullptr || summaries_.heard_at(seat) + silence < now) continue;
-    const u64 lacks = summary->lanes[own].first + summary->lanes[own].digests.size();
-    for (auto next = held.lower_bound(lacks); next != held.end() && next->first <= own_sent_a_beat_ago_;
-         ++next) {
-      context_.send(seat, next->second.batch);
-    }
-  }
-  own_sent_a_beat_ago_ = own_sent_;
-  resend_at_ = now + beat + 2 * context_.gauge.delay();
 }
 
 }  // namespace keelhold

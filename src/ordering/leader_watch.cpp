@@ -30,14 +30,20 @@ Duration reminder_wait(Duration delay) {
 
 // How far `tips` takes the lanes in which `owed` goes beyond `proposed`. Zero if it falls short in any of
 // them.
-u64 reach_of(const std::vector<Tip>& tips, const std::vector<Tip>& owed, const std::vector<Tip>& proposed) {
+u64 reach_of(const Tips& tips, const Tips& owed, const Tips& proposed) {
   u64 reach = 0;
-  for (std::size_t lane = 0; lane < owed.size(); ++lane) {
-    if (owed[lane].number <= proposed[lane].number) continue;
-    if (tips[lane].number < owed[lane].number) return 0;
-    reach += tips[lane].number;
+  for (const Tip& due : owed) {
+    if (due.id() <= tip_in(proposed, due.lane).id()) continue;
+    const Tip tip = tip_in(tips, due.lane);
+    if (tip.id() < due.id()) return 0;
+    reach += 1 + tip.number;
   }
   return reach;
+}
+
+Tips of_seat(Tips tips, Seat seat) {
+  std::erase_if(tips, [&](const Tip& tip) { return tip.lane.seat != seat; });
+  return tips;
 }
 
 }  // namespace
@@ -152,11 +158,10 @@ Time LeaderWatch::allow_grace(Time deadline) {
 }
 
 void LeaderWatch::notice_decisions() {
-  const std::vector<Tip>& decided = agreement_.decided_tips();
+  const Tips& decided = agreement_.decided_tips();
   while (!certified_.empty() && !advances(certified_.front().tips, decided)) certified_.pop_front();
-  if (context_.seat() >= decided.size()) return;
-  if (decided[context_.seat()].number >= own_batch_.number) own_batch_ = {};
-  punctuality_.on_decided(decided[context_.seat()].number, context_.now(),
+  if (!advances(own_batch_.tips, decided)) own_batch_ = {};
+  punctuality_.on_decided(of_seat(decided, context_.seat()), context_.now(),
                           usual_bound(context_.cluster, bound()));
 }
 
@@ -169,8 +174,8 @@ void LeaderWatch::notice_certificates() {
   const Summaries all = summaries_.all();
   // The leader must be able to pass them on in its turn.
   Summaries lasting = summaries_.lasting(all, 2 * lease_margin);
-  std::vector<Tip> tips = certified_tips(context_.cluster, lasting);
-  punctuality_.on_certified(tips[context_.seat()].number, now);
+  Tips tips = certified_tips(context_.cluster, lasting);
+  punctuality_.on_certified(of_seat(tips, context_.seat()), now);
   if (lasting.size() < all.size()) notice_own_batch(all);
   const bool is_new = certified_.empty() || advances(tips, certified_.back().tips);
   if (is_new && advances(tips, agreement_.decided_tips())) {
@@ -181,10 +186,8 @@ void LeaderWatch::notice_certificates() {
 // The lease that was left out may be an honest seat's, and a faulty leader need not make up for it.
 void LeaderWatch::notice_own_batch(const Summaries& all) {
   if (own_batch_.since != never) return;
-  const Seat seat = context_.seat();
-  const u64 number = certified_tips(context_.cluster, all)[seat].number;
-  const std::vector<Tip>& decided = agreement_.decided_tips();
-  if (number > (seat < decided.size() ? decided[seat].number : 0)) own_batch_ = {number, context_.now()};
+  Tips own = of_seat(certified_tips(context_.cluster, all), context_.seat());
+  if (advances(own, agreement_.decided_tips())) own_batch_ = {std::move(own), context_.now()};
 }
 
 Time LeaderWatch::watch_certificates() {
@@ -205,11 +208,10 @@ Time LeaderWatch::watch_certificates() {
 // One reminder is out at a time, while the clocks of all later certificates run. So it must cover those too,
 // or a lane that is kept from the leader would bring certificates faster than they could be handed over.
 bool LeaderWatch::remind_of(const Certified& oldest) {
-  std::vector<Tip> proposed = agreement_.accepted_tips();
+  Tips proposed = agreement_.accepted_tips();
   raise_tips(proposed, agreement_.decided_tips());
   // A reminder costs both sides signature checks, just when they are behind.
   if (!advances(oldest.tips, proposed)) return true;
-  proposed.resize(oldest.tips.size());
   Certified& furthest = *std::ranges::max_element(
       certified_ | std::views::reverse, {},
       [&](const Certified& one) { return reach_of(one.tips, oldest.tips, proposed); });

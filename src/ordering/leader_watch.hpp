@@ -31,7 +31,7 @@ class LeaderWatch {
 
  private:
   struct Certified {
-    std::vector<Tip> tips;
+    Tips tips;
     Summaries certificate;
     Time since;
     bool handed_over = false;
@@ -39,7 +39,7 @@ class LeaderWatch {
 
   // The oldest of this seat's batches that is timed although its certificate may not last.
   struct OwnBatch {
-    u64 number = 0;
+    Tips tips;
     Time since = never;
   };
 

@@ -29,7 +29,7 @@ Epoch epoch_of(const OrderingRecord& record) {
 }
 
 Ordering::Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Height executed,
-                   const std::vector<Tip>& tips)
+                   const Tips& tips)
     : context_{process, outlet, std::move(terms)},
       summaries_(context_),
       lanes_(context_, summaries_, tips),
@@ -77,6 +77,9 @@ void Ordering::on_message(const Lease& from, const OrderingMessage& message) {
                  [&](const Reminder& reminder) { proposer_.on_reminder(seat, reminder); },
                  [](const SharedBatch& /*taken above*/) {},
                  [](const FetchBatches& /*served by the replica, within the asker's allowance*/) {},
+                 [](const LaneQuery& /*the same*/) {},
+                 [](const LaneReport& /*for a writer*/) {},
+                 [](const CutNow& /*the same*/) {},
              },
              message);
 }
@@ -86,10 +89,10 @@ void Ordering::on_proposal(const Lease& from, const Proposal& proposal) {
   agreement_.on_prepare(from, {ballot_of(proposal.view, proposal.block), proposal.signature});
   if (!agreement_.awaits(proposal) || !proposer_.is_justified(proposal)) return;
   agreement_.on_proposal(proposal);
-  lanes_.begin_round();
+  context_.send_to_writers(context_.seat(), CutNow{terms().epoch});
 }
 
-void Ordering::on_executed(Height height, const std::vector<Tip>& tips) {
+void Ordering::on_executed(Height height, const Tips& tips) {
   lanes_.on_executed(tips);
   agreement_.on_executed(height, tips);
 }
@@ -97,7 +100,7 @@ void Ordering::on_executed(Height height, const std::vector<Tip>& tips) {
 Time Ordering::poll() {
   Time wake = closed_ ? never : lanes_.fill_gaps();
   if (!voting_) return wake;
-  if (!closed_) wake = std::min(wake, lanes_.vouch());
+  if (!closed_) wake = std::min(wake, lanes_.acknowledge());
   wake = std::min(wake, views_.poll());
   if (!closed_ && views_.leader() == context_.seat()) wake = std::min(wake, proposer_.poll(views_.view()));
   agreement_.poll();

@@ -13,8 +13,7 @@ Epoch epoch_of(const OrderingRecord& record);
 // that attested blocks can be executed at once, and says nothing.
 class Ordering {
  public:
-  Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Height executed,
-           const std::vector<Tip>& tips);
+  Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Height executed, const Tips& tips);
   Ordering(const Ordering&) = delete;
   Ordering& operator=(const Ordering&) = delete;
 
@@ -33,7 +32,7 @@ class Ordering {
 
   // The message is of this epoch, and `from` is the live lease of the replica whose link it came over.
   void on_message(const Lease& from, const OrderingMessage& message);
-  void on_executed(Height height, const std::vector<Tip>& tips);
+  void on_executed(Height height, const Tips& tips);
 
   Time poll();
 

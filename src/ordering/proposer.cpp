@@ -39,7 +39,7 @@ Time Proposer::poll(View view) {
   }
   if (!draft_->precheck.is_done()) return never;
   propose(*height, summaries_.presentable(std::exchange(draft_, std::nullopt)->summaries));
-  lanes_.begin_round();
+  context_.send_to_writers(context_.seat(), CutNow{context_.terms.epoch});
   return context_.now();
 }
 
@@ -47,7 +47,7 @@ bool Proposer::draft_from_table(bool must_be_complete) {
   if (table_version_seen_ == summaries_.version()) return false;
   if (must_be_complete) {
     if (std::exchange(incomplete_version_, summaries_.version()) == summaries_.version()) return false;
-    std::vector<Tip> tips = certified_tips(context_.cluster, summaries_.all());
+    Tips tips = certified_tips(context_.cluster, summaries_.all());
     raise_tips(tips, proposed_);
     if (!lanes_.is_all_within(tips)) return false;
   }
@@ -95,18 +95,17 @@ SeatSet Proposer::lanes_held_up_by_margin() const {
   const Summaries lasting = summaries_.lasting(all, lease_margin);
   SeatSet held_up;
   if (lasting.size() == all.size()) return held_up;
-  const std::vector<Tip> certified = certified_tips(context_.cluster, all);
-  std::vector<Tip> reached = certified_tips(context_.cluster, lasting);
+  Tips reached = certified_tips(context_.cluster, lasting);
   raise_tips(reached, proposed_);
-  for (Seat lane = 0; lane < context_.cluster.seats(); ++lane) {
-    const u64 next = reached[lane].number + 1;
-    held_up[lane] = next <= certified[lane].number && lanes_.held_for(lane, next) > silence;
+  for (const Tip& certified : certified_tips(context_.cluster, all)) {
+    const Tip tip = tip_in(reached, certified.lane);
+    if (tip.id() < certified.id() && lanes_.held_beyond(tip) > silence) held_up.set(tip.lane.seat);
   }
   return held_up;
 }
 
 void Proposer::propose(Height height, Summaries certificate) {
-  std::vector<Tip> tips = certified_tips(context_.cluster, certificate);
+  Tips tips = certified_tips(context_.cluster, certificate);
   if (!advances(tips, proposed_)) return;
   raise_tips(proposed_, tips);
   const Time time = agreed_time(context_.cluster, certificate);

@@ -51,7 +51,7 @@ class Proposer {
   std::vector<Reminded> reminders_;  // by seat
   Seat last_reminder_ = 0;
   View view_;
-  std::vector<Tip> proposed_;  // in this view
+  Tips proposed_;  // in this view
   u64 table_version_seen_ = 0;
   std::optional<Draft> draft_;
   Time drafted_at_;

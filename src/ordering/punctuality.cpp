@@ -4,16 +4,16 @@
 
 namespace keelhold {
 
-void Punctuality::on_certified(u64 number, Time now) {
-  if (number <= certified_) return;
-  certified_ = number;
-  awaited_.push_back({number, now});
+void Punctuality::on_certified(const Tips& tips, Time now) {
+  if (!advances(tips, certified_)) return;
+  raise_tips(certified_, tips);
+  awaited_.push_back({tips, now});
 }
 
-void Punctuality::on_decided(u64 number, Time now, Duration usual_bound) {
+void Punctuality::on_decided(const Tips& tips, Time now, Duration usual_bound) {
   // On a quick network a block may be decided before its certificate is noticed.
-  certified_ = std::max(certified_, number);
-  for (; !awaited_.empty() && awaited_.front().number <= number; awaited_.pop_front()) {
+  raise_tips(certified_, tips);
+  for (; !awaited_.empty() && !advances(awaited_.front().tips, tips); awaited_.pop_front()) {
     if (now > awaited_.front().since + usual_bound) {
       marks_ = std::min(marks_ + marks_for_being_late, most_marks);
     } else if (marks_ > 0) {

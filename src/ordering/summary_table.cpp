@@ -37,8 +37,8 @@ Summaries SummaryTable::lasting(Summaries summaries, Duration margin, SeatSet su
   };
   if (std::ranges::none_of(summaries, is_ending)) return summaries;
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
-    const bool is_silent = std::max(heard_at(seat), began_) + silence < now;
-    if (is_silent || (newest(seat) != nullptr && is_ending(seats_[seat].newest))) suspects.set(seat);
+    const bool has_gone = std::max(heard_at(seat), began_) + silence < now;
+    if (has_gone || (newest(seat) != nullptr && is_ending(seats_[seat].newest))) suspects.set(seat);
   }
   if (suspects.count() <= context_.cluster.f()) std::erase_if(summaries, is_ending);
   return summaries;

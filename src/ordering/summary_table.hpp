@@ -25,6 +25,7 @@ class SummaryTable {
   // Nothing if the seat has sent none, or its lease has ended.
   const Summary* newest(Seat seat) const;
   Time heard_at(Seat seat) const { return seats_[seat].heard_at; }
+  bool is_silent(Seat seat) const { return heard_at(seat) + silence <= context_.now(); }
   Summaries all() const;
   // Those whose leases have `margin` left. But all, while more than f seats have less, are silent, or are
   // among `suspects`: one of those is honest, so a certificate may not be had without the ending leases.

@@ -33,6 +33,12 @@ inline constexpr u64 batch_operations = 6000;
 // A lane's credit: how much of it may be unexecuted.
 inline constexpr std::size_t lane_batches = 32;
 inline constexpr std::size_t lane_bytes = 1 * mib;
+// How much a replica holds of all of a seat's lanes, besides each lane's next batch. A writer's credit runs
+// from what it has seen executed, which may be ahead of the replica.
+inline constexpr std::size_t seat_batches = 2 * lane_batches;
+inline constexpr std::size_t seat_bytes = 2 * lane_bytes + batch_bytes;
+// A block's part from one seat. Each batch in it was held by f + 1 of the at most 3f + 1 honest replicas.
+inline constexpr std::size_t seat_bytes_per_block = 3 * (seat_bytes + (lanes_per_seat + 1) * batch_bytes);
 // A replica prepares height h only once it has executed h - pipeline_depth.
 inline constexpr u64 pipeline_depth = 8;
 

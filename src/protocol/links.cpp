@@ -6,11 +6,11 @@
 namespace keelhold {
 
 std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
-  // A certificate lists every lane for every seat, and a new view has a quorum of votes for each lock of a
-  // quorum of seats.
+  // A certificate has a summary from every seat, each of which may list every seat's credit and lanes, and a
+  // new view has a quorum of votes for each lock of a quorum of seats.
   const std::size_t seats = cluster.seats();
   const std::size_t leases = cluster.quorum() * (cluster.quorum() * limits::pipeline_depth + 1);
-  const std::size_t vote_bytes = 16 * kib + 2 * kib * seats * seats;
+  const std::size_t vote_bytes = 16 * kib + 5 * kib * seats * seats;
   // The thread that votes has to free each part, even of a reply that nobody asked for.
   const auto up_to = [](std::size_t most_parts, const auto& parts) {
     return parts.size() <= most_parts ? limits::peer_message_bytes : 0;

@@ -8,26 +8,20 @@
 
 namespace keelhold {
 
-// The end of a lane so far. Number 0, with a zero digest, is the empty lane that each epoch starts with.
-struct Tip {
-  u64 number = 0;
-  Digest digest{};
+// At most one for each lane, by increasing lane. A lane that is left out is empty, or has not moved.
+using Tips = std::vector<Tip>;
 
-  bool operator==(const Tip&) const = default;
-};
-
-// A request with neither a good tag nor a good signature.
-struct Forgery {
-  u64 batch = 0;
-  u32 index = 0;
-};
-
-// The unexecuted batches of one lane that a replica has: numbers first, first + 1, ... A withdrawn one is
-// listed as zeros, so that no block can end with it.
-struct Holding {
+// A replica's word that it has opened this run, and has these unexecuted batches of it, synced and
+// authenticated: numbers first, first + 1, ...
+struct LaneAck {
+  LaneId lane;
+  RunId run;
   u64 first = 1;
   std::vector<Digest> digests;
-  std::optional<Forgery> forgery;  // holds up the rest, until the lane's owner withdraws it
+
+  Tip end() const {
+    return digests.empty() ? Tip{lane, run} : Tip{lane, run, first + digests.size() - 1, digests.back()};
+  }
 };
 
 struct Summary {
@@ -36,7 +30,7 @@ struct Summary {
   Epoch epoch;
   u64 serial = 0;  // orders the summaries of one process
   Time time;
-  std::vector<Holding> lanes;
+  std::vector<LaneAck> lanes;  // by increasing lane; only those with something unexecuted
 };
 
 struct SignedSummary {
@@ -56,7 +50,7 @@ struct Block {
   // If this block ends the epoch, `leader` starts the next, unless its seat is the one handed over.
   Seat leader = 0;
   Seat deputy = 0;
-  std::vector<Tip> tips;
+  Tips tips;
 
   bool operator==(const Block&) const = default;
 };
@@ -132,12 +126,40 @@ struct Reminder {
   std::vector<SharedSummary> summaries;
 };
 
-// Asks for a lane's batches above `after`, from `tip` downwards, so that each is checked on arrival.
+// Asks for a run's batches above `after`, from `tip` downwards, so that each is checked on arrival.
 struct FetchBatches {
   Epoch epoch;
-  Seat lane = 0;
   u64 after = 0;
   Tip tip;
+};
+
+// From a lane's writer whose batches have been unexecuted for a while. It has sent all through `sent`.
+struct LaneQuery {
+  Epoch epoch;
+  LaneId lane;
+  BatchId sent;
+};
+
+// A request with neither a good tag nor a good signature.
+struct Forgery {
+  u64 batch = 0;
+  u32 index = 0;
+};
+
+// To a lane's writer: in reply to its query, or unasked when a forgery is found.
+struct LaneReport {
+  Epoch epoch;
+  LaneId lane;
+  BatchId sent;  // as in the query; unasked, number 0 of the run that the report is about
+  BatchId executed;
+  u64 received = 0;                // all of that run through this number has arrived
+  std::optional<Forgery> forgery;  // holds up the rest of that run
+};
+
+// From a replica to its seat's writers, when a block has been proposed. If all lanes cut their next batches
+// now, those share their syncs and summaries, and are certified just when the leader may propose again.
+struct CutNow {
+  Epoch epoch;
 };
 
 // A prepare vote as a third party can check it.
@@ -147,8 +169,9 @@ struct SignedBallot {
 };
 
 // A SignedBallot on its own shows a peer what the leader proposed here, when the peer prepared another block.
-using OrderingMessage = std::variant<SharedBatch, SharedSummary, Proposal, Prepare, Commit, SignedViewChange,
-                                     NewView, Progress, Reminder, FetchBatches, SignedBallot>;
+using OrderingMessage =
+    std::variant<SharedBatch, SharedSummary, Proposal, Prepare, Commit, SignedViewChange, NewView, Progress,
+                 Reminder, FetchBatches, SignedBallot, LaneQuery, LaneReport, CutNow>;
 
 // Proof of misbehaviour: one incarnation prepared two blocks for one place in one view.
 struct Equivocation {

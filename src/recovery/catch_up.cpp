@@ -1,5 +1,6 @@
 #include "recovery/catch_up.hpp"
 
+#include "ordering/cut.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -22,7 +23,7 @@ void CatchUp::on_decided(const Block& block) {
 
 void CatchUp::on_claim(const Lease& from, const Block& block) {
   if (block.height <= executed_ || block.height > executed_ + blocks_ahead) return;
-  if (block.tips.size() > process_.cluster.seats()) return;
+  if (!is_well_formed(process_.cluster, block.tips)) return;
   if (const Block* known = decided(block.height); known != nullptr && known->epoch >= block.epoch) return;
   std::vector<Claim>& claims = claims_[block.height];
   claims.resize(process_.cluster.seats());
@@ -38,7 +39,8 @@ void CatchUp::on_claim(const Lease& from, const Block& block) {
 void CatchUp::on_contents(PeerId from, const Contents& contents) {
   if (!request_ || request_->source != from || request_->answered_after) return;
   // The largest block, and the rest of a reply.
-  const std::size_t room = (process_.cluster.seats() + 4U) * (limits::lane_bytes + limits::batch_bytes);
+  const std::size_t room =
+      process_.cluster.seats() * limits::seat_bytes_per_block + limits::peer_message_bytes;
   for (const SharedBatch& batch : contents.batches) {
     if (contents_bytes_ > room) break;
     contents_bytes_ += batch->bytes();

@@ -16,8 +16,7 @@ constexpr Duration lazy_sync_after = 10ms;
 // writing everything twice when frames are large, as they are in a replica that is catching up.
 constexpr std::size_t zeros_ahead = 256 * kib;
 
-// Far more than every lane's credit.
-constexpr std::size_t largest_block_bytes = 256 * mib;
+constexpr std::size_t largest_block_bytes = limits::seats * limits::seat_bytes_per_block;
 
 // The first byte of a record is its index in LogRecord.
 constexpr u8 logged_block_tag = 2;
@@ -51,12 +50,12 @@ void add_vote(Log::Votes& votes, OrderingRecord record, u64 file) {
 }
 
 // The votes rest on the file's blocks, so they need none of the batches that those have executed.
-void drop_executed_batches(Log::Votes& votes, const std::map<Epoch, std::vector<Tip>>& executed) {
+void drop_executed_batches(Log::Votes& votes, const std::map<Epoch, Tips>& executed) {
   std::erase_if(votes.records, [&](const OrderingRecord& record) {
     const auto* batch = std::get_if<SharedBatch>(&record);
     const auto tips = executed.find(epoch_of(record));
-    return batch != nullptr && tips != executed.end() && (*batch)->lane < tips->second.size() &&
-           (*batch)->number <= tips->second[(*batch)->lane].number;
+    return batch != nullptr && tips != executed.end() &&
+           (*batch)->id() <= tip_in(tips->second, (*batch)->lane).id();
   });
 }
 
@@ -132,7 +131,7 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
   auto file = files_.open(numbered_name(log_prefix, handle->number));
   KEELHOLD_TRY(file);
   handle->file = std::move(*file);
-  std::map<Epoch, std::vector<Tip>> executed;
+  std::map<Epoch, Tips> executed;
   const LogEnd end = read_frames(*handle->file, [&](ByteView bytes) {
     if (votes == nullptr && bytes.front() != logged_block_tag) return true;
     auto record = decode<LogRecord>(bytes);

@@ -14,8 +14,8 @@ namespace {
 // One that changes nothing counts for less still, or a faulty lane could order checkpoints for free.
 constexpr u64 entries_per_count = 6;
 constexpr u64 idle_operations_per_count = 12;
-// A withdrawn batch is no work, but fills the log like any other.
-constexpr u64 withdrawn_bytes_per_count = 512;
+// What a new run supersedes is no work to replay, but it may leave a seat's credit in the log.
+constexpr u64 superseded_runs_per_checkpoint = 256;
 // A small ledger is cheaper to write than that much is to replay, and a slow cluster takes minutes to get so
 // far. So it also has a checkpoint whenever agreed time begins a new span, if that is worth its cost.
 constexpr Duration checkpoint_span = 5s;
@@ -39,21 +39,16 @@ bool is_sound(const Cluster& cluster, const Chain& chain) {
          (!chain.previous_terms || is_sound(cluster, *chain.previous_terms)) &&
          chain.header.roster == chain.terms.roster && chain.header.epoch == chain.terms.epoch &&
          chain.header.height.value < largest_count && chain.terms.start <= chain.header.height &&
-         chain.last_checkpoint <= chain.header.height && chain.tips.size() == cluster.seats() &&
-         std::ranges::all_of(
-             chain.tips, [](const Tip& tip) { return tip.number < largest_count; }) &&
+         chain.last_checkpoint <= chain.header.height && is_well_formed(cluster, chain.tips) &&
          chain.handovers.size() == cluster.seats() && std::ranges::all_of(chain.handovers, is_past) &&
          is_date(chain.header.time);
 }
 
-std::vector<const Batch*> without_withdrawn(const std::vector<SharedBatch>& batches) {
-  std::map<Seat, Withdrawals> by_lane;
-  std::vector<const Batch*> standing;
-  for (const SharedBatch& batch : batches | std::views::reverse) {
-    if (!by_lane[batch->lane].covers(*batch)) standing.push_back(batch.get());
-  }
-  std::ranges::reverse(standing);
-  return standing;
+u64 runs_superseded(const Tips& executed, const Tips& tips) {
+  return std::ranges::count_if(tips, [&](const Tip& tip) {
+    const RunId before = tip_in(executed, tip.lane).run;
+    return before != RunId{} && before < tip.run;
+  });
 }
 
 std::optional<GatewayId> gateway_named_by(const Request& request) {
@@ -99,7 +94,6 @@ Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
                  .journal_root = ledger.journal().root(),
                  .roster = roster},
       .terms = {.roster = roster},
-      .tips = std::vector<Tip>(cluster.seats()),
       .handovers = std::vector<LastHandover>(cluster.seats()),
   };
   RecentVerdicts none;
@@ -139,17 +133,21 @@ void StateMachine::prepare_snapshot() {
 std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
                                                              const BatchFinder& find) const {
   const bool is_next = block.epoch == chain_.terms.epoch && block.height == height() + 1;
-  if (!is_next || block.tips.size() > cluster_->seats()) return std::nullopt;
+  if (!is_next || !is_well_formed(*cluster_, block.tips)) return std::nullopt;
+  // No seat is always first to the money.
+  Tips tips = block.tips;
+  const LaneId first{static_cast<Seat>(block.height.value % cluster_->seats())};
+  std::ranges::rotate(tips, std::ranges::lower_bound(tips, first, {}, &Tip::lane));
   std::vector<SharedBatch> batches;
-  for (std::size_t step = 0; step < block.tips.size(); ++step) {
-    // No lane is always first to the money.
-    const auto lane = static_cast<Seat>((block.height.value + step) % block.tips.size());
+  for (Tip tip : tips) {
+    const Tip executed = tip_in(chain_.tips, tip.lane);
     const auto lane_start = static_cast<std::ptrdiff_t>(batches.size());
-    for (Tip tip = block.tips[lane]; tip.number > chain_.tips[lane].number;) {
-      const SharedBatch found = find(lane, tip);
+    while (tip.number > 0 && tip.id() > executed.id()) {
+      const SharedBatch found = find(tip);
       if (found == nullptr) return std::nullopt;
       batches.push_back(found);
-      tip = {tip.number - 1, found->parent};
+      --tip.number;
+      tip.digest = found->parent;
     }
     std::reverse(batches.begin() + lane_start, batches.end());
   }
@@ -166,18 +164,11 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
 
   Execution execution;
   std::size_t requests = 0;
-  std::size_t withdrawn_bytes = 0;
-  for (const SharedBatch& batch : batches) {
-    requests += batch->size();
-    withdrawn_bytes += batch->bytes();
-  }
+  for (const SharedBatch& batch : batches) requests += batch->size();
   execution.results.reserve(requests);
   execution.tree.reserve(requests);
-  for (const Batch* batch : without_withdrawn(batches)) {
-    execute(*batch, execution);
-    withdrawn_bytes -= batch->bytes();
-  }
-  execution.operations += withdrawn_bytes / withdrawn_bytes_per_count;
+  for (const SharedBatch& batch : batches) execute(*batch, execution);
+  chain_.runs_since_checkpoint += runs_superseded(chain_.tips, block.tips);
   header.result_count = static_cast<u32>(execution.results.size());
   header.results_root = execution.tree.root();
   header.journal_size = ledger_.journal().size();
@@ -197,6 +188,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   if (execution.is_checkpoint) {
     chain_.last_checkpoint = header.height;
     chain_.operations_since_checkpoint = 0;
+    chain_.runs_since_checkpoint = 0;
   }
   return execution;
 }
@@ -274,7 +266,7 @@ void StateMachine::begin_epoch(const Block& last) {
   ++header.epoch;
   chain_.previous_terms = std::exchange(
       chain_.terms, EpochTerms{header.epoch, header.height, header.roster, leader_stays ? leader : deputy});
-  chain_.tips.assign(cluster_->seats(), Tip{});
+  chain_.tips.clear();
 }
 
 bool StateMachine::is_checkpoint_due(Time time_before) const {
@@ -284,6 +276,7 @@ bool StateMachine::is_checkpoint_due(Time time_before) const {
   // Honest replicas in a stalled cluster may be a pipeline apart, and must still have a checkpoint in common.
   if (blocks < limits::pipeline_depth) return false;
   return blocks >= genesis.checkpoint_blocks || operations >= genesis.checkpoint_operations ||
+         chain_.runs_since_checkpoint >= superseded_runs_per_checkpoint ||
          (begins_span(time_before, chain_.header.time) && operations >= count_worth_a_checkpoint(ledger_));
 }
 

@@ -2,7 +2,8 @@
 
 #include "ledger/ledger.hpp"
 #include "ledger/recent_verdicts.hpp"
-#include "ordering/lane.hpp"
+#include "ordering/context.hpp"
+#include "ordering/cut.hpp"
 
 namespace keelhold {
 
@@ -17,24 +18,25 @@ struct Chain {
   BlockHeader header;
   EpochTerms terms;
   std::optional<EpochTerms> previous_terms;
-  std::vector<Tip> tips;                // executed in this epoch
+  Tips tips;                            // executed in this epoch
   std::vector<LastHandover> handovers;  // by seat
   Height last_checkpoint;
   u64 operations_since_checkpoint = 0;
   RecentVerdicts::Size recent_verdicts;  // in a snapshot, their pages come before the ledger's
+  u64 runs_since_checkpoint = 0;  // that superseded another
 };
 
 struct Execution {
   std::vector<Result> results;
   MerkleTree tree;                        // over the results
-  std::vector<Tip> tips;                  // reached in the block's own epoch
+  Tips tips;                              // reached in the block's own epoch
   std::vector<GatewayId> gateways_named;  // by operators' orders
   u64 operations = 0;
   bool ends_epoch = false;
   bool is_checkpoint = false;
 };
 
-using BatchFinder = std::function<SharedBatch(Seat lane, const Tip& tip)>;
+using BatchFinder = std::function<SharedBatch(const Tip& tip)>;
 
 // The replicated state: a pure function of the blocks.
 class StateMachine {

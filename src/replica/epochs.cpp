@@ -6,19 +6,18 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t early_messages_per_sender = 256;
-constexpr std::size_t early_bytes_per_sender = 2 * limits::lane_bytes;
-constexpr std::size_t early_senders_per_seat = 3;
+constexpr std::size_t early_bytes_per_sender = limits::seat_bytes;
+constexpr std::size_t early_senders_per_seat = 4;
 
 }  // namespace
 
-std::unique_ptr<Ordering> Epochs::begin(const EpochTerms& terms, Height executed,
-                                        const std::vector<Tip>& tips) {
+std::unique_ptr<Ordering> Epochs::begin(const EpochTerms& terms, Height executed, const Tips& tips) {
   auto ordering = std::make_unique<Ordering>(process_, outlet_, terms, executed, tips);
   if (may_vote_ && is_member(*ordering)) ordering->start_voting();
   return ordering;
 }
 
-void Epochs::follow(const Chain& chain, const std::vector<Tip>& reached) {
+void Epochs::follow(const Chain& chain, const Tips& reached) {
   const Height height = chain.header.height;
   // A block of the new epoch had 2f + 1 votes, so f + 1 honest replicas can attest the end of the old.
   const bool is_at_start = height == chain.terms.start && chain.previous_terms;
@@ -81,7 +80,8 @@ void Epochs::on_message(const Lease& from, const OrderingMessage& message) {
 
 void Epochs::keep_for_later(const Lease& from, const OrderingMessage& message) {
   const Seat seat = from.terms.seat;
-  const std::pair sender(seat, from.terms.incarnation);
+  // A seat's doors count as one sender.
+  const std::pair sender(seat, from.terms.role == Role::door ? Incarnation{} : from.terms.incarnation);
   const auto of_seat =
       std::ranges::count_if(early_, [&](const auto& entry) { return entry.first.first == seat; });
   if (!early_.contains(sender) && static_cast<std::size_t>(of_seat) >= early_senders_per_seat) return;

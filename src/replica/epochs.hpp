@@ -15,7 +15,7 @@ class Epochs {
   Epochs(const Process& process, Outlet& outlet) : process_(process), outlet_(outlet) {}
 
   // After every block, and on taking up a checkpoint. `reached` are the last block's tips in its own epoch.
-  void follow(const Chain& chain, const std::vector<Tip>& reached);
+  void follow(const Chain& chain, const Tips& reached);
 
   void restore(const OrderingRecord& record);
   std::vector<OrderingRecord> records() const;
@@ -49,7 +49,7 @@ class Epochs {
   bool is_member(const Ordering& ordering) const {
     return ordering.terms().has_member(process_.identity.lease);
   }
-  std::unique_ptr<Ordering> begin(const EpochTerms& terms, Height executed, const std::vector<Tip>& tips);
+  std::unique_ptr<Ordering> begin(const EpochTerms& terms, Height executed, const Tips& tips);
   void keep_for_later(const Lease& from, const OrderingMessage& message);
 
   const Process& process_;

@@ -71,12 +71,28 @@ Time Replica::order_and_execute() {
   const Height first = state_->height();
   if (finish_block()) answer_queries();  // between two blocks, however busy the executor is
   while (true) {
-    Time wake = epochs_.is_voting() ? door_.take_requests(epochs_.current().lanes()) : never;
+    Time wake = epochs_.is_voting() ? write_own_lane() : never;
     wake = std::min(wake, epochs_.poll());
     if (state_->height() >= first + blocks_per_poll) return process_.now();
     // A small block is finished at once. That may allow another vote, or another batch.
     if (!start_next_block() || !finish_block()) return wake;
   }
+}
+
+Time Replica::write_own_lane() {
+  const Time wake = door_.take_requests();
+  for (const SharedBatch& batch : door_.take_batches()) {
+    send_to_all(batch);
+    epochs_.on_message(identity_.lease, batch);
+  }
+  LaneWriter& lane = door_.lane();
+  if (const auto query = lane.take_query()) {
+    send_to_all(*query);
+    const LaneReport own = epochs_.current().lanes().on_query(*query);
+    for (const SharedBatch& batch : lane.on_report(identity_.seat(), own))
+      epochs_.on_message(identity_.lease, batch);
+  }
+  return std::min(wake, lane.next_query_at());
 }
 
 Time Replica::answer_queries() {
@@ -108,10 +124,11 @@ bool Replica::finish_block() {
   advanced_at_ = executed_at_ = process_.now();
 
   if (execution.ends_epoch) {
-    if (epochs_.is_voting()) door_.on_lane_ended(epochs_.current().lanes().unexecuted_own());
     process_.runtime.info("epoch {} begins after block {}, led by seat {}", chain.terms.epoch, block.height,
                           chain.terms.first_leader);
   }
+  door_.follow(block.epoch, execution.tips);
+  door_.follow(chain.terms.epoch, chain.tips);
   epochs_.follow(chain, execution.tips);
   catch_up_.on_executed(block.height, chain.terms.epoch);
   restore_votes();
@@ -121,8 +138,8 @@ bool Replica::finish_block() {
 
 std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
   Lanes& lanes = epochs_.current().lanes();
-  auto batches = state_->machine().gather(block, [&](Seat lane, const Tip& tip) {
-    SharedBatch found = lanes.find(lane, tip);
+  auto batches = state_->machine().gather(block, [&](const Tip& tip) {
+    SharedBatch found = lanes.find(tip);
     if (found == nullptr) found = log_replay_.find(tip);
     return found != nullptr ? found : catch_up_.find(tip);
   });
@@ -208,10 +225,20 @@ void Replica::send_to_members(const EpochTerms& terms, OrderingMessage message) 
   peers_.send_where([&](const Lease& lease) { return terms.has_member(lease); }, std::move(message));
 }
 
-void Replica::send_to_all(OrderingMessage message) {
+void Replica::send_to_writers(Seat seat, OrderingMessage message) {
+  if (seat == identity_.seat()) {
+    if (std::holds_alternative<CutNow>(message)) return door_.lane().on_cut_now();
+    if (const auto* report = std::get_if<LaneReport>(&message)) door_.lane().on_report(seat, *report);
+    return;
+  }
+  send(state_->chain().terms, seat, std::move(message));
+}
+
+// To successors too, which follow the blocks without voting.
+void Replica::send_to_all(const OrderingMessage& message) {
   const Roster& roster = state_->chain().terms.roster;
   peers_.send_where([&](const Lease& lease) { return lease.terms.incarnation >= roster[lease.terms.seat]; },
-                    std::move(message));
+                    message);
 }
 
 void Replica::on_equivocation(const Equivocation& proof) {

@@ -52,13 +52,15 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
 
   void send(const EpochTerms& terms, Seat member, OrderingMessage message) override;
   void send_to_members(const EpochTerms& terms, OrderingMessage message) override;
-  void send_to_all(OrderingMessage message) override;
+  void send_to_writers(Seat seat, OrderingMessage message) override;
   LogMark persist(OrderingRecord record) override { return log_.append(record); }
   bool is_synced(LogMark mark) const override { return log_.is_synced(mark); }
   void on_decided(const Block& block) override { catch_up_.on_decided(block); }
   void on_equivocation(const Equivocation& proof) override;
 
   Time order_and_execute();
+  Time write_own_lane();
+  void send_to_all(const OrderingMessage& message);
   bool start_next_block();
   bool finish_block();
   Time answer_queries();
@@ -90,6 +92,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_attestation(Peer& peer, const Attestation& attestation);
   void on_standing(PeerId from, Peer& peer, const Standing& standing);
   void on_echo(const Peer& peer, const Echo& echo);
+  void on_lane_query(PeerId from, const Lease& writer, const LaneQuery& query);
   void on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch);
   void on_fetch_attestations(PeerId from, const Peer& peer, const FetchAttestations& fetch);
   void on_recalled_vote(const Peer& peer, const RecalledVote& recalled);

@@ -73,7 +73,7 @@ void Replica::replay_log() {
     if (!executed) return log_.on_read_failed(*stored, executed.error());
     std::map<Digest, SharedBatch> logged;
     for (const SharedBatch& batch : executed->batches) logged.try_emplace(batch->digest(), batch);
-    const auto batches = state_->machine().gather(executed->block, [&](Seat /*lane*/, const Tip& tip) {
+    const auto batches = state_->machine().gather(executed->block, [&](const Tip& tip) {
       const auto found = logged.find(tip.digest);
       return found != logged.end() ? found->second : nullptr;
     });
@@ -86,6 +86,7 @@ void Replica::replay_log() {
 void Replica::take_up_state() {
   const Chain& chain = state_->chain();
   advanced_at_ = process_.now();
+  door_.follow(chain.terms.epoch, chain.tips);
   epochs_.follow(chain, chain.tips);
   catch_up_.on_executed(state_->height(), chain.terms.epoch);
   restore_votes();

@@ -65,6 +65,13 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
 
 void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message) {
   if (const auto* fetch = std::get_if<FetchBatches>(&message)) return on_fetch_batches(from, peer, *fetch);
+  if (const auto* query = std::get_if<LaneQuery>(&message)) return on_lane_query(from, peer.lease, *query);
+  if (const auto* report = std::get_if<LaneReport>(&message)) {
+    if (!state_ || !state_->chain().terms.has_member(peer.lease)) return;
+    for (const SharedBatch& batch : door_.lane().on_report(peer.lease.terms.seat, *report))
+      peers_.send(from, batch);
+    return;
+  }
   epochs_.on_message(peer.lease, message);
 }
 
@@ -119,6 +126,13 @@ void Replica::on_echo(const Peer& peer, const Echo& echo) {
   if (state_ && !state_->chain().terms.has_member(peer.lease) && peer.executed <= state_->height()) return;
   const Duration sync = std::clamp<Duration>(echo.sync_time, 0s, longest_echo);
   gauge_.on_sample(seat, now - echo.sent + sync + std::max(sync - quick_sync, Duration{}));
+}
+
+void Replica::on_lane_query(PeerId from, const Lease& writer, const LaneQuery& query) {
+  Ordering* ordering = epochs_.find(query.epoch);
+  if (ordering == nullptr || !epochs_.is_voting()) return;
+  if (query.lane == LaneId{writer.terms.seat, writer.terms.slot})
+    peers_.send(from, ordering->lanes().on_query(query));
 }
 
 void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch) {

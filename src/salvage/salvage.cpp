@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "ordering/cut.hpp"
 #include "salvage/findings.hpp"
 #include "salvage/reenactment.hpp"
 #include "salvage/trail.hpp"
@@ -21,7 +22,7 @@ tl::unexpected<Error> disputed(std::string_view what) {
 
 bool is_unexecuted(const Batch& batch, const Chain& chain) {
   if (batch.epoch != chain.terms.epoch) return batch.epoch > chain.terms.epoch;
-  return batch.lane < chain.tips.size() && batch.number > chain.tips[batch.lane].number;
+  return batch.id() > tip_in(chain.tips, batch.lane).id();
 }
 
 bool pays(const GatewayOrder& order) {

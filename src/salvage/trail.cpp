@@ -159,11 +159,9 @@ class Tracker {
   }
 
   bool are_signed(const std::vector<SharedBatch>& batches) const {
-    std::map<Seat, Withdrawals> by_lane;
     const auto is_signed = [&](const Request& request) { return is_authentic(cluster_, request); };
-    return std::all_of(batches.rbegin(), batches.rend(), [&](const SharedBatch& batch) {
-      return by_lane[batch->lane].covers(*batch) || std::ranges::all_of(batch->requests(), is_signed);
-    });
+    return std::ranges::all_of(
+        batches, [&](const SharedBatch& batch) { return std::ranges::all_of(batch->requests(), is_signed); });
   }
 
   std::vector<const Claim*> next_claims() const {
@@ -191,7 +189,7 @@ class Tracker {
   }
 
   std::optional<std::vector<SharedBatch>> gather(const Block& block) const {
-    return trail_.state->gather(block, [&](Seat /*lane*/, const Tip& tip) {
+    return trail_.state->gather(block, [&](const Tip& tip) {
       const auto found = remains_.batches.find(tip.digest);
       return found != remains_.batches.end() ? found->second : nullptr;
     });

@@ -33,20 +33,17 @@ struct SevenSeats {
     return signer.endorse(cluster, digest_of(subject));
   }
 
-  // A payment of 1 by gateway 0, in a batch that follows `parent`.
-  SharedBatch batch_after(Epoch epoch, Seat lane, const Tip& parent, TransferId id = 1) {
-    return make_batch({epoch, lane, parent.number + 1, parent.digest},
-                      {keys.request(0, {Transfer{id, 0, 1, 1}})});
+  // Where the lane of that seat's member begins.
+  Tip opening(Seat seat) const { return {{seat}, {member(0).lease.terms.number, 1}}; }
+  // A payment of 1 by gateway 0.
+  SharedBatch batch_after(Epoch epoch, const Tip& parent, TransferId id = 1) {
+    return make_batch(header_after(epoch, parent), {keys.request(0, {Transfer{id, 0, 1, 1}})});
   }
 
   TestCluster keys{{.seats = seats}};
   const Cluster& cluster = keys.cluster();
   Incarnation incarnation;
 };
-
-inline Tip tip_of(const SharedBatch& batch) {
-  return {batch->number, batch->digest()};
-}
 
 // A replica process in seat 1, without the replica.
 struct FakeProcess : SevenSeats {
@@ -96,7 +93,9 @@ class FakeOutlet final : public Outlet {
   void send_to_members(const EpochTerms& /*terms*/, OrderingMessage message) override {
     messages.push_back(std::move(message));
   }
-  void send_to_all(OrderingMessage message) override { messages.push_back(std::move(message)); }
+  void send_to_writers(Seat /*seat*/, OrderingMessage message) override {
+    messages.push_back(std::move(message));
+  }
   LogMark persist(OrderingRecord record) override {
     records.push_back(std::move(record));
     return records.size();

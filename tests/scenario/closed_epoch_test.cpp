@@ -28,8 +28,8 @@ class MovingRivals : public MovingAttacker {
     old_key = break_into(0);
     replica(0).hooks.from_peer = [this](PeerId /*peer*/, PeerMessage& message) {
       const auto* summary = as<SharedSummary>(message);
-      if (summary != nullptr && !(*summary)->summary.lanes[laggard].digests.empty())
-        overheard[(*summary)->endorsement.seat()] = *summary;
+      const LaneAck* ack = summary != nullptr ? ack_of((*summary)->summary, {laggard}) : nullptr;
+      if (ack != nullptr && !ack->digests.empty()) overheard[(*summary)->endorsement.seat()] = *summary;
       return true;
     };
     ASSERT_TRUE(
@@ -101,8 +101,8 @@ class MovingRivals : public MovingAttacker {
   // It takes the later payment and leaves out the earlier.
   Proposal rival_by(const Identity& leader, View in_view) {
     const Cluster& cluster = stage().cluster();
-    Summary own{epoch, 1, stage().now(), std::vector<Holding>(cluster.seats())};
-    own.lanes[laggard] = overheard[laggard]->summary.lanes[laggard];
+    Summary own{epoch, 1, stage().now()};
+    own.lanes = {*ack_of(overheard[laggard]->summary, {laggard})};
     const Summaries certificate{
         std::make_shared<const SignedSummary>(SignedSummary{own, leader.endorse(cluster, digest_of(own))}),
         overheard[witness], overheard[laggard]};
@@ -202,7 +202,8 @@ TEST_P(MovingRivals, AForgedLockWinsNoTie) {
       return false;
     }
     if (const auto* proposal = as<Proposal>(message); proposal != nullptr && equivocating)
-      return to == lagging && proposal->block.height == fork && proposal->block.tips[laggard].number > 0;
+      return to == lagging && proposal->block.height == fork &&
+             tip_in(proposal->block.tips, {laggard}).number > 0;
     return to.terms.seat != laggard || is_lane_traffic(message);
   };
   ASSERT_NO_FATAL_FAILURE(pay_twice());

@@ -4,7 +4,6 @@
 #include "protocol/tags.hpp"
 #include "scenario/attacks.hpp"
 #include "sim/cheap_signature.hpp"
-#include "sim/mutation.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -28,21 +27,26 @@ class HalfForgedRequests : public Attacks {
     return tagged_for(seats, std::move(request));
   }
 
-  void count_withdrawals() {
+  // Nothing but a forgery makes a writer start a second run in an epoch.
+  static bool is_restart(const PeerMessage& message) {
+    const auto* batch = as<SharedBatch>(message);
+    return batch != nullptr && (*batch)->run.attempt > 1;
+  }
+
+  void count_restarts() {
     stage().on_send = [this](const FakeNode& /*from*/, const PeerMessage& message) {
-      const auto* batch = as<SharedBatch>(message);
-      if (batch != nullptr && (*batch)->withdraws > 0) withdrawals.insert((*batch)->number);
+      if (is_restart(message)) restarts.insert((*as<SharedBatch>(message))->run);
     };
   }
 
   static constexpr GatewayId honest_gateway = 0;
-  std::set<u64> withdrawals;
+  std::set<RunId> restarts;
 };
 
 TEST_F(HalfForgedRequests, HoldUpALaneOnlyOnceAndTheirNeighboursAreAnswered) {
   begin();
   stage().run_for(200ms);
-  count_withdrawals();
+  count_restarts();
   for (int round = 0; round < 5; ++round) {
     const Request forged = half_forged({1});
     const Request honest = tagged_for({0, 1, 2, 3}, stage().keys.request(honest_gateway, {ReadNextId{}}));
@@ -52,23 +56,22 @@ TEST_F(HalfForgedRequests, HoldUpALaneOnlyOnceAndTheirNeighboursAreAnswered) {
     stage().run_for(200ms);
     EXPECT_FALSE(result_of(forged));
   }
-  EXPECT_EQ(withdrawals.size(), 1U);
+  EXPECT_EQ(restarts.size(), 1U);
   stage().on_send = nullptr;
   EXPECT_TRUE(settles());
 }
 
-TEST_F(HalfForgedRequests, AreNotExecutedThoughOnlySomeSeatsHearOfTheWithdrawal) {
+TEST_F(HalfForgedRequests, AreNotExecutedThoughOnlySomeSeatsHearOfTheNewRun) {
   begin();
   stage().run_for(200ms);
-  count_withdrawals();
-  drop([](Seat /*from*/, Seat to, const PeerMessage& message) {
-    const auto* batch = as<SharedBatch>(message);
-    return to != 0 && batch != nullptr && (*batch)->withdraws > 0;
-  });
+  count_restarts();
+  drop([](Seat /*from*/, Seat to, const PeerMessage& message) { return to != 0 && is_restart(message); });
   const Request forged = half_forged({1});
   submit(1, TestCluster::gateway_key(other_gateway), forged);
-  stage().run_for(500ms);
-  EXPECT_EQ(withdrawals.size(), 1U);
+  stage().run_for(250ms);
+  submit(1, TestCluster::gateway_key(honest_gateway), stage().keys.request(honest_gateway, {ReadNextId{}}));
+  stage().run_for(250ms);
+  EXPECT_EQ(restarts.size(), 1U);
   heal();
   ask_as_other_gateway(1, {ReadNextId{}});
   EXPECT_FALSE(result_of(forged));
@@ -87,8 +90,8 @@ TEST_F(HalfForgedRequests, ThatAllButOneSeatTakeDoNotStallTheLaneWhileAnotherIsS
   EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 500ms));
 }
 
-// The door has a new key, so it checks its own batch again. Meanwhile it hears the complaint, and then that
-// two seats have the batch. One of those is faulty, and its summary is of no use to the leader.
+// The replica has a new key, so it checks its lane's old batch again. Meanwhile it hears that two seats have
+// the batch. One of those is faulty, and its summary is of no use to the leader.
 TEST_F(HalfForgedRequests, DoNotStallTheLaneOfADoorThatRestarts) {
   begin();
   stage().run_for(200ms);
@@ -126,8 +129,8 @@ TEST_F(HalfForgedRequests, DoNotStallTheLaneOfADoorThatRestarts) {
   EXPECT_TRUE(eventually([&] { return result_of(honest).has_value(); }, 1s));
 }
 
-// Three faulty lanes go into one block, and each honest seat lacks one of them. Each owner then sends a
-// withdrawal that fits no chain, after which only faulty seats list its batch.
+// Three faulty lanes go into one block, and each honest seat lacks one of them. Each owner then opens
+// another run, after which only faulty seats list its batch.
 TEST_F(Attacks, ADecidedBatchIsFetchedFromSeatsThatNoLongerListIt) {
   begin(10);
   const std::map<Seat, std::set<Seat>> left_out{{7, {0, 1, 2}}, {8, {3, 4, 5}}, {9, {6, 0, 1}}};
@@ -137,8 +140,8 @@ TEST_F(Attacks, ADecidedBatchIsFetchedFromSeatsThatNoLongerListIt) {
     if (is<SharedSummary>(message)) return holds_summaries;
     if (!left_out.contains(from)) return holds_commits && is<Commit>(message);
     const auto* batch = as<SharedBatch>(message);
-    return is<Contents>(message) || (batch != nullptr && left_out.contains((*batch)->lane) &&
-                                     left_out.at((*batch)->lane).contains(to));
+    return is<Contents>(message) || (batch != nullptr && left_out.contains((*batch)->lane.seat) &&
+                                     left_out.at((*batch)->lane.seat).contains(to));
   });
   const Height before = report(0).executed;
   for (const auto& [owner, seats] : left_out) {
@@ -152,7 +155,8 @@ TEST_F(Attacks, ADecidedBatchIsFetchedFromSeatsThatNoLongerListIt) {
     FakeNode& node = replica(owner).node();
     for (const PeerId peer : node.peers()) {
       if (left_out.contains(node.peer(peer)->lease().terms.seat)) continue;
-      node.send_to(peer, OrderingMessage(make_batch({Epoch{}, owner, 40, Digest{}, 39}, {})));
+      const BatchHeader header{Epoch{}, {owner}, {node.lease().terms.number, 2}, 40};
+      node.send_to(peer, OrderingMessage(make_batch(header, {GatewayRequest{}})));
     }
   }
   stage().run_for(100ms);
@@ -160,32 +164,41 @@ TEST_F(Attacks, ADecidedBatchIsFetchedFromSeatsThatNoLongerListIt) {
   EXPECT_TRUE(eventually([&] { return report(0).executed > before; }, 5s));
 }
 
-// Seat 3 fills its lane with batches, and withdraws them to get its credit back.
-class WithdrawnBatches : public Attacks {
+// Seat 3 fills lanes with batches, and opens new runs to get its credit back.
+class SupersededBatches : public Attacks {
  protected:
   void SetUp() override {
     begin();
-    // A gateway may have used this lane at its start, so find where the lane ends.
-    submit(owner, TestCluster::gateway_key(other_gateway),
-           stage().keys.request(other_gateway, {ReadNextId{}}));
-    const SharedBatch last = next_from<SharedBatch>(owner).value();
-    ASSERT_EQ(last->lane, owner);
-    end = {last->number, last->digest()};
     stage().run_for(50ms);
     take_over(owner).hooks.from_caller = [](const ToDoor& /*message*/) { return false; };
+    end = {{owner}, {replica(owner).lease().terms.number, 2}};
   }
 
-  void send(const std::vector<Request>& requests, u32 withdraws = 0) {
-    const SharedBatch batch = make_batch({Epoch{}, owner, end.number + 1, end.digest, withdraws}, requests);
+  void send(const SharedBatch& batch) {
     replica(owner).node().send(replica(owner).node().peers(), OrderingMessage(batch));
-    end = {batch->number, batch->digest()};
+  }
+
+  void append(const std::vector<Request>& requests) {
+    const SharedBatch batch = make_batch(header_after(Epoch{}, end), requests);
+    send(batch);
+    end = batch->tip();
     bytes += batch->bytes();
   }
 
-  bool withdraw(u32 batches) {
-    const Height before = report(1).executed;
-    send({}, batches);
-    return eventually([&] { return report(1).executed > before; }, 1s);
+  // Opens the next run with a batch that no replica keeps, and tries again until a block has taken that in.
+  bool supersede() {
+    end = {end.lane, {end.run.lease, end.run.attempt + 1}};
+    bool is_executed = false;
+    stage().on_send = [&](const FakeNode& /*from*/, const PeerMessage& message) {
+      if (const auto* attestation = as<Attestation>(message))
+        is_executed = is_executed || tip_in(attestation->block.tips, end.lane) == end;
+    };
+    for (int tries = 0; tries < 100 && !is_executed; ++tries) {
+      send(make_batch({Epoch{}, end.lane, end.run, 1000}, {GatewayRequest{}}));
+      (void)eventually([&] { return is_executed; }, 10ms);
+    }
+    stage().on_send = nullptr;
+    return is_executed;
   }
 
   static constexpr Seat owner = 3;
@@ -193,28 +206,30 @@ class WithdrawnBatches : public Attacks {
   std::size_t bytes = 0;
 };
 
-// Nobody authenticates them, so one request may be padded to fill a batch.
-TEST_F(WithdrawnBatches, GetNoMoreOfTheLogThanAnyOthers) {
+// Nobody need authenticate them, so one request may be padded to fill a batch.
+TEST_F(SupersededBatches, GetNoMoreOfTheLogThanAnyOthers) {
   GatewayRequest padded = stage().keys.request(other_gateway, {ReadNextId{}});
   padded.tags.resize((limits::batch_bytes - kib) / sizeof(Tag));
   for (const Time deadline = stage().now() + 500ms; stage().now() < deadline;) {
-    for (int count = 0; count < 4; ++count) send({padded});
-    ASSERT_TRUE(withdraw(4));
+    for (int count = 0; count < 4; ++count) append({padded});
+    ASSERT_TRUE(supersede());
   }
   EXPECT_LT(bytes, 16 * mib);
   EXPECT_TRUE(settles());
 }
 
 // Otherwise the lane's credit would not bound the backlog, and handovers wait in the same queue.
-TEST_F(WithdrawnBatches, LeaveNoBacklogOfSignaturesToCheck) {
+TEST_F(SupersededBatches, LeaveNoBacklogOfSignaturesToCheck) {
   const std::vector<Request> untagged(200, stage().keys.request(other_gateway, {ReadNextId{}}));
-  const Time idle_at = stage().now() + 2s;
-  for (Seat seat = 0; seat < owner; ++seat) replica(seat).runtime().stall_compute(2s);
+  // Long enough for twenty runs, at the rate at which replicas open them.
+  const Time idle_at = stage().now() + 10s;
+  for (Seat seat = 0; seat < owner; ++seat) replica(seat).runtime().stall_compute(10s);
   for (int round = 0; round < 20; ++round) {
-    send(untagged);
+    append(untagged);
     stage().run_for(30ms);
-    ASSERT_TRUE(withdraw(1));
+    ASSERT_TRUE(supersede());
   }
+  ASSERT_LT(stage().now(), idle_at);
   stage().run_for(idle_at - stage().now());
   const u64 before = signatures_checked();
   stage().run_for(10ms);
@@ -232,27 +247,24 @@ TEST_F(Attacks, NoVoteWaitsBehindTheSignaturesOfRequests) {
   EXPECT_EQ(report(1).view, View{});
 }
 
-TEST_F(Attacks, AFalseComplaintOfAForgeryWithdrawsNothing) {
+TEST_F(HalfForgedRequests, AFalseComplaintOfOneStartsNoRun) {
   begin();
   Process& liar = take_over(3);
   int complaints = 0;
   liar.hooks.send_to_peer = [&](PeerId peer, PeerMessage message) {
-    if (const auto* honest = as<SharedSummary>(message)) {
-      SignedSummary lie = **honest;
-      for (Holding& lane : lie.summary.lanes) lane.forgery = Forgery{lane.first, 0};
-      message = OrderingMessage(std::make_shared<const SignedSummary>(lie));
-      sign_again(message, stage().cluster(), liar.identity());
-      ++complaints;
+    if (const auto* summary = as<SharedSummary>(message)) {
+      for (const LaneAck& ack : (*summary)->summary.lanes) {
+        const LaneReport lie{.lane = ack.lane, .sent = {ack.run}, .forgery = Forgery{ack.first, 0}};
+        liar.node().send_to(peer, OrderingMessage(lie));
+        ++complaints;
+      }
     }
     liar.node().send_to(peer, message);
   };
-  stage().on_send = [](const FakeNode& /*from*/, const PeerMessage& message) {
-    if (const auto* batch = as<SharedBatch>(message)) {
-      EXPECT_EQ((*batch)->withdraws, 0U);
-    }
-  };
+  count_restarts();
   for (int count = 0; count < 20; ++count) ask_as_other_gateway(1, {ReadNextId{}});
   EXPECT_GT(complaints, 0);
+  EXPECT_TRUE(restarts.empty());
 }
 
 TEST_F(Attacks, LargeBatchesGoToEveryoneButTheLeader) {

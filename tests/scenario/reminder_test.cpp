@@ -11,12 +11,12 @@ class UselessReminders : public Scenario {
   static constexpr u64 reminders = 1000;
 
   // Each has three summaries that the leader has never seen, which list this of the sender's lane.
-  u64 checks_for_reminders_of(const Holding& holding, bool is_well_signed) {
+  u64 checks_for_reminders_of(const std::vector<LaneAck>& lanes, bool is_well_signed) {
     begin();
     FakeNode& node = take_over(3).node();
     const u64 before = signatures_checked();
     for (u64 serial = 0; serial < reminders; ++serial) {
-      const Summary summary{Epoch{}, serial, stage().now(), {{}, {}, {}, holding}};
+      const Summary summary{Epoch{}, serial, stage().now(), lanes};
       Reminder reminder;
       for (const Seat seat : {1, 2, 3}) {
         Endorsement endorsement = replica(seat).identity().endorse(stage().cluster(), digest_of(summary));
@@ -37,7 +37,7 @@ TEST_F(UselessReminders, ThoseThatCertifyNothingNewAreNotChecked) {
 }
 
 TEST_F(UselessReminders, FewForgedOnesAreChecked) {
-  EXPECT_LT(checks_for_reminders_of({.digests = {Digest{1}}}, false), reminders / 10);
+  EXPECT_LT(checks_for_reminders_of({{{3}, {1000, 1}, 1, {Digest{1}}}}, false), reminders / 10);
   EXPECT_TRUE(settles());
 }
 

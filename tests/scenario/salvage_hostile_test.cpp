@@ -45,13 +45,13 @@ TEST_F(HostileSalvages, ALaterCheckpointIsNotFollowedOnOneSeatsWord) {
 }
 
 TEST_F(HostileSalvages, ABlockThatOnlyOneSeatExecutedIsNotFollowed) {
-  const auto [block, batch] = minting_block(last_header().height + 1, Epoch{}, std::vector<Tip>(4));
+  const auto [block, batch] = minting_block(last_header().height + 1, Epoch{}, {});
   forge_log(liar, {FetchedBatch{batch}, LoggedBlock{block}});
   expect_refused_until_the_operators_choose();
 }
 
 TEST_F(HostileSalvages, AForgedLockAndUnsignedRequestsCountForNothing) {
-  auto [block, batch] = minting_block(last_header().height + 1, Epoch{}, {{1'000'000}});
+  auto [block, batch] = minting_block(last_header().height + 1, Epoch{}, {{.number = 1'000'000}});
   const Endorsement vote = stolen->endorse(stage().cluster(), digest_of(ballot_of(View{9}, block)));
   GatewayRequest unsigned_order = order(1, 999);
   unsigned_order.signature[0] ^= 1;
@@ -88,12 +88,12 @@ class RivalLocks : public HostileSalvages {
   }
 
   SharedBatch batch_in(Seat lane, const GatewayRequest& request) const {
-    return make_batch({Epoch{}, lane, chain.tips[lane].number + 1}, {request});
+    return make_batch(header_after(Epoch{}, tip_in(chain.tips, {lane})), {request});
   }
 
   OrderingRecord lock_on(const SharedBatch& batch, View view) {
     Block block{.height = chain.header.height + 1, .tips = chain.tips};
-    block.tips[batch->lane] = {batch->number, batch->digest()};
+    raise_tips(block.tips, {batch->tip()});
     return forged_lock(block, view, chain.terms.roster);
   }
 

@@ -113,11 +113,11 @@ class Salvages : public Scenario {
   }
 
   // The next block, in which money appears that no operator has signed for.
-  std::pair<Block, SharedBatch> minting_block(Height height, Epoch epoch, const std::vector<Tip>& tips) {
+  std::pair<Block, SharedBatch> minting_block(Height height, Epoch epoch, const Tips& tips) {
     const SharedBatch batch =
-        make_batch({epoch, 0, tips[0].number + 1}, {OperatorRequest{{1, FundAccount{0, 1'000'000}}}});
+        make_batch(header_after(epoch, tip_in(tips, {})), {OperatorRequest{{1, FundAccount{0, 1'000'000}}}});
     Block block{.epoch = epoch, .height = height, .tips = tips};
-    block.tips[0] = {batch->number, batch->digest()};
+    raise_tips(block.tips, {batch->tip()});
     return {block, batch};
   }
 

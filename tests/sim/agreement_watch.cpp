@@ -153,7 +153,7 @@ void AgreementWatch::note_contents(const Lease& sender, const PeerMessage& messa
     if (const auto* proposal = as<Proposal>(message))
       proposed_by_faulty_.try_emplace(digest_of(proposal->block), proposal->block.tips);
   } else if (const auto* summary = as<SharedSummary>(message)) {
-    for (const Holding& lane : (*summary)->summary.lanes)
+    for (const LaneAck& lane : (*summary)->summary.lanes)
       listed_.insert(lane.digests.begin(), lane.digests.end());
   }
 }

@@ -1,5 +1,6 @@
 #include "sim/forged_disk.hpp"
 
+#include "ordering/cut.hpp"
 #include "recovery/checkpoint_file.hpp"
 #include "recovery/log_format.hpp"
 #include "recovery/numbered_files.hpp"
@@ -64,8 +65,8 @@ std::optional<FalseState> invent_state(Stage& stage, Forger& forger, const Memor
 
   const Chain before = machine->chain();
   FalseState state{{before.terms.epoch, before.header.height + 1, stage.now(), 0, 1, before.tips},
-                   forger.batch(before.terms.epoch, 0, before.tips[0], {forger.theft()})};
-  state.block.tips[0] = {state.batch->number, state.batch->digest()};
+                   forger.batch(before.terms.epoch, tip_in(before.tips, {}), {forger.theft()})};
+  raise_tips(state.block.tips, {state.batch->tip()});
   machine->execute(state.block, {state.batch});
   Chain chain = machine->chain();
   // Far ahead, nobody can contradict it.

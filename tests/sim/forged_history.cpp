@@ -59,7 +59,7 @@ class Branch {
     if (header == nullptr || claims == truth_.executed.end() || !claims->second.contains(header->block))
       return false;
     const Block& block = claims->second.at(header->block).block;
-    const auto batches = state_.gather(block, [&](Seat /*lane*/, const Tip& tip) {
+    const auto batches = state_.gather(block, [&](const Tip& tip) {
       const auto found = truth_.batches.find(tip.digest);
       return found != truth_.batches.end() ? found->second : nullptr;
     });
@@ -78,8 +78,8 @@ class Branch {
     for (u64 serial = 1; mints && serial <= fundings; ++serial)
       requests.emplace_back(OperatorRequest{{serial, FundAccount{0, 1'000'000}}});
     const SharedBatch batch =
-        make_batch({block.epoch, 0, chain.tips[0].number + 1, chain.tips[0].digest}, requests);
-    block.tips[0] = {batch->number, batch->digest()};
+        make_batch(header_after(block.epoch, tip_in(chain.tips, {})), requests);
+    raise_tips(block.tips, {batch->tip()});
     if (shows_batches_) records_.emplace_back(OrderingRecord{batch});
     if (shows_locks_)
       records_.emplace_back(

@@ -87,6 +87,11 @@ std::optional<std::vector<Signed>> Forger::gather(const Signers& signers, Loot::
   return all;
 }
 
+LaneAck& ack_in(Summary& summary, LaneId lane) {
+  const auto found = std::ranges::lower_bound(summary.lanes, lane, {}, &LaneAck::lane);
+  return found != summary.lanes.end() && found->lane == lane ? *found : *summary.lanes.insert(found, {lane});
+}
+
 std::optional<Proposal> Forger::proposal(const Identity& leader, Epoch number, View view, Height height,
                                          Counterfeit flaw) {
   const Cluster& cluster = stage_.cluster();
@@ -102,12 +107,13 @@ std::optional<Proposal> Forger::proposal(const Identity& leader, Epoch number, V
   Summary own = random_.pick(overheard).second->summary;
   own.epoch = number;
   own.time = stage_.now() + random_.one_of<Duration>({0s, 0s, 1h});
-  for (Holding& lane : own.lanes) {
+  for (LaneAck& lane : own.lanes) {
     if (random_.percent(20)) lane.digests.clear();
   }
   if (random_.percent(flaw != Counterfeit::none || overstates ? 90 : 30)) {
-    const SharedBatch stolen = batch(number, leader.seat(), epoch.executed[leader.seat()], {theft()});
-    own.lanes[leader.seat()] = {stolen->number, {stolen->digest()}};
+    const Tip end = continuation(leader, tip_in(epoch.executed, {leader.seat()}));
+    const SharedBatch stolen = batch(number, end, {theft()});
+    ack_in(own, stolen->lane) = {stolen->lane, stolen->run, stolen->number, {stolen->digest()}};
   }
   // That batch is certified only if no summary is an honest one.
   if (flaw != Counterfeit::none && random_.percent(70)) overheard.clear();
@@ -214,9 +220,13 @@ GatewayRequest Forger::theft() {
   return request;
 }
 
-SharedBatch Forger::batch(Epoch epoch, Seat lane, const Tip& parent, const std::vector<Request>& requests,
-                          u32 withdraws) {
-  const SharedBatch made = make_batch({epoch, lane, parent.number + 1, parent.digest, withdraws}, requests);
+Tip Forger::continuation(const Identity& writer, const Tip& end) {
+  const u64 lease = writer.lease.terms.number;
+  return end.run.lease == lease ? end : Tip{end.lane, {lease, 1}};
+}
+
+SharedBatch Forger::batch(Epoch epoch, const Tip& parent, const std::vector<Request>& requests) {
+  const SharedBatch made = make_batch(header_after(epoch, parent), requests);
   return loot_.batches[made->digest()] = made;
 }
 

@@ -32,8 +32,9 @@ class Forger {
   const Block& rival(Epoch epoch, Height height);
   // A transfer in the name of an honest gateway, which never sent it.
   GatewayRequest theft();
-  SharedBatch batch(Epoch epoch, Seat lane, const Tip& parent, const std::vector<Request>& requests,
-                    u32 withdraws = 0);
+  // Where that key's lane could go on from `end`: in the same run, if it may write that one.
+  static Tip continuation(const Identity& writer, const Tip& end);
+  SharedBatch batch(Epoch epoch, const Tip& parent, const std::vector<Request>& requests);
 
  private:
   // Who is to sign something, and how many of them.
@@ -58,5 +59,8 @@ class Forger {
   Loot& loot_;
   std::map<std::pair<Epoch, Height>, Block> rivals_;
 };
+
+// Added, if the summary has nothing of that lane.
+LaneAck& ack_in(Summary& summary, LaneId lane);
 
 }  // namespace keelhold::sim

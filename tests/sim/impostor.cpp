@@ -156,25 +156,24 @@ void Impostor::fork_lane() {
   if (!epoch.terms.has_member(lease()) || epoch.summaries.empty()) return;
   const Seat lane = identity_.seat();
   Summary summary = random_.pick(epoch.summaries).second->summary;
-  Holding& holding = summary.lanes[lane];
-  if (holding.digests.size() >= limits::lane_batches) return;
-  if (holding.digests.empty()) holding.first = epoch.executed[lane].number + 1;
-  const Tip end = holding.digests.empty()
-                      ? epoch.executed[lane]
-                      : Tip{holding.first + holding.digests.size() - 1, holding.digests.back()};
+  LaneAck& ack = ack_in(summary, {lane});
+  if (ack.digests.size() >= limits::lane_batches) return;
+  Tip end = Forger::continuation(identity_, ack.digests.empty() ? tip_in(epoch.executed, {lane}) : ack.end());
+  if (random_.percent(30))
+    end = {end.lane, {end.run.lease, end.run.attempt + random_.one_of<u32>({1, 1, 40})}};
+  if (end != ack.end() || ack.digests.empty()) ack = {end.lane, end.run, end.number + 1};
   const auto draw_batch = [&] {
     std::vector<Request> requests;
     if (random_.percent(30)) requests.emplace_back(forger_.theft());
-    if (random_.percent(60)) requests.emplace_back(conspiracy_.gateway.request(epoch.members));
-    const bool withdraws = requests.empty() || random_.percent(30);
-    return forger_.batch(epoch.terms.epoch, lane, end, requests,
-                         withdraws ? random_.one_of<u32>({1, 1, 2, 40}) : 0);
+    if (requests.empty() || random_.percent(60))
+      requests.emplace_back(conspiracy_.gateway.request(epoch.members));
+    return forger_.batch(epoch.terms.epoch, end, requests);
   };
   const SharedBatch batch = draw_batch();
   const SharedBatch fork = random_.percent(25) ? draw_batch() : batch;
   stage_.count(fork == batch ? "batches forged" : "lanes forked");
 
-  holding.digests.push_back(batch->digest());
+  ack.digests.push_back(batch->digest());
   const auto own = epoch.summaries.find(lane);
   summary.serial = own == epoch.summaries.end() ? 1 : own->second->summary.serial + 1;
   const auto vouching = std::make_shared<const SignedSummary>(

@@ -9,8 +9,7 @@
 namespace keelhold::sim {
 
 Loot::Loot(Stage& stage) : stage_(stage) {
-  const Seat seats = stage.cluster().seats();
-  epochs[Epoch{}] = {{.roster = Roster(seats, first_incarnation)}, std::vector<Tip>(seats)};
+  epochs[Epoch{}] = {{.roster = Roster(stage.cluster().seats(), first_incarnation)}, Tips{}};
 }
 
 void Loot::overhear(const Lease& sender, const PeerMessage& message) {
@@ -73,8 +72,7 @@ void Loot::note_attestation(const Lease& sender, const Attestation& attestation)
   if (epochs.contains(header.epoch)) return;
   const bool leader_stays = header.roster[block.leader] == found->second.terms.roster[block.leader];
   epochs[header.epoch] = {
-      {header.epoch, header.height, header.roster, leader_stays ? block.leader : block.deputy},
-      std::vector<Tip>(header.roster.size())};
+      {header.epoch, header.height, header.roster, leader_stays ? block.leader : block.deputy}, Tips{}};
 }
 
 std::vector<Progress> Loot::positions_of(const Lease& replica) const {

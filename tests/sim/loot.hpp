@@ -20,7 +20,7 @@ class Loot {
 
   struct OfEpoch {
     EpochTerms terms;
-    std::vector<Tip> executed;  // by lane
+    Tips executed;              // by lane
     BySeat<Lease> members;      // the newest lease of each
     BySeat<SharedSummary> summaries;
     std::map<Height, std::vector<Votes>> votes;

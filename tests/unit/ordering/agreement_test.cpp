@@ -51,8 +51,9 @@ TEST_F(Proposals, CountOnlyFromTheMemberThatLeadsThisView) {
 
 TEST_F(Proposals, SayNothingThatTheirCertificateDoesNot) {
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.tips[0].digest[0] ^= 1; }));
-  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.tips.back() = {1, Digest{1}}; }));
-  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.tips[0] = {}; }));
+  EXPECT_FALSE(
+      is_prepared_with([](Proposal& bad) { bad.block.tips.push_back({{2}, {1, 1}, 1, Digest{1}}); }));
+  EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.tips.clear(); }));
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.time += 1us; }));
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.time -= 1us; }));
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) { bad.block.leader = 3; }));
@@ -64,19 +65,28 @@ TEST_F(Proposals, SayNothingThatTheirCertificateDoesNot) {
 TEST_F(Proposals, NeedSummariesFromAQuorumOfMembers) {
   EXPECT_FALSE(is_prepared_with([](Proposal& bad) {
     bad.summaries.pop_back();
-    bad.block.tips[0] = {};
+    bad.block.tips.clear();
   }));
   EXPECT_FALSE(is_prepared_with_last_summary_by(member(last - 1)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(member(0)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(successor(last)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(predecessor(last)));
   EXPECT_FALSE(is_prepared_with_last_summary_by(member(last), [](Summary& bad) { bad.epoch = epoch - 1; }));
-  EXPECT_FALSE(
-      is_prepared_with_last_summary_by(member(last), [](Summary& bad) { bad.lanes.emplace_back(); }));
-  EXPECT_FALSE(is_prepared_with_last_summary_by(member(last), [](Summary& bad) { bad.lanes[2].first = 0; }));
-  EXPECT_FALSE(is_prepared_with_last_summary_by(
-      member(last), [](Summary& bad) { bad.lanes[2].digests.resize(limits::lane_batches + 1); }));
-  EXPECT_TRUE(is_prepared_with_last_summary_by(member(last + 1)));
+  const auto is_prepared_with_acks = [&](const std::vector<LaneAck>& acks) {
+    return is_prepared_with_last_summary_by(
+        member(last), [&](Summary& bad) { bad.lanes.insert(bad.lanes.end(), acks.begin(), acks.end()); });
+  };
+  const auto full = [](u8 slot) {
+    return LaneAck{{2, slot}, {}, 1, std::vector<Digest>(limits::lane_batches)};
+  };
+  EXPECT_FALSE(is_prepared_with_acks({{{seats}}}));
+  EXPECT_FALSE(is_prepared_with_acks({{{2, limits::lanes_per_seat}}}));
+  EXPECT_FALSE(is_prepared_with_acks({{{2}}, {{2}}}));
+  EXPECT_FALSE(is_prepared_with_acks({{{2}, {}, 0}}));
+  EXPECT_FALSE(is_prepared_with_acks({{{2}, {}, 1, std::vector<Digest>(limits::lane_batches + 1)}}));
+  EXPECT_FALSE(is_prepared_with_acks({full(0), full(1), full(2), full(3)}));
+  EXPECT_TRUE(is_prepared_with_last_summary_by(
+      member(last + 1), [&](Summary& good) { good.lanes.insert(good.lanes.end(), {full(0), full(1)}); }));
 }
 
 TEST_F(Proposals, NeedEverySummarySignedOrHeardFromItsAuthor) {
@@ -162,7 +172,7 @@ TEST(Restarts, NoHeightIsPreparedAgainThatMayHaveBeenPreparedBefore) {
 
 TEST(Followers, SayAndLogNothing) {
   Voter follower(/*votes=*/false);
-  follower.deliver(follower.member(0), follower.batch_after(Voter::epoch, 0, {}));
+  follower.deliver(follower.member(0), follower.batch_after(Voter::epoch, follower.opening(0)));
   follower.lock();
   follower.wish_for(View{2});
   EXPECT_TRUE(follower.outlet.messages.empty());

@@ -7,7 +7,7 @@ namespace keelhold {
 namespace {
 
 Lock lock(u64 view, u64 height, Seat mark) {
-  return {View{view}, Block{.height = {height}, .leader = mark, .tips = {Tip{height}}}};
+  return {View{view}, Block{.height = {height}, .leader = mark, .tips = {Tip{.number = height}}}};
 }
 
 using LocksBySeat = std::vector<std::vector<Lock>>;

@@ -8,9 +8,15 @@
 namespace keelhold {
 namespace {
 
+constexpr RunId first_run{1, 1};
+
+Tip tip(u64 number, u8 name) {
+  return {{}, first_run, number, {name}};
+}
+
 // A summary that lists, in lane 0, batches whose digests start with these bytes.
-SharedSummary listing(u64 first, const std::vector<u8>& names, Time time = {}) {
-  Summary summary{.time = time, .lanes = std::vector<Holding>(4)};
+SharedSummary listing(u64 first, const std::vector<u8>& names, Time time = {}, RunId run = first_run) {
+  Summary summary{.time = time, .lanes = {{.run = run}}};
   summary.lanes[0].first = first;
   for (const u8 name : names) summary.lanes[0].digests.push_back(Digest{name});
   return std::make_shared<const SignedSummary>(SignedSummary{summary});
@@ -18,25 +24,43 @@ SharedSummary listing(u64 first, const std::vector<u8>& names, Time time = {}) {
 
 class Cut : public testing::Test {
  protected:
-  Tip tip_of(const Summaries& summaries) const { return certified_tips(keys.cluster(), summaries)[0]; }
+  Tip tip_of(const Summaries& summaries) const {
+    return tip_in(certified_tips(keys.cluster(), summaries), {});
+  }
 
   fakes::TestCluster keys;
 };
 
 TEST_F(Cut, IsTheHighestBatchThatAQuorumLists) {
   EXPECT_EQ(tip_of({listing(1, {1, 2, 3}), listing(1, {1, 2}), listing(2, {2, 3}), listing(1, {1})}),
-            (Tip{2, {2}}));
+            tip(2, 2));
 }
 
 TEST_F(Cut, NeedsAQuorumForTheSameBatchNotJustTheSameNumber) {
   EXPECT_EQ(tip_of({listing(1, {1, 2}), listing(1, {1, 2}), listing(1, {1, 9}), listing(1, {1, 9})}),
-            (Tip{1, {1}}));
+            tip(1, 1));
   EXPECT_EQ(tip_of({listing(1, {1}), listing(1, {1})}), Tip{});
+}
+
+TEST_F(Cut, NeedsAQuorumInOneRunAndIsItsOpeningUntilThatListsABatch) {
+  EXPECT_EQ(tip_of({listing(1, {1}), listing(1, {1}), listing(1, {1}, {}, {1, 2})}), Tip{});
+  EXPECT_EQ(tip_of({listing(1, {1}), listing(1, {1}), listing(1, {})}), tip(0, 0));
+}
+
+TEST(Tips, ALaterRunIsBeyondEveryBatchOfAnEarlier) {
+  Tips known{tip(9, 9)};
+  const Tip opened{{}, {1, 2}};
+  const Tip elsewhere{{0, 1}, first_run};
+  EXPECT_TRUE(advances({opened}, known));
+  raise_tips(known, {opened, elsewhere});
+  EXPECT_FALSE(advances({tip(10, 10)}, known));
+  raise_tips(known, {tip(10, 10)});
+  EXPECT_EQ(known, (Tips{opened, elsewhere}));
 }
 
 TEST_F(Cut, IsNotHiddenByOneSeatsWildClaim) {
   EXPECT_EQ(tip_of({listing(u64{1} << 60, {7}), listing(5, {5}), listing(5, {5}), listing(5, {5})}),
-            (Tip{5, {5}}));
+            tip(5, 5));
 }
 
 TEST_F(Cut, TimeLiesBetweenHonestClocks) {

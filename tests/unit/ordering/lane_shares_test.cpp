@@ -18,7 +18,7 @@ std::vector<u64> carried(const std::vector<u64>& offered) {
     for (Seat lane = 0; lane < offered.size(); ++lane) {
       const u64 count = std::min<u64>(1000, offered[lane] * step / 1000 - done[lane]);
       if (!shares.has_room(lane)) continue;
-      shares.charge(Batch({.lane = lane}, std::vector(count, request)));
+      shares.charge(Batch({.lane = {lane}}, std::vector(count, request)));
       done[lane] += count;
     }
   }
@@ -46,8 +46,8 @@ TEST(LaneShares, OthersSingleTransfersBuyALaneNoFloodOfOperations) {
   u64 operations = 0;
   for (u64 step = 1; step <= 1000; ++step) {
     shares.advance_to(Time(1h) + step * 1ms);
-    for (Seat lane = 1; lane < 4; ++lane) shares.charge(Batch({.lane = lane}, std::vector(10, single)));
-    for (; shares.has_room(0); operations += 1000) shares.charge(Batch({.lane = 0}, {heavy}));
+    for (Seat lane = 1; lane < 4; ++lane) shares.charge(Batch({.lane = {lane}}, std::vector(10, single)));
+    for (; shares.has_room(0); operations += 1000) shares.charge(Batch({.lane = {0}}, {heavy}));
   }
   EXPECT_GT(operations, 100'000U);
   EXPECT_LT(operations, 150'000U);

@@ -5,58 +5,90 @@
 namespace keelhold {
 namespace {
 
-SharedBatch batch_after(const Tip& parent, GatewayId mark) {
-  return make_batch({.number = parent.number + 1, .parent = parent.digest}, {GatewayRequest{{mark}}});
+constexpr Time now{1h};
+
+Tip opening(u32 attempt = 1) {
+  return {{}, {1, attempt}};
 }
 
-Tip tip_of(const SharedBatch& batch) {
-  return {batch->number, batch->digest()};
+SharedBatch batch_after(const Tip& parent, GatewayId mark = 1) {
+  return make_batch(header_after({}, parent), {GatewayRequest{{mark}}});
 }
 
-TEST(Lane, KeepsTheOwnersFirstBatchForANumber) {
-  Lane lane({});
-  const SharedBatch first = batch_after({}, 1);
-  const SharedBatch rival = batch_after({}, 2);
-  lane.offer(rival, false, {});
-  lane.offer(first, true, {});
-  lane.offer(rival, true, {});
-  EXPECT_NE(lane.find(tip_of(first)), nullptr);
-  EXPECT_EQ(lane.find(tip_of(rival)), nullptr);
+struct OneLane : testing::Test {
+  bool takes(const SharedBatch& batch, bool seat_has_room = true, Time at = now) {
+    lane.append(batch, seat_has_room, at);
+    return lane.find(batch->tip()) != nullptr;
+  }
+
+  Lane lane{{}};
+};
+
+TEST_F(OneLane, KeepsTheWritersFirstBatchForAnId) {
+  const SharedBatch first = batch_after(opening(), 1);
+  const SharedBatch rival = batch_after(opening(), 2);
+  EXPECT_FALSE(lane.fill_gap(rival, now));
+  EXPECT_TRUE(takes(first));
+  EXPECT_FALSE(takes(rival));
+  EXPECT_EQ(lane.find(first->tip()), first);
 }
 
-TEST(Lane, TakesADecidedRivalFromAnyoneTopDown) {
-  Lane lane({});
-  lane.offer(batch_after({}, 1), true, {});
-  const SharedBatch lower = batch_after({}, 2);
-  const SharedBatch upper = batch_after(tip_of(lower), 2);
-  lane.on_decided(tip_of(upper), {});
-  lane.offer(batch_after(tip_of(lower), 3), false, {});
-  ASSERT_TRUE(lane.gaps().contains(2));
-  lane.offer(upper, false, {});
-  ASSERT_TRUE(lane.gaps().contains(1));
-  lane.offer(lower, false, {});
+TEST_F(OneLane, TakesADecidedRivalFromAnyoneTopDown) {
+  ASSERT_TRUE(takes(batch_after(opening(), 1)));
+  const SharedBatch lower = batch_after(opening(), 2);
+  const SharedBatch upper = batch_after(lower->tip(), 2);
+  lane.on_decided(upper->tip(), {});
+  lane.fill_gap(batch_after(lower->tip(), 3), now);
+  ASSERT_TRUE(lane.gaps().contains(upper->id()));
+  lane.fill_gap(upper, now);
+  ASSERT_TRUE(lane.gaps().contains(lower->id()));
+  lane.fill_gap(lower, now);
   EXPECT_TRUE(lane.gaps().empty());
-  EXPECT_NE(lane.find(tip_of(lower)), nullptr);
+  EXPECT_NE(lane.find(lower->tip()), nullptr);
 }
 
-TEST(Lane, FindsAnExecutedBatchOnlyByItsDigest) {
-  Lane lane({});
-  const SharedBatch batch = batch_after({}, 1);
-  lane.offer(batch, true, {});
-  lane.on_executed(tip_of(batch));
-  EXPECT_EQ(lane.find(tip_of(batch)), batch);
-  EXPECT_EQ(lane.find(tip_of(batch_after({}, 2))), nullptr);
+TEST_F(OneLane, KeepsASupersededRunUntilABlockHasGonePastIt) {
+  const SharedBatch old = batch_after(opening(1));
+  ASSERT_TRUE(takes(old));
+  ASSERT_TRUE(takes(batch_after(opening(2))));
+  EXPECT_EQ(lane.find(old->tip()), old);
+  EXPECT_FALSE(takes(batch_after(old->tip())));
+  EXPECT_EQ(lane.on_executed(opening(2)), std::vector{old});
+  EXPECT_EQ(lane.held().size(), 1U);
 }
 
-TEST(Lane, HoldsABoundedAmountFromAnOwnerThatNeverStops) {
-  Lane lane({});
-  Tip end;
+TEST_F(OneLane, InASeatWithoutRoomStillOpensARunAndThenTakesItsNextBatch) {
+  const SharedBatch first = batch_after(opening());
+  EXPECT_FALSE(takes(first, false));
+  EXPECT_EQ(lane.base(), opening());
+  lane.on_executed(opening());
+  EXPECT_TRUE(takes(first, false));
+  EXPECT_FALSE(takes(batch_after(first->tip()), false));
+}
+
+TEST_F(OneLane, OpensOnlyAFewRunsASecond) {
+  u32 attempt = 1;
+  while (attempt < 100 && takes(batch_after(opening(attempt)))) ++attempt;
+  EXPECT_LT(attempt, 16U);
+  EXPECT_TRUE(takes(batch_after(opening(attempt)), true, now + 1s));
+}
+
+TEST_F(OneLane, HoldsABoundedAmountFromAWriterThatNeverStops) {
+  Tip end = opening();
   for (int count = 0; count < 1000; ++count) {
-    const SharedBatch batch = batch_after(end, 1);
-    lane.offer(batch, true, {});
-    end = tip_of(batch);
+    const SharedBatch batch = batch_after(end);
+    takes(batch);
+    end = batch->tip();
   }
   EXPECT_LE(lane.held().size(), 64U);
+}
+
+TEST(RecentBatches, AreFoundOnlyByTheirDigests) {
+  RecentBatches recent;
+  const SharedBatch batch = batch_after(opening(), 1);
+  recent.add(batch);
+  EXPECT_EQ(recent.find(batch->tip()), batch);
+  EXPECT_EQ(recent.find(batch_after(opening(), 2)->tip()), nullptr);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ struct Summarising : testing::Test, Voter {
   static constexpr Seat lane = 0;
 
   bool is_listed(const SharedBatch& batch, const std::optional<Identity>& from = std::nullopt) {
-    deliver(from.value_or(member(batch->lane)), batch);
+    deliver(from.value_or(member(batch->lane.seat)), batch);
     settle(4 * beat);
     return has_listed(batch);
   }
@@ -22,8 +22,18 @@ struct Summarising : testing::Test, Voter {
     request.signature[0] ^= 1;
     return request;
   }
-  static SharedBatch first_in(Seat owner, const std::vector<Request>& requests) {
-    return make_batch({epoch, owner, 1}, requests);
+  SharedBatch first_in(Seat owner, const std::vector<Request>& requests) const {
+    return make_batch(header_after(epoch, opening(owner)), requests);
+  }
+
+  Identity door(Seat seat, u8 slot) const {
+    Identity process_of_door = keys.identity(seat, Role::door);
+    process_of_door.lease.terms.slot = slot;
+    return process_of_door;
+  }
+  static Tip opening_of(const Identity& writer, u32 attempt = 1) {
+    const LeaseTerms& lease = writer.lease.terms;
+    return {{lease.seat, lease.slot}, {lease.number, attempt}};
   }
 
   // As gateway 0 would tag it for this replica, were the replica in `seat`.
@@ -40,77 +50,102 @@ struct Summarising : testing::Test, Voter {
 };
 
 TEST_F(Summarising, ListsABatchOnlyFromItsLanesOwner) {
-  const SharedBatch batch = batch_after(epoch, lane, {});
-  for (const Identity& sender : {member(2), successor(lane), predecessor(lane)})
+  const SharedBatch batch = batch_after(epoch, opening(lane));
+  for (const Identity& sender : {member(2), successor(lane), predecessor(lane), vault(lane), door(lane, 1)})
     EXPECT_FALSE(is_listed(batch, sender));
   EXPECT_TRUE(is_listed(batch));
 }
 
 TEST_F(Summarising, ListsABatchOnlyOnceItIsSynced) {
-  const SharedBatch batch = batch_after(epoch, lane, {});
+  const SharedBatch batch = batch_after(epoch, opening(lane));
   outlet.hold_syncs();
   EXPECT_FALSE(is_listed(batch));
   outlet.sync();
   EXPECT_TRUE(is_listed(batch));
 }
 
-TEST_F(Summarising, SendsItsOwnBatchOnlyOnceItIsSynced) {
-  deliver(member(2), sign(member(2), summary()));
-  outlet.hold_syncs();
-  ordering->lanes().add_own({honest()});
-  settle(10 * beat);
-  EXPECT_TRUE(outlet.sent<SharedBatch>().empty());
-  outlet.sync();
-  settle();
-  EXPECT_FALSE(outlet.sent<SharedBatch>().empty());
+TEST_F(Summarising, ListsADoorsBatchOnlyInItsOwnLaneAndARunOfItsOwnLease) {
+  const Identity writer = door(lane, 1);
+  const SharedBatch batch = batch_after(epoch, opening_of(writer));
+  for (const Identity& sender : {member(lane), door(lane, 2), door(2, 1)})
+    EXPECT_FALSE(is_listed(batch, sender));
+  Tip of_later_process = opening_of(writer);
+  ++of_later_process.run.lease;
+  EXPECT_FALSE(is_listed(batch_after(epoch, of_later_process), writer));
+  EXPECT_TRUE(is_listed(batch, writer));
+}
+
+TEST_F(Summarising, ChecksItsOwnSeatsLanesLikeAnyOther) {
+  for (const Identity& writer : {member(own_seat), door(own_seat, 1)})
+    EXPECT_FALSE(is_listed(make_batch(header_after(epoch, opening_of(writer)), {forged()}), writer));
+}
+
+TEST_F(Summarising, HoldsNoMoreForASeatThatRunsMoreDoorsAndStillServesEachLane) {
+  for (u8 slot = 1; slot < limits::lanes_per_seat; ++slot) {
+    Tip end = opening_of(door(lane, slot));
+    for (std::size_t count = 0; count < limits::lane_batches; ++count) {
+      const SharedBatch batch = batch_after(epoch, end);
+      ordering->on_message(door(lane, slot).lease, batch);
+      end = batch->tip();
+    }
+  }
+  settle(4 * beat);
+  const auto is_batch = [](const OrderingRecord& one) { return std::holds_alternative<SharedBatch>(one); };
+  EXPECT_EQ(std::ranges::count_if(outlet.records, is_batch), limits::seat_batches);
+
+  const SharedBatch batch = batch_after(epoch, opening(lane));
+  ASSERT_FALSE(is_listed(batch));
+  ASSERT_EQ(outlet.sent<SharedSummary>().back()->summary.lanes.at(0).end(), opening(lane));
+  ordering->on_executed(first, {opening(lane)});
+  EXPECT_TRUE(is_listed(batch));
+  EXPECT_TRUE(is_well_formed(cluster, outlet.sent<SharedSummary>().back()->summary));
 }
 
 TEST_F(Summarising, ListsOnlyAnUnbrokenChain) {
-  const SharedBatch batch = batch_after(epoch, lane, {});
+  const SharedBatch batch = batch_after(epoch, opening(lane));
   ASSERT_TRUE(is_listed(batch));
-  EXPECT_FALSE(is_listed(batch_after(epoch, lane, {2, batch->digest()})));
-  EXPECT_FALSE(is_listed(batch_after(epoch, 2, {0, batch->digest()})));
+  EXPECT_FALSE(is_listed(batch_after(epoch, {batch->lane, batch->run, 2, batch->digest()})));
+  EXPECT_FALSE(is_listed(batch_after(epoch, {{2}, batch->run, 0, batch->digest()})));
 }
 
 TEST_F(Summarising, GoesOnFromTheBatchThatWasExecutedAndFromNoRivalOfIt) {
-  const SharedBatch held = batch_after(epoch, lane, {});
-  const SharedBatch executed = batch_after(epoch, lane, {});
-  const SharedBatch executed_elsewhere = batch_after(epoch, 2, {});
+  const SharedBatch held = batch_after(epoch, opening(lane));
+  const SharedBatch executed = batch_after(epoch, opening(lane));
+  const SharedBatch executed_elsewhere = batch_after(epoch, opening(2));
   ASSERT_TRUE(is_listed(held));
-  std::vector<Tip> tips(seats);
-  tips[lane] = tip_of(executed);
-  tips[2] = tip_of(executed_elsewhere);
+  const Tips tips{executed->tip(), executed_elsewhere->tip()};
   ordering->on_executed(first, tips);
-  EXPECT_FALSE(is_listed(batch_after(epoch, lane, tip_of(held))));
-  EXPECT_FALSE(is_listed(batch_after(epoch, 2, {})));
-  const SharedBatch next = batch_after(epoch, 2, tips[2]);
+  EXPECT_FALSE(is_listed(batch_after(epoch, held->tip())));
+  EXPECT_FALSE(is_listed(batch_after(epoch, opening(2))));
+  const SharedBatch next = batch_after(epoch, executed_elsewhere->tip());
   ASSERT_TRUE(is_listed(next));
-  EXPECT_TRUE(lists(outlet.sent<SharedSummary>().back()->summary.lanes[2], tip_of(next)));
+  EXPECT_TRUE(lists(outlet.sent<SharedSummary>().back()->summary, next->tip()));
 }
 
 TEST_F(Summarising, SurvivesEveryIndexThatIsOutOfRange) {
-  ordering->lanes().add_own({honest()});
+  deliver(door(0, limits::lanes_per_seat), batch_after(epoch, opening_of(door(0, limits::lanes_per_seat))));
   deliver(member(0), first_in(seats, {honest()}));
-  EXPECT_TRUE(ordering->lanes().on_fetch({epoch, seats, 0, {1}}).empty());
-  ordering->lanes().on_decided({epoch, first});
+  const Tip nowhere{{seats}, {1, 1}, 1};
+  EXPECT_TRUE(ordering->lanes().on_fetch({epoch, 0, nowhere}).empty());
+  EXPECT_EQ(ordering->lanes().on_query({epoch, nowhere.lane}).received, 0U);
+  ordering->lanes().on_decided({.epoch = epoch, .height = first, .tips = {nowhere}});
   ordering->restore(first_in(seats, {honest()}));
-  deliver(member(2), sign(member(2), Summary{epoch}));
-  Summary complaint = summary();
-  complaint.lanes[own_seat].forgery = Forgery{1, 1};
-  deliver(member(3), sign(member(3), complaint));
+  EXPECT_EQ(ordering->lanes().find(first_in(seats, {honest()})->tip()), nullptr);
+  EXPECT_TRUE(ordering->lanes().is_all_within({}));
+  deliver(member(2), sign(member(2), Summary{.epoch = epoch, .lanes = {{nowhere.lane}}}));
   SignedBallot shown{ballot_of(lock()), {member(0).lease}};
   shown.endorsement.lease.terms.seat = seats;
   deliver(member(4), shown);
-  EXPECT_TRUE(is_listed(batch_after(epoch, lane, {})));
+  EXPECT_TRUE(is_listed(batch_after(epoch, opening(lane))));
 }
 
 TEST_F(Summarising, NeverListsTwoBatchesUnderOneNumberEvenAcrossRestarts) {
-  const SharedBatch batch = batch_after(epoch, lane, {});
+  const SharedBatch batch = batch_after(epoch, opening(lane));
   ASSERT_TRUE(is_listed(batch));
-  EXPECT_FALSE(is_listed(batch_after(epoch, lane, {})));
+  EXPECT_FALSE(is_listed(batch_after(epoch, opening(lane))));
   for (const Log log : {Log::rewritten, Log::appended}) {
     restart(log);
-    EXPECT_FALSE(is_listed(batch_after(epoch, lane, {})));
+    EXPECT_FALSE(is_listed(batch_after(epoch, opening(lane))));
     EXPECT_TRUE(has_listed(batch));
   }
 }
@@ -135,7 +170,7 @@ TEST_F(Summarising, ListsNothingAtOrAfterAForgeryWhereverItHides) {
     requests[place] = forged();
     const SharedBatch batch = first_in(++owner, requests);
     EXPECT_FALSE(is_listed(batch)) << place;
-    EXPECT_FALSE(is_listed(batch_after(epoch, owner, tip_of(batch)))) << place;
+    EXPECT_FALSE(is_listed(batch_after(epoch, batch->tip()))) << place;
   }
   EXPECT_TRUE(is_listed(first_in(lane, std::vector<Request>(size, honest()))));
 }
@@ -151,7 +186,7 @@ TEST_F(Summarising, ListsNoForgedOrderOfAnOperatorOrAWarden) {
 
 TEST_F(Summarising, ListsNoBatchWhileItsSignaturesAreBeingChecked) {
   runtime.stall_compute(1s);
-  const SharedBatch batch = batch_after(epoch, lane, {});
+  const SharedBatch batch = batch_after(epoch, opening(lane));
   EXPECT_FALSE(is_listed(batch));
   settle(1s);
   EXPECT_TRUE(has_listed(batch));
@@ -184,26 +219,23 @@ TEST_F(Summarising, TakesTheWordOfFPlusOneSeatsForABatch) {
   EXPECT_TRUE(is_listed_on_the_word_of(2, f + 1));
 }
 
-TEST_F(Summarising, ListsAWithdrawnBatchAsZerosSoThatNoBlockEndsWithIt) {
-  const SharedBatch batch = first_in(lane, {forged()});
+TEST_F(Summarising, ReportsAForgeryToItsWriterWhoseNextRunLeavesItOut) {
+  const SharedBatch batch = first_in(lane, {honest(), forged()});
   ASSERT_FALSE(is_listed(batch));
-  EXPECT_TRUE(is_listed(make_batch({epoch, lane, 2, batch->digest(), 1}, {})));
+  ASSERT_EQ(outlet.sent<LaneReport>().size(), 1U);
+  EXPECT_EQ(outlet.sent<LaneReport>()[0].forgery.value().index, 1U);
+  EXPECT_TRUE(is_listed(batch_after(epoch, opening_of(member(lane), 2))));
   EXPECT_FALSE(has_listed(batch));
-
-  Summaries summaries;
-  for (const Seat seat : others) {
-    Summary zeros = summary();
-    zeros.lanes[lane].digests.emplace_back();
-    summaries.push_back(sign(member(seat), zeros));
-  }
-  EXPECT_EQ(certified_tips(cluster, summaries)[lane], Tip{});
 }
 
-TEST_F(Summarising, AWithdrawalCoversNoMoreThanItSays) {
-  const SharedBatch batch = first_in(lane, {forged()});
-  const SharedBatch next = batch_after(epoch, lane, tip_of(batch));
-  for (const SharedBatch& sent : {batch, next}) deliver(member(lane), sent);
-  EXPECT_FALSE(is_listed(make_batch({epoch, lane, 3, next->digest(), 1}, {})));
+TEST_F(Summarising, KeepsWhatItListedOfASupersededRunEvenAcrossRestarts) {
+  const SharedBatch batch = batch_after(epoch, opening(lane));
+  ASSERT_TRUE(is_listed(batch));
+  ASSERT_TRUE(is_listed(batch_after(epoch, opening_of(member(lane), 2))));
+  for (const Log log : {Log::rewritten, Log::appended}) {
+    restart(log);
+    EXPECT_EQ(ordering->lanes().find(batch->tip()), batch);
+  }
 }
 
 TEST_F(Summarising, ATagStandsInForASignatureOnlyForItsOwnOrderSeatAndKey) {
@@ -230,12 +262,12 @@ TEST_F(Summarising, ATagStandsInForASignatureOnlyForItsOwnOrderSeatAndKey) {
 
 TEST_F(Summarising, AClosedEpochTakesNoMoreBatches) {
   ordering->close();
-  EXPECT_FALSE(is_listed(batch_after(epoch, lane, {})));
+  EXPECT_FALSE(is_listed(batch_after(epoch, opening(lane))));
 }
 
 TEST_F(Summarising, CertifiesOnlyWhatAQuorumListsAndAgreesOnAnHonestTime) {
-  const SharedBatch batch = batch_after(epoch, lane, {});
-  const SharedBatch rival = batch_after(epoch, lane, {});
+  const SharedBatch batch = batch_after(epoch, opening(lane));
+  const SharedBatch rival = batch_after(epoch, opening(lane));
   for (const Seat listing : {Seat{quorum - 1}, quorum}) {
     Summaries summaries;
     for (Seat seat = 0; seat < seats; ++seat) {
@@ -243,7 +275,7 @@ TEST_F(Summarising, CertifiesOnlyWhatAQuorumListsAndAgreesOnAnHonestTime) {
       one.time += seat * 1s;
       summaries.push_back(sign(member(seat), one));
     }
-    EXPECT_EQ(certified_tips(cluster, summaries)[lane], listing == quorum ? tip_of(batch) : Tip{});
+    EXPECT_EQ(certified_tips(cluster, summaries), Tips{listing == quorum ? batch->tip() : opening(lane)});
     EXPECT_EQ(agreed_time(cluster, summaries), fakes::start_of_time + (seats - 1 - f) * 1s);
   }
 }

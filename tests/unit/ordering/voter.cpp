@@ -3,7 +3,7 @@
 namespace keelhold {
 
 Voter::Voter(bool votes) {
-  ordering.emplace(process, outlet, terms, start, std::vector<Tip>(seats));
+  ordering.emplace(process, outlet, terms, start, Tips{});
   if (votes) ordering->start_voting();
   runtime.drive([this] {
     // A replica polls again when a sync has finished, and here each does at once.
@@ -18,7 +18,7 @@ void Voter::restart(Log log) {
   std::vector<OrderingRecord> records;
   if (log == Log::appended) records = outlet.records;
   if (log == Log::rewritten) ordering->append_records(records);
-  ordering.emplace(process, outlet, terms, start, std::vector<Tip>(seats));
+  ordering.emplace(process, outlet, terms, start, Tips{});
   for (const OrderingRecord& record : records) ordering->restore(record);
   ordering->start_voting();
   outlet.messages.clear();
@@ -31,13 +31,14 @@ void Voter::deliver(const Identity& from, const OrderingMessage& message) {
 }
 
 void Voter::execute_through(Height height) {
-  ordering->on_executed(height, std::vector<Tip>(seats));
+  ordering->on_executed(height, Tips{});
   settle();
 }
 
 Summary Voter::summary(const std::vector<SharedBatch>& batches) const {
-  Summary summary{epoch, 1, fakes::start_of_time, std::vector<Holding>(seats)};
-  for (const SharedBatch& batch : batches) summary.lanes[batch->lane].digests.push_back(batch->digest());
+  Summary summary{epoch, 1, fakes::start_of_time};
+  if (!batches.empty()) summary.lanes = {{batches[0]->lane, batches[0]->run, batches[0]->number}};
+  for (const SharedBatch& batch : batches) summary.lanes[0].digests.push_back(batch->digest());
   return summary;
 }
 
@@ -46,11 +47,10 @@ SharedSummary Voter::sign(const Identity& author, const Summary& summary) const 
 }
 
 Proposal Voter::proposal(Height height, View view) {
-  const SharedBatch batch = batch_after(epoch, 0, {});
+  const SharedBatch batch = batch_after(epoch, opening(0));
   Proposal proposal{view,
                     {epoch, height, fakes::start_of_time, terms.leader_of(view), terms.leader_of(view + 1)}};
-  proposal.block.tips.resize(seats);
-  proposal.block.tips[0] = tip_of(batch);
+  proposal.block.tips = {batch->tip()};
   for (const Seat seat : others) proposal.summaries.push_back(sign(member(seat), summary({batch})));
   return proposal;
 }
@@ -106,7 +106,9 @@ bool Voter::has_committed(const Ballot& ballot) const {
 
 bool Voter::has_listed(const SharedBatch& batch) const {
   return std::ranges::any_of(outlet.sent<SharedSummary>(), [&](const SharedSummary& sent) {
-    return std::ranges::count(sent->summary.lanes[batch->lane].digests, batch->digest()) > 0;
+    return std::ranges::any_of(sent->summary.lanes, [&](const LaneAck& ack) {
+      return std::ranges::count(ack.digests, batch->digest()) > 0;
+    });
   });
 }
 

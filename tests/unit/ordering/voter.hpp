@@ -5,8 +5,6 @@
 
 namespace keelhold {
 
-using fakes::tip_of;
-
 // One real Ordering, in seat 1. The test plays the other six seats, with their keys. Seat v leads view v.
 struct Voter : fakes::FakeProcess {
   static constexpr Epoch epoch{3};

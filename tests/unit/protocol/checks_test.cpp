@@ -160,7 +160,8 @@ TEST_F(Checks, ATagKeyIsASecretOfTwoKeysInOneCluster) {
 }
 
 TEST_F(Checks, ABatchsDigestCoversEveryByte) {
-  const SharedBatch batch = make_batch({{1}, 2, 3, Digest{4}, 5}, {keys.request(0, {Transfer{1, 2, 3, 4}})});
+  const SharedBatch batch =
+      make_batch({{1}, {2, 3}, {4, 5}, 6, Digest{7}}, {keys.request(0, {Transfer{1, 2, 3, 4}})});
   const Bytes bytes = encode(batch);
   EXPECT_EQ(decode<SharedBatch>(bytes).value()->digest(), batch->digest());
   for (std::size_t place = 0; place < bytes.size(); ++place) {

@@ -65,10 +65,10 @@ TEST_F(Laggards, FindAFetchedBatchOnlyByItsDigest) {
   runtime.drive([&] { return catch_up.poll(); });
   catch_up.on_batches_missing();
   ASSERT_TRUE(scheduler.run_until([&] { return !links.sent<RecoveryMessage, FetchContents>().empty(); }, 1s));
-  const SharedBatch fetched = batch_after({}, 0, {});
+  const SharedBatch fetched = batch_after({}, opening(0));
   catch_up.on_contents(source, {{fetched}});
-  EXPECT_EQ(catch_up.find(fakes::tip_of(batch_after({}, 0, {}))), nullptr);
-  EXPECT_EQ(catch_up.find(fakes::tip_of(fetched)), fetched);
+  EXPECT_EQ(catch_up.find(batch_after({}, opening(0))->tip()), nullptr);
+  EXPECT_EQ(catch_up.find(fetched->tip()), fetched);
 }
 
 TEST_F(Laggards, TakeAHeightOrACheckpointOnTheWordOfFPlusOneDistinctSeats) {

@@ -9,8 +9,6 @@
 namespace keelhold {
 namespace {
 
-using fakes::tip_of;
-
 struct Executions : testing::Test, fakes::FakeProcess {
   StateMachine first_state() const {
     Ledger ledger = Ledger::open(cluster, keys.gateway_keys());
@@ -20,14 +18,13 @@ struct Executions : testing::Test, fakes::FakeProcess {
   // The next block, which ends lane 0 with `batch`.
   Block block_with(const SharedBatch& batch) {
     batches[batch->digest()] = batch;
-    Block block{state.chain().terms.epoch, state.height() + 1, fakes::start_of_time, 0, 1,
-                std::vector<Tip>(seats)};
-    block.tips[0] = tip_of(batch);
+    Block block{state.chain().terms.epoch, state.height() + 1, fakes::start_of_time, 0, 1, Tips{}};
+    block.tips = {batch->tip()};
     return block;
   }
 
   std::optional<std::vector<SharedBatch>> gather(const Block& block) const {
-    return state.gather(block, [&](Seat /*lane*/, const Tip& tip) {
+    return state.gather(block, [&](const Tip& tip) {
       return batches.contains(tip.digest) ? batches.at(tip.digest) : nullptr;
     });
   }
@@ -36,8 +33,8 @@ struct Executions : testing::Test, fakes::FakeProcess {
 
   StateMachine state = first_state();
   std::map<Digest, SharedBatch> batches;
-  const SharedBatch first = batch_after({}, 0, {}, 1);
-  const SharedBatch second = batch_after({}, 0, tip_of(first), 2);
+  const SharedBatch first = batch_after({}, opening(0), 1);
+  const SharedBatch second = batch_after({}, first->tip(), 2);
 };
 
 TEST_F(Executions, TakeOnlyTheNextBlockOfThisEpochAndAllOfItsBatchesInOrder) {
@@ -61,22 +58,35 @@ TEST_F(Executions, GiveEachRequestOfABatchItsOwnResult) {
   for (const Amount amount : {1, 2000, 1, 0})
     requests.emplace_back(keys.request(0, {Transfer{requests.size() + 1, 0, 1, amount}}));
   const std::array outcomes{Outcome::ok, Outcome::insufficient_funds, Outcome::ok, Outcome::invalid};
-  const Execution execution = execute(block_with(make_batch({{}, 0, 1}, requests)));
+  const Execution execution = execute(block_with(make_batch(header_after({}, opening(0)), requests)));
   for (std::size_t index = 0; index < requests.size(); ++index) {
     EXPECT_EQ(execution.results.at(index).request, request_digest(requests[index]));
     EXPECT_EQ(execution.results[index].operations.at(0).outcome, outcomes[index]);
   }
 }
 
-TEST_F(Executions, SkipExactlyTheWithdrawnBatchesOfOneLane) {
-  block_with(first);
+TEST_F(Executions, TakeInNothingMoreOfASupersededRun) {
+  execute(block_with(first));
   block_with(second);
-  const SharedBatch withdrawal = make_batch({{}, 0, 3, second->digest(), 1}, {});
-  const SharedBatch elsewhere = make_batch({{}, 2, 2}, {keys.request(0, {ReadNextId{}})});
-  const Execution execution = state.execute(block_with(withdrawal), {elsewhere, first, second, withdrawal});
-  ASSERT_EQ(execution.results.size(), 2U);
-  EXPECT_EQ(execution.results[0].request, elsewhere->request_digest(0));
-  EXPECT_EQ(execution.results[1].request, first->request_digest(0));
+  const SharedBatch restarted = batch_after({}, {first->lane, {first->run.lease, 2}}, 3);
+  const Block block = block_with(restarted);
+  EXPECT_EQ(gather(block), std::vector{restarted});
+  execute(block);
+  EXPECT_EQ(gather(block_with(second)), std::vector<SharedBatch>());
+}
+
+TEST_F(Executions, LetNoSeatAlwaysGoFirst) {
+  std::set<Seat> went_first;
+  Tips tips;
+  for (Seat seat = 0; seat < seats; ++seat) tips.push_back(opening(seat));
+  for (Seat round = 0; round < seats; ++round) {
+    Block block;
+    for (Tip& tip : tips) tip = (block = block_with(batch_after({}, tip))).tips[0];
+    block.tips = tips;
+    went_first.insert(gather(block).value().front()->lane.seat);
+    execute(block);
+  }
+  EXPECT_EQ(went_first.size(), seats);
 }
 
 TEST_F(Executions, LeaveAHeaderThatCoversThePastTheBlockTheResultsAndTheJournal) {
@@ -94,13 +104,14 @@ TEST_F(Executions, LeaveAHeaderThatCoversThePastTheBlockTheResultsAndTheJournal)
 }
 
 TEST_F(Executions, BeginAnEpochWithEmptyLanesAndTheNewRoster) {
-  const Block last = block_with(make_batch({{}, 0, 1}, {keys.request(HandoverOrder{3, {1}, {2}})}));
+  const Block last =
+      block_with(make_batch(header_after({}, opening(0)), {keys.request(HandoverOrder{3, {1}, {2}})}));
   ASSERT_TRUE(execute(last).ends_epoch);
   const Chain& chain = state.chain();
   EXPECT_EQ(chain.terms.epoch, Epoch{1});
   EXPECT_EQ(chain.terms.start, last.height);
   EXPECT_EQ(chain.terms.roster[3], Incarnation{2});
-  EXPECT_EQ(chain.tips, std::vector<Tip>(seats));
+  EXPECT_EQ(chain.tips, Tips{});
   EXPECT_FALSE(gather({last.epoch, last.height + 1}));
 }
 
@@ -132,7 +143,7 @@ TEST_F(Executions, RefuseACheckpointWhoseRosterOrEpochIsNotItsHeaders) {
   EXPECT_FALSE(is_restored_with([](Chain& bad) { ++bad.terms.roster[0]; }));
   EXPECT_FALSE(is_restored_with([](Chain& bad) { ++bad.terms.epoch; }));
   EXPECT_FALSE(is_restored_with([](Chain& bad) { ++bad.terms.start; }));
-  EXPECT_FALSE(is_restored_with([](Chain& bad) { bad.tips.pop_back(); }));
+  EXPECT_FALSE(is_restored_with([](Chain& bad) { bad.tips = {Tip{{seats}}}; }));
 }
 
 TEST_F(Executions, ShowTheDoorARevocationOrANewKeyAtOnce) {

@@ -98,11 +98,10 @@ TEST_F(StateMachineTest, TheOperatorsSetTheTimeBackInANewEraAndEpoch) {
 }
 
 // Only a checkpoint frees the log of them.
-TEST_F(StateMachineTest, WithdrawnBatchesBringACheckpointNearer) {
-  const SharedBatch padded = make_batch({.number = 1}, {GatewayRequest{.tags = std::vector<Tag>(8000)}});
-  const SharedBatch withdrawal = make_batch({.number = 2, .withdraws = 1}, {});
+TEST_F(StateMachineTest, SupersededRunsBringACheckpointNearer) {
   Execution execution;
-  while (!execution.is_checkpoint) execution = state.execute({{}, state.height() + 1}, {padded, withdrawal});
+  for (u32 attempt = 1; !execution.is_checkpoint; ++attempt)
+    execution = state.execute({.height = state.height() + 1, .tips = {{{}, {1, attempt}}}}, {});
   EXPECT_TRUE(execution.results.empty());
   EXPECT_LT(state.height().value, keys.cluster().genesis().checkpoint_blocks);
 }

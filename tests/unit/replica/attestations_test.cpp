@@ -70,7 +70,6 @@ struct EpochChanges : testing::Test, fakes::FakeProcess {
   EpochChanges() {
     chain.header.height = {10};
     chain.terms = {old_epoch, Height{10}, Roster(seats, incarnation)};
-    chain.tips.resize(seats);
     epochs.follow(chain, chain.tips);
   }
 

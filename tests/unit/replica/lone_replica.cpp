@@ -51,8 +51,8 @@ void LoneReplica::ask(CallerId caller, ToDoor message) {
 }
 
 Ballot LoneReplica::propose(Height height, Seat variety) {
-  Proposal proposal{{}, {{}, height, fakes::start_of_time, 0, variety, std::vector<Tip>(seats)}};
-  const Summary summary{{}, 1, fakes::start_of_time, std::vector<Holding>(seats)};
+  Proposal proposal{{}, {{}, height, fakes::start_of_time, 0, variety, Tips{}}};
+  const Summary summary{{}, 1, fakes::start_of_time};
   for (const Seat seat : others) {
     proposal.summaries.push_back(
         std::make_shared<const SignedSummary>(SignedSummary{summary, endorse(member(seat), summary)}));
@@ -64,10 +64,11 @@ Ballot LoneReplica::propose(Height height, Seat variety) {
 }
 
 Block LoneReplica::next_block(const std::vector<Request>& requests) {
-  const SharedBatch batch = make_batch({{}, 0, lane_end.number + 1, lane_end.digest}, requests);
+  const SharedBatch batch = make_batch(header_after({}, lane_end), requests);
   deliver(member(0), batch);
-  Block block{{}, replica->report().executed + 1, fakes::start_of_time, 0, 1, std::vector<Tip>(seats)};
-  block.tips[0] = lane_end = fakes::tip_of(batch);
+  Block block{{}, replica->report().executed + 1, fakes::start_of_time, 0, 1, Tips{}};
+  lane_end = batch->tip();
+  block.tips = {lane_end};
   return block;
 }
 

@@ -52,7 +52,7 @@ struct LoneReplica : fakes::SevenSeats, CallerLinks {
   std::optional<Replica> replica;
   std::map<PublicKey, PeerId> links;
   CallerId last_caller = 0;
-  Tip lane_end;
+  Tip lane_end = opening(0);
 };
 
 }  // namespace keelhold

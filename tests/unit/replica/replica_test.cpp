@@ -201,7 +201,6 @@ TEST_F(OneReplica, HaltsOnceFPlusOneSeatsAttestAnotherState) {
   EXPECT_TRUE(runtime->halted());
 }
 
-// It vouches for its own lane without checking it again.
 TEST_F(OneReplica, PutsNoForgeryInItsOwnLane) {
   GatewayRequest unsigned_payment = keys.request(0, {Transfer{1, 0, 1, 5}});
   unsigned_payment.signature[0] ^= 1;
