@@ -4,6 +4,8 @@
 Gateways send five transfers a second each, so they cannot batch, and every transfer has its own Ed25519 signature. One
 check costs 82 us: 2.5 cores at 30,000 a second, for each replica that does it.
 
+Since superseded in part: [runs](a-lane-for-every-door.md) have replaced the withdrawal of a batch.
+
 ## Options
 1. **Every replica checks.**
 2. **The door and f others check.** The rest take the word of those f+1, and check only if it is late.
