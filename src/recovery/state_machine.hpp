@@ -23,7 +23,7 @@ struct Chain {
   Height last_checkpoint;
   u64 operations_since_checkpoint = 0;
   RecentVerdicts::Size recent_verdicts;  // in a snapshot, their pages come before the ledger's
-  u64 runs_since_checkpoint = 0;  // that superseded another
+  u64 runs_since_checkpoint = 0;         // that superseded another
 };
 
 struct Execution {
