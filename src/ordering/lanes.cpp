@@ -22,6 +22,12 @@ std::vector<u32> find_untagged(const Batch& batch, const TagKeys& keys) {
 
 using Authenticity = Lane::Authenticity;
 
+// Then the bare opening of its run would only cost a block.
+bool is_about_to_list(const Lane& lane) {
+  const auto next = lane.held().find({lane.run(), lane.base().number + 1});
+  return next != lane.held().end() && *next->second.authenticity != Authenticity::forged;
+}
+
 }  // namespace
 
 Lanes::Lanes(const Context& context, SummaryTable& summaries, const Tips& executed)
@@ -323,7 +329,7 @@ Time Lanes::summarise() {
     std::size_t room = limits::seat_batches;
     for (const Lane& lane : lanes_of(seat)) {
       LaneAck ack = ack_for(lane, std::clamp<std::size_t>(room, 1, limits::lane_batches));
-      if (ack.end().id() <= lane.executed().id()) continue;
+      if (ack.end().id() <= lane.executed().id() || (ack.digests.empty() && is_about_to_list(lane))) continue;
       room -= std::min(room, ack.digests.size());
       ends.push_back(ack.end());
       summary.lanes.push_back(std::move(ack));

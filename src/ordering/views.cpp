@@ -4,6 +4,11 @@
 #include "ordering/view_change.hpp"
 
 namespace keelhold {
+namespace {
+
+constexpr Duration first_repeat_min = 4ms;
+
+}  // namespace
 
 Views::Views(const Context& context, Agreement& agreement)
     : context_(context), agreement_(agreement), members_(context.cluster.seats()), began_(context.now()) {}
@@ -69,7 +74,11 @@ void Views::send_view_change() {
     ViewChange change{context_.terms.epoch, view_, agreement_.locks()};
     Endorsement endorsement = context_.endorse(digest_of(change));
     own_change_ = SignedViewChange{std::move(change), endorsement};
+    repeat_after_ = first_repeat_min + 2 * context_.gauge.delay();
   }
+  // A view may be given up in less than a beat, so one lost message would otherwise cost a whole view.
+  repeat_at_ = context_.now() + repeat_after_;
+  repeat_after_ = std::min(2 * repeat_after_, beat);
   if (leader() == context_.seat()) {
     members_[leader()].change = own_change_;
   } else {
@@ -154,14 +163,14 @@ Height Views::widely_decided() const {
 }
 
 Time Views::poll() {
-  if (!in_view_ && !own_change_) send_view_change();
+  if (!in_view_ && (!own_change_ || repeat_at_ <= context_.now())) send_view_change();
   if (!in_view_) try_new_view();
   if (beat_at_ <= context_.now()) {
     beat_at_ = context_.now() + beat;
     announce();
     resend();
   }
-  return beat_at_;
+  return !in_view_ && own_change_ ? std::min(beat_at_, repeat_at_) : beat_at_;
 }
 
 void Views::announce() {
@@ -171,7 +180,6 @@ void Views::announce() {
 // Votes go again to all while any replica stands still: the one that is stuck may be waiting for a commit
 // vote from another, which lacks a prepare vote from a third.
 void Views::resend() {
-  if (!in_view_) send_view_change();
   const Time now = context_.now();
   Member& self = members_[context_.seat()];
   self.progress.decided = agreement_.decided();

@@ -58,6 +58,8 @@ class Views {
   bool in_view_ = true;
   LogMark entry_logged_ = 0;
   std::optional<SignedViewChange> own_change_;
+  Time repeat_at_;  // the own view change
+  Duration repeat_after_{};
   std::optional<NewView> own_new_view_;
   std::vector<Member> members_;
   Time began_;

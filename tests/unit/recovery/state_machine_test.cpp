@@ -100,8 +100,11 @@ TEST_F(StateMachineTest, TheOperatorsSetTheTimeBackInANewEraAndEpoch) {
 // Only a checkpoint frees the log of them.
 TEST_F(StateMachineTest, SupersededRunsBringACheckpointNearer) {
   Execution execution;
-  for (u32 attempt = 1; !execution.is_checkpoint; ++attempt)
-    execution = state.execute({.height = state.height() + 1, .tips = {{{}, {1, attempt}}}}, {});
+  for (u32 attempt = 1; !execution.is_checkpoint; ++attempt) {
+    Block block{.height = state.height() + 1};
+    for (u8 slot = 0; slot < limits::lanes_per_seat; ++slot) block.tips.push_back({{0, slot}, {1, attempt}});
+    execution = state.execute(block, {});
+  }
   EXPECT_TRUE(execution.results.empty());
   EXPECT_LT(state.height().value, keys.cluster().genesis().checkpoint_blocks);
 }
