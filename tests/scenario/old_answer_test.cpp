@@ -187,6 +187,8 @@ TEST_F(BorrowedAnswers, NoDiskIsWipedBeforeItsHandoverIsOnOthers) {
 
 TEST_F(BorrowedAnswers, OneDoorCannotHideAReplacedWardenFromWhoeverProposesTheNext) {
   begin();
+  // Or doors would show seat 1's signature whenever its lease happens to be the longest.
+  drop([](Seat from, Seat, const PeerMessage& message) { return from == 1 && is<Attestation>(message); });
   pay();
   std::optional<DoorStanding> old;
   std::optional<Seat> hostile;  // the first to be asked
@@ -204,6 +206,7 @@ TEST_F(BorrowedAnswers, OneDoorCannotHideAReplacedWardenFromWhoeverProposesTheNe
     return true;
   };
   ASSERT_TRUE(eventually([&] { return old.has_value(); }));
+  heal();
   machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
   ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1; }));
   stage().run_for(3s);

@@ -35,7 +35,7 @@ TEST_F(DoorLeases, AccuseNobodyByVotingTwice) {
     const Ballot ballot{.block = {block}};
     return SignedBallot{ballot, door.endorse(cluster, digest_of(ballot))};
   };
-  EXPECT_FALSE(Evidence().add(verifier, {vote(1), vote(2)}));
+  EXPECT_FALSE(Evidence().add(verifier, {vote(1), vote(2)}, fakes::start_of_time));
 }
 
 TEST_F(DoorLeases, AreVoidWithTheReplicasSlotOrOneOutOfRange) {
