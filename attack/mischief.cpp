@@ -27,6 +27,12 @@ GatewayRequest signed_request(const Turn& turn, TransferId floor, std::vector<Op
   return {std::move(order), signature};
 }
 
+template <class Query>
+Query signed_query(const Turn& turn, Query query) {
+  query.signature = turn.cluster.sign(turn.gateway.key, query_digest(query));
+  return query;
+}
+
 void send_to_all(const Turn& turn, const ToDoor& message, std::string_view act) {
   for (std::size_t door = 0; door < turn.doors.size(); ++door) {
     turn.send(door, message);
@@ -89,8 +95,10 @@ void flood(const Turn& turn) {
   send_to_all(turn, Submit{signed_request(turn, 0, {reads.begin(), reads.begin() + middling_operations})},
               "sent a middling request");
   send_to_all(turn, Submit{signed_request(turn, id, {payment(turn, id, 1)})}, "sent a transfer");
-  send_to_all(turn, FindVerdict{2 * id, gateway, id / 2, 1}, "sent a query");
-  send_to_all(turn, WalkAccount{2 * id + 1, gateway, own_account(turn), 0, limits::entries_per_query, 1},
+  send_to_all(turn, signed_query(turn, FindVerdict{2 * id, gateway, id / 2, 1}), "sent a query");
+  send_to_all(turn,
+              signed_query(
+                  turn, WalkAccount{2 * id + 1, gateway, own_account(turn), 0, limits::entries_per_query, 1}),
               "sent a query");
   for (std::size_t count = 0; count < probes_per_turn; ++count) send_to_all(turn, Probe{id}, "sent a probe");
 }

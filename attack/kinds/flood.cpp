@@ -131,7 +131,6 @@ class Flood final : public Attack {
       foothold_.send(replicas, FetchPiece{checkpoint_, static_cast<u32>(foothold_.below(pieces_tried))});
       foothold_.send(replicas, FetchContents{checkpoint_.height + 1 + foothold_.below(blocks_since + 1)});
       foothold_.send(replicas, FetchBlocks{checkpoint_.height + 1});
-      foothold_.send(replicas, FetchAttestations{recent});
       foothold_.send(replicas, FetchRoots{{0, limits::roots_per_message}});
       foothold_.send(all, FetchSlice{volleys_, foothold_.below(sealed + 1), index});
       foothold_.send(all, LookUp{volleys_, VerdictOn{index, foothold_.runtime.random()}});

@@ -79,6 +79,8 @@ class Garbage final : public Attack {
       return foothold_.signed_summary((*summary)->summary);
     if (const auto* real = as<Attestation>(message))
       return Attestation{real->header, real->block, foothold_.sign(real->header)};
+    if (const auto* real = as<BlockResults>(message))
+      return BlockResults{real->header, foothold_.sign(real->header), real->range};
     if (const auto* real = as<SignedViewChange>(message)) {
       return SignedViewChange{real->change, {foothold_.identity.lease, foothold_.sign(real->change)}};
     }

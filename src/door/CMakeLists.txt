@@ -1,1 +1,1 @@
-keelhold_layer(door USES keelhold_recovery)
+keelhold_layer(door USES keelhold_ordering)

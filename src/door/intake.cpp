@@ -82,12 +82,14 @@ bool Intake::has_room() const {
 void Intake::let_in(Item item) {
   let_in_bytes_ += bytes_of(item);
   enter_window(item);
-  const bool is_authentic =
-      !suspects_.contains(*item.institution) && process_.tag_keys.authenticates(item.request, item.digest);
-  (is_authentic ? ready_ : unchecked_).push_back(std::move(item));
+  const auto* from_gateway = std::get_if<GatewayRequest>(&item.request);
+  const bool needs_check = from_gateway == nullptr || !is_within_limits(cluster_, *from_gateway) ||
+                           suspects_.contains(*item.institution);
+  (needs_check ? unchecked_ : ready_).push_back(std::move(item));
 }
 
 void Intake::repack(const std::vector<SharedBatch>& batches) {
+  if (batches.empty()) return;
   std::deque<Item> later = std::exchange(ready_, {});
   for (const SharedBatch& batch : batches) {
     for (const Request& request : batch->requests()) {
@@ -98,7 +100,7 @@ void Intake::repack(const std::vector<SharedBatch>& batches) {
   std::ranges::move(later, std::back_inserter(ready_));
 }
 
-// All that was taken on a tag has its signature checked, which finds every forgery and whose it is.
+// All that was taken on trust has its signature checked, which finds every forgery and whose it is.
 void Intake::take_back(const std::vector<SharedBatch>& abandoned) {
   std::map<Digest, InstitutionId> senders;
   for (const Packed& packed : packed_) senders[packed.digest] = packed.institution;
@@ -112,25 +114,25 @@ void Intake::take_back(const std::vector<SharedBatch>& abandoned) {
   }
 }
 
-Time Intake::poll(LaneWriter& lane, const std::function<bool(const Digest&)>& is_wanted) {
+Time Intake::poll(LaneWriter& lane, const IsWanted& is_wanted) {
   if (const auto abandoned = lane.restart_if_held_up(); !abandoned.empty()) take_back(abandoned);
   for (; !packed_.empty() && packed_.front().place <= lane.executed(); packed_.pop_front()) {
     leave_window(packed_.front().institution, packed_.front().bytes);
   }
   while (waiting_.can_pop() && has_room()) let_in(waiting_.pop());
-  if (!ready_.empty() && lane.next_batch_at() <= process_.now()) pack(lane, is_wanted);
+  if (!ready_.empty() && lane.next_batch_at() <= runtime_.now()) pack(lane, is_wanted);
   while (waiting_.can_pop() && has_room()) let_in(waiting_.pop());
   return std::min(start_checks(), ready_.empty() ? never : lane.next_batch_at());
 }
 
-void Intake::pack(LaneWriter& lane, const std::function<bool(const Digest&)>& is_wanted) {
+void Intake::pack(LaneWriter& lane, const IsWanted& is_wanted) {
   std::vector<Request> requests;
   requests.reserve(ready_.size());
   const LaneWriter::Place place = lane.next_place();
   std::size_t bytes = batch_overhead_bytes;
   for (; !ready_.empty() && bytes + bytes_of(ready_.front()) <= limits::batch_bytes; ready_.pop_front()) {
     Item& item = ready_.front();
-    if (!is_wanted(item.digest)) {
+    if (!is_wanted(item, place)) {
       drop(item);
       continue;
     }
@@ -161,8 +163,8 @@ void Intake::drop(const Item& item) {
 
 Time Intake::start_checks() {
   if (unchecked_.empty()) return never;
-  if (process_.now() < checks_started_at_ + check_gap) return checks_started_at_ + check_gap;
-  checks_started_at_ = process_.now();
+  if (runtime_.now() < checks_started_at_ + check_gap) return checks_started_at_ + check_gap;
+  checks_started_at_ = runtime_.now();
   while (!unchecked_.empty()) {
     std::vector<Item> items;
     for (; !unchecked_.empty() && items.size() < requests_per_job; unchecked_.pop_front()) {
@@ -176,9 +178,9 @@ Time Intake::start_checks() {
 
 void Intake::check(std::vector<Item> items) {
   using Checked = std::vector<std::pair<Item, bool>>;
-  process_.runtime.run(
+  runtime_.run(
       Queue::compute,
-      [&cluster = process_.cluster, items = std::move(items)]() mutable {
+      [&cluster = cluster_, items = std::move(items)]() mutable {
         Checked checked;
         for (Item& item : items) {
           const bool authentic = is_authentic(cluster, item.request);

@@ -7,11 +7,12 @@
 
 namespace keelhold {
 
-// The way from a door into its lane: wait fairly, be authenticated, be packed into a batch. Load is shed at
-// the entrance, before any costly work.
+// The way from a door into its lane: wait fairly, and be packed into a batch. Load is shed at the entrance,
+// before any costly work.
 //
-// A good tag is enough, until an institution has been caught sending one with a false signature. That holds
-// up the lane for a few round trips, so from then on this door checks all of that institution's signatures.
+// The connection has proved who sends a request, and replicas authenticate it for themselves. So a door
+// checks no gateway's signature until an institution has been caught sending a forgery. That holds up the
+// lane for a few round trips, so from then on this door checks all of that institution's signatures.
 class Intake {
  public:
   struct Item {
@@ -27,8 +28,11 @@ class Intake {
     GatewayId gateway = 0;
   };
 
-  Intake(const Process& process, std::function<void(const Digest&)> on_forged)
-      : process_(process), on_forged_(std::move(on_forged)) {}
+  // Whether the request is still awaited. If so, it is about to be packed at that place.
+  using IsWanted = std::function<bool(const Item&, LaneWriter::Place)>;
+
+  Intake(const Cluster& cluster, Runtime& runtime, std::function<void(const Digest&)> on_forged)
+      : cluster_(cluster), runtime_(runtime), on_forged_(std::move(on_forged)) {}
 
   // False if the sender has had its share.
   bool admit(Sender sender, Request request, const Digest& digest);
@@ -36,7 +40,7 @@ class Intake {
   void repack(const std::vector<SharedBatch>& batches);
 
   // Skips requests that are no longer wanted.
-  Time poll(LaneWriter& lane, const std::function<bool(const Digest&)>& is_wanted);
+  Time poll(LaneWriter& lane, const IsWanted& is_wanted);
   // Those that have been cut since the last call, for the replicas.
   std::vector<SharedBatch> take_batches() { return std::exchange(cut_, {}); }
 
@@ -52,14 +56,15 @@ class Intake {
   bool has_share(Sender sender, std::size_t cost) const;
   void let_in(Item item);
   void take_back(const std::vector<SharedBatch>& abandoned);
-  void pack(LaneWriter& lane, const std::function<bool(const Digest&)>& is_wanted);
+  void pack(LaneWriter& lane, const IsWanted& is_wanted);
   void enter_window(const Item& item);
   void leave_window(InstitutionId institution, std::size_t bytes);
   void drop(const Item& item);
   Time start_checks();
   void check(std::vector<Item> items);
 
-  const Process& process_;
+  const Cluster& cluster_;
+  Runtime& runtime_;
   std::function<void(const Digest&)> on_forged_;
   // By institution, size and gateway. Without the second, a single payment would wait for a file from each of
   // its institution's other gateways.
@@ -71,7 +76,7 @@ class Intake {
   std::deque<Item> ready_;
   std::size_t let_in_bytes_ = 0;  // unchecked, being checked, or ready
   std::vector<SharedBatch> cut_;
-  std::deque<Packed> packed_;     // and not yet executed
+  std::deque<Packed> packed_;  // and not yet executed
   boost::unordered_flat_map<InstitutionId, std::size_t>
       under_way_bytes_;  // from leaving the queue until execution
 };

@@ -11,6 +11,9 @@ namespace keelhold {
 // Consecutive leaves of a block's tree of results. A block executes each lane's batches together, so one
 // range usually holds all that a door is waiting for.
 struct ResultRange {
+  // The last of the lane's batches whose results these are.
+  Epoch epoch;
+  BatchId last_batch;
   u32 first = 0;
   u32 count = 0;
   Bytes results;      // their encodings, back to back. A door decodes only one replica's copy
@@ -48,7 +51,9 @@ struct FetchRegistryPage {
 // Sent when it changes, and now and then.
 struct ClusterNews {
   SignedWardenList wardens;
-  std::vector<Lease> doors;  // that the replica has links to; only for a door of its own seat
+  // The rest is only for a door of the replica's own seat.
+  Duration quorum_delay{};   // to reach 2f + 1 replicas, have them sync, and hear back
+  std::vector<Lease> doors;  // that the replica has links to
 };
 
 // From a door to a replica of its own seat. The query's signature, not the door, says who asks.

@@ -18,6 +18,12 @@ struct QueryClaim {
 
 }  // namespace
 
+std::optional<GatewayId> gateway_of(const HistoryQuery& query) {
+  if (const auto* walk = std::get_if<WalkAccount>(&query)) return walk->gateway;
+  if (const auto* find = std::get_if<FindVerdict>(&query)) return find->gateway;
+  return std::nullopt;
+}
+
 Digest query_digest(HistoryQuery query) {
   std::visit(
       [](auto& kind) {
@@ -26,6 +32,10 @@ Digest query_digest(HistoryQuery query) {
       },
       query);
   return digest_of(QueryClaim{query});
+}
+
+bool is_operator(const Cluster& cluster, const PublicKey& key) {
+  return key == cluster.genesis().clerk || std::ranges::count(cluster.genesis().operators, key) > 0;
 }
 
 bool is_signed_by(const Cluster& cluster, const PublicKey& key, const HistoryQuery& query) {

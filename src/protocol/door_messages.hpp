@@ -54,9 +54,13 @@ struct ReadJournal {
 // the key that the connection proved.
 using HistoryQuery = std::variant<WalkAccount, FindVerdict, ReadJournal>;
 
+// Nothing for an operator's query.
+std::optional<GatewayId> gateway_of(const HistoryQuery& query);
 // What is signed: all but the query's number and its signature. A door that asks again learns nothing that
 // the asker did not ask for.
 Digest query_digest(HistoryQuery query);
+// An operator's key or the clerk's: it may read the whole journal, and submit operators' orders.
+bool is_operator(const Cluster& cluster, const PublicKey& key);
 bool is_signed_by(const Cluster& cluster, const PublicKey& key, const HistoryQuery& query);
 
 // From a warden, to a door that still shows endorsements under a replaced warden's leases. Otherwise a thief

@@ -42,11 +42,6 @@ struct Echo {
   Duration sync_time{};  // of the sender's log, lately
 };
 
-// Asks for attestations under the peer's present lease, for executed blocks from `first` on.
-struct FetchAttestations {
-  Height first;
-};
-
 // Asks which blocks the peer has executed from `first` on. The link vouches for the reply.
 struct FetchBlocks {
   Height first;
@@ -90,7 +85,7 @@ struct RecalledVote {
 };
 
 using RecoveryMessage =
-    std::variant<Attestation, Standing, Echo, FetchAttestations, FetchBlocks, Blocks, FetchContents, Contents,
-                 FetchManifest, Manifest, FetchPiece, Piece, RecallVote, RecalledVote>;
+    std::variant<Attestation, Standing, Echo, FetchBlocks, Blocks, FetchContents, Contents, FetchManifest,
+                 Manifest, FetchPiece, Piece, RecallVote, RecalledVote>;
 
 }  // namespace keelhold

@@ -43,7 +43,7 @@ Attestations::Own* Attestations::find(Height height) {
 }
 
 const Endorsement& Attestations::endorsement_of(Own& own) {
-  if (!own.endorsement) own.endorsement = process_.identity.endorse(process_.cluster, own.digest);
+  if (!own.endorsement) own.endorsement = process_.endorse(own.digest);
   return *own.endorsement;
 }
 
@@ -75,21 +75,6 @@ std::vector<std::optional<Attestations::Seen>*> Attestations::agreeing_with(cons
                       endorsement.lease.terms.expires);
   });
   return agreeing;
-}
-
-bool Attestations::precheck(Height height) {
-  Own* own = find(height);
-  if (own == nullptr) return false;
-  if (!own->precheck) {
-    const auto agreeing = agreeing_with(*own);
-    if (agreeing.empty()) return false;
-    std::vector<Precheck::Claim> claims;
-    for (const auto* seen : std::span(agreeing).first(process_.cluster.f())) {
-      claims.push_back({(*seen)->endorsement, own->digest});
-    }
-    own->precheck.emplace(process_, std::move(claims));
-  }
-  return own->precheck->is_done();
 }
 
 std::optional<AttestedHeader> Attestations::attested(Height height) {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "ordering/precheck.hpp"
+#include "ordering/context.hpp"
 #include "protocol/door_messages.hpp"
 #include "protocol/recovery_messages.hpp"
 
@@ -30,8 +30,6 @@ class Attestations {
 
   // Nothing until f other seats have signed the same.
   std::optional<AttestedHeader> attested(Height height);
-  // True once attested() is worth asking, and will not have to check signatures itself.
-  bool precheck(Height height);
   std::optional<AttestedHeader> newest_attested();
   std::optional<SyncedHeader> newest_synced(const std::function<bool(LogMark)>& is_synced, u64 probe) const;
 
@@ -45,7 +43,6 @@ class Attestations {
     Block block;
     LogMark mark = 0;
     std::optional<Endorsement> endorsement;
-    std::optional<Precheck> precheck;
   };
 
   struct Seen {

@@ -51,6 +51,18 @@ u64 runs_superseded(const Tips& executed, const Tips& tips) {
   });
 }
 
+// The range that takes the batch's results, which begin at leaf `first`.
+ResultRange& range_for(const Batch& batch, std::vector<LaneResults>& lanes, u32 first) {
+  if (lanes.empty() || lanes.back().lane != batch.lane ||
+      lanes.back().range.results.size() >= limits::result_range_bytes) {
+    lanes.push_back({batch.lane, {.epoch = batch.epoch, .first = first}});
+  }
+  ResultRange& range = lanes.back().range;
+  range.last_batch = batch.id();
+  range.count += static_cast<u32>(batch.size());
+  return range;
+}
+
 std::optional<GatewayId> gateway_named_by(const Request& request) {
   const auto* signed_order = std::get_if<OperatorRequest>(&request);
   if (signed_order == nullptr) return std::nullopt;
@@ -165,12 +177,14 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   Execution execution;
   std::size_t requests = 0;
   for (const SharedBatch& batch : batches) requests += batch->size();
-  execution.results.reserve(requests);
-  execution.tree.reserve(requests);
-  for (const SharedBatch& batch : batches) execute(*batch, execution);
+  MerkleTree tree;
+  tree.reserve(requests);
+  for (const SharedBatch& batch : batches) execute(*batch, execution, tree);
+  const MerklePaths paths(tree);
+  for (LaneResults& own : execution.lanes) own.range.border = paths.border(own.range.first, own.range.count);
   chain_.runs_since_checkpoint += runs_superseded(chain_.tips, block.tips);
-  header.result_count = static_cast<u32>(execution.results.size());
-  header.results_root = execution.tree.root();
+  header.result_count = static_cast<u32>(tree.size());
+  header.results_root = tree.root();
   header.journal_size = ledger_.journal().size();
   header.journal_root = ledger_.journal().root();
 
@@ -193,7 +207,9 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   return execution;
 }
 
-void StateMachine::execute(const Batch& batch, Execution& execution) {
+void StateMachine::execute(const Batch& batch, Execution& execution, MerkleTree& tree) {
+  if (batch.size() == 0) return;
+  ResultRange& range = range_for(batch, execution.lanes, static_cast<u32>(tree.size()));
   // Each request is decoded a turn early, so that its accounts come from memory while the one before runs.
   std::array<Request, 2> decoded;
   const auto fetch = [&](std::size_t index) {
@@ -211,8 +227,11 @@ void StateMachine::execute(const Batch& batch, Execution& execution) {
     const Request& request = decoded[index % decoded.size()];
     const u64 entries_before = ledger_.journal().size();
     const Digest& digest = batch.request_digest(index);
-    const Result& result = execution.results.emplace_back(Result{digest, execute(request, digest)});
-    execution.tree.append(digest_of(result));
+    const Result result{digest, execute(request, digest)};
+    const std::size_t offset = range.results.size();
+    range.results.resize(offset + encoded_size(result));
+    encode_at(range.results.data() + offset, result);
+    tree.append(digest_of_encoding(Result::domain, ByteView(range.results).subspan(offset)));
     if (const auto gateway = gateway_named_by(request)) execution.gateways_named.push_back(*gateway);
     execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
                                          result.operations.size() / idle_operations_per_count);

@@ -4,6 +4,7 @@
 #include "ledger/recent_verdicts.hpp"
 #include "ordering/context.hpp"
 #include "ordering/cut.hpp"
+#include "protocol/door_link_messages.hpp"
 
 namespace keelhold {
 
@@ -26,9 +27,14 @@ struct Chain {
   u64 runs_since_checkpoint = 0;         // that superseded another
 };
 
+// Ready to be sent to the lane's writer, so that the thread that votes does nothing for a single request.
+struct LaneResults {
+  LaneId lane;
+  ResultRange range;
+};
+
 struct Execution {
-  std::vector<Result> results;
-  MerkleTree tree;                        // over the results
+  std::vector<LaneResults> lanes;         // in the order of execution; several for a lane with many results
   Tips tips;                              // reached in the block's own epoch
   std::vector<GatewayId> gateways_named;  // by operators' orders
   u64 operations = 0;
@@ -66,7 +72,7 @@ class StateMachine {
         recent_(std::move(recent)),
         ledger_(std::move(ledger)) {}
 
-  void execute(const Batch& batch, Execution& execution);
+  void execute(const Batch& batch, Execution& execution, MerkleTree& tree);
   std::vector<OperationResult> execute(const Request& request, const Digest& digest);
   OperationResult execute(const OperatorOrder& order);
   Outcome hand_over(const HandoverOrder& order);

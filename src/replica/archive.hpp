@@ -34,7 +34,7 @@ class Archive {
   void on_peer_down(PeerId peer);
   void on_message(PeerId peer, const HistoryMessage& message);
 
-  // The door has checked that the caller may see this. Each gets one Entries in reply; a copy of one
+  // ForwardedQueries has checked that the caller may see this. Each gets one Entries in reply; a copy of one
   // that is still open gets none.
   void on_query(CallerId caller, const WalkAccount& query) { queries_.add(caller, query); }
   void on_query(CallerId caller, const FindVerdict& query) { queries_.add(caller, query); }

@@ -1,5 +1,6 @@
 #include "replica/replica.hpp"
 
+#include "ordering/cut.hpp"
 #include "recovery/disk_claim.hpp"
 
 namespace keelhold {
@@ -22,17 +23,25 @@ Replica::Replica(const Cluster& cluster, Identity identity, const Grant& grant, 
       process_{cluster, identity_, runtime, verifier_, gauge_, tag_keys_},
       callers_(callers),
       peers_(cluster, peers),
+      loopback_(peers),
+      queries_(cluster, runtime, loopback_),
       disk_claimed_(claim_disk(verifier_, identity_, grant.first_start, runtime, files)),
       log_(runtime, files),
       checkpoints_(cluster, runtime, files),
-      archive_(cluster, identity_, runtime, files, peers, callers),
+      archive_(cluster, identity_, runtime, files, peers, queries_),
       epochs_(process_, *this),
       catch_up_(process_, peers_),
       log_replay_(runtime, log_, catch_up_),
       attestations_(process_),
-      door_(process_, callers),
+      door_feed_(process_, loopback_, attestations_),
+      ingress_(identity_.lease, verifier_, runtime, loopback_, callers,
+               [this](GatewayId gateway) {
+                 return state_ && serves_gateways() ? state_->gateway(gateway) : std::nullopt;
+               }),
       supplier_(process_, peers_, log_, checkpoints_) {
   verifier_.learn(identity_.lease.terms.wardens);
+  door_feed_.on_writer_up(Loopback::self, identity_.lease, nullptr);
+  ingress_.on_replica_up(Loopback::self, identity_.lease);
   if (disk_claimed_) {
     read_disk(grant.first_start, grant.mark);
   } else {
@@ -46,6 +55,7 @@ Time Replica::poll() {
     return never;
   }
   Time wake = never;
+  deliver_own_messages();
   if (state_) {
     if (follows_blocks_) {
       if (!tag_keys_.is_warm()) sweep_tag_keys();
@@ -55,16 +65,15 @@ Time Replica::poll() {
       wake = std::min(wake, catch_up_.poll());
       consider_stopping();
     }
-    if (const auto overdue = door_.send_answers(attestations_))
-      peers_.send_to_all(FetchAttestations{*overdue});
     wake = std::min(wake, log_.poll());
     wake = std::min(wake, checkpoints_.poll(log_.synced()));
   }
   just_lost_.clear();
   if (beat_at_ <= process_.now()) on_beat();
-  door_.set_state(door_state());
-  return std::min({wake, beat_at_, transfer_state(), door_.poll(), supplier_.poll(), answer_queries(),
-                   archive_.poll(), warden_news_.poll(process_.now())});
+  ingress_.set_state(door_state());
+  wake = std::min({wake, beat_at_, transfer_state(), ingress_.poll(), supplier_.poll(), answer_queries(),
+                   queries_.poll(), archive_.poll(), warden_news_.poll(process_.now())});
+  return loopback_.has_message() ? process_.now() : wake;
 }
 
 Time Replica::order_and_execute() {
@@ -80,24 +89,22 @@ Time Replica::order_and_execute() {
 }
 
 Time Replica::write_own_lane() {
-  const Time wake = door_.take_requests();
-  for (const SharedBatch& batch : door_.take_batches()) {
-    send_to_all(batch);
-    epochs_.on_message(identity_.lease, batch);
-  }
-  LaneWriter& lane = door_.lane();
-  if (const auto query = lane.take_query()) {
-    send_to_all(*query);
-    const LaneReport own = epochs_.current().lanes().on_query(*query);
-    for (const SharedBatch& batch : lane.on_report(identity_.seat(), own))
-      epochs_.on_message(identity_.lease, batch);
-  }
-  return std::min(wake, lane.next_query_at());
+  deliver_own_messages();
+  const Time wake = ingress_.write_lane();
+  deliver_own_messages();
+  return wake;
+}
+
+void Replica::deliver_own_messages() {
+  while (loopback_.has_message()) on_writer_message(Loopback::self, identity_.lease, loopback_.take());
 }
 
 Time Replica::answer_queries() {
   if (state_ && state_->is_busy()) return never;
-  for (const auto& [caller, query] : std::exchange(walks_, {})) on_walk(caller, query);
+  if (state_) {
+    for (const auto& [caller, query] : queries_.take_admitted(*state_))
+      std::visit([&, id = caller](const auto& kind) { archive_.on_query(id, kind); }, query);
+  }
   return archive_.answer_queries();
 }
 
@@ -117,23 +124,28 @@ bool Replica::finish_block() {
   Execution& execution = finished->execution;
   apply(*finished, log_.append(ExecutedBlock{block, finished->batches}));
   const Chain& chain = state_->chain();
-  if (execution.ends_epoch || peers_.executed() <= block.height + attests_within_blocks) {
-    peers_.send_to_all(attestations_.attestation(block.height));
-  }
-  door_.on_executed(block.height, execution);
+  const bool is_recent = execution.ends_epoch || peers_.executed() <= block.height + attests_within_blocks;
+  door_feed_.on_executed(execution, *state_, is_recent);
+  if (is_recent) peers_.send_to_all(attestations_.attestation(block.height));
   advanced_at_ = executed_at_ = process_.now();
 
   if (execution.ends_epoch) {
     process_.runtime.info("epoch {} begins after block {}, led by seat {}", chain.terms.epoch, block.height,
                           chain.terms.first_leader);
   }
-  door_.follow(block.epoch, execution.tips);
-  door_.follow(chain.terms.epoch, chain.tips);
+  follow_own_lane(block.epoch, execution.tips);
   epochs_.follow(chain, execution.tips);
   catch_up_.on_executed(block.height, chain.terms.epoch);
   restore_votes();
   if (execution.is_checkpoint) start_log_file();
   return true;
+}
+
+// `tips` are those that the state has reached in `epoch`, which may have ended since.
+void Replica::follow_own_lane(Epoch epoch, const Tips& tips) {
+  const LaneWriter::Place executed{epoch, tip_in(tips, {identity_.seat()}).id()};
+  ingress_.on_executed(executed);
+  ingress_.follow(state_->chain().header);
 }
 
 std::optional<std::vector<SharedBatch>> Replica::gather(const Block& block) {
@@ -190,7 +202,8 @@ void Replica::on_beat() {
   }
   log_.drop_through(checkpoints_.prune(supplier_.in_use()));
   sweep_tag_keys();
-  door_.set_members(member_keys());
+  door_feed_.on_beat(*state_);
+  ingress_.set_quorum_delay(gauge_.delay());
 }
 
 void Replica::sweep_tag_keys() {
@@ -198,16 +211,6 @@ void Replica::sweep_tag_keys() {
     const auto admitted = state_->gateway(gateway);
     return admitted ? std::optional(admitted->key) : std::nullopt;
   });
-}
-
-std::vector<PublicKey> Replica::member_keys() const {
-  std::vector<PublicKey> keys(process_.cluster.seats());
-  const auto note = [&](const Lease& lease) {
-    if (state_->chain().terms.has_member(lease)) keys[lease.terms.seat] = lease.terms.key;
-  };
-  for (const auto& [id, peer] : peers_.all()) note(peer.lease);
-  note(identity_.lease);
-  return keys;
 }
 
 Standing Replica::standing() const {
@@ -226,19 +229,7 @@ void Replica::send_to_members(const EpochTerms& terms, OrderingMessage message) 
 }
 
 void Replica::send_to_writers(Seat seat, OrderingMessage message) {
-  if (seat == identity_.seat()) {
-    if (std::holds_alternative<CutNow>(message)) return door_.lane().on_cut_now();
-    if (const auto* report = std::get_if<LaneReport>(&message)) door_.lane().on_report(seat, *report);
-    return;
-  }
-  send(state_->chain().terms, seat, std::move(message));
-}
-
-// To successors too, which follow the blocks without voting.
-void Replica::send_to_all(const OrderingMessage& message) {
-  const Roster& roster = state_->chain().terms.roster;
-  peers_.send_where([&](const Lease& lease) { return lease.terms.incarnation >= roster[lease.terms.seat]; },
-                    message);
+  door_feed_.send_to_writers(seat, state_->chain().terms, std::move(message));
 }
 
 void Replica::on_equivocation(const Equivocation& proof) {
@@ -289,12 +280,12 @@ ReplicaReport Replica::report() const {
       .phase = phase(),
       .pieces_fetched = transfer_ ? transfer_->pieces_fetched() : 0,
       .pieces_total = transfer_ ? transfer_->pieces_total() : 0,
-      .callers = static_cast<u32>(door_.caller_count()),
+      .callers = ingress_.report().callers,
       .view_changes = epochs_.view_changes(),
       .first_vote = first_vote_,
       .archive = archive_.report(),
       .evidence = evidence_.all(),
-      .door = door_.report(),
+      .door = ingress_.report(),
       .disk = disk_report(),
   };
   if (!state_) return report;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "door/door.hpp"
+#include "door/ingress.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/evidence.hpp"
 #include "recovery/catch_up.hpp"
@@ -9,7 +9,10 @@
 #include "recovery/supplier.hpp"
 #include "replica/archive.hpp"
 #include "replica/check_budget.hpp"
+#include "replica/door_feed.hpp"
 #include "replica/epochs.hpp"
+#include "replica/forwarded_queries.hpp"
+#include "replica/loopback.hpp"
 #include "replica/warden_news.hpp"
 
 namespace keelhold {
@@ -31,13 +34,13 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_peer_down(PeerId peer) override;
   void on_peer_message(PeerId peer, PeerMessage message) override;
 
-  void on_caller_up(CallerId caller, const PublicKey& key) override { door_.on_caller_up(caller, key); }
+  void on_caller_up(CallerId caller, const PublicKey& key) override { ingress_.on_caller_up(caller, key); }
   void on_caller_down(CallerId caller) override;
   void on_caller_message(CallerId caller, ToDoor message) override;
 
-  bool is_gateway(const PublicKey& key) const { return tag_keys_.knows(key); }
+  bool is_gateway(const PublicKey& key) const { return serves_gateways() && tag_keys_.knows(key); }
 
-  void on_drain(const Drain& drain) { door_.drain(drain.within); }
+  void on_drain(const Drain& drain) { ingress_.drain(drain); }
 
   Time poll() override;
 
@@ -60,7 +63,8 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
 
   Time order_and_execute();
   Time write_own_lane();
-  void send_to_all(const OrderingMessage& message);
+  void deliver_own_messages();
+  void follow_own_lane(Epoch epoch, const Tips& tips);
   bool start_next_block();
   bool finish_block();
   Time answer_queries();
@@ -69,7 +73,9 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void start_log_file();
   void on_beat();
   void sweep_tag_keys();
-  std::vector<PublicKey> member_keys() const;
+  // Otherwise its seat's doors do, and only wardens and operators call here.
+  bool serves_gateways() const { return !process_.cluster.genesis().seats[identity_.seat()].has_doors(); }
+  const Executor* state() const { return state_ ? &*state_ : nullptr; }
   Standing standing() const;
   DoorState door_state() const;
   DiskReport disk_report() const;
@@ -87,6 +93,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void consider_stopping();
   bool has_lost_leader(const Ordering& ordering) const;
 
+  void on_writer_message(PeerId from, const Lease& writer, PeerMessage message);
   void on_message(PeerId from, Peer& peer, const OrderingMessage& message);
   void on_message(PeerId from, Peer& peer, const RecoveryMessage& message);
   void on_attestation(Peer& peer, const Attestation& attestation);
@@ -94,10 +101,9 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   void on_echo(const Peer& peer, const Echo& echo);
   void on_lane_query(PeerId from, const Lease& writer, const LaneQuery& query);
   void on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch);
-  void on_fetch_attestations(PeerId from, const Peer& peer, const FetchAttestations& fetch);
   void on_recalled_vote(const Peer& peer, const RecalledVote& recalled);
-  void on_walk(CallerId caller, const WalkAccount& query);
   void on_probe(CallerId caller, const Probe& probe);
+  bool may_sign_for(CallerId caller);
 
   Identity identity_;
   Verifier verifier_;
@@ -106,6 +112,8 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   Process process_;
   CallerLinks& callers_;
   ReplicaPeers peers_;
+  Loopback loopback_;
+  ForwardedQueries queries_;
 
   Expected<> disk_claimed_;  // before all that reads the disk
   Log log_;
@@ -117,7 +125,8 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   CatchUp catch_up_;
   LogReplay log_replay_;
   Attestations attestations_;
-  Door door_;
+  DoorFeed door_feed_;
+  Ingress ingress_;
   Supplier supplier_;
   Evidence evidence_;
   CheckBudget check_budget_{process_.cluster};
@@ -138,9 +147,7 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   bool follows_blocks_ = true;
   std::optional<Time> first_vote_;
 
-  // Who owns an account cannot be looked up while a block is being executed.
-  std::multimap<CallerId, WalkAccount> walks_;
-
+  std::map<Seat, Allowance> probe_signatures_;  // for wardens
   Time beat_at_;
   Time executed_at_;
   Time advanced_at_ = process_.now();                           // when the state last changed

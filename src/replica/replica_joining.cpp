@@ -86,7 +86,8 @@ void Replica::replay_log() {
 void Replica::take_up_state() {
   const Chain& chain = state_->chain();
   advanced_at_ = process_.now();
-  door_.follow(chain.terms.epoch, chain.tips);
+  door_feed_.on_state();
+  follow_own_lane(chain.terms.epoch, chain.tips);
   epochs_.follow(chain, chain.tips);
   catch_up_.on_executed(state_->height(), chain.terms.epoch);
   restore_votes();
@@ -228,7 +229,6 @@ void Replica::on_installed(StateMachine state) {
   process_.runtime.info("installed checkpoint {}", state_->height());
   archive_.on_state(state_->machine().ledger());
   attestations_.restart_at(state_->chain().header);
-  door_.refuse_pending();
   take_up_state();
   start_log_file();
   state_logged_ = log_.last_mark();

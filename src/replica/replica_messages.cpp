@@ -7,13 +7,20 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t checkpoints_per_standing = 8;
-constexpr std::size_t most_waiting_walks = 4096;
-constexpr std::size_t waiting_walks_per_caller = 16;
-constexpr u64 attestations_per_reply = 32;
 constexpr Duration longest_echo = 10s;
 // Under load a write first waits for the sync before it. The floors of the bounds have room for this much.
 constexpr Duration quick_sync = 3ms;
 constexpr Duration door_standing_lasts = 2ms;
+// Ten times the rate at which an honest warden probes.
+constexpr Duration signature_gap = 5ms;
+constexpr int signature_burst = 16;
+
+// Between a replica and a lane's writer, in either direction.
+bool concerns_a_writer(const PeerMessage& message) {
+  const auto* ordering = std::get_if<OrderingMessage>(&message);
+  return std::holds_alternative<DoorLinkMessage>(message) || std::get_if<SharedBatch>(ordering) != nullptr ||
+         std::get_if<LaneQuery>(ordering) != nullptr || std::get_if<LaneReport>(ordering) != nullptr;
+}
 
 const NewView* new_view_in(const PeerMessage& message) {
   return std::get_if<NewView>(std::get_if<OrderingMessage>(&message));
@@ -23,8 +30,11 @@ const NewView* new_view_in(const PeerMessage& message) {
 
 void Replica::on_peer_up(PeerId peer, const Lease& lease) {
   if (!verifier_.learn(lease.terms.wardens) || verifier_.is_superseded(lease)) return;
+  if (lease.terms.role == Role::door) return door_feed_.on_writer_up(peer, lease, state());
   archive_.on_peer_up(peer, lease);
   if (lease.terms.role != Role::replica) return;
+  door_feed_.on_writer_up(peer, lease, state());
+  ingress_.on_replica_up(peer, lease);
   peers_.add(peer, lease);
   peers_.send(peer, standing());
   for (const Equivocation& proof : evidence_.all()) peers_.send(peer, proof);
@@ -35,15 +45,23 @@ void Replica::on_peer_up(PeerId peer, const Lease& lease) {
 
 void Replica::on_peer_down(PeerId peer) {
   archive_.on_peer_down(peer);
+  door_feed_.on_writer_down(peer);
+  queries_.on_link_down(peer);
+  ingress_.on_replica_down(peer);
   if (const Peer* known = peers_.find(peer)) just_lost_.push_back(known->lease);
   peers_.remove(peer);
 }
 
 void Replica::on_peer_message(PeerId from, PeerMessage message) {
+  if (const Lease* door = door_feed_.find_door(from)) {
+    if (!verifier_.has_ended(*door, process_.now())) on_writer_message(from, *door, std::move(message));
+    return;
+  }
   if (const auto* history = std::get_if<HistoryMessage>(&message)) return archive_.on_message(from, *history);
   Peer* peer = peers_.find(from);
   if (peer == nullptr || peer->lease.terms.expires <= process_.now()) return;
   if (verifier_.is_superseded(peer->lease)) return peers_.remove(from);
+  if (concerns_a_writer(message)) return on_writer_message(from, peer->lease, std::move(message));
   const Seat seat = peer->lease.terms.seat;
   const auto account =
       CheckBudget::account_for(message, state_ && seat == epochs_.current().views().leader());
@@ -54,7 +72,7 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
   std::visit(Overloaded{
                  [&](const Equivocation& proof) { on_equivocation(proof); },
                  [](const HistoryMessage& /*taken above*/) {},
-                 [](const DoorLinkMessage& /*for doors*/) {},
+                 [](const DoorLinkMessage& /*taken above*/) {},
                  [&](const auto& family) { on_message(from, *peer, family); },
              },
              message);
@@ -63,15 +81,23 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
   check_budget_.charge(seat, account, verifier_.checks() - checks_before, process_.now());
 }
 
+// From a door, or from a replica, this one included. Nothing else that a door sends is looked at.
+void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage message) {
+  const auto* ordering = std::get_if<OrderingMessage>(&message);
+  if (std::get_if<SharedBatch>(ordering) != nullptr) return epochs_.on_message(writer, *ordering);
+  if (const auto* query = std::get_if<LaneQuery>(ordering)) return on_lane_query(from, writer, *query);
+  const auto* link = std::get_if<DoorLinkMessage>(&message);
+  if (const auto* query = std::get_if<ForwardedQuery>(link)) {
+    if (writer.terms.seat == identity_.seat()) queries_.on_query(from, *query, state());
+  } else if (const auto* fetch = std::get_if<FetchRegistryPage>(link)) {
+    if (state_) door_feed_.on_fetch(from, *fetch, *state_);
+  } else {
+    ingress_.on_replica_message(from, std::move(message));
+  }
+}
+
 void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message) {
   if (const auto* fetch = std::get_if<FetchBatches>(&message)) return on_fetch_batches(from, peer, *fetch);
-  if (const auto* query = std::get_if<LaneQuery>(&message)) return on_lane_query(from, peer.lease, *query);
-  if (const auto* report = std::get_if<LaneReport>(&message)) {
-    if (!state_ || !state_->chain().terms.has_member(peer.lease)) return;
-    for (const SharedBatch& batch : door_.lane().on_report(peer.lease.terms.seat, *report))
-      peers_.send(from, batch);
-    return;
-  }
   epochs_.on_message(peer.lease, message);
 }
 
@@ -80,7 +106,6 @@ void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message
                  [&](const Attestation& attestation) { on_attestation(peer, attestation); },
                  [&](const Standing& standing) { on_standing(from, peer, standing); },
                  [&](const Echo& echo) { on_echo(peer, echo); },
-                 [&](const FetchAttestations& fetch) { on_fetch_attestations(from, peer, fetch); },
                  [&](const Blocks& reply) {
                    if (!state_ || reply.blocks.size() > CatchUp::blocks_per_reply) return;
                    for (const Block& block : reply.blocks) catch_up_.on_claim(peer.lease, block);
@@ -132,7 +157,7 @@ void Replica::on_lane_query(PeerId from, const Lease& writer, const LaneQuery& q
   Ordering* ordering = epochs_.find(query.epoch);
   if (ordering == nullptr || !epochs_.is_voting()) return;
   if (query.lane == LaneId{writer.terms.seat, writer.terms.slot})
-    peers_.send(from, ordering->lanes().on_query(query));
+    loopback_.send_to(from, ordering->lanes().on_query(query));
 }
 
 void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch) {
@@ -146,51 +171,25 @@ void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches
   supplier_.charge(peer.lease, bytes);
 }
 
-void Replica::on_fetch_attestations(PeerId from, const Peer& peer, const FetchAttestations& fetch) {
-  if (!state_ || fetch.first > attestations_.newest() || !supplier_.may_serve(peer.lease)) return;
-  const Height last = std::min(attestations_.newest(), fetch.first + (attestations_per_reply - 1));
-  for (Height height = std::max(fetch.first, attestations_.oldest()); height <= last; ++height) {
-    peers_.send(from, attestations_.attestation(height));
-    supplier_.charge(peer.lease, 0);
-  }
-}
-
 void Replica::on_caller_message(CallerId caller, ToDoor message) {
-  const Executor* state = state_ ? &*state_ : nullptr;
-  door_.charge(caller, message, state);
-  std::visit(Overloaded{
-                 [&](Submit& submit) { door_.on_submit(caller, std::move(submit.request), state); },
-                 [&](Probe& probe) { on_probe(caller, probe); },
-                 [&](ShowWardens& shown) { warden_news_.on_shown(caller, std::move(shown.wardens)); },
-                 [&](WalkAccount& query) { on_walk(caller, query); },
-                 [&](FindVerdict& query) {
-                   if (state && door_.institution_of(caller, query.gateway, *state))
-                     return archive_.on_query(caller, query);
-                   callers_.send(caller, Entries{query.query});
-                 },
-                 [&](ReadJournal& query) {
-                   if (state_ && door_.is_operator(caller)) return archive_.on_query(caller, query);
-                   callers_.send(caller, JournalRun{query.query, query.start});
-                 },
-             },
-             message);
+  if (const auto* probe = std::get_if<Probe>(&message)) on_probe(caller, *probe);
+  if (auto* shown = std::get_if<ShowWardens>(&message)) warden_news_.on_shown(caller, shown->wardens);
+  ingress_.on_caller_message(caller, std::move(message));
 }
 
 void Replica::on_caller_down(CallerId caller) {
-  door_.on_caller_down(caller);
+  ingress_.on_caller_down(caller);
   warden_news_.on_caller_down(caller);
 }
 
-void Replica::on_walk(CallerId caller, const WalkAccount& query) {
-  const auto institution = state_ ? door_.institution_of(caller, query.gateway, *state_) : std::nullopt;
-  if (institution && state_->is_busy()) {
-    if (walks_.size() < most_waiting_walks && walks_.count(caller) < waiting_walks_per_caller) {
-      return void(walks_.emplace(caller, query));
-    }
-  } else if (institution && institution == state_->machine().ledger().owner(query.account)) {
-    return archive_.on_query(caller, query);
-  }
-  callers_.send(caller, Entries{query.query});
+// Whether a reply to this caller's probe is worth a signature: it is a warden, and within its rate limit.
+bool Replica::may_sign_for(CallerId caller) {
+  const auto seat = ingress_.seat_of_warden(caller);
+  if (!seat) return false;
+  Allowance& quota = probe_signatures_.try_emplace(*seat, signature_burst * signature_gap).first->second;
+  if (!quota.allows(process_.now())) return false;
+  quota.spend(process_.now(), signature_gap);
+  return true;
 }
 
 void Replica::on_probe(CallerId caller, const Probe& probe) {
@@ -205,11 +204,11 @@ void Replica::on_probe(CallerId caller, const Probe& probe) {
   }
   DoorStanding reply = door_standing_->second;
   reply.query = probe.query;
-  if (door_.may_sign_for(caller))
+  if (may_sign_for(caller))
     reply.synced =
         attestations_.newest_synced([this](LogMark mark) { return log_.is_synced(mark); }, probe.query);
-  reply.state = door_.state_for(caller);
-  reply.wait = door_.wait();
+  reply.state = ingress_.state_for(caller);
+  reply.wait = ingress_.wait();
   callers_.send(caller, std::move(reply));
 }
 

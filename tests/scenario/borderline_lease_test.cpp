@@ -24,7 +24,8 @@ class BorderlineLeases : public Scenario {
     process.hooks.send_to_peer = [=, this, &process](PeerId peer, const PeerMessage& message) {
       const FakeNode* to = process.node().peer(peer);
       if (to == nullptr || to->lease().terms.role != Role::replica) return;
-      if (!is<SharedSummary>(message) && !is<SignedViewChange>(message) && !is<Attestation>(message))
+      if (!is<SharedSummary>(message) && !is<SignedViewChange>(message) && !is<Attestation>(message) &&
+          !is<BlockResults>(message))
         return process.node().send_to(peer, message);
       if (stage().now() >= renew_at_) renew(length);
       const Seat seat = to->lease().terms.seat;
@@ -74,6 +75,9 @@ class BorderlineLeases : public Scenario {
     if (const auto* old = as<SignedViewChange>(message))
       return OrderingMessage(
           SignedViewChange{old->change, identity_->endorse(stage().cluster(), digest_of(old->change))});
+    if (const auto* old = as<BlockResults>(message))
+      return BlockResults{old->header, stage().cluster().sign(identity_->key, digest_of(old->header)),
+                          old->range};
     Attestation attestation = *as<Attestation>(message);
     attestation.signature = stage().cluster().sign(identity_->key, digest_of(attestation.header));
     return RecoveryMessage(attestation);

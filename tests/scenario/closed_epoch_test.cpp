@@ -82,9 +82,12 @@ class MovingRivals : public MovingAttacker {
           change != nullptr && change->change.epoch == epoch)
         changes.insert_or_assign(change->endorsement.seat(), *change);
       // It attests whatever seat 3 executes, so that a gateway is told.
-      if (const auto* said = as<Attestation>(message); said != nullptr && said->header.epoch == epoch)
-        broadcast(*thief,
-                  RecoveryMessage(Attestation{said->header, said->block, sign(*thief, said->header)}));
+      if (const auto* said = as<Attestation>(message); said != nullptr && said->header.epoch == epoch) {
+        const Signature signature = sign(*thief, said->header);
+        const BatchId last = tip_in(said->block.tips, {laggard}).id();
+        broadcast(*thief, RecoveryMessage(Attestation{said->header, said->block, signature}));
+        broadcast(*thief, BlockResults{said->header, signature, {epoch, last, 0, said->header.result_count}});
+      }
       return false;
     };
     const auto has_both = [&] {

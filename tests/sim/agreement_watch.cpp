@@ -24,6 +24,8 @@ void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message, Du
   }
   if (const auto* attestation = as<Attestation>(message)) {
     on_attestation(sender, attestation->header);
+  } else if (const auto* results = as<BlockResults>(message)) {
+    on_attestation(sender, results->header);
   } else if (const auto prepared = ballot_prepared_in(message)) {
     on_prepare(sender, *prepared);
     check_tips(sender, *prepared);

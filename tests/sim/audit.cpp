@@ -9,7 +9,8 @@ constexpr Site auditor_site = 2 * first_outside_site;
 constexpr Duration patience = 200ms;
 
 // Asks one door after another for the run from `start` on. Empty if none gave it.
-Bytes read_run(Stage& stage, Caller& caller, std::optional<JournalRun>& reply, const ReadJournal& query) {
+Bytes read_run(Stage& stage, Caller& caller, std::optional<JournalRun>& reply, ReadJournal query) {
+  query.signature = stage.cluster().sign(TestCluster::operator_key(0), query_digest(query));
   const Genesis& genesis = stage.cluster().genesis();
   for (const HostAddresses& host : stage.random().pick(genesis.seats).entry_hosts())
     caller.send(host.door, query);

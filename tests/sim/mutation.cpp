@@ -116,6 +116,7 @@ struct Signer {
   void operator()(Prepare& prepare) const { prepare.signature = sign(prepare.ballot); }
   void operator()(NewView& new_view) const { std::ranges::for_each(new_view.changes, *this); }
   void operator()(Reminder& reminder) const { std::ranges::for_each(reminder.summaries, *this); }
+  void operator()(BlockResults& results) const { results.signature = sign(results.header); }
   void operator()(Attestation& attestation) const { attestation.signature = sign(attestation.header); }
 
   template <class T>

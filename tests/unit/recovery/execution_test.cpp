@@ -5,6 +5,7 @@
 #include "recovery/checkpoints.hpp"
 #include "recovery/executor.hpp"
 #include "recovery/log.hpp"
+#include "unit/recovery/results.hpp"
 
 namespace keelhold {
 namespace {
@@ -49,8 +50,8 @@ TEST_F(Executions, TakeOnlyTheNextBlockOfThisEpochAndAllOfItsBatchesInOrder) {
 TEST_F(Executions, TakeEachBatchOnce) {
   block_with(first);
   execute(block_with(second));
-  EXPECT_TRUE(execute(block_with(first)).results.empty());
-  EXPECT_TRUE(execute(block_with(second)).results.empty());
+  EXPECT_TRUE(results_of(execute(block_with(first))).empty());
+  EXPECT_TRUE(results_of(execute(block_with(second))).empty());
 }
 
 TEST_F(Executions, GiveEachRequestOfABatchItsOwnResult) {
@@ -60,8 +61,8 @@ TEST_F(Executions, GiveEachRequestOfABatchItsOwnResult) {
   const std::array outcomes{Outcome::ok, Outcome::insufficient_funds, Outcome::ok, Outcome::invalid};
   const Execution execution = execute(block_with(make_batch(header_after({}, opening(0)), requests)));
   for (std::size_t index = 0; index < requests.size(); ++index) {
-    EXPECT_EQ(execution.results.at(index).request, request_digest(requests[index]));
-    EXPECT_EQ(execution.results[index].operations.at(0).outcome, outcomes[index]);
+    EXPECT_EQ(results_of(execution).at(index).request, request_digest(requests[index]));
+    EXPECT_EQ(results_of(execution)[index].operations.at(0).outcome, outcomes[index]);
   }
 }
 
@@ -98,7 +99,7 @@ TEST_F(Executions, LeaveAHeaderThatCoversThePastTheBlockTheResultsAndTheJournal)
   EXPECT_EQ(header.parent, digest_of(before));
   EXPECT_EQ(header.block, digest_of(block));
   EXPECT_EQ(header.result_count, 1U);
-  EXPECT_EQ(header.results_root, digest_of(execution.results.at(0)));
+  EXPECT_EQ(header.results_root, digest_of(results_of(execution).at(0)));
   EXPECT_EQ(header.journal_size, state.ledger().journal().size());
   EXPECT_EQ(header.journal_root, state.ledger().journal().root());
 }

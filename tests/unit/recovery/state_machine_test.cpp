@@ -5,6 +5,7 @@
 #include "fakes/memory_files.hpp"
 #include "fakes/test_cluster.hpp"
 #include "recovery/checkpoint_file.hpp"
+#include "unit/recovery/results.hpp"
 
 namespace keelhold {
 namespace {
@@ -24,7 +25,7 @@ class StateMachineTest : public testing::Test {
   }
 
   Outcome hand_over(Seat seat, u64 from, u64 to, Duration at) {
-    return execute(keys.request(HandoverOrder{seat, {from}, {to}}), at).results[0].operations[0].outcome;
+    return results_of(execute(keys.request(HandoverOrder{seat, {from}, {to}}), at))[0].operations[0].outcome;
   }
 
   fakes::TestCluster keys;
@@ -105,7 +106,7 @@ TEST_F(StateMachineTest, SupersededRunsBringACheckpointNearer) {
     for (u8 slot = 0; slot < limits::lanes_per_seat; ++slot) block.tips.push_back({{0, slot}, {1, attempt}});
     execution = state.execute(block, {});
   }
-  EXPECT_TRUE(execution.results.empty());
+  EXPECT_TRUE(results_of(execution).empty());
   EXPECT_LT(state.height().value, keys.cluster().genesis().checkpoint_blocks);
 }
 

@@ -32,6 +32,24 @@ struct OneReplica : testing::Test, LoneReplica {
       return std::ranges::count(batch->requests(), request_digest(request), request_digest) > 0;
     });
   }
+
+  bool has_vouched_for(const Request& request) const {
+    std::set<Digest> listed;
+    for (const SharedSummary& summary : peers.sent<OrderingMessage, SharedSummary>()) {
+      for (const LaneAck& lane : summary->summary.lanes)
+        listed.insert(lane.digests.begin(), lane.digests.end());
+    }
+    return std::ranges::any_of(peers.sent<OrderingMessage, SharedBatch>(), [&](const SharedBatch& batch) {
+      return listed.contains(batch->digest()) &&
+             std::ranges::count(batch->requests(), request_digest(request), request_digest) > 0;
+    });
+  }
+
+  template <class Query>
+  Query signed_by(const SigningKey& key, Query query) const {
+    query.signature = cluster.sign(key, query_digest(query));
+    return query;
+  }
 };
 
 TEST_F(OneReplica, CommitsOnlyOnceItsLockIsOnTheDisk) {
@@ -201,7 +219,7 @@ TEST_F(OneReplica, HaltsOnceFPlusOneSeatsAttestAnotherState) {
   EXPECT_TRUE(runtime->halted());
 }
 
-TEST_F(OneReplica, PutsNoForgeryInItsOwnLane) {
+TEST_F(OneReplica, VouchesForNoForgeryInItsOwnLaneAndGoesOnWithoutIt) {
   GatewayRequest unsigned_payment = keys.request(0, {Transfer{1, 0, 1, 5}});
   unsigned_payment.signature[0] ^= 1;
   unsigned_payment.tags.resize(seats);
@@ -210,9 +228,9 @@ TEST_F(OneReplica, PutsNoForgeryInItsOwnLane) {
   ask(call(keys.gateway_key(0)), Submit{unsigned_payment});
   ask(call(keys.operator_key(0)), Submit{unsigned_funding});
   ask(call(keys.gateway_key(0)), Submit{good});
-  EXPECT_FALSE(is_in_own_lane(unsigned_payment));
+  EXPECT_FALSE(has_vouched_for(unsigned_payment));
   EXPECT_FALSE(is_in_own_lane(unsigned_funding));
-  EXPECT_TRUE(is_in_own_lane(good));
+  EXPECT_TRUE(has_vouched_for(good));
 }
 
 TEST_F(OneReplica, TakesARequestOnlyFromAConnectionThatMaySendIt) {
@@ -258,8 +276,8 @@ TEST_F(OneReplica, HoldsEachKeyThatMayReadTheLedgerToAQuota) {
 
 TEST_F(OneReplica, ShowsHistoryOnlyToThoseWhoseItIs) {
   execute({payment()});
-  const auto shows_entries = [&](GatewayId key, const ToDoor& query) {
-    ask(call(keys.gateway_key(key)), query);
+  const auto shows_entries = [&](GatewayId key, const auto& query) {
+    ask(call(keys.gateway_key(key)), signed_by(keys.gateway_key(key), query));
     return !told_callers<Entries>().back().entries.empty();
   };
   const auto walk_by = [](GatewayId gateway) { return WalkAccount{1, gateway, 0, 0, 1, 1}; };
@@ -269,11 +287,64 @@ TEST_F(OneReplica, ShowsHistoryOnlyToThoseWhoseItIs) {
   EXPECT_TRUE(shows_entries(0, FindVerdict{1, 0, 1, 1}));
   EXPECT_FALSE(shows_entries(1, FindVerdict{1, 0, 1, 1}));
   const auto shows_journal = [&](const SigningKey& key) {
-    ask(call(key), ReadJournal{1, 0, 1});
+    ask(call(key), signed_by(key, ReadJournal{1, 0, 1}));
     return !told_callers<JournalRun>().back().entries.empty();
   };
   EXPECT_TRUE(shows_journal(keys.operator_key(0)));
   EXPECT_FALSE(shows_journal(keys.gateway_key(0)));
+}
+
+TEST_F(OneReplica, TakesNoDoorsWordForWhoAsksAboutHistory) {
+  execute({payment()});
+  const Identity own_door = keys.identity(own_seat, Role::door);
+  const auto shows = [&](const Identity& door, const SigningKey& asker, const HistoryQuery& query) {
+    peers.messages.clear();
+    deliver(door, ForwardedQuery{7, asker.public_key(), query});
+    return std::ranges::any_of(peers.sent<DoorLinkMessage, QueryReply>(), [](const QueryReply& sent) {
+      return sent.caller == 7 &&
+             std::visit([](const auto& kind) { return !kind.entries.empty(); }, sent.reply);
+    });
+  };
+  const SigningKey owner = keys.gateway_key(0);
+  const SigningKey other = keys.gateway_key(1);
+  const FindVerdict find{1, 0, 1, 1};
+  const ReadJournal read{1, 0, 1};
+  EXPECT_TRUE(shows(own_door, owner, signed_by(owner, find)));
+  EXPECT_FALSE(shows(own_door, owner, signed_by(own_door.key, find)));
+  EXPECT_FALSE(shows(own_door, other, signed_by(other, find)));
+  EXPECT_FALSE(shows(keys.identity(2, Role::door), owner, signed_by(owner, find)));
+  EXPECT_TRUE(shows(own_door, keys.operator_key(0), signed_by(keys.operator_key(0), read)));
+  EXPECT_FALSE(shows(own_door, owner, signed_by(owner, read)));
+  ReadJournal changed = signed_by(keys.operator_key(0), ReadJournal{1, 5, 1});
+  changed.start = 0;
+  EXPECT_FALSE(shows(own_door, keys.operator_key(0), changed));
+}
+
+TEST_F(OneReplica, ServesItsDoorsAtALimitedRateHoweverManyAsk) {
+  execute({payment()});
+  const SigningKey asker = keys.operator_key(0);
+  ReadJournal read = signed_by(asker, ReadJournal{0, 0, limits::entries_per_slice});
+  const Identity own_door = keys.identity(own_seat, Role::door);
+  deliver(own_door, FetchRegistryPage{});
+  for (u64 caller = 0; caller < 10'000; ++caller) {
+    replica->on_peer_message(links.at(own_door.key.public_key()), FetchRegistryPage{});
+    replica->on_peer_message(links.at(own_door.key.public_key()),
+                             ForwardedQuery{caller, asker.public_key(), read});
+  }
+  settle(100ms);
+  const auto is_run = [](const QueryReply& sent) {
+    return !std::get<JournalRun>(sent.reply).entries.empty();
+  };
+  const auto runs = std::ranges::count_if(peers.sent<DoorLinkMessage, QueryReply>(), is_run);
+  EXPECT_GT(runs, 10);
+  EXPECT_LT(runs, 250);
+  EXPECT_LT((peers.sent<DoorLinkMessage, RegistryPage>().size()), 100U);
+}
+
+TEST_F(OneReplica, CountsNothingThatDoorsSayOfBlocks) {
+  const Block block = next_block({payment()});
+  for (const Seat seat : others) deliver(keys.identity(seat, Role::door), Blocks{{block}});
+  EXPECT_EQ(replica->report().executed, Height{0});
 }
 
 // Wardens wipe disks on this word.

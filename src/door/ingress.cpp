@@ -1,0 +1,411 @@
+#include "door/ingress.hpp"
+
+#include "base/overloaded.hpp"
+
+namespace keelhold {
+namespace {
+
+// Wardens and operators queue as an institution of their own, so that no flood keeps a handover out.
+constexpr InstitutionId staff = ~InstitutionId{0};
+constexpr GatewayId operators = ~GatewayId{0};
+constexpr Duration longest_drain = 5min;
+constexpr Duration greeting_gap = 500us;
+constexpr int greeting_burst = 8;
+// For each key of the clerk, an operator or a warden. Their reads need no signature and cost a block each,
+// and none of them has a use for more than a few a second.
+constexpr Duration staff_request_gap = 20ms;
+constexpr int staff_request_burst = 64;
+// As many as a busy gateway gathers while it is kept waiting. Charged for those, it would wait longer still.
+constexpr std::size_t operations_free_with_a_request = 16;
+// From arrival to answer, besides the round trips and syncs.
+constexpr Duration least_late_wait = 10ms;
+// A result that has not come this long after its execution was lost with a link.
+constexpr Duration sweep_interval = 200ms;
+constexpr Duration lost_request_kept = 30s;
+
+std::optional<HistoryQuery> history_query_in(const ToDoor& message) {
+  return std::visit(
+      [](const auto& kind) -> std::optional<HistoryQuery> {
+        if constexpr (std::is_constructible_v<HistoryQuery, decltype(kind)>) return kind;
+        return std::nullopt;
+      },
+      message);
+}
+
+std::optional<GatewayId> gateway_named_in(const ToDoor& message) {
+  if (const auto query = history_query_in(message)) return gateway_of(*query);
+  const auto* submit = std::get_if<Submit>(&message);
+  const auto* request = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
+  return request != nullptr ? std::optional(request->order.gateway) : std::nullopt;
+}
+
+}  // namespace
+
+Ingress::Ingress(const Lease& own, Verifier& verifier, Runtime& runtime, PeerLinks& peers,
+                 CallerLinks& callers, GatewayLookup find_gateway)
+    : own_(own),
+      verifier_(verifier),
+      runtime_(runtime),
+      peers_(peers),
+      links_(callers),
+      find_gateway_(std::move(find_gateway)),
+      lane_(verifier.cluster(), own, runtime),
+      intake_(verifier.cluster(), runtime, [this](const Digest& request) { on_forged(request); }),
+      members_(verifier.cluster().seats()),
+      greetings_(greeting_burst * greeting_gap) {}
+
+// Callers
+
+void Ingress::on_caller_up(CallerId caller, const PublicKey& key) {
+  // Throttle by key, not by connection: otherwise reconnecting would reset the limit.
+  if (shares_.is_resting(key, runtime_.now())) return links_.close(caller);
+  callers_[caller] = Caller{key, draining_};
+  greet(caller);
+}
+
+void Ingress::greet(CallerId caller) {
+  callers_.at(caller).members_version = members_version_;
+  const DoorState state = state_for(caller);
+  links_.send(caller,
+              Greeting{own_, state, members_, state == DoorState::leaving ? successor_ : std::nullopt});
+}
+
+// Along with answers, so the busiest gateways hear first, and at a pace that makes no wave.
+void Ingress::greet_if_members_changed(CallerId caller) {
+  const auto known = callers_.find(caller);
+  if (known == callers_.end() || known->second.members_version == members_version_) return;
+  const Time now = runtime_.now();
+  if (!greetings_.allows(now)) return;
+  greetings_.spend(now, greeting_gap);
+  greet(caller);
+}
+
+DoorState Ingress::state_for(CallerId caller) const {
+  const auto found = callers_.find(caller);
+  const bool told_to_leave = found != callers_.end() && found->second.told_to_leave;
+  return state_ == DoorState::open && told_to_leave ? DoorState::leaving : state_;
+}
+
+bool Ingress::has_key(CallerId caller, const PublicKey& key) const {
+  const auto found = callers_.find(caller);
+  return found != callers_.end() && found->second.key == key;
+}
+
+std::optional<InstitutionId> Ingress::institution_of(CallerId caller, GatewayId gateway) const {
+  const auto admitted = find_gateway_(gateway);
+  if (!admitted || !has_key(caller, admitted->key)) return std::nullopt;
+  return admitted->institution;
+}
+
+bool Ingress::is_operator(CallerId caller) const {
+  const auto found = callers_.find(caller);
+  return found != callers_.end() && keelhold::is_operator(verifier_.cluster(), found->second.key);
+}
+
+std::optional<Seat> Ingress::seat_of_warden(CallerId caller) const {
+  for (Seat seat = 0; seat < verifier_.cluster().seats(); ++seat) {
+    if (has_key(caller, verifier_.warden(seat).key)) return seat;
+  }
+  return std::nullopt;
+}
+
+std::optional<Intake::Sender> Ingress::sender_of(CallerId caller, const Request& request) const {
+  using Sender = std::optional<Intake::Sender>;
+  return std::visit(Overloaded{
+                        [&](const GatewayRequest& kind) {
+                          const auto institution = institution_of(caller, kind.order.gateway);
+                          if (!institution || !has_key(caller, kind.order.key)) return Sender();
+                          return Sender({*institution, kind.order.gateway});
+                        },
+                        [&](const OperatorRequest& kind) {
+                          if (is_operator(caller)) return Sender({staff, operators});
+                          const auto warden = kind.order.serial == 0 ? seat_of_warden(caller) : std::nullopt;
+                          return warden ? Sender({staff, *warden}) : Sender();
+                        },
+                        [&](const HandoverRequest& kind) {
+                          const Seat seat = kind.order.seat;
+                          const bool is_warden = seat < verifier_.cluster().seats() &&
+                                                 has_key(caller, verifier_.warden(seat).key);
+                          return is_warden ? Sender({staff, seat}) : Sender();
+                        },
+                    },
+                    request);
+}
+
+void Ingress::on_caller_message(CallerId caller, ToDoor message) {
+  charge(caller, message);
+  if (auto* submit = std::get_if<Submit>(&message)) return on_submit(caller, std::move(submit->request));
+  if (const auto query = history_query_in(message)) on_query(caller, *query);
+}
+
+void Ingress::charge(CallerId caller, const ToDoor& message) {
+  const auto found = callers_.find(caller);
+  if (found == callers_.end()) return;
+  Caller& known = found->second;
+  if (const auto gateway = known.institution ? std::nullopt : gateway_named_in(message))
+    known.institution = institution_of(caller, *gateway);
+  if (!known.institution) return;
+
+  using Work = InstitutionShares::Work;
+  const Time now = runtime_.now();
+  const auto* submit = std::get_if<Submit>(&message);
+  const Work work = submit != nullptr ? Work::requests : Work::questions;
+  Time until = shares_.charge(*known.institution, known.key, work, 1, now);
+  const std::size_t operations = submit != nullptr ? operation_count(submit->request) : 0;
+  if (operations > operations_free_with_a_request) {
+    until = std::max(until, shares_.charge(*known.institution, known.key, Work::operations,
+                                           operations - operations_free_with_a_request, now));
+  }
+  if (until > now) links_.rest(caller, until);
+}
+
+// By key, so that calling again buys nothing, and a stolen clerk's key takes nothing from an operator's.
+bool Ingress::is_within_staff_quota(CallerId caller) {
+  const Time now = runtime_.now();
+  Allowance& quota =
+      staff_quotas_.try_emplace(callers_.at(caller).key, staff_request_burst * staff_request_gap)
+          .first->second;
+  if (!quota.allows(now)) {
+    links_.rest(caller, quota.free_at());
+    return false;
+  }
+  quota.spend(now, staff_request_gap);
+  return true;
+}
+
+void Ingress::on_submit(CallerId caller, Request request) {
+  const Digest digest = request_digest(request);
+  const auto refuse = [&](RefusalReason reason) { links_.send(caller, Refusal{digest, reason}); };
+  if (state_ != DoorState::open) return refuse(RefusalReason::not_open);
+  const auto sender = sender_of(caller, request);
+  if (!sender) return refuse(RefusalReason::not_admitted);
+  if (sender->institution == staff && !is_within_staff_quota(caller)) return refuse(RefusalReason::busy);
+  // A copy of one that is under way costs nothing more.
+  if (const auto known = pending_.find(digest); known != pending_.end() && !known->second.is_lost) {
+    known->second.caller = caller;
+    return;
+  }
+  if (!intake_.admit(*sender, std::move(request), digest)) {
+    ++report_.shed;
+    return refuse(RefusalReason::busy);
+  }
+  const Time now = runtime_.now();
+  if (!pending_.contains(timed_)) {
+    timed_ = digest;
+    timed_since_ = now;
+  }
+  pending_.insert_or_assign(digest, Pending{caller, now});
+}
+
+// Only to its own seat's replica. A door cannot check the reply, and a gateway leaves a door that lies:
+// another seat could empty this one. If that replica is away, the gateway asks another door.
+void Ingress::on_query(CallerId caller, const HistoryQuery& query) {
+  const auto gateway = gateway_of(query);
+  const bool may_ask = gateway ? institution_of(caller, *gateway).has_value() : is_operator(caller);
+  if (!may_ask || !own_replica_) return links_.send(caller, empty_reply_to(query));
+  peers_.send_to(*own_replica_, ForwardedQuery{caller, callers_.at(caller).key, query});
+}
+
+void Ingress::on_query_reply(PeerId from, QueryReply reply) {
+  if (replicas_.at(from).terms.seat != own_.terms.seat || !callers_.contains(reply.caller)) return;
+  std::visit([&](auto& kind) { links_.send(reply.caller, std::move(kind)); }, reply.reply);
+}
+
+void Ingress::on_forged(const Digest& request) {
+  const auto pending = pending_.find(request);
+  if (pending == pending_.end()) return;
+  const CallerId caller = pending->second.caller;
+  pending_.erase(pending);
+  links_.send(caller, Refusal{request, RefusalReason::not_admitted});
+  links_.close(caller);
+}
+
+// Replicas
+
+void Ingress::on_replica_up(PeerId peer, const Lease& lease) {
+  replicas_[peer] = lease;
+  review_replicas();
+}
+
+void Ingress::on_replica_down(PeerId peer) {
+  collector_.on_link_down(peer);
+  if (replicas_.erase(peer) > 0) review_replicas();
+}
+
+bool Ingress::is_member(const Lease& lease) const {
+  return !roster_.empty() && roster_[lease.terms.seat] == lease.terms.incarnation;
+}
+
+void Ingress::review_replicas() {
+  recipients_.clear();
+  own_replica_.reset();
+  std::vector<const Lease*> members(members_.size());
+  std::optional<PeerId> own_process;
+  for (const auto& [peer, lease] : replicas_) {
+    const Seat seat = lease.terms.seat;
+    if (!own_process && lease.terms.key == own_.terms.key) own_process = peer;
+    if (!roster_.empty() && lease.terms.incarnation >= roster_[seat]) recipients_.push_back(peer);
+    if (!is_member(lease) || (members[seat] != nullptr && is_older(lease, *members[seat]))) continue;
+    members[seat] = &lease;
+    if (seat == own_.terms.seat) own_replica_ = peer;
+  }
+  if (own_process) own_replica_ = own_process;
+  for (std::size_t seat = 0; seat < members.size(); ++seat) {
+    if (members[seat] == nullptr || members_[seat] == members[seat]->terms.key) continue;
+    members_[seat] = members[seat]->terms.key;
+    ++members_version_;
+  }
+}
+
+void Ingress::on_replica_message(PeerId peer, PeerMessage message) {
+  const auto found = replicas_.find(peer);
+  if (found == replicas_.end()) return;
+  const Lease& lease = found->second;
+  auto* own_family = std::get_if<DoorLinkMessage>(&message);
+  if (auto* results = std::get_if<BlockResults>(own_family))
+    return on_results(peer, lease, std::move(*results));
+  if (auto* reply = std::get_if<QueryReply>(own_family)) return on_query_reply(peer, std::move(*reply));
+
+  const auto* ordering = std::get_if<OrderingMessage>(&message);
+  if (std::get_if<CutNow>(ordering) != nullptr && peer == own_replica_) lane_.on_cut_now();
+  if (const auto* report = std::get_if<LaneReport>(ordering); report != nullptr && is_member(lease)) {
+    for (const SharedBatch& batch : lane_.on_report(lease.terms.seat, *report)) peers_.send_to(peer, batch);
+  }
+}
+
+void Ingress::on_results(PeerId from, const Lease& lease, BlockResults results) {
+  const Time now = runtime_.now();
+  auto agreed = collector_.on_results(from, lease, std::move(results), now);
+  if (!agreed) return;
+  for (Answer& one : agreed->answers) answer(std::move(one), now);
+  lane_.on_executed({agreed->epoch, agreed->batch});
+  follow(agreed->attested->header);
+}
+
+void Ingress::answer(Answer answer, Time now) {
+  const auto found = pending_.find(answer.result.request);
+  if (found == pending_.end()) return;
+  const CallerId caller = found->second.caller;
+  const Duration waited = now - found->second.since;
+  pending_.erase(found);
+  // A file also waits for its own institution's other files, which harms nobody else.
+  if (answer.result.operations.size() <= operations_free_with_a_request)
+    shares_.on_payment(waited > least_late_wait + 3 * quorum_delay_);
+  if (answer.result.request == timed_) {
+    last_wait_ = waited;
+    last_wait_stale_at_ = now + waited;
+  }
+  report_.waits.add(waited);
+  links_.send(caller, std::move(answer));
+  greet_if_members_changed(caller);
+}
+
+void Ingress::follow(const BlockHeader& header) {
+  if (header.roster.size() != members_.size() || (!roster_.empty() && header.epoch <= lane_.epoch())) return;
+  roster_ = header.roster;
+  review_replicas();
+  intake_.repack(lane_.begin_epoch(header.epoch));
+}
+
+bool Ingress::note_packing(const Intake::Item& item, LaneWriter::Place place) {
+  const auto found = pending_.find(item.digest);
+  if (found == pending_.end()) return false;
+  // A warden sends its handover to every seat. The copies that it has cut off would cost the new epoch a
+  // block.
+  const auto* handover = std::get_if<HandoverRequest>(&item.request);
+  if (found->second.packed && handover != nullptr && roster_[handover->order.seat] >= handover->order.to) {
+    pending_.erase(found);
+    return false;
+  }
+  found->second.packed = place;
+  return true;
+}
+
+Time Ingress::write_lane() {
+  const Time wake = intake_.poll(
+      lane_, [this](const Intake::Item& item, LaneWriter::Place place) { return note_packing(item, place); });
+  for (const SharedBatch& batch : intake_.take_batches()) peers_.send(recipients_, batch);
+  if (const auto query = lane_.take_query()) peers_.send(recipients_, *query);
+  return std::min(wake, lane_.next_query_at());
+}
+
+// Replicas keep no results, and send them once. So the caller is told to send the request again, and its
+// second execution repeats the verdicts. Should the first results still come, they are passed on.
+void Ingress::give_up_on_lost_results() {
+  const Time now = runtime_.now();
+  sweep_at_ = now + sweep_interval + 4 * quorum_delay_;
+  const LaneWriter::Place executed = std::exchange(executed_at_last_sweep_, lane_.executed());
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    const auto entry = next++;
+    Pending& pending = entry->second;
+    if (pending.is_lost && pending.since + lost_request_kept <= now) {
+      pending_.erase(entry);
+    } else if (!pending.is_lost && pending.packed && *pending.packed <= executed) {
+      pending.is_lost = true;
+      if (entry->first == timed_) timed_ = {};
+      links_.send(pending.caller, Refusal{entry->first, RefusalReason::busy});
+    }
+  }
+}
+
+// The door as a whole
+
+void Ingress::set_state(DoorState state) {
+  if (state == state_) return;
+  state_ = state;
+  for (const auto& [caller, known] : callers_) greet(caller);
+  if (state != DoorState::open) refuse_pending();
+}
+
+void Ingress::refuse_pending() {
+  for (const auto& [request, pending] : pending_) {
+    links_.send(pending.caller, Refusal{request, RefusalReason::not_open});
+  }
+  pending_.clear();
+}
+
+void Ingress::drain(const Drain& drain) {
+  successor_ = drain.successor;
+  const bool draining = drain.within > 0s;
+  if (draining == draining_) return;
+  draining_ = draining;
+  departures_.clear();
+  const auto spread = static_cast<u64>(std::min(drain.within, longest_drain).count());
+  for (auto& [caller, known] : callers_) {
+    if (draining) {
+      departures_.emplace_back(runtime_.now() + Duration(runtime_.random() % spread), caller);
+    } else if (std::exchange(known.told_to_leave, false)) {
+      greet(caller);
+    }
+  }
+  std::ranges::sort(departures_, std::greater{});
+}
+
+Duration Ingress::wait() const {
+  const Time now = runtime_.now();
+  return std::max(pending_.contains(timed_) ? now - timed_since_ : 0us,
+                  now < last_wait_stale_at_ ? last_wait_ : 0us);
+}
+
+DoorReport Ingress::report() const {
+  DoorReport report = report_;
+  report.waiting = pending_.contains(timed_) ? runtime_.now() - timed_since_ : 0us;
+  report.serving = is_open();
+  report.callers = static_cast<u32>(callers_.size());
+  return report;
+}
+
+Time Ingress::poll() {
+  const Time now = runtime_.now();
+  for (; !departures_.empty() && departures_.back().first <= now; departures_.pop_back()) {
+    const auto caller = callers_.find(departures_.back().second);
+    if (caller == callers_.end()) continue;
+    caller->second.told_to_leave = true;
+    greet(caller->first);
+  }
+  if (!pending_.empty() && sweep_at_ <= now) give_up_on_lost_results();
+  return std::min(pending_.empty() ? never : sweep_at_,
+                  departures_.empty() ? never : departures_.back().first);
+}
+
+}  // namespace keelhold

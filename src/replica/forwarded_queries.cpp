@@ -1,0 +1,140 @@
+#include "replica/forwarded_queries.hpp"
+
+#include "base/overloaded.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr u64 caller_bits = 40;
+constexpr u64 caller_mask = (u64{1} << caller_bits) - 1;
+constexpr InstitutionId operators = ~InstitutionId{0};
+
+// The quota is a second for each second: 10,000 small queries, or 400 MB of replies.
+constexpr std::size_t microseconds_per_query = 100;
+constexpr std::size_t bytes_per_microsecond = 400;
+constexpr std::size_t proven_entry_bytes = kib;
+
+// Waiting, in microseconds of the quota. An institution's other connections cannot keep out one that asks
+// little.
+constexpr std::size_t backlog_max = 2'000'000;
+constexpr std::size_t institution_backlog_max = 100'000;
+constexpr std::size_t caller_backlog_max = 20'000;
+
+constexpr std::size_t queries_per_job = 8;
+constexpr std::size_t checking_max = 4 * queries_per_job;
+constexpr std::size_t signed_max = 1024;
+
+std::size_t cost_of(const HistoryQuery& query) {
+  const Overloaded reply_bytes{
+      [](const WalkAccount& walk) {
+        return std::min<std::size_t>(walk.count, limits::entries_per_query) * proven_entry_bytes;
+      },
+      [](const FindVerdict& /*find*/) { return proven_entry_bytes; },
+      [](const ReadJournal& read) {
+        return std::min<std::size_t>(read.count, limits::entries_per_slice) * JournalEntry::encoded_bytes;
+      },
+  };
+  return microseconds_per_query + std::visit(reply_bytes, query) / bytes_per_microsecond;
+}
+
+}  // namespace
+
+// Nothing unless the key that is said to ask may ask this.
+std::optional<InstitutionId> ForwardedQueries::institution_of(const Item& item, const Executor& state) const {
+  const auto gateway = gateway_of(item.query);
+  if (!gateway) return is_operator(cluster_, item.asker) ? std::optional(operators) : std::nullopt;
+  const auto admitted = state.gateway(*gateway);
+  if (!admitted || admitted->key != item.asker) return std::nullopt;
+  return admitted->institution;
+}
+
+void ForwardedQueries::on_query(PeerId door, const ForwardedQuery& query, const Executor* state) {
+  if (query.caller > caller_mask) return;
+  auto link = std::ranges::find(doors_, door, [](const auto& entry) { return entry.second; });
+  if (link == doors_.end()) link = doors_.emplace(++last_link_, door).first;
+  Item item{link->first << caller_bits | query.caller, query.asker, query.query, cost_of(query.query)};
+  const auto institution = state != nullptr ? institution_of(item, *state) : std::nullopt;
+  if (!institution || !has_room(*institution, item)) return send(item.caller, empty_reply_to(item.query));
+  const auto flow = static_cast<u32>(item.caller);
+  waiting_.push(std::move(item), *institution, flow);
+}
+
+bool ForwardedQueries::has_room(InstitutionId institution, const Item& item) const {
+  if (waiting_.cost() >= backlog_max) return false;
+  const auto* callers = waiting_.find(institution);
+  if (callers == nullptr) return true;
+  const std::size_t own = callers->cost_of(static_cast<u32>(item.caller));
+  if (own == 0) return callers->cost() < 4 * institution_backlog_max;
+  return own < caller_backlog_max && callers->cost() < institution_backlog_max;
+}
+
+void ForwardedQueries::on_link_down(PeerId door) {
+  std::erase_if(doors_, [&](const auto& entry) { return entry.second == door; });
+}
+
+Time ForwardedQueries::poll() {
+  if (waiting_.empty()) return never;
+  const Time now = runtime_.now();
+  const auto can_start = [&] {
+    return !waiting_.empty() && checking_ < checking_max && signed_.size() < signed_max;
+  };
+  while (can_start() && quota_.allows(now)) {
+    std::vector<Item> items;
+    while (!waiting_.empty() && items.size() < queries_per_job)
+      quota_.spend(now, Duration(items.emplace_back(waiting_.pop()).cost));
+    check_signatures(std::move(items));
+  }
+  return can_start() ? quota_.free_at() : never;
+}
+
+void ForwardedQueries::check_signatures(std::vector<Item> items) {
+  using Checked = std::vector<std::pair<Item, bool>>;
+  checking_ += items.size();
+  runtime_.run(
+      Queue::compute,
+      [&cluster = cluster_, items = std::move(items)] {
+        Checked checked;
+        for (const Item& item : items)
+          checked.emplace_back(item, is_signed_by(cluster, item.asker, item.query));
+        return checked;
+      },
+      [this](const Checked& checked) {
+        checking_ -= checked.size();
+        for (const auto& [item, is_signed] : checked) {
+          if (is_signed) {
+            signed_.push_back(item);
+          } else {
+            send(item.caller, empty_reply_to(item.query));
+          }
+        }
+      });
+}
+
+std::vector<ForwardedQueries::Admitted> ForwardedQueries::take_admitted(const Executor& state) {
+  std::vector<Admitted> admitted;
+  for (const Item& item : std::exchange(signed_, {})) {
+    const auto institution = institution_of(item, state);
+    const auto* walk = std::get_if<WalkAccount>(&item.query);
+    if (institution && (walk == nullptr || institution == state.machine().ledger().owner(walk->account))) {
+      admitted.emplace_back(item.caller, item.query);
+    } else {
+      send(item.caller, empty_reply_to(item.query));
+    }
+  }
+  return admitted;
+}
+
+void ForwardedQueries::send(CallerId caller, FromDoor reply) {
+  const auto door = doors_.find(caller >> caller_bits);
+  if (door == doors_.end()) return;
+  QueryReply message{caller & caller_mask};
+  if (auto* run = std::get_if<JournalRun>(&reply)) {
+    message.reply = std::move(*run);
+  } else {
+    message.reply = std::get<Entries>(std::move(reply));
+  }
+  links_.send_to(door->second, std::move(message));
+}
+
+}  // namespace keelhold

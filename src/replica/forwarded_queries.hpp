@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/allowance.hpp"
+#include "door/fair_queue.hpp"
+#include "protocol/links.hpp"
+#include "recovery/executor.hpp"
+
+namespace keelhold {
+
+// The history queries that the doors of this replica's own seat pass on. A door is trusted with nothing, so
+// the replica checks the asker's signature and its right to see the entries. All of the seat's doors share
+// one quota of time, which institutions and then connections divide equally.
+//
+// To the archive it looks like the callers' connections.
+class ForwardedQueries final : public CallerLinks {
+ public:
+  using Admitted = std::pair<CallerId, HistoryQuery>;
+
+  ForwardedQueries(const Cluster& cluster, Runtime& runtime, PeerLinks& links)
+      : cluster_(cluster), runtime_(runtime), links_(links) {}
+
+  // `state` is null while the replica has none.
+  void on_query(PeerId door, const ForwardedQuery& query, const Executor* state);
+  void on_link_down(PeerId door);
+
+  // Starts to check signatures, as far as the quota allows.
+  Time poll();
+  // Those that the archive may now answer. Not while a block is being executed.
+  std::vector<Admitted> take_admitted(const Executor& state);
+
+  void send(CallerId caller, FromDoor reply) override;
+  void close(CallerId /*caller*/) override {}
+  void rest(CallerId /*caller*/, Time /*until*/) override {}
+
+ private:
+  struct Item {
+    CallerId caller = 0;  // the link's number here, above the door's number for the connection
+    PublicKey asker{};
+    HistoryQuery query;
+    std::size_t cost = 0;  // in microseconds of the quota
+  };
+
+  std::optional<InstitutionId> institution_of(const Item& item, const Executor& state) const;
+  bool has_room(InstitutionId institution, const Item& item) const;
+  void check_signatures(std::vector<Item> items);
+
+  const Cluster& cluster_;
+  Runtime& runtime_;
+  PeerLinks& links_;
+  std::map<u64, PeerId> doors_;  // by the link's number
+  u64 last_link_ = 0;
+  FairQueue<Item, FairQueue<Item, FifoQueue<Item>>> waiting_;
+  Allowance quota_{100ms};
+  std::size_t checking_ = 0;
+  std::vector<Item> signed_;
+};
+
+}  // namespace keelhold
