@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Through lanes, or through the leader?](lanes-or-through-the-leader.md)
 - [Who checks a gateway's signature](who-checks-a-signature.md)
 - [A lane for every door](a-lane-for-every-door.md)
+- [The way back of results](the-way-back-of-results.md)
 - [A prepare vote that waits for no sync](votes-without-syncs.md)
 - [Grouping batches, syncs and summaries](rounds.md)
 - [One log, and what a sync costs](log-writes.md)

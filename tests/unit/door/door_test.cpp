@@ -158,6 +158,15 @@ TEST_F(OpenDoor, ChecksAnOperatorsOrderAndAGatewaysLimitsBeforeItPacksThem) {
   EXPECT_TRUE(batches().empty());
 }
 
+TEST_F(OpenDoor, TakesNothingInAnotherGatewaysName) {
+  GatewayRequest borrowed = keys.request(1, {ReadNextId{}});
+  borrowed.order.gateway = 0;
+  ask(call(keys.gateway_key(1)), Submit{borrowed});
+  ask(last_caller, FindVerdict{7, 0, 1, 1});
+  EXPECT_TRUE(batches().empty());
+  EXPECT_TRUE((sent_to<DoorLinkMessage, ForwardedQuery>(member(own_seat)).empty()));
+}
+
 TEST_F(OpenDoor, LeavesHistoryToItsOwnSeatsReplica) {
   const CallerId caller = call(keys.gateway_key(0));
   ask(caller, FindVerdict{7, 0, 1, 1});
