@@ -11,12 +11,12 @@ namespace keelhold {
 // That is the quickest way round a bad door, and useless in a stall or an overload. So only one request is
 // hedged at a time, and hedges are paid for with answers that came in time.
 //
-// A door answers as soon as it sees the result, in whichever lane the request travelled. So after a stall all
-// doors answer together, and one that still has not, a while after another did, is to blame.
+// After a stall the request and its copies are executed together, and get the same verdicts. So all doors
+// answer together, and one that still has not, a while after another did, is to blame.
 //
-// So an answer does not show whose lane works. If it comes just after a copy, each door that had a copy gets
-// a sample, which no other has. The doors before one that answers that may have passed nothing on: a free
-// ride.
+// A hostile door can learn a result from another lane, so an answer does not show whose lane works. If it
+// comes just after a copy, each door that had a copy gets a sample, which no other has. The doors before one
+// that answers that may have passed nothing on: a free ride.
 class Hedge {
  public:
   // Returns the sample's digest, or nothing if the caller makes none.
