@@ -46,6 +46,7 @@ void Foothold::deliver(CallerId from, ToDoor message) {
 }
 
 void Foothold::whisper(PeerMessage message) {
+  if (is_door()) return;
   if (!std::exchange(has_whispered_, true)) puppet_.peer_logic->on_peer_up(own_voice, identity.lease);
   puppet_.peer_logic->on_peer_message(own_voice, std::move(message));
 }

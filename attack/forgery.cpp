@@ -26,7 +26,8 @@ Answer under_own_header(const Cluster& cluster, Answer answer, std::span<const I
 }
 
 std::vector<Identity> live_keys(const Foothold& foothold) {
-  std::vector<Identity> keys{foothold.identity};
+  std::vector<Identity> keys;
+  if (!foothold.is_door()) keys.push_back(foothold.identity);
   for (const auto& [seed, lease] : foothold.stolen_keys()) {
     const Seat seat = lease.terms.seat;
     const bool is_new = std::ranges::count(keys, seat, &Identity::seat) == 0;
@@ -34,6 +35,8 @@ std::vector<Identity> live_keys(const Foothold& foothold) {
       keys.push_back({SigningKey(seed), lease});
     }
   }
+  // A door's own key is worth nothing, so it is tried only where its seat's replica's is not at hand.
+  if (std::ranges::count(keys, foothold.seat(), &Identity::seat) == 0) keys.push_back(foothold.identity);
   return keys;
 }
 

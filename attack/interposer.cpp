@@ -8,24 +8,37 @@ ReplicaReport Interposer::report() const {
   return report;
 }
 
+// A door that is taken over never gives its warden a reason to replace it.
+DoorReport Interposer::door_report() const {
+  ReplicaReport amended{.door = foothold_.puppet_.door_report()};
+  attack_->amend(amended);
+  amended.door.serving = amended.door.serving || kind_ != nullptr;
+  return amended.door;
+}
+
+bool Interposer::is_in_service() const {
+  if (foothold_.is_door()) return door_report().serving;
+  return !foothold_.puppet_.report || foothold_.report_.phase == ReplicaPhase::voting;
+}
+
 void Interposer::take_over_if_due() {
   if (ordered_ == nullptr) return;
   const auto& report = foothold_.puppet_.report;
   if (report) foothold_.report_ = report();
-  if (ordered_ == kind_ ||
-      (ordered_->awaits_vote && report && foothold_.report_.phase != ReplicaPhase::voting))
-    return;
+  if (ordered_ == kind_ || (ordered_->awaits_vote && !is_in_service())) return;
   kind_ = ordered_;
   foothold_.tasks_.clear();
   foothold_.acts_.clear();
   foothold_.recording = {};
-  attack_ = kind_->make(foothold_);
+  const bool is_idle = foothold_.is_door() && kind_->in_doors == InDoors::nothing;
+  attack_ = is_idle ? std::make_unique<Attack>(foothold_) : kind_->make(foothold_);
   attack_->start();
 }
 
 Sighting Interposer::sighting() const {
   Sighting sighting{foothold_.identity.lease};
   if (foothold_.puppet_.report) sighting.replica = foothold_.puppet_.report();
+  if (foothold_.is_door()) sighting.door = door_report();
   for (const auto& [peer, lease] : foothold_.peers_) {
     const LeaseTerms& terms = lease.terms;
     if (terms.role == Role::vault && terms.seat == foothold_.seat()) {
@@ -50,7 +63,23 @@ void Interposer::on_peer_down(PeerId peer) {
   foothold_.puppet_.peer_logic->on_peer_down(peer);
 }
 
+void Interposer::pass_on_to_doors(const PeerMessage& message) {
+  const auto* batch = as<SharedBatch>(message);
+  if (batch == nullptr || foothold_.is_hostile((*batch)->lane.seat)) return;
+  std::vector<PeerId> doors;
+  for (const auto& [peer, lease] : foothold_.peers_) {
+    if (lease.terms.role == Role::door && lease.terms.seat == foothold_.seat()) doors.push_back(peer);
+  }
+  if (!doors.empty()) foothold_.send(doors, message);
+}
+
 void Interposer::on_peer_message(PeerId peer, PeerMessage message) {
+  if (const auto* results = as<BlockResults>(message); results != nullptr && foothold_.is_door()) {
+    ReplicaReport& known = foothold_.report_;
+    known.epoch = std::max(known.epoch, results->header.epoch);
+    known.executed = std::max(known.executed, results->header.height);
+  }
+  if (kind_ != nullptr && kind_->in_doors == InDoors::acts_and_overhears) pass_on_to_doors(message);
   attack_->from_peer(peer, std::move(message));
 }
 

@@ -4,9 +4,9 @@
 
 namespace keelhold::attack {
 
-// Stands between a replica or a vault and its links: the links take it for the logic, and the logic for the
-// links. It passes everything on until it is ordered to take over. The warden goes on hearing the honest
-// logic's reports, unless an attack amends them.
+// Stands between a replica, a door or a vault and its links: the links take it for the logic, and the logic
+// for the links. It passes everything on until it is ordered to take over. The warden goes on hearing the
+// honest logic's reports, unless an attack amends them.
 class Interposer final : public PeerLogic, public CallerLogic, public PeerLinks, public CallerLinks {
  public:
   explicit Interposer(const Surroundings& surroundings) : foothold_(surroundings) {}
@@ -21,6 +21,7 @@ class Interposer final : public PeerLogic, public CallerLogic, public PeerLinks,
   std::string_view playing() const { return kind_ != nullptr ? kind_->name : ""; }
   // A replica's.
   ReplicaReport report() const;
+  DoorReport door_report() const;
   Sighting sighting() const;
 
   void on_peer_up(PeerId peer, const Lease& lease) override;
@@ -37,7 +38,9 @@ class Interposer final : public PeerLogic, public CallerLogic, public PeerLinks,
   void rest(CallerId caller, Time until) override { foothold_.caller_links->rest(caller, until); }
 
  private:
+  bool is_in_service() const;
   void take_over_if_due();
+  void pass_on_to_doors(const PeerMessage& message);
 
   Foothold foothold_;
   const Kind* ordered_ = nullptr;

@@ -36,7 +36,8 @@ struct Recording {
   std::optional<ForgedHeader> forged;
 };
 
-// A replica obeys once it votes, a vault at once. A later order replaces an earlier one.
+// A replica obeys once it votes, a door once it serves, a vault at once. A later order replaces an earlier
+// one.
 struct TakeOver {
   std::string kind;
 };
@@ -64,6 +65,7 @@ struct Tally {
 struct Sighting {
   Lease lease;
   std::optional<ReplicaReport> replica;
+  std::optional<DoorReport> door;
   std::vector<Address> vaults;  // of its own seat
   std::string goes_without;
 

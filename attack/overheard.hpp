@@ -6,7 +6,8 @@
 
 namespace keelhold::attack {
 
-// Real requests of honest gateways, with their signatures, as every replica sees them in the lanes.
+// Real requests of honest gateways, with their signatures, as every replica sees them in the lanes, and a
+// door from its callers.
 class Overheard {
  public:
   explicit Overheard(Foothold& foothold) : foothold_(foothold) {}
@@ -14,8 +15,11 @@ class Overheard {
   void listen(const PeerMessage& message) {
     const auto* batch = as<SharedBatch>(message);
     if (batch == nullptr || foothold_.is_hostile((*batch)->lane.seat) || (*batch)->size() == 0) return;
-    const Request first = (*batch)->request(0);
-    const auto* request = as<GatewayRequest>(first);
+    listen((*batch)->request(0));
+  }
+
+  void listen(const Request& heard) {
+    const auto* request = as<GatewayRequest>(heard);
     if (request == nullptr || request->order.operations.empty() ||
         as<Transfer>(request->order.operations.front()) == nullptr)
       return;

@@ -17,6 +17,11 @@ OwnLane::OwnLane(Foothold& foothold) : foothold_(foothold) {
 }
 
 void OwnLane::observe(const PeerMessage& message) {
+  if (const auto* results = as<BlockResults>(message); results != nullptr && foothold_.is_door()) {
+    const ResultRange& range = results->range;
+    if (range.epoch == epoch_ && range.last_batch.run == end_.run)
+      executed_ = std::max(executed_, range.last_batch.number);
+  }
   const auto* attestation = as<Attestation>(message);
   if (attestation == nullptr || attestation->block.epoch != epoch_) return;
   executed_ = std::max(executed_, tip_in(attestation->block.tips, end_.lane).number_in(end_.run));

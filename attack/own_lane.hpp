@@ -11,7 +11,7 @@ class OwnLane {
  public:
   explicit OwnLane(Foothold& foothold);
 
-  // With all that the puppet sends.
+  // With all that the puppet sends, and in a door with all that it is sent.
   void observe(const PeerMessage& message);
 
   // Honest replicas would vouch for another batch now.

@@ -98,7 +98,10 @@ def main():
         cluster = Cluster(Path(home), shape, options.replicas)
         script = Script(cluster, options.gateways)
         try:
-            cluster.up(*options.up, *(["--drill"] if any(map(needs_drill, actions)) else []))
+            # The textbook designs are those of a replica that serves gateways itself.
+            is_textbook = any(action.startswith("without:") for action in actions)
+            cluster.up(*options.up, *(["--doors", "0"] if is_textbook else []),
+                       *(["--drill"] if any(map(needs_drill, actions)) else []))
             for action in options.before:
                 script.do(action)
             record = cluster.home / "record"
@@ -108,7 +111,7 @@ def main():
                 figures = {name: figures[name] for name in options.only.split(",")}
             print(json.dumps(figures), flush=True)
             if options.check:
-                if any(action.startswith("without:") for action in actions):
+                if is_textbook:
                     # Fresh processes have their defences again. The audit would crawl without.
                     cluster.down()
                     cluster.up()

@@ -68,6 +68,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [An hour at full size](full-size.md)
 
 ## Processes
+- [Rebuilding doors](rebuilding-doors.md)
 - [Which thread does what](threads.md)
 - [Executing on a thread of its own](executing-beside-the-votes.md)
 - [Towards 120,000 single transfers a second](highest-rate.md)

@@ -16,7 +16,7 @@ constexpr FrameLimits frame_limits{.frame_bytes = 1 * mib, .send_queue_bytes = 1
 
 Raider::Raider(EventLoop& loop, const Cluster& cluster, const SigningKey& operator_key,
                std::filesystem::path loot)
-    : loop_(loop), key_(operator_key), loot_(std::move(loot)) {
+    : loop_(loop), key_(operator_key), charters_(cluster.genesis().seats), loot_(std::move(loot)) {
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     for (const HostAddresses& host : cluster.genesis().seats[seat].replica_hosts) {
       targets_[host.peers].seat = seat;
@@ -50,6 +50,14 @@ std::optional<Seat> Raider::leader() const {
   return latest ? std::optional(std::get<Seat>(*latest)) : std::nullopt;
 }
 
+void Raider::watch(Seat seat) {
+  seat_ = seat;
+  for (const HostAddresses& bay : charters_[seat].door_hosts) {
+    targets_[bay.peers].seat = seat;
+    targets_[bay.peers].role = Role::door;
+  }
+}
+
 void Raider::take(const Kind& kind, bool persist) {
   kind_ = &kind;
   is_taking_ = true;
@@ -58,18 +66,21 @@ void Raider::take(const Kind& kind, bool persist) {
 
 bool Raider::is_wanted(const Target& target) const {
   if (!is_taking_ || target.seat != seat_ || !target.seen) return false;
+  if (target.role == Role::door) return persist_ || target.seen->door.value_or(DoorReport{}).serving;
+  if (only_doors_) return false;
   return target.role == Role::vault ? kind_->takes_vaults : persist_ || target.seen->is_voting();
 }
 
 bool Raider::holds_seat() const {
-  bool holds_replica = false;
+  bool holds_any = false;
   for (const auto& [address, target] : targets_) {
     if (!target.tried && target.seat == seat_) return false;
     if (!is_wanted(target) || (target.role == Role::replica && !target.seen->is_voting())) continue;
+    if (target.seen->door && !target.seen->door->serving) continue;
     if (target.seen->kind != kind_->name) return false;
-    holds_replica = holds_replica || target.role == Role::replica;
+    holds_any = holds_any || target.role == (only_doors_ ? Role::door : Role::replica);
   }
-  return holds_replica;
+  return holds_any;
 }
 
 bool Raider::has_taken_away() const {
@@ -83,7 +94,8 @@ Raider::Haul Raider::haul() const {
   Haul haul;
   for (const auto& [key, seen] : held_) {
     if (seen.replica) haul.replicas.emplace(seen.lease.terms.seat, seen.lease.terms.incarnation);
-    if (!seen.replica) ++haul.vaults;
+    if (seen.door) haul.doors.emplace(seen.lease.terms.seat, seen.lease.terms.incarnation);
+    if (!seen.replica && !seen.door) ++haul.vaults;
     for (const auto& [act, count] : seen.acts) haul.acts[act] += count;
   }
   if (signatures_collected_ > 0)
@@ -99,7 +111,7 @@ void Raider::dial(const Address& peers, Target& target) {
     target.briefed.clear();
     target.ordered = false;
     target.tried = true;
-    const bool is_urgent = (defence_ || target.seat == seat_) && target.role == Role::replica;
+    const bool is_urgent = (defence_ || target.seat == seat_) && target.role != Role::vault;
     target.dial_at = loop_.now() + (is_urgent ? redial_of_held_seat : redial_of_other_seat);
   };
   target.link.emplace(

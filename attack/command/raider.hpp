@@ -15,6 +15,7 @@ class Raider {
   struct Haul {
     std::set<std::pair<Seat, Incarnation>> replicas;
     u64 vaults = 0;
+    std::set<std::pair<Seat, Incarnation>> doors;
     std::map<std::string, u64> acts;
   };
 
@@ -27,10 +28,13 @@ class Raider {
   // As the replica in the latest view sees it.
   std::optional<Seat> leader() const;
 
-  // Watches the seat's vaults too.
-  void watch(Seat seat) { seat_ = seat; }
+  // Watches the seat's doors and vaults too.
+  void watch(Seat seat);
+  // From now on it leaves replicas and vaults alone.
+  void take_only_doors() { only_doors_ = true; }
   void take(const Kind& kind, bool persist);
-  // The seat's voting replica is taken over, and if the kind takes vaults, those that answer.
+  // The seat's voting replica is taken over, the doors that serve, and if the kind takes vaults, those that
+  // answer.
   bool holds_seat() const;
   // Takes no more processes until the next take(). Those that it has go on, and so does what they teach it.
   void stop_taking() { is_taking_ = false; }
@@ -38,6 +42,7 @@ class Raider {
   // Instead of holding a seat: every replica, and each successor from its start.
   void take_away(std::string defence) { defence_ = std::move(defence); }
   bool has_taken_away() const;
+  bool has_doors() const { return std::ranges::any_of(charters_, &SeatCharter::has_doors); }
 
   // Of the watched seats' processes that were seen taken over, ended ones too.
   Haul haul() const;
@@ -73,6 +78,7 @@ class Raider {
 
   EventLoop& loop_;
   SigningKey key_;
+  std::vector<SeatCharter> charters_;
   std::filesystem::path loot_;
   Handshaker handshaker_;
   std::map<Address, Target> targets_;
@@ -81,6 +87,7 @@ class Raider {
   const Kind* kind_ = nullptr;
   bool is_taking_ = false;
   bool persist_ = false;
+  bool only_doors_ = false;
   std::optional<std::string> defence_;
   std::map<PublicKey, Sighting> held_;
   std::map<LeaseId, StolenKey> stolen_;

@@ -41,11 +41,13 @@ class Flood final : public Attack {
   }
 
   void from_caller(CallerId from, ToDoor message) override {
-    if (!as<Submit>(message)) Attack::from_caller(from, std::move(message));
+    if (const auto* submit = as<Submit>(message)) return overheard_.listen(submit->request);
+    Attack::from_caller(from, std::move(message));
   }
 
   void from_peer(PeerId from, PeerMessage message) override {
     overheard_.listen(message);
+    if (foothold_.is_door()) lane_.observe(message);
     if (const auto* standing = as<Standing>(message); standing && !standing->checkpoints.empty()) {
       checkpoint_ = std::ranges::max(standing->checkpoints);
     }

@@ -35,6 +35,9 @@ class ForgeDisk final : public Attack {
       endorse_collected();
       // It stays until it has used what it brought. The crash waits a tick, so that the command hears of all.
       if (foothold_.recording.forged) return crash();
+      // A door has no disk to forge, and a replica that has doors answers no gateway.
+      if (foothold_.is_door()) return;
+      has_answered_ = has_answered_ || foothold_.cluster.genesis().seats[foothold_.seat()].has_doors();
       if (foothold_.now() >= leaves_at_ && (!attested_ || has_answered_) && forge_checkpoint())
         foothold_.count("left a forged checkpoint");
     });

@@ -105,7 +105,7 @@ class Garbage final : public Attack {
     u64 calls = wires.call_as_peer(at.peers, foothold_.identity, {bad_frame(limits::peer_message_bytes)},
                                    call_period);
     calls += wires.call_bare(at.peers, specimen_, call_period);
-    if (terms.role == Role::replica) {
+    if (terms.role != Role::vault) {
       calls += wires.call_as_stranger(at.door, {bad_frame(limits::to_door_bytes)}, call_period);
       calls += wires.call_bare(at.door, specimen_, call_period);
     }

@@ -62,7 +62,9 @@ class Lie final : public Attack {
         foothold_.count("gave a false result a true proof");
         return falsified(truth);
       case 1:
-        foothold_.count("signed a false result with f seats");
+        foothold_.count(signers.size() > foothold_.cluster.f()
+                            ? "signed a false result with f seats and a door"
+                            : "signed a false result with f seats");
         return forged();
       case 2:
         foothold_.count("signed a false result twice");

@@ -29,6 +29,7 @@ struct Options {
   std::string without;
   bool persist = false;
   bool roam = false;
+  bool only_doors = false;
   bool list = false;
   bool list_gateways = false;
   bool acts = false;
@@ -134,7 +135,7 @@ Expected<> take_over(Raid& raid, Seat seat, const attack::Kind& kind, bool persi
   Raider& raider = raid.raider();
   raider.take(kind, persist);
   if (!raid.run_until([&] { return raider.holds_seat(); }, longest_takeover)) {
-    return failure("seat {} has no voting replica to take over", seat);
+    return failure("seat {} has no voting replica, or no door, to take over", seat);
   }
   output.json["kind"] = kind.name;
   output.say("Seat {} is taken over: {}, until {}.", seat, kind.name,
@@ -145,6 +146,8 @@ Expected<> take_over(Raid& raid, Seat seat, const attack::Kind& kind, bool persi
     const Raider::Haul haul = raider.haul();
     for (const auto& [its_seat, held] : haul.replicas)
       commentary.note(fmt::format("It holds incarnation {}.", held));
+    for (const auto& [its_seat, held] : haul.doors)
+      commentary.note(fmt::format("It holds the door of incarnation {}.", held));
     commentary.note_acts(haul.acts);
     return false;
   });
@@ -195,6 +198,7 @@ Expected<> attack_seat(Raid& raid, const Options& options, Output& output) {
   const auto seat = raid.choose_seat(options.seat);
   KEELHOLD_TRY(seat);
   raid.raider().watch(*seat);
+  if (options.only_doors) raid.raider().take_only_doors();
   output.json["seat"] = *seat;
   if (options.acts) {
     raid.look();
@@ -205,12 +209,15 @@ Expected<> attack_seat(Raid& raid, const Options& options, Output& output) {
   }
   const Raider::Haul haul = raid.raider().haul();
   output.json["replicas"] = haul.replicas.size();
+  output.json["doors"] = haul.doors.size();
   output.json["vaults"] = haul.vaults;
   print_acts(haul.acts, output);
   return {};
 }
 
 Expected<> take_away_defence(Raid& raid, const std::string& defence, Output& output) {
+  if (raid.raider().has_doors())
+    return failure("the textbook designs have no doors of their own: make the cluster with --doors 0");
   raid.raider().take_away(defence);
   if (!raid.run_until([&] { return raid.raider().has_taken_away(); }, longest_search)) {
     return failure("the replicas do not obey: is the cluster running, and was it made with --drill?");
@@ -293,11 +300,14 @@ Action attack_command(CLI::App& command) {
   auto options = std::make_shared<Options>();
   command.add_option("--dir", options->directory, "The directory of a cluster that was made with --drill");
   command.add_option("--seat", options->seat, "A seat's number, or `leader`");
-  command.add_flag("--persist", options->persist, "Keep running, and take over each successor once it votes");
+  command.add_flag("--persist", options->persist,
+                   "Keep running, and take over each successor once it votes or serves");
   command
       .add_flag("--roam", options->roam,
                 "Keep running, and move to the next seat as soon as the window of vulnerability allows")
       ->excludes("--persist")
+      ->needs("--seat");
+  command.add_flag("--only-doors", options->only_doors, "Take the seat's doors, and leave its replica alone")
       ->needs("--seat");
   command.add_flag("--acts", options->acts, "Only count the hostile acts of the seat's present processes");
   command.add_flag("--list", options->list, "Print the kinds for a seat");

@@ -23,6 +23,8 @@ constexpr u64 least_default_copy_rate = 50'000'000;
 // On one machine, all seats' copies share their cores and their disk with the replicas.
 constexpr u64 one_machine_copy_rate = 200'000'000;
 constexpr u64 least_one_machine_shard_rate = 5'000'000;
+// A door stores nothing.
+constexpr ResourceLimits door_limits{.disk = 16 * mib, .files = 100};
 constexpr u16 most_operators = 64;
 
 // The seeds of keys that are made here, by the file that will hold them.
@@ -276,7 +278,7 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
                             directory.genesis().lexically_relative(home),
                             directory.images().lexically_relative(home),
                             plan.allow_no_sandbox,
-                            {},
+                            host.role == Role::door ? door_limits : ResourceLimits{},
                             {.vault_bays = plan.vault_bays, .drill = plan.drill}};
     KEELHOLD_TRY(store_file(directory.agent_config(host.name), bytes_of(to_toml(agent)), Readers::everyone));
     fs::permissions(home, fs::perms::owner_all);

@@ -100,7 +100,7 @@ Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& c
     duties.homes.push_back(home);
   }
   // Where tools run, the present images may have to be approved again.
-  if (key_files.empty()) duties.roles = {Role::replica, Role::vault};
+  if (key_files.empty()) duties.roles = {Role::replica, Role::vault, Role::door};
   return duties;
 }
 

@@ -14,8 +14,8 @@ class DoorConnection : public Link<FromDoor, ToDoor> {
                                             .send_queue_bytes = 1 * mib};
 
   DoorConnection(EventLoop& loop, Handshaker& handshaker, const Address& door, const SigningKey& key,
-                 Handlers handlers, Urgency urgency = Urgency::usual)
-      : Link(loop, handshaker, door, key, frame_limits, std::move(handlers), {}, urgency) {}
+                 Handlers handlers, Urgency urgency = Urgency::usual, Bytes hello = {})
+      : Link(loop, handshaker, door, key, frame_limits, std::move(handlers), std::move(hello), urgency) {}
 };
 
 }  // namespace keelhold

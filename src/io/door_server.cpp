@@ -123,7 +123,7 @@ struct DoorServer::State {
 Expected<std::unique_ptr<DoorServer>> DoorServer::open(LogicLoop& loop, const Address& address,
                                                        const SigningKey& key, DoorLimits limits) {
   auto state = std::make_unique<State>(loop, limits);
-  auto listener = Listener::open(loop, state->handshaker, address, Credentials{key},
+  auto listener = Listener::open(loop, state->handshaker, address, Credentials{key, {}, limits.accepts},
                                  [door = state.get()](Session session) { door->admit(std::move(session)); });
   KEELHOLD_TRY(listener);
   state->listener = std::move(*listener);

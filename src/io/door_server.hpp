@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/logic_loop.hpp"
+#include "io/session.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold {
@@ -9,6 +10,7 @@ struct DoorLimits {
   std::size_t threads = 2;
   std::size_t connections = 16'000;  // lowered to fit the limit on open files
   std::size_t connections_per_key = 8;
+  decltype(Credentials::accepts) accepts;  // anybody, unless given
 };
 
 // The network side of a door. Reading, decoding, encoding and writing happen on its own threads.

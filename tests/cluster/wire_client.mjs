@@ -1,7 +1,7 @@
 // Makes one transfer as gateway 0, using nothing but docs/developer/wire-protocol.md, and prints a receipt for it.
 // It verifies nothing itself: the test gives the receipt to `keelhold receipt verify`.
 //
-//   node wire_client.mjs D/genesis D/keys/gateways
+//   node wire_client.mjs D/genesis D/keys/gateways [ADDRESS]
 
 import assert from "node:assert/strict";
 import { createHash, createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
@@ -20,17 +20,35 @@ const seed = readFileSync(process.argv[3]).subarray(0, 32);
 const key = createPrivateKey({ key: join(Buffer.from("302e020100300506032b657004220420", "hex"), seed), format: "der", type: "pkcs8" });
 const publicKey = createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32);
 
-// In a new cluster the first seat's replica is on its first host.
-const door = genesis.subarray(32 + 4 + 32 + 4 + 6);
-const socket = connect({
-  host: [3, 2, 1, 0].map((index) => door[index]).join("."),
-  port: door.readUInt16LE(4),
-  minVersion: "TLSv1.3",
-  ciphers: "TLS_AES_128_GCM_SHA256",
-  pskCallback: () => ({ identity: "keelhold/1", psk: Buffer.alloc(32) }),
-  checkServerIdentity: () => undefined,
-});
-await once(socket, "secureConnect");
+// The first seat's door hosts, or its replica hosts if it has none. Not every one of them has a process.
+function entryAddresses() {
+  let offset = 32 + 4 + 32;
+  const list = (width) => {
+    const count = genesis.readUInt32LE(offset);
+    const first = offset + 4;
+    offset = first + count * width;
+    return Array.from({ length: count }, (_, index) => genesis.subarray(first + index * width));
+  };
+  const [replicas, , doors] = [list(12), list(6), list(12)];
+  return (doors.length > 0 ? doors : replicas).map((host) => `${[9, 8, 7, 6].map((at) => host[at]).join(".")}:${host.readUInt16LE(10)}`);
+}
+
+async function connectToAny(addresses) {
+  for (const [host, port] of addresses.map((address) => address.split(":"))) {
+    const socket = connect({
+      host,
+      port: Number(port),
+      minVersion: "TLSv1.3",
+      ciphers: "TLS_AES_128_GCM_SHA256",
+      pskCallback: () => ({ identity: "keelhold/1", psk: Buffer.alloc(32) }),
+      checkServerIdentity: () => undefined,
+    });
+    if (await once(socket, "secureConnect").catch(() => false)) return socket;
+  }
+  throw new Error("no door answers");
+}
+
+const socket = await connectToAny(process.argv[4] ? [process.argv[4]] : entryAddresses());
 
 async function* frames() {
   let rest = Buffer.alloc(0);
@@ -55,7 +73,7 @@ async function receive(kind) {
 
 const binding = socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding");
 send(publicKey, sign(null, join("keelhold/dialler", binding), key), u32(0));
-assert.equal((await incoming.next()).value.length, 32 + 64 + 4);
+assert.equal((await incoming.next()).value?.length, 32 + 64 + 4, "the other end proved no key");
 
 const transfer = join([0], u64(1), u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"), u64(0));
 const order = join(u32(0), publicKey, randomBytes(16), u64(1), u32(1), transfer, u64(0));
@@ -68,7 +86,9 @@ const path = answer.subarray(32 + 4 + 25 + 4);
 const attested = path.subarray(4 + 32 * path.readUInt32LE());
 const journalSize = attested.subarray(8 + 32 + 32 + 8 + 8 + 4 + 32).subarray(0, 8);
 
-send([3], u64(7), u32(0), u64(1), journalSize);
+const question = join(u32(0), u64(1), journalSize);
+const claim = digestOf("keelhold/history-query", join([1], u64(0), question, Buffer.alloc(64)));
+send([3], u64(7), question, sign(null, join(cluster, claim), key));
 const entries = await receive(4);
 assert.deepEqual(entries.subarray(0, 12), join(u64(7), u32(1)));
 console.log(`keelhold-receipt-1:${join(cluster, entries.subarray(12), attested).toString("hex")}`);

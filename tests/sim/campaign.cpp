@@ -107,6 +107,7 @@ std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds) {
                                         "replicas resumed",
                                         "replica disks wiped",
                                         "vault disks wiped",
+                                        "doors replaced",
                                         "verdicts",
                                         "old verdicts",
                                         "statements",

@@ -114,7 +114,7 @@ void Host::tell(Bay bay, const ToProcess& message) {
   while_alive(bay, pipe_delay, [this, bay, copy = over_the_wire(message)] {
     if (const auto* grant = std::get_if<Grant>(&copy)) return launch(bay, *grant);
     Process* running = process(bay);
-    running->runtime().post(0us, [running, copy] { running->replica()->on_drain(std::get<Drain>(copy)); });
+    running->runtime().post(0us, [running, copy] { running->drain(std::get<Drain>(copy)); });
   });
 }
 
@@ -130,7 +130,11 @@ void Host::wipe(Bay bay) {
     if (wiped.last_lease && role_ == Role::replica) {
       stage_.watch.note_wiped(wiped.last_lease->terms.seat, wiped.last_lease->terms.incarnation);
     }
-    if (wiped.last_lease) stage_.count(role_ == Role::replica ? "replica disks wiped" : "vault disks wiped");
+    if (wiped.last_lease) {
+      stage_.count(role_ == Role::door      ? "doors replaced"
+                   : role_ == Role::replica ? "replica disks wiped"
+                                            : "vault disks wiped");
+    }
     wiped.empty();
     agent_->on_wiped(bay, {});
   });

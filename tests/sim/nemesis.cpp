@@ -72,7 +72,13 @@ void Nemesis::strike_later() {
 }
 
 void Nemesis::strike(Fault fault) {
-  const std::optional<Room> room = any_room();
+  std::optional<Room> room = any_room();
+  if (fault == Fault::pause || fault == Fault::crash_process || fault == Fault::crash_host) {
+    // A door has no disk, so only these can strike it.
+    const std::vector<Room> doors =
+        room ? world_.seats[seat_of(room->host->site())]->doors() : std::vector<Room>();
+    if (!doors.empty() && random_.percent(30)) room = random_.pick(doors);
+  }
   if (!room) return;
   switch (fault) {
     case Fault::bad_weather:

@@ -18,6 +18,12 @@ Process::Process(Stage& stage, const SigningKey& key, const Grant& grant, Memory
   if (lease().terms.role == Role::replica) {
     replica_ = std::make_unique<Replica>(stage.cluster(), identity_, grant, runtime_, disk, peers, callers);
     logic_ = replica_.get();
+    caller_logic_ = replica_.get();
+    node_.open_door(*this);
+  } else if (lease().terms.role == Role::door) {
+    door_ = std::make_unique<Door>(stage.cluster(), identity_, runtime_, peers, callers);
+    logic_ = door_.get();
+    caller_logic_ = door_.get();
     node_.open_door(*this);
   } else {
     vault_ = std::make_unique<Vault>(stage.cluster(), grant, runtime_, disk, peers);
@@ -49,7 +55,7 @@ void Process::on_peer_message(PeerId peer, PeerMessage message) {
 
 void Process::on_caller_message(CallerId caller, ToDoor message) {
   if (!hooks.from_caller || hooks.from_caller(message))
-    replica_->on_caller_message(caller, std::move(message));
+    caller_logic_->on_caller_message(caller, std::move(message));
 }
 
 Time Process::poll() {
@@ -60,7 +66,9 @@ Time Process::poll() {
   if (!on_report_) return wake;
   if (changed || runtime_.now() >= next_report_) {
     next_report_ = runtime_.now() + report_beat;
-    const FromProcess honest = replica_ ? FromProcess(replica_->report()) : FromProcess(vault_->report());
+    const FromProcess honest = replica_ ? FromProcess(replica_->report())
+                               : door_  ? FromProcess(door_->report())
+                                        : FromProcess(vault_->report());
     hooks.report ? hooks.report(honest) : report(honest);
   }
   return std::min(wake, next_report_);

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "door/door.hpp"
 #include "replica/replica.hpp"
 #include "sim/stage.hpp"
 #include "vault/vault.hpp"
 
 namespace keelhold::sim {
 
-// The shell of one replica or vault process, from its grant to its death.
+// The shell of one replica, door or vault process, from its grant to its death.
 class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
  public:
   struct Setting {
@@ -37,12 +38,15 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   FakeRuntime& runtime() { return runtime_; }
   FakeNode& node() { return node_; }
   MemoryFiles& disk() { return disk_; }
-  // Each is null if the process is the other.
+  // Each is null if the process is another.
+  Door* door() { return door_.get(); }
   Replica* replica() { return replica_.get(); }
   Vault* vault() { return vault_.get(); }
 
   // To its agent, past the hook.
   void report(FromProcess report) { on_report_(std::move(report)); }
+
+  void drain(const Drain& drain) { door_ ? door_->drain(drain) : replica_->on_drain(drain); }
 
   bool is_voting() const {
     return runtime_.running() && replica_ && replica_->phase() == ReplicaPhase::voting;
@@ -61,8 +65,10 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   void on_peer_message(PeerId peer, PeerMessage message) override;
   Time poll() override;
 
-  void on_caller_up(CallerId caller, const PublicKey& key) override { replica_->on_caller_up(caller, key); }
-  void on_caller_down(CallerId caller) override { replica_->on_caller_down(caller); }
+  void on_caller_up(CallerId caller, const PublicKey& key) override {
+    caller_logic_->on_caller_up(caller, key);
+  }
+  void on_caller_down(CallerId caller) override { caller_logic_->on_caller_down(caller); }
   void on_caller_message(CallerId caller, ToDoor message) override;
 
   Stage& stage_;
@@ -74,7 +80,9 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   FakeNode node_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Vault> vault_;
+  std::unique_ptr<Door> door_;
   PeerLogic* logic_ = nullptr;
+  CallerLogic* caller_logic_ = nullptr;
   std::optional<ReplicaPhase> reported_phase_;
   Time next_report_;
 };

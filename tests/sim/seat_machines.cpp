@@ -16,6 +16,7 @@ std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat) {
   const auto name = [&] { return fmt::format("host {}/{}", seat, pool.size()); };
   for (const HostAddresses& host : charter.replica_hosts) pool.push_back({name(), Role::replica, host, 1});
   for (const Address& host : charter.vault_hosts) pool.push_back({name(), Role::vault, {host}, vault_bays});
+  for (const HostAddresses& host : charter.door_hosts) pool.push_back({name(), Role::door, host, 1});
   return pool;
 }
 
@@ -115,9 +116,10 @@ void SeatMachines::cut_power() {
   warden_disk_.cut_power(stage_.random());
 }
 
-std::vector<SeatMachines::Room> SeatMachines::rooms() const {
+std::vector<SeatMachines::Room> SeatMachines::leased_bays(bool of_doors) const {
   std::vector<Room> leased;
   for (const auto& host : hosts_) {
+    if ((host->role() == Role::door) != of_doors) continue;
     for (Bay bay = 0; bay < host->bays(); ++bay) {
       if (host->disk(bay).last_lease) leased.push_back({host.get(), bay});
     }

@@ -50,8 +50,9 @@ class SeatMachines final : WardenLinks {
     Process* process() const { return host->process(bay); }
   };
 
-  // The bays whose disks have been leased.
-  std::vector<Room> rooms() const;
+  // The replicas' and vaults' bays whose disks have been leased.
+  std::vector<Room> rooms() const { return leased_bays(false); }
+  std::vector<Room> doors() const { return leased_bays(true); }
   // That of the incarnation in the newest roster.
   std::optional<Room> incumbent() const;
   bool is_voting() const;
@@ -65,6 +66,7 @@ class SeatMachines final : WardenLinks {
     std::unique_ptr<Warden> warden;
   };
 
+  std::vector<Room> leased_bays(bool of_doors) const;
   void send_to_agent(HostId host, const ToAgent& message) override;
   void send_to_door(const Address& door, const ToDoor& message) override {
     running_->doors.send(door, message);

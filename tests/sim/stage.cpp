@@ -79,8 +79,7 @@ std::size_t kind_of(const PeerMessage& message) {
 
 std::string name_of(const Lease& lease) {
   const LeaseTerms& terms = lease.terms;
-  return fmt::format("{} {}.{}", terms.role == Role::replica ? "replica" : "vault", terms.seat,
-                     terms.incarnation);
+  return fmt::format("{} {}.{}", keelhold::name_of(terms.role), terms.seat, terms.incarnation);
 }
 
 }  // namespace keelhold::sim

@@ -174,10 +174,11 @@ void Doors::on_standing(DoorId id, const DoorStanding& standing) {
   door->probe_due = never;
   // Addresses matter only while a seat is being searched for, and a false lease costs a signature check.
   const std::size_t most_leases = 2 * searches_.size();
-  for (const Lease& lease :
-       std::span(standing.replicas).first(std::min(standing.replicas.size(), most_leases))) {
-    if (lease.terms.seat >= searches_.size() || searches_[lease.terms.seat].failures() == 0) continue;
-    if (trust_.is_door(lease, runtime_.now())) searches_[lease.terms.seat].learn(lease.terms);
+  for (const std::span<const Lease> leases : {std::span(standing.replicas), std::span(standing.doors)}) {
+    for (const Lease& lease : leases.first(std::min(leases.size(), most_leases))) {
+      if (lease.terms.seat >= searches_.size() || searches_[lease.terms.seat].failures() == 0) continue;
+      if (trust_.is_door(lease, runtime_.now())) searches_[lease.terms.seat].learn(lease.terms);
+    }
   }
   set_state(*door, standing.state);
 }

@@ -33,9 +33,9 @@ bool Trust::believes(const Lease& lease, Time now) {
 }
 
 bool Trust::is_door(const Lease& lease, Time now) {
-  if (!verifier_.is_live(lease, now)) return false;
+  if (lease.terms.seat >= cluster().seats()) return false;
   const bool has_doors = cluster().genesis().seats[lease.terms.seat].has_doors();
-  return lease.terms.role == (has_doors ? Role::door : Role::replica);
+  return lease.terms.role == (has_doors ? Role::door : Role::replica) && verifier_.is_live(lease, now);
 }
 
 VerifiedHeader Trust::verify(const AttestedHeader& attested, Time now) {

@@ -1,6 +1,7 @@
 #include "replica/shell/shell.hpp"
 
 #include "recovery/first_disk.hpp"
+#include "replica/staff.hpp"
 
 namespace keelhold {
 namespace {
@@ -13,8 +14,14 @@ ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thr
     : process_(LeasedProcess::start(Role::replica, argc, argv, screen_unused_disk)) {
   const Identity& identity = process_->identity();
   // By default the agent keeps one of the host's cores from this process.
-  const DoorLimits limits{.threads = std::clamp<std::size_t>((available_cores() + 1) / cores_per_door_thread,
-                                                             1, max_door_threads)};
+  DoorLimits limits{.threads = std::clamp<std::size_t>((available_cores() + 1) / cores_per_door_thread, 1,
+                                                       max_door_threads)};
+  if (const Cluster& cluster = process_->cluster(); cluster.genesis().seats[identity.seat()].has_doors()) {
+    limits.threads = 1;
+    limits.accepts = [&cluster, &own = identity.lease](const PublicKey& key, ByteView hello) {
+      return is_staff(cluster, own, key, hello);
+    };
+  }
   auto door = DoorServer::open(process_->loop(), identity.lease.terms.addresses.door, identity.key, limits);
   if (!door) process_->loop().halt(door.error());
   door_ = std::move(*door);

@@ -109,7 +109,8 @@ void WardenNetwork::dial_door(const Address& door) {
           },
       .on_down = [this, door](const Error& /*reason*/) { doors_.erase(door); }};
   line.heard = loop_.now();
-  line.link = std::make_unique<DoorConnection>(loop_, handshaker_, door, key_, std::move(handlers));
+  line.link = std::make_unique<DoorConnection>(loop_, handshaker_, door, key_, std::move(handlers),
+                                               Urgency::usual, encode(warden_->wardens()));
 }
 
 }  // namespace keelhold

@@ -44,6 +44,7 @@ TEST_F(Proposals, CountOnlyFromTheMemberThatLeadsThisView) {
   EXPECT_FALSE(is_prepared(proposal(), successor(0)));
   EXPECT_FALSE(is_prepared(proposal(), predecessor(0)));
   EXPECT_FALSE(is_prepared(proposal(), vault(0)));
+  EXPECT_FALSE(is_prepared(proposal(), keys.identity(0, Role::door, incarnation)));
   propose(proposal(first, View{seats}));
   EXPECT_TRUE(outlet.sent<Prepare>().empty());
   EXPECT_TRUE(is_prepared(proposal()));
@@ -201,6 +202,7 @@ TEST_F(Prepares, LockOnAQuorumOfDistinctMembers) {
   EXPECT_FALSE(is_committed_after(successor(4), ballot));
   EXPECT_FALSE(is_committed_after(predecessor(4), ballot));
   EXPECT_FALSE(is_committed_after(vault(4), ballot));
+  EXPECT_FALSE(is_committed_after(keys.identity(4, Role::door, incarnation), ballot));
   EXPECT_TRUE(is_committed_after(member(4), ballot));
   EXPECT_TRUE(is_valid(verifier, terms, ordering->agreement().locks().at(0)));
 }
@@ -259,6 +261,7 @@ TEST_F(Commits, DecideOnAQuorumOfDistinctMembers) {
   EXPECT_FALSE(is_decided_after(successor(4), ballot));
   EXPECT_FALSE(is_decided_after(predecessor(4), ballot));
   EXPECT_FALSE(is_decided_after(vault(4), ballot));
+  EXPECT_FALSE(is_decided_after(keys.identity(4, Role::door, incarnation), ballot));
   EXPECT_EQ(ordering->agreement().decided(), start);
   EXPECT_TRUE(is_decided_after(member(4), ballot));
   EXPECT_EQ(ordering->agreement().decided(), first);

@@ -1,0 +1,9 @@
+#include "door/shell/shell.hpp"
+
+int main(int argc, char** argv) {
+  using namespace keelhold;
+  DoorShell shell(argc, argv);
+  LeasedProcess& process = shell.process();
+  Door door(process.cluster(), process.identity(), process.loop(), process.mesh(), shell.callers());
+  shell.run(door, door, door, [&] { return door.report(); });
+}

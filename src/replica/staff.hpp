@@ -1,0 +1,12 @@
+#pragma once
+
+#include "protocol/lease.hpp"
+
+namespace keelhold {
+
+// Whether `key` may connect to a replica whose seat has doors: it is a warden's, an operator's or the
+// clerk's. A warden that is newer than the replica's `own` lease shows the list that appoints it, as its
+// `hello`. It keeps no state, so that it can run during the handshake, on any thread.
+bool is_staff(const Cluster& cluster, const Lease& own, const PublicKey& key, ByteView hello);
+
+}  // namespace keelhold
