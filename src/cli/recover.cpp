@@ -20,6 +20,7 @@ constexpr Duration listening_time = 2s;
 struct Options {
   fs::path directory;
   std::vector<std::string> survivors;
+  std::vector<std::string> vaults;
   std::optional<Seat> trusted;
   std::vector<Seat> ignored;
   bool accept_damage = false;
@@ -30,16 +31,23 @@ struct Options {
   std::optional<fs::path> images;
 };
 
-Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
-  auto survivors = options.survivors.empty() ? survivors_in(lost) : Survivors{};
-  KEELHOLD_TRY(survivors);
-  for (const std::string& text : options.survivors) {
+Expected<> add_named(const char* flag, const std::vector<std::string>& named, Role role,
+                     Survivors& survivors) {
+  for (const std::string& text : named) {
     Seat seat = 0;
     const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seat);
     if (error != std::errc() || *end != '=')
-      return failure("--survivor: {} should look like 2=/mnt/seat2", text);
-    survivors->directories.emplace(seat, end + 1);
+      return failure("{}: {} should look like 2=/mnt/seat2", flag, text);
+    survivors.directories.emplace(seat, Survivors::Directory{end + 1, role});
   }
+  return {};
+}
+
+Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
+  auto survivors = options.survivors.empty() && options.vaults.empty() ? survivors_in(lost) : Survivors{};
+  KEELHOLD_TRY(survivors);
+  KEELHOLD_TRY(add_named("--survivor", options.survivors, Role::replica, *survivors));
+  KEELHOLD_TRY(add_named("--vault", options.vaults, Role::vault, *survivors));
   for (const Seat seat : options.ignored) {
     if (survivors->directories.erase(seat) == 0)
       return failure("--ignore-seat: seat {} is not among the survivors", seat);
@@ -135,6 +143,10 @@ Action recover_command(CLI::App& command) {
   command
       .add_option("--survivor", options->survivors,
                   "A directory with that seat's surviving disks in it; repeat it (the hosts in --dir)")
+      ->type_name("SEAT=DIR");
+  command
+      .add_option("--vault", options->vaults,
+                  "The same for a vault host's disks, of which only segments are read")
       ->type_name("SEAT=DIR");
   command.add_option("--trust-seat", options->trusted, "Believe this seat where nothing can be proved");
   command.add_option("--ignore-seat", options->ignored, "Leave this seat's disks out; repeat it");

@@ -19,7 +19,7 @@ struct OpenDisks {
 };
 
 // Links are not followed, so that one seat's disk cannot pass another's off as its own.
-Expected<> open_disks_under(Seat seat, const fs::path& folder, int depth, OpenDisks& open) {
+Expected<> open_disks_under(Seat seat, Role role, const fs::path& folder, int depth, OpenDisks& open) {
   if (std::cmp_greater_equal(std::ranges::count(open.disks, seat, &SurvivingDisk::seat),
                              most_folders_per_seat)) {
     return failure("seat {0} has too many folders: name its disks one by one, or add --ignore-seat {0}",
@@ -27,10 +27,10 @@ Expected<> open_disks_under(Seat seat, const fs::path& folder, int depth, OpenDi
   }
   auto files = open_disk_files(folder);
   KEELHOLD_TRY(files);
-  open.disks.push_back({seat, open.files.emplace_back(std::move(*files)).get()});
+  open.disks.push_back({seat, open.files.emplace_back(std::move(*files)).get(), role});
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (depth < deepest_disk && !entry.is_symlink() && entry.is_directory())
-      KEELHOLD_TRY(open_disks_under(seat, entry.path(), depth + 1, open));
+      KEELHOLD_TRY(open_disks_under(seat, role, entry.path(), depth + 1, open));
   }
   return {};
 }
@@ -41,13 +41,14 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
   if (survivors.trusted && !survivors.directories.contains(*survivors.trusted)) {
     return failure("--trust-seat: seat {} is not among the survivors", *survivors.trusted);
   }
-  for (const auto& [seat, folder] : survivors.directories) {
+  for (const auto& [seat, directory] : survivors.directories) {
+    const fs::path& folder = directory.path;
     if (seat >= cluster.seats())
       return failure("--survivor: there is no seat {}: they are 0 to {}", seat, cluster.seats() - 1);
     if (!fs::is_directory(folder)) return failure("--survivor: {} is not a directory", folder.string());
     for (const auto& [other, outer] : survivors.directories) {
       const bool is_within =
-          (fs::canonical(folder) / "").native().starts_with((fs::weakly_canonical(outer) / "").native());
+          (fs::canonical(folder) / "").native().starts_with((fs::weakly_canonical(outer.path) / "").native());
       if (other != seat && is_within)
         return failure("--survivor: {} is given for both seat {} and seat {}", folder.string(), seat, other);
     }
@@ -61,8 +62,8 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   auto keys = load_gateway_keys(cluster, lost);
   KEELHOLD_TRY(keys);
   OpenDisks open;
-  for (const auto& [seat, folder] : survivors.directories)
-    KEELHOLD_TRY(open_disks_under(seat, folder, 0, open));
+  for (const auto& [seat, directory] : survivors.directories)
+    KEELHOLD_TRY(open_disks_under(seat, directory.role, directory.path, 0, open));
   return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted, !survivors.accept_damage}, sink);
 }
 
@@ -148,9 +149,12 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   std::error_code none;
   for (const fs::directory_entry& home : fs::directory_iterator(directory.hosts(), none)) {
     for (Seat seat = 0; seat < cluster->seats(); ++seat) {
-      const bool is_its = home.path().filename().native().starts_with(fmt::format("seat{}-", seat));
-      if (is_its && fs::is_directory(home.path() / "disks"))
-        survivors.directories.emplace(seat, home.path() / "disks");
+      for (const Role role : {Role::replica, Role::vault}) {
+        const bool is_its =
+            home.path().filename().native().starts_with(fmt::format("seat{}-{}", seat, name_of(role)));
+        if (is_its && fs::is_directory(home.path() / "disks"))
+          survivors.directories.emplace(seat, Survivors::Directory{home.path() / "disks", role});
+      }
     }
   }
   return survivors;

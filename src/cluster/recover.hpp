@@ -8,8 +8,13 @@
 namespace keelhold {
 
 struct Survivors {
-  // Each is searched for replicas' and vaults' disks.
-  std::multimap<Seat, std::filesystem::path> directories;
+  // Is searched for disks.
+  struct Directory {
+    std::filesystem::path path;
+    Role role = Role::replica;  // as for a SurvivingDisk
+  };
+
+  std::multimap<Seat, Directory> directories;
   std::optional<Seat> trusted;
   bool accept_damage = false;
 };

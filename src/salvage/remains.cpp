@@ -42,28 +42,8 @@ class Reader {
   Expected<> read(const SurvivingDisk& disk) {
     const auto names = disk.files->list();
     KEELHOLD_TRY(names);
-    Verifier verifier(cluster_);
-    const auto claimant = claimant_of(verifier, disk.seat, *disk.files);
-    if (!claimant) remains_.flaws.insert({disk.seat, LogFlaw::Kind::unreadable});
-    const Author author{disk.seat, claimant.value_or(std::nullopt).value_or(first_incarnation)};
-    bool is_foreign = false;
-    for (const u64 number : numbers_among(*names, log_prefix))
-      is_foreign = !read_log(disk, author, number) || is_foreign;
-    if (is_foreign) {
-      remains_.flaws.insert({disk.seat, LogFlaw::Kind::foreign});
-      return {};
-    }
+    if (disk.role == Role::replica && !read_replica(disk, *names)) return {};
     Load& load = loads_[disk.seat];
-    for (const u64 height : numbers_among(*names, checkpoint_prefix)) {
-      if (++load.checkpoints > checkpoints_per_seat) break;
-      const auto file = CheckpointFile::open(*disk.files, Height{height});
-      note_reach(disk.seat, Height{height});
-      if (!file) continue;
-      remains_.checkpoints[file->name()].emplace(author, *file);
-      const Roster roster = roster_in(*file).value_or(Roster{});
-      for (std::size_t member = 0; member < roster.size(); ++member)
-        note_seated(disk.seat, member, roster[member]);
-    }
     for (const std::string& name : *names) {
       const auto number = segment_number(name);
       if (number && ++load.segments <= segments_per_seat) remains_.segments[*number].push_back(disk);
@@ -85,6 +65,33 @@ class Reader {
     std::size_t checkpoints = 0;
     std::size_t segments = 0;
   };
+
+  // Its logs and checkpoints. False if the disk is another seat's or cluster's.
+  bool read_replica(const SurvivingDisk& disk, const std::vector<std::string>& names) {
+    Verifier verifier(cluster_);
+    const auto claimant = claimant_of(verifier, disk.seat, *disk.files);
+    if (!claimant) remains_.flaws.insert({disk.seat, LogFlaw::Kind::unreadable});
+    const Author author{disk.seat, claimant.value_or(std::nullopt).value_or(first_incarnation)};
+    bool is_foreign = false;
+    for (const u64 number : numbers_among(names, log_prefix))
+      is_foreign = !read_log(disk, author, number) || is_foreign;
+    if (is_foreign) {
+      remains_.flaws.insert({disk.seat, LogFlaw::Kind::foreign});
+      return false;
+    }
+    Load& load = loads_[disk.seat];
+    for (const u64 height : numbers_among(names, checkpoint_prefix)) {
+      if (++load.checkpoints > checkpoints_per_seat) break;
+      const auto file = CheckpointFile::open(*disk.files, Height{height});
+      note_reach(disk.seat, Height{height});
+      if (!file) continue;
+      remains_.checkpoints[file->name()].emplace(author, *file);
+      const Roster roster = roster_in(*file).value_or(Roster{});
+      for (std::size_t member = 0; member < roster.size(); ++member)
+        note_seated(disk.seat, member, roster[member]);
+    }
+    return true;
+  }
 
   // False for the log of another cluster or seat, which would let one disk speak twice.
   bool read_log(const SurvivingDisk& disk, Author author, u64 number) {

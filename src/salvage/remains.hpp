@@ -14,6 +14,9 @@ namespace keelhold {
 struct SurvivingDisk {
   Seat seat = 0;
   Files* files = nullptr;
+  // Its host's. Only segments are taken from a vault's disk, which an attacker could make look like a
+  // replica's. Where the role is not known, the disk is read as a replica's.
+  Role role = Role::replica;
 };
 
 // Whose word a disk holds. A seat's earlier disks may be among the survivors, and an attacker that has since

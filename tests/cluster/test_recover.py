@@ -136,7 +136,8 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
         wait_until_whole(cluster)
 
     def recover(machines, *survivors):
-        named = [word for seat, host in survivors for word in ("--survivor", f"{seat}={lost.home / host}")]
+        named = [word for seat, host in survivors
+                 for word in ("--vault" if "vault" in host else "--survivor", f"{seat}={lost.home / host}")]
         return json.loads(keelhold("recover", "--dir", scratch / "first", "--into", scratch / "second", *named,
                                    "--plan", machines.write_plan(people), "--json", check=False).stdout)
 

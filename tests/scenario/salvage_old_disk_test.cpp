@@ -108,5 +108,27 @@ TEST_F(SalvagesWithAnOldDisk, ItConfirmsNoSegmentBeyondTheLogs) {
   EXPECT_EQ(salvage_from(disks, 0).value().ledger.accounts().money(), 4000);
 }
 
+// No replica's disk is left to show that the attacker's replica in seat 2 was replaced.
+TEST_F(SalvagesWithAnOldDisk, AVaultsDiskCannotPassForAReplicas) {
+  const auto [minting, batch] = minting_block(forged->height() + 1, Epoch{}, forged->chain().tips);
+  forged->execute(minting, {batch});
+  for (u64 serial = 2; forged->ledger().journal().size() <= last_header().journal_size; ++serial)
+    forged->ledger().execute(OperatorOrder{serial, FundAccount{0, 1}}, forged->chain().header.time);
+  fakes::MemoryFiles present_vault;
+  for (fakes::MemoryFiles* files : {&old, &present_vault})
+    ASSERT_TRUE(CheckpointFile::write(*files, forged->height(), forged->snapshot()));
+  for (const SealedSegment& segment : forged->ledger().journal().take_sealed())
+    ASSERT_TRUE(write_segment(stage().cluster(), present_vault, segment));
+  disks = disks_of({0, 2, 3}, Role::vault);
+  disks.push_back({2, &old, Role::vault});
+  disks.push_back({1, &present_vault, Role::vault});
+  const auto refused = salvage_from(disks);
+  ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.accounts().money() << ", and "
+                        << refused->descent.proved_size << " of " << refused->descent.journal_size
+                        << " entries are proved";
+  EXPECT_THAT(refused.error().message, HasSubstr("nothing confirms"));
+  EXPECT_EQ(salvage_from(disks, 0).value().ledger.accounts().money(), 4000);
+}
+
 }  // namespace
 }  // namespace keelhold::sim

@@ -30,7 +30,7 @@ class Salvages : public Scenario {
     for (const Seat seat : seats) {
       for (const SeatMachines::Room& room : machines(seat).rooms()) {
         if (room.host->role() == only.value_or(room.host->role()))
-          disks.push_back({seat, &room.disk().files});
+          disks.push_back({seat, &room.disk().files, room.host->role()});
       }
     }
     return disks;

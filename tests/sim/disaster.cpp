@@ -167,7 +167,7 @@ DiskCopies copy_disks(const World& world, Random& random) {
 
 std::vector<SurvivingDisk> Wreck::survivors() const {
   std::vector<SurvivingDisk> all;
-  for (const DiskCopy& disk : disks) all.push_back({disk.lease.seat, disk.files.get()});
+  for (const DiskCopy& disk : disks) all.push_back({disk.lease.seat, disk.files.get(), disk.lease.role});
   return all;
 }
 

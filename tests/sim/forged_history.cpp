@@ -38,12 +38,11 @@ class Branch {
         if (number_in(name, log_prefix)) std::ignore = disk.files->remove(name);
       }
     }
-    if (disk.lease.role == Role::vault) {
-      if (!shows_segments_) return;
+    if (disk.lease.role == Role::vault && shows_segments_) {
       for (const SealedSegment& segment : sealed_)
         std::ignore = write_segment(stage_.cluster(), *disk.files, segment);
-      return;
     }
+    // On a vault's disk too, so that it looks like a replica's.
     if (shows_checkpoint_)
       std::ignore = CheckpointFile::write(*disk.files, state_.height(), state_.snapshot());
     FrameBuilder frame(1, 0);
