@@ -39,6 +39,16 @@ TEST_F(Salvages, VaultsThatAreAheadOfTheOnlyLogCarryItOn) {
   ASSERT_FALSE(refused) << "it kept " << refused->descent.journal_size << " entries";
   EXPECT_THAT(refused.error().message, HasSubstr("seats {1, 2} have segments"));
   EXPECT_GT(salvage_from(disks, 1).value().descent.journal_size, behind + 32);
+
+  // That made no use of the log. If its own seat has the segments, they carry on from the middle of one.
+  ASSERT_NE(behind % stage().cluster().segment_entries(), 0U);
+  ASSERT_TRUE(keeps_everything(salvage_from(disks_of({0, 1, 2}))));
+  Bytes sealed = entries;
+  sealed.resize(sealed.size() - sealed.size() % SegmentLayout(stage().cluster()).entry_bytes());
+  ASSERT_GT(sealed.size() / JournalEntry::encoded_bytes, behind + 32);
+  for (SurvivingDisk& disk : disks) disk.seat = 3;
+  ASSERT_TRUE(salvage_from(disks, 3));
+  EXPECT_TRUE(std::ranges::mismatch(sealed, entries).in1 == sealed.end());
 }
 
 // No log gives the segment's root, and the damaged entry obeys the ledger's rules.
