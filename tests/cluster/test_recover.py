@@ -132,6 +132,9 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
             if part.name != "keys":
                 shutil.move(part, origin.with_suffix(f".old-{part.name}"))
         join(origin, cluster.dir)
+        # Gateways keep their outboxes, and so know the ids that they gave out and that reached no seat.
+        if (outboxes := origin.with_suffix(".old-gateways")).exists():
+            shutil.move(outboxes, cluster.dir / "gateways")
         machines.start(origin)
         wait_until_whole(cluster)
 
