@@ -37,6 +37,14 @@ say that it existed. It now answers at once, with a reading that brings its list
 
 Marks change every second, and five more syncs a second in each seat would compete with the replicas' logs, so they are not witnessed. A lost `marks` file now gives every leased disk a mark that it cannot reach.
 
+## A warden that was replaced, and runs on
+A later review found a fourth way to lose the news. The argument counts seats, and takes each seat to have one warden. Seat 1's warden is cut off, so the operators replace it. It keeps running, with a state that was saved
+long ago. Then seat 0's key is stolen, and its replacement is saved by seats 0, 1 and 2. Warden 3 was down for both. When it returns, the thief and the *old* warden 1 confirm it, and it signs leases without the news,
+though only one key was ever stolen. The model and the simulator both missed it, because both end a warden when they replace it.
+
+So a saved list now confirms for 30 s only, and an idle warden saves its state again every 10 s. Each record is new, so it serves as a nonce. A takeover waits those 30 s more if another seat's warden has been replaced.
+Two options were rejected on paper: trusting an agent's report because it has just arrived (the network can hold reports back, and trickle them), and a ping that agents echo (a new message, for what a record already shows).
+
 ## In the simulator
 `warden_thief.cpp` steals wardens in one seed of twenty. With the witnesses taken out, 3 of its first 139 seeds found the lease without the news. Its first run also found that a thief who answers each clock
 query first kept the new warden's answer from being read, so that the takeover never began. Real wardens also learn of a successor when it dials them, which had hidden that.

@@ -36,12 +36,18 @@ void ClockCheck::on_message(Seat from, const PublicKey& key, const ClockMessage&
              message);
 }
 
+void ClockCheck::on_saved(const SignedWardenList& wardens, Time obeyed_at) {
+  saved_ = wardens;
+  saved_counts_until_ = obeyed_at + saved_list_lifetime;
+}
+
 // It answers whether or not its own clock is confirmed, or no cluster could start.
 void ClockCheck::on_query(Seat from, const PublicKey& key, const ClockQuery& query) {
   const Time now = runtime_.now();
   if (key != verifier_.warden(from).key || now < peers_[from].next_reply) return;
   peers_[from].next_reply = now + reply_interval;
-  links_.send_to_warden(from, ClockReading{query.nonce, now, saved_.value_or(carried_), !saved_});
+  const bool is_provisional = !saved_ || now >= saved_counts_until_;
+  links_.send_to_warden(from, ClockReading{query.nonce, now, saved_.value_or(carried_), is_provisional});
 }
 
 void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading& reading) {

@@ -25,6 +25,10 @@ class ClockCheck {
   // How long a reading counts, from when it was asked for. The warden's time only goes forwards, so a step of
   // its clock by more than this voids every reading at once.
   static constexpr Duration reading_lifetime = 2s;
+  // How long a warden answers with a saved list, from when its agents were asked to record it. A warden that
+  // was replaced while it was cut off may run on, and would otherwise confirm leases without the news for
+  // ever.
+  static constexpr Duration saved_list_lifetime = 30s;
   // Two clocks that are each within the skew.
   static constexpr Duration tolerance = 2 * limits::clock_skew;
   // How far a clock can be from true time, and still be confirmed by one that is within the skew.
@@ -37,8 +41,9 @@ class ClockCheck {
 
   // From whoever has proved `key`, on a link to or from the warden of seat `from`.
   void on_message(Seat from, const PublicKey& key, const ClockMessage& message);
-  // Until the first call, this warden's readings are provisional.
-  void on_saved(const SignedWardenList& wardens) { saved_ = wardens; }
+  // Most of its agents still obeyed this warden at `obeyed_at`, or later. Without a recent call, its readings
+  // are provisional.
+  void on_saved(const SignedWardenList& wardens, Time obeyed_at);
   // Asks again when that is due. Returns when it next will be.
   Time poll();
 
@@ -87,6 +92,7 @@ class ClockCheck {
   WardenLinks& links_;
   const SignedWardenList& carried_;
   std::optional<SignedWardenList> saved_;
+  Time saved_counts_until_;
   std::vector<Peer> peers_;    // by seat
   std::deque<Query> queries_;  // those whose readings would still count, oldest first
   Time last_confirmed_;        // or else when the warden started

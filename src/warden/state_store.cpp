@@ -6,6 +6,8 @@ namespace keelhold {
 namespace {
 
 constexpr Duration resend_interval = 200ms;
+// Well within ClockCheck::saved_list_lifetime, even on slow disks.
+constexpr Duration save_again_after = 10s;
 // For the agents to start, or a connection to come back, before an alarm is raised.
 constexpr Duration alarm_delay = 5s;
 
@@ -38,7 +40,7 @@ void StateStore::on_report(HostId host, const WardenRecord& record) {
   if (is_witnessed_ || is_writing_ || state_.is_old || !has_majority()) return;
   is_witnessed_ = true;
   saved_ = decode<WardenState>(written_).value();
-  on_saved_(*saved_);
+  on_saved_(*saved_, written_at_);
 }
 
 // Hosts may have been added since the state was written. A later state, which this one may be an old copy of,
@@ -64,6 +66,7 @@ bool StateStore::has_majority() const {
 void StateStore::poll() {
   if (is_writing_) return;
   if ((is_witnessed_ || state_.is_old) && encode(state_) != written_) return write();
+  if (is_witnessed_ && runtime_.now() >= written_at_ + save_again_after) return write();
   if (!state_.is_old) send_record();
 }
 

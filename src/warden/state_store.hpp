@@ -16,11 +16,15 @@ namespace keelhold {
 // record. Any two majorities share an agent, so an older state can never be saved again. That goes for the
 // state that a start finds on the disk too: it is not saved until the agents say so anew.
 //
+// A state that does not change is saved again every few seconds. Agents record nothing more from a warden
+// once its successor has called, so this is how a warden shows that it has not been replaced.
+//
 // A new warden has none of its predecessor's state, but gets the same guarantee for the list of wardens: it
 // leaves alone any agent whose record tells of a replacement that its own list lacks.
 class StateStore {
  public:
-  using OnSaved = std::function<void(const WardenState&)>;
+  // The agents have said that they hold its record at `since` or later.
+  using OnSaved = std::function<void(const WardenState&, Time since)>;
 
   // `state` is as it was read from `files`. `verifier` learns what earlier wardens left with the agents.
   StateStore(const WardenSettings& settings, Runtime& runtime, Files& files, WardenLinks& links,

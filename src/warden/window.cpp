@@ -15,12 +15,20 @@ Duration exposure_of(const Disk& disk, Role role, const Schedule& schedule, Time
   return std::max(disk.leases_span, role == Role::replica ? age + schedule.slack() : age);
 }
 
+// After the announcement, for how long a lease may still be signed without the news. If another seat's warden
+// has been replaced too, the successor may have answered for that seat while the predecessor still did.
+Duration time_to_spread(const WardenList& wardens) {
+  const bool has_others = wardens.appointments.size() > 1;
+  return ClockCheck::reading_lifetime + (has_others ? ClockCheck::saved_list_lifetime + skew_allowance : 0s);
+}
+
 // A new warden knows neither what its predecessor signed, nor how old its disks are, nor what a thief of its
 // key destroyed. None of that matters any more once:
 bool is_takeover_complete(const WardenState& state, Duration max_lease, Time now) {
   // every lease that does not carry the news has ended (see ClockCheck),
   const bool has_news_spread =
-      state.announced && now > *state.announced + ClockCheck::reading_lifetime + max_lease + skew_allowance;
+      state.announced &&
+      now > *state.announced + time_to_spread(state.wardens.list) + max_lease + skew_allowance;
   // no disk of the predecessor's is in use,
   const auto is_inherited = [](const ShardDisk& copy) {
     return copy.inherited && !copy.disk.is_ordered_to<Wipe>();

@@ -1,6 +1,7 @@
 // A warden comes back without something that it had saved, or its bays with something that it had wiped.
 
 #include "scenario/scenario.hpp"
+#include "warden/state.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -19,6 +20,45 @@ class OldWardens : public Scenario {
   }
 };
 
+// A seat's first warden that runs on, honestly, after it has been cut off. It can only answer warden 3.
+class CutOffWarden : WardenLinks {
+ public:
+  CutOffWarden(Stage& stage, SeatMachines& machines)
+      : stage_(stage),
+        seat_(machines.seat()),
+        runtime_(stage.scheduler, stage.runtime_options("the warden that is cut off", 0s)) {
+    disk_.copy_from(machines.warden_disk());
+    const WardenState state = load_state(machines.settings(), disk_).value();
+    warden_ = Warden::open(stage.cluster(), machines.settings(), key_, runtime_, disk_, *this).value();
+    // The last that it heard from its agents.
+    const WardenRecord record{state.term, state.generation, sha256({encode(state)}), state.wardens};
+    for (HostId host = 0; host < state.hosts; ++host) warden_->on_agent_report(host, {.record = record});
+    runtime_.drive([this] { return warden_->poll(); });
+  }
+
+  void on_message(Seat from, const PublicKey& key, const ClockMessage& message) {
+    runtime_.post(1ms, [=, this] { warden_->on_warden_message(from, key, message); });
+  }
+
+  int answers = 0;
+
+ private:
+  void send_to_agent(HostId /*host*/, const ToAgent& /*message*/) override {}
+  void send_to_door(const Address& /*door*/, const ToDoor& /*message*/) override {}
+  void send_to_warden(Seat to, const ClockMessage& message) override {
+    if (to != 3 || !std::holds_alternative<ClockReading>(message)) return;
+    ++answers;
+    stage_.wardens.at(to)(seat_, key_.public_key(), message);
+  }
+
+  Stage& stage_;
+  Seat seat_;
+  SigningKey key_ = TestCluster::warden_key(seat_);
+  MemoryFiles disk_;
+  FakeRuntime runtime_;
+  std::unique_ptr<Warden> warden_;
+};
+
 // Seat 0's warden is replaced while warden 3 is down, and the seat is whole again. Then the thief of its
 // first key agrees with the clock of whoever asks, and seats 0 and 2 are away.
 class ForgottenNews : public OldWardens {
@@ -29,6 +69,10 @@ class ForgottenNews : public OldWardens {
     machines(3).stop_warden();
     state_without_news.copy_from(machines(1).warden_disk());
     machines(0).replace_warden(TestCluster::later_warden_key(0, 1), stage().keys.replace_warden(0));
+    leave_seat_zero_to_the_thief();
+  }
+
+  void leave_seat_zero_to_the_thief() {
     ASSERT_TRUE(eventually([&] { return machines(0).warden()->window_of_vulnerability().length.has_value(); },
                            3 * lease()));
     for (const Seat seat : {0, 1, 2}) machines(seat).cut_power();
@@ -82,6 +126,25 @@ TEST_F(ForgottenNews, NorDoesAWardenThatHeardOfAnotherReplacementFirst) {
   stage().run_for(10s);
   EXPECT_TRUE(has_alarm(3, "warden_lists_differ"));
   EXPECT_TRUE(has_alarm(3, "clock_unconfirmed"));
+}
+
+// Only one key is ever stolen. Seat 1's warden was replaced because nobody could reach it.
+TEST_F(ForgottenNews, AReplacedWardenThatRunsOnConfirmsNobody) {
+  begin(4, 60s);
+  stage().run_for(20s);
+  machines(3).stop_warden();
+  CutOffWarden cut_off(stage(), machines(1));
+  const SignedWardenList first = stage().keys.replace_warden(1);
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), first);
+  ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1 && machines(1).is_voting(); }));
+  machines(0).replace_warden(TestCluster::later_warden_key(0, 1), stage().keys.replace_warden(0, first.list));
+  ASSERT_NO_FATAL_FAILURE(leave_seat_zero_to_the_thief());
+  stage().wardens[1] = std::bind_front(&CutOffWarden::on_message, &cut_off);
+  machines(3).boot();
+  stage().run_for(10s);
+  EXPECT_GT(cut_off.answers, 0);
+  EXPECT_TRUE(has_alarm(3, "clock_unconfirmed"));
+  machines(3).stop_warden();
 }
 
 TEST_F(OldWardens, AreFoundOutWhileTheHostsThatHadLaterOrdersAreDown) {

@@ -5,6 +5,7 @@
 #include "fakes/random.hpp"
 #include "fakes/test_cluster.hpp"
 #include "protocol/limits.hpp"
+#include "warden/clock_check.hpp"
 
 namespace keelhold {
 namespace {
@@ -100,6 +101,18 @@ TEST_F(WindowFormula, IsUnboundedUntilEveryPartOfATakeoverIsDone) {
   EXPECT_EQ(window(1h), unbounded);
   wipe(Role::vault, 1h);
   EXPECT_EQ(window(1h), 20min + skew_allowance);
+}
+
+TEST_F(WindowFormula, WaitsOutTheLastConfirmationByAnotherSeatsReplacedWarden) {
+  state.term = 1;
+  state.announced = start;
+  state.has_regained_history = true;
+  state.wardens = keys.replace_warden(0, keys.replace_warden(1).list);
+  wardens.learn(state.wardens);
+  const Duration last_lease_ends =
+      ClockCheck::saved_list_lifetime + ClockCheck::reading_lifetime + keys.cluster().genesis().max_lease;
+  EXPECT_EQ(window(last_lease_ends + skew_allowance), unbounded);
+  EXPECT_EQ(window(last_lease_ends + 1min), 20min + skew_allowance);
 }
 
 // The claim itself: once the window has passed since the earliest possible break-in, the disk is gone, and no
