@@ -51,5 +51,14 @@ a replica that had lost its links never got new ones. Dials now start on a threa
 
 The first test set `max_memory` to 1 GB, and the replica died of it before any attack on memory: the limit is on address space, and a few dozen threads reserve that much for stacks and arenas.
 
+A review with native code then found three more ways, all through things that the process shares with others by way of the kernel:
+
+| The attacker | What happened | Now |
+|---|---|---|
+| Hangs up on an accomplice, on a socket without `SO_REUSEADDR` | The connection outlived the process, and nobody could listen on its port. By repeating its last packet every 20 s, the other end kept that up for all of a trial of 240 s | The guard sets the option, and the process's own calls for it do nothing |
+| Takes a file lease on the genesis file | Nobody else could open it without waiting up to 45 s. Under `up`, all seats start their processes from that one file | The sandbox holds a copy |
+| Spins in 1,000 threads on a host with two processors | The watchdog killed only the init, which then waited for a processor. The process died 0.6 to 2.8 s after its lease | The watchdog kills the process too: 0.51 to 0.52 s. Five runs each |
+
 ## What is left
+A process can use up the `epoll` watches of its user (29 million on a machine with 125 GB), after which the agent cannot add one. The kernel has no such limit for one process.
 A process can talk to whoever connects to it. It can write for a few seconds beyond its limit, and nothing limits its rate of I/O.

@@ -24,12 +24,20 @@ namespace {
 constexpr Duration setup_limit = 10s;
 
 // The sandbox's own filter refuses other architectures' calls, and every other way to name an address.
-constexpr sock_filter notify_of_addresses[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                                               BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_connect, 3, 0),
-                                               BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_bind, 2, 0),
-                                               BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_listen, 1, 0),
-                                               BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-                                               BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF)};
+// Only the guard sets SO_REUSEADDR: the process's own call does nothing, and reports success.
+constexpr sock_filter notify_of_addresses[] = {
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_connect, 9, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_bind, 8, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_listen, 7, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_setsockopt, 0, 5),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[1])),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SOL_SOCKET, 0, 3),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SO_REUSEADDR, 0, 1),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | 0),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF)};
 
 Descriptor copy_descriptor(const ProcessHandle& process, int number) {
   return Descriptor(static_cast<int>(::syscall(SYS_pidfd_getfd, process.descriptor(), number, 0)));
@@ -83,6 +91,10 @@ struct NetworkGuard::Shared {
     const bool connects = call.nr == SYS_connect;
     const Address address{ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
     if (!permits(connects ? &Shared::destinations : &Shared::listeners, address)) return EACCES;
+    // A connection stays in the kernel after its process has died, for as long as the other end likes.
+    // Without this option, which accepted sockets inherit, it would keep every later process from its port.
+    const int on = 1;
+    if (::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0) return errno;
     const auto* name = reinterpret_cast<const sockaddr*>(&native);
     return (connects ? ::connect : ::bind)(socket.get(), name, sizeof native) == 0 ? 0 : errno;
   }

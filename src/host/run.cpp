@@ -156,7 +156,8 @@ class Host final : public Machine {
       loop_.logger().relay(name_of(config_.role), line, process.log_fields);
     });
     // A replica may read its disk before it asks for a lease, so it is watched from the start.
-    if (const Expected<> watched = kill_after(process.inmate, loop_.now() + Agent::longest_wait_for_lease);
+    if (const Expected<> watched =
+            kill_after(process.inmate.root(), loop_.now() + Agent::longest_wait_for_lease);
         !watched) {
       loop_.halt(watched.error());
     }
@@ -243,7 +244,11 @@ class Host final : public Machine {
     KEELHOLD_TRY(meter);
     process.meter = std::move(*meter);
     process.network.allow(destinations_, allowed_listeners(lease, config_));
-    return kill_after(process.inmate, lease.expires);
+    // Killing the init kills the process only once the init gets a processor, for which the process competes.
+    const auto itself = ProcessHandle::open(process.inmate.pid());
+    KEELHOLD_TRY(itself);
+    KEELHOLD_TRY(kill_after(*itself, lease.expires));
+    return kill_after(process.inmate.root(), lease.expires);
   }
 
   void log_refusal(Bay bay) {
@@ -253,9 +258,9 @@ class Host final : public Machine {
     refusal_forgotten_ = loop_.now() + refusal_remembered;
   }
 
-  Expected<> kill_after(const Inmate& inmate, Time end) {
+  Expected<> kill_after(const ProcessHandle& process, Time end) {
     const Time deadline = end + watchdog_grace;
-    return watchdog_.watch(inmate.root(), deadline, deadline - loop_.now());
+    return watchdog_.watch(process, deadline, deadline - loop_.now());
   }
 
   void measure() {

@@ -1,5 +1,6 @@
 #include "host/sandbox.hpp"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -27,6 +28,7 @@ constexpr const char* program_descriptor = "3";
 constexpr const char* lock_descriptor = "4";
 constexpr const char* filter_descriptor = "5";
 constexpr const char* info_descriptor = "6";
+constexpr const char* genesis_descriptor = "7";
 
 std::vector<std::string> bubblewrap_arguments(const Image& image, const Cell& cell) {
   std::vector<std::string> all{"bwrap"};
@@ -41,7 +43,7 @@ std::vector<std::string> bubblewrap_arguments(const Image& image, const Cell& ce
   }
   for (const char* device : {"/dev/null", "/dev/urandom"}) add({"--dev-bind", device, device});
   // Under the same names as outside, so that logs, `ps` and profilers make sense.
-  if (!cell.genesis.empty()) add({"--ro-bind", cell.genesis, cell.genesis});
+  if (!cell.genesis.empty()) add({"--perms", "0444", "--ro-bind-data", genesis_descriptor, cell.genesis});
   if (!cell.disk.empty()) add({"--bind", cell.disk, cell.disk});
   add({"--perms", "0555", "--ro-bind-data", program_descriptor, image.path, "--remount-ro", "/"});
   add({"--sync-fd", lock_descriptor, "--seccomp", filter_descriptor, "--info-fd", info_descriptor,
@@ -80,6 +82,14 @@ Expected<Inmate> start_confined(const Image& image, const std::vector<std::strin
       bubblewrap,
       bubblewrap_arguments(image, cell),
       {cell.input, cell.output, cell.errors, program->get(), cell.lock, filter->get(), info->write.get()}};
+  // The process gets a copy. With a file lease on the file itself, it could keep all others from opening
+  // that.
+  Descriptor genesis;
+  if (!cell.genesis.empty()) {
+    genesis = Descriptor(::open(cell.genesis.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!genesis) return system_failure("cannot open", cell.genesis.string());
+    launch.descriptors.push_back(genesis.get());
+  }
   launch.arguments.insert(launch.arguments.end(), arguments.begin(), arguments.end());
   if (cell.network != nullptr) launch.before_exec = cell.network->entrance();
   auto child = spawn(launch);

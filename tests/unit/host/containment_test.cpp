@@ -1,5 +1,6 @@
 // The limits that the agent enforces itself: a process's network, its disk and its processors.
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/prctl.h>
@@ -39,7 +40,7 @@ class Containment : public testing::Test {
   // Calls `prepare` while the intruder waits, as an agent does when it grants a lease.
   Inmate start(const std::string& deed, const std::string& target, Cell cell,
                const std::function<void(const Inmate&)>& prepare) {
-    const CellStream stream = CellStream::open().value();
+    const CellStream& stream = stream_.emplace(CellStream::open().value());
     cell.input = cell.output = stream.inside.get();
     Inmate inmate = sandbox_.start(image_, {deed, target}, cell).value();
     char sign = 0;
@@ -75,6 +76,7 @@ class Containment : public testing::Test {
 
   Image image_{"/intruder", {}, load_file(INTRUDER_PROGRAM, 64 * mib).value()};
   Sandbox sandbox_;
+  std::optional<CellStream> stream_;  // of the latest intruder
 };
 
 TEST_F(Containment, AProcessConnectsAndListensOnlyWhereItMay) {
@@ -91,6 +93,36 @@ TEST_F(Containment, AProcessConnectsAndListensOnlyWhereItMay) {
     EXPECT_EQ(use_port("listen", unused.port, {}, {{unused}}), worked);
     EXPECT_EQ(use_port("listen", unused.port, {{unused}}, {}), refused);
     EXPECT_EQ(use_port("listen", 0, {}, {{unused}}), refused) << "without binding";
+  });
+}
+
+TEST_F(Containment, AProcessCannotKeepItsPortFromItsSuccessor) {
+  if (const auto tried = NetworkGuard::try_out(); !tried) GTEST_SKIP() << tried.error().message;
+  without_privileges([&] {
+    const Address own = local_address(listen_on(any_loopback_port).value());
+    NetworkGuard guard = NetworkGuard::make().value();
+    const Inmate inmate = start("leave-connection", std::to_string(own.port), {.network = &guard},
+                                [&](const Inmate& /*inmate*/) { guard.allow({}, {{own}}); });
+    stream_->inside = {};
+    char listening = 0;
+    ASSERT_EQ(::read(stream_->outside.get(), &listening, 1), 1);
+    const Descriptor accomplice = start_connecting(own).value();
+    ASSERT_TRUE(inmate.root().wait(60s) && inmate.child.wait(60s));
+    EXPECT_EQ(inmate.child.reap(), worked);
+    EXPECT_TRUE(listen_on(own));
+  });
+}
+
+TEST_F(Containment, AProcessCannotKeepOthersFromTheGenesisFile) {
+  without_privileges([&] {
+    const Scratch home;
+    const std::filesystem::path genesis = home.path / "genesis";
+    ASSERT_TRUE(store_file(genesis, bytes_of("genesis"), Readers::everyone));
+    const Inmate inmate = start("lease", genesis, {.genesis = genesis}, [&](const Inmate& /*inmate*/) {
+      EXPECT_TRUE(Descriptor(::open(genesis.c_str(), O_RDONLY | O_NONBLOCK)));
+    });
+    inmate.kill();
+    inmate.root().wait(60s);
   });
 }
 

@@ -1,7 +1,9 @@
 // A real agent, in a process of its own, with a replica that runs an attacker's code.
 
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -135,6 +137,19 @@ TEST_F(Eviction, AReplicaDiesWithItsLeaseWhileItsAgentIsStopped) {
   EXPECT_GE(loop.now(), lease_end);
   EXPECT_LT(loop.now(), lease_end + 2s);
   EXPECT_FALSE(agent->wait(0s));
+}
+
+// Killing the init ends the sandbox only once the init gets a processor, and the replica can keep those busy.
+TEST_F(Eviction, AReplicaDiesWithItsLeaseWhileItsInitCannotRun) {
+  ASSERT_NO_FATAL_FAILURE(start_intruder(3s));
+  if (!report->sandboxed) GTEST_SKIP() << "THIS SYSTEM OFFERS NO SANDBOX";
+  const pid_t init = children_of(children_of(agent->pid()).at(1)).at(0);
+  ASSERT_EQ(children_of(init), std::vector{replica->pid()});
+  if (ptrace(PTRACE_SEIZE, init, nullptr, PTRACE_O_TRACEEXIT) != 0) GTEST_SKIP() << "cannot hold the init";
+  agent->signal(SIGSTOP);
+  EXPECT_TRUE(replica->wait(20s));
+  waitpid(init, nullptr, __WALL);
+  ptrace(PTRACE_DETACH, init, nullptr, nullptr);
 }
 
 TEST_F(Eviction, AnAgentAndItsReplicaEndWithTheWatchdog) {

@@ -129,12 +129,25 @@ bool get_ready() {
   return ::prctl(PR_SET_DUMPABLE, 0) == 0 && greet("!");
 }
 
-bool use_port(std::string_view how, const char* port) {
+// Returns the socket, or -1.
+int open_port(std::string_view how, const char* port) {
   const sockaddr_in address{AF_INET, htons(std::atoi(port)), {htonl(INADDR_LOOPBACK)}};
   const auto* name = reinterpret_cast<const sockaddr*>(&address);
   const int own = ::socket(AF_INET, SOCK_STREAM, 0);
-  if (how == "connect") return ::connect(own, name, sizeof address) == 0;
-  return (address.sin_port == 0 || ::bind(own, name, sizeof address) == 0) && ::listen(own, 1) == 0;
+  if (how == "connect") return ::connect(own, name, sizeof address) == 0 ? own : -1;
+  if (address.sin_port != 0 && ::bind(own, name, sizeof address) != 0) return -1;
+  return ::listen(own, 1) == 0 ? own : -1;
+}
+
+// Hangs up on a caller. The connection then stays in the kernel after the process has gone, and keeps
+// everybody from its port unless it has SO_REUSEADDR.
+bool leave_connection(const char* port) {
+  const int listener = open_port("listen", port);
+  if (listener < 0 || ::write(STDOUT_FILENO, "!", 1) != 1) return false;
+  const int caller = ::accept4(listener, nullptr, nullptr, 0);
+  const int off = 0;
+  ::setsockopt(caller, SOL_SOCKET, SO_REUSEADDR, &off, sizeof off);
+  return ::close(caller) == 0;
 }
 
 // Puts 4 MB on the disk, and keeps it from being counted in one way or another.
@@ -155,13 +168,23 @@ bool occupy(std::string_view how, const std::string& disk) {
   return ::sleep(120) == 0;
 }
 
+// From then on, whoever else opens that file has to wait 45 s.
+bool take_file_lease(const char* path) {
+  std::signal(SIGIO, SIG_IGN);
+  const int file = ::open(path, O_RDONLY);
+  ::fcntl(file, F_SETLEASE, F_WRLCK);
+  return file >= 0;
+}
+
 bool attempt(std::string_view deed, const char* target, const char* self) {
   if (deed == "call") return reaches_kernel(std::atol(target));
   if (deed == "load") return load_code(target, self);
   if (deed == "load-sealed") return load_code_when_sealed(target, self);
   if (deed == "hoard") return greet("!") && hoard(target);
   if (deed == "connect" || deed == "listen")
-    return get_ready() && std::async(std::launch::async, use_port, deed, target).get();
+    return get_ready() && std::async(std::launch::async, open_port, deed, target).get() >= 0;
+  if (deed == "leave-connection") return get_ready() && leave_connection(target);
+  if (deed == "lease") return take_file_lease(target) && greet("!") && ::sleep(120) == 0;
   if (deed.starts_with("occupy-")) return get_ready() && occupy(deed.substr(deed.find('-') + 1), target);
   if (deed == "own-descriptors")
     return ::syscall(SYS_clone, CLONE_THREAD, 0L, 0L, 0L, 0L) != -1 || errno != ENOSYS;
