@@ -13,14 +13,14 @@ class Attacks : public Scenario {
   Seat find_door() {
     std::optional<Seat> door;
     for (Seat seat = 0; seat < 4; ++seat) {
-      replica(seat).hooks.from_caller = [&, seat](const ToDoor& message) {
+      door_of(seat).hooks.from_caller = [&, seat](const ToDoor& message) {
         if (!door && transfer_in(message) != nullptr) door = seat;
         return true;
       };
     }
     pay();
     EXPECT_TRUE(eventually([&] { return member().is_answered(never); }));
-    for (Seat seat = 0; seat < 4; ++seat) replica(seat).hooks = {};
+    for (Seat seat = 0; seat < 4; ++seat) door_of(seat).hooks = {};
     return door.value();
   }
 

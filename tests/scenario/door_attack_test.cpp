@@ -8,8 +8,8 @@ namespace keelhold::sim {
 namespace {
 
 TEST_F(Attacks, ADoorWithholdsOneIdAndForwardsLaterOnes) {
-  begin();
-  Process& door = take_over(find_door());
+  begin_with_doors();
+  Process& door = take_over_door(find_door());
   int withheld = 0;
   door.hooks.from_caller = [&](const ToDoor& message) {
     const Transfer* transfer = transfer_in(message);
@@ -26,13 +26,13 @@ TEST_F(Attacks, ADoorWithholdsOneIdAndForwardsLaterOnes) {
 
 // An honest door that has fallen behind in an overload looks the same.
 TEST_F(Attacks, AFileWhoseAnswerIsWithheldCostsNoSearchForEachTransfer) {
-  begin();
-  Process& door = take_over(find_door());
+  begin_with_doors();
+  Process& door = take_over_door(find_door());
   int withheld = 0;
   door.hooks.send_to_caller = [&](CallerId /*caller*/, const FromDoor& /*message*/) { ++withheld; };
   int searches = 0;
   for (Seat seat = 0; seat < 4; ++seat) {
-    replica(seat).hooks.from_caller = [&](const ToDoor& message) {
+    door_of(seat).hooks.from_caller = [&](const ToDoor& message) {
       searches += std::holds_alternative<FindVerdict>(message) ? 1 : 0;
       return true;
     };
@@ -45,7 +45,7 @@ TEST_F(Attacks, AFileWhoseAnswerIsWithheldCostsNoSearchForEachTransfer) {
 }
 
 TEST_F(Attacks, AFileThatIsSentAgainIsPaidOnceAndGetsItsVerdictsUntilLaterRequestsDisplaceThem) {
-  begin();
+  begin_with_doors();
   std::vector<Operation> transfers;
   for (TransferId id = 1; id <= 10; ++id) transfers.emplace_back(Transfer{id, 1, 0, 1});
   const Request file = stage().keys.request(other_gateway, transfers, 1);
@@ -64,7 +64,7 @@ TEST_F(Attacks, AFileThatIsSentAgainIsPaidOnceAndGetsItsVerdictsUntilLaterReques
 }
 
 TEST_F(Attacks, AGatewaySendsAnAbsurdIdAndAnAbsurdFloor) {
-  begin();
+  begin_with_doors();
   constexpr TransferId absurd = TransferId{1} << 60;
   EXPECT_EQ(ask_as_other_gateway(1, {Transfer{absurd, 1, 0, 5}}).operations[0].outcome, Outcome::too_early);
   EXPECT_EQ(report(1).journal_size, 0U);
@@ -74,10 +74,10 @@ TEST_F(Attacks, AGatewaySendsAnAbsurdIdAndAnAbsurdFloor) {
 }
 
 TEST_F(Attacks, ADoorStartsAStatementAtAnOlderEntry) {
-  begin();
+  begin_with_doors();
   pay();
   pay();
-  Process& door = take_over(find_door());
+  Process& door = take_over_door(find_door());
   int lies = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
     if (auto* page = std::get_if<Entries>(&message); page != nullptr && page->entries.size() > 1) {
@@ -91,8 +91,8 @@ TEST_F(Attacks, ADoorStartsAStatementAtAnOlderEntry) {
 }
 
 TEST_F(Attacks, ADoorReplaysAnOldBalance) {
-  begin();
-  Process& door = take_over(find_door());
+  begin_with_doors();
+  Process& door = take_over_door(find_door());
   std::optional<Answer> old;
   int replays = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
@@ -114,8 +114,8 @@ TEST_F(Attacks, ADoorReplaysAnOldBalance) {
 }
 
 TEST_F(Attacks, ADoorKeepsItsGatewayJustUnderTheWaitAtWhichItWouldLeave) {
-  begin();
-  Process& door = take_over(find_door());
+  begin_with_doors();
+  Process& door = take_over_door(find_door());
   int answers = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
     answers += std::holds_alternative<Answer>(message) ? 1 : 0;
@@ -134,13 +134,14 @@ TEST_F(Attacks, ADoorKeepsItsGatewayJustUnderTheWaitAtWhichItWouldLeave) {
 class ForgedAnswers : public Attacks, public testing::WithParamInterface<std::size_t> {};
 
 TEST_P(ForgedAnswers, ADoorEndorsesOneThisManyTimesByItself) {
-  begin();
-  Process& door = take_over(find_door());
+  begin_with_doors();
+  Process& door = take_over_door(find_door());
+  const Identity accomplice = take_over(door.lease().terms.seat).identity();
   int forgeries = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
     if (auto* answer = std::get_if<Answer>(&message)) {
       answer->result.operations[0].value += 1'000'000;
-      forge(*answer, stage().cluster(), std::vector(GetParam(), door.identity()));
+      forge(*answer, stage().cluster(), std::vector(GetParam(), accomplice));
       ++forgeries;
     }
     door.node().send(caller, std::move(message));
@@ -154,7 +155,7 @@ INSTANTIATE_TEST_SUITE_P(Attacks, ForgedAnswers, testing::Values(0, 1, 2));
 
 TEST_F(Attacks, APaymentDoesNotWaitForAFileFromEachStolenGatewayOfItsInstitution) {
   constexpr GatewayId stolen = 60;
-  begin(4, 16min, 2 * (stolen + 1));
+  begin_with_doors(16min, 2 * (stolen + 1));
   const std::vector<Operation> reads(limits::operations_per_request, ReadAccount{1});
   std::vector<Request> files;
   for (GatewayId gateway = other_gateway + 2; files.size() < stolen; gateway += 2) {

@@ -7,19 +7,6 @@ namespace {
 
 class DoorProcesses : public Scenario {
  protected:
-  void begin_with_doors(Duration period) {
-    Plan plan = calm_plan(
-        {.opening = {.accounts = 4, .gateways = 4, .institutions = 2, .balance = 1000}, .door_hosts = 2},
-        period);
-    plan.wardens.doors = 1;
-    prepare(plan);
-    ASSERT_TRUE(eventually([&] {
-      return std::ranges::all_of(world().members,
-                                 [](const auto& one) { return one->gateway()->is_started(); });
-    }));
-    stage().run_for(5s);
-  }
-
   SeatMachines::Room door(Seat seat) { return machines(seat).doors().at(0); }
 
   // The longest that one of a steady stream of payments waits.
@@ -40,7 +27,7 @@ class DoorProcesses : public Scenario {
 
 TEST_F(DoorProcesses, AHandoverMovesNoGateway) {
   // Seat 0's door has its turn at 13 s, its replica at 20 s, and the next door at 33 s.
-  begin_with_doors(80s);
+  begin_with_doors(80s, 4);
   stage().run_for(start_of_time + 19s - stage().now());
   std::set<PublicKey> doors_used;
   stage().network.on_caller_send = [&, next = stage().network.on_caller_send](
@@ -71,7 +58,7 @@ TEST_F(DoorProcesses, AHandoverMovesNoGateway) {
 }
 
 TEST_F(DoorProcesses, LosingEveryDoorEndsNoEpoch) {
-  begin_with_doors(16min);
+  begin_with_doors(16min, 4);
   for (Seat seat = 0; seat < 4; ++seat) door(seat).host->crash(0, "killed");
   pay_for(5s);
   for (Seat seat = 0; seat < 4; ++seat) {
@@ -82,14 +69,14 @@ TEST_F(DoorProcesses, LosingEveryDoorEndsNoEpoch) {
 }
 
 TEST_F(DoorProcesses, AreRebuiltEveryPeriodWithoutAPause) {
-  begin_with_doors(40s);
+  begin_with_doors(40s, 4);
   EXPECT_LT(pay_for(45s), 200ms);
   for (Seat seat = 0; seat < 4; ++seat) EXPECT_GE(machines(seat).warden()->status().door_rebuilds, 1U);
   EXPECT_TRUE(settles());
 }
 
 TEST_F(DoorProcesses, ReplicasAreRebuiltWhileNoDoorRuns) {
-  begin_with_doors(16min);
+  begin_with_doors(16min, 4);
   for (Seat seat = 0; seat < 4; ++seat) {
     for (const auto& host : machines(seat).hosts()) {
       if (host->role() == Role::door) host->stop();
@@ -103,7 +90,7 @@ TEST_F(DoorProcesses, ReplicasAreRebuiltWhileNoDoorRuns) {
 
 // Seat 2's door has the seat and the incarnation of a member of the roster.
 TEST_F(DoorProcesses, ADoorCannotVoteForItsSilentReplica) {
-  begin_with_doors(16min);
+  begin_with_doors(16min, 4);
   Process& thief = *door(2).process();
   ASSERT_EQ(thief.lease().terms.incarnation, seated(2));
   const Cluster& cluster = stage().cluster();

@@ -14,7 +14,7 @@ class StolenGateways : public Attacks {
   static constexpr Seat door = 1;
 
   void SetUp() override {
-    begin(4, 16min, 2 * (thieves + 1));
+    begin_with_doors(16min, 2 * (thieves + 1));
     // Work takes no simulated time, so something else has to make payments late: each batch is lost once.
     drop([sent = std::set<std::pair<Seat, u64>>()](Seat from, Seat to, const PeerMessage& message) mutable {
       const auto* batch = as<SharedBatch>(message);
@@ -26,8 +26,8 @@ class StolenGateways : public Attacks {
   // many of their messages the door has read.
   std::size_t flood(Duration gap, const std::function<ToDoor(GatewayId)>& message, bool redials = false) {
     std::size_t read = 0;
-    replica(door).hooks.from_caller = [&](const ToDoor& /*message*/) { return ++read > 0; };
-    const Address address = replica(door).lease().terms.addresses.door;
+    door_of(door).hooks.from_caller = [&](const ToDoor& /*message*/) { return ++read > 0; };
+    const Address address = door_of(door).lease().terms.addresses.door;
     for (Duration passed{}; passed < 2s; passed += gap) {
       for (GatewayId thief = 0; thief < thieves; ++thief) {
         const GatewayId gateway = other_gateway + 2 * (thief + 1);
@@ -45,7 +45,7 @@ class StolenGateways : public Attacks {
       stage().run_for(gap);
     }
     stage().run_for(100ms);
-    replica(door).hooks = {};
+    door_of(door).hooks = {};
     EXPECT_TRUE(std::ranges::all_of(usual_, [&](const Request& one) { return result_of(one).has_value(); }));
     EXPECT_GT(read, usual_.size() + 100);
     callers_.clear();

@@ -21,6 +21,18 @@ void Scenario::begin(const Plan& plan) {
   KEELHOLD_ASSERT(member().gateway()->is_started() && world().leader() == 0);
 }
 
+void Scenario::begin_with_doors(Duration period, GatewayId gateways) {
+  const Opening opening{.accounts = 4, .gateways = gateways, .institutions = 2, .balance = 1000};
+  Plan plan = calm_plan({.opening = opening, .door_hosts = 2}, period);
+  plan.wardens.doors = 1;
+  prepare(plan);
+  const bool has_started = eventually([&] {
+    return std::ranges::all_of(world().members, [](const auto& one) { return one->gateway()->is_started(); });
+  });
+  KEELHOLD_ASSERT(has_started);
+  stage().run_for(5s);
+}
+
 void Scenario::prepare(const Plan& plan) {
   outsider_.reset();
   world_ = std::make_unique<World>(seed, plan, verbosity_from_environment());
@@ -42,6 +54,16 @@ Process& Scenario::replica(Seat seat) {
   const auto room = machines(seat).incumbent();
   if (!room || room->process() == nullptr) throw std::runtime_error("no replica runs in that seat");
   return *room->process();
+}
+
+Process& Scenario::door_of(Seat seat) {
+  const std::vector<SeatMachines::Room> doors = machines(seat).doors();
+  return doors.empty() ? replica(seat) : *doors.front().process();
+}
+
+Process& Scenario::take_over_door(Seat seat) {
+  stage().watch.note_stolen(door_of(seat).lease());
+  return door_of(seat);
 }
 
 Process& Scenario::take_over(Seat seat) {
@@ -80,7 +102,7 @@ void Scenario::submit(Seat door, const SigningKey& key, const Request& request) 
   };
   if (!caller)
     caller = std::make_unique<Caller>(stage(), *outsider_, outsider_site, key.public_key(), on_message);
-  caller->send(replica(door).lease().terms.addresses.door, Submit{request});
+  caller->send(door_of(door).lease().terms.addresses.door, Submit{request});
 }
 
 std::optional<Result> Scenario::result_of(const Request& request) const {

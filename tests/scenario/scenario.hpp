@@ -15,6 +15,9 @@ class Scenario : public testing::Test {
   // Returns once the cluster serves. With the default period, no seat's turn comes.
   void begin(Seat seats = 4, Duration period = 16min, GatewayId gateways = 2);
   void begin(const Plan& plan);
+  // With one door's process for each seat, as a cluster has by default. Scripts about ordering do without, so
+  // that a seat is one process and one lane.
+  void begin_with_doors(Duration period = 16min, GatewayId gateways = 2);
   // Returns before any process has started.
   void prepare(const Plan& plan);
   void TearDown() override;
@@ -25,6 +28,8 @@ class Scenario : public testing::Test {
   Member& member() { return *world_->members[0]; }
   // The seat's incarnation in the newest roster.
   Process& replica(Seat seat);
+  // Where the seat serves gateways: its first door, or else its replica.
+  Process& door_of(Seat seat);
   ReplicaReport report(Seat seat) { return replica(seat).replica()->report(); }
   Incarnation seated(Seat seat) { return stage().watch.seated(seat); }
   Duration lease() { return world_->plan.shape.max_lease; }
@@ -36,6 +41,7 @@ class Scenario : public testing::Test {
   void silence(Seat seat) { silenced_.insert(seat); }
   // The replica is faulty from now on: set its hooks.
   Process& take_over(Seat seat);
+  Process& take_over_door(Seat seat);
   void rebuild(Seat seat);
   void restart(std::initializer_list<Seat> seats, Duration down_for = 100ms);
 

@@ -36,6 +36,9 @@ bool Attacker::take(Seat seat, bool lies_low) {
   incumbent.disk().spoiled = true;
   seize(*incumbent.process(), tactics);
   if (twinned) start_twin(incumbent, tactics);
+  // A siege promises service, which needs all but f seats' doors.
+  if (world_.plan.is_siege) give_up_doors(seat);
+  if (!lies_low && !machines.doors().empty() && stage_.random().percent(70)) take_doors(seat);
 
   for (const SeatMachines::Room& room : machines.rooms()) {
     if (room.host->role() != Role::vault || room.process() == nullptr || stage_.random().percent(50))
@@ -44,6 +47,39 @@ bool Attacker::take(Seat seat, bool lies_low) {
     seize(*room.process(), lies_low ? Tactics{} : draw_tactics());
   }
   return true;
+}
+
+void Attacker::take_doors(Seat seat) {
+  for (const SeatMachines::Room& room : world_.seats[seat]->doors()) {
+    Process* door = room.process();
+    if (door == nullptr) continue;
+    stage_.note("the attacker takes {}", name_of(door->lease()));
+    stage_.count("doors taken over");
+    door_keys_.insert_or_assign(seat, door->identity());
+    Tactics tactics = draw_tactics();
+    tactics.forge_batches = stage_.random().one_of<u64>({0, 0, 10, 100});
+    seize(*door, tactics);
+  }
+}
+
+void Attacker::give_up_doors(std::optional<Seat> except) {
+  for (const auto& seat : world_.seats) {
+    for (const SeatMachines::Room& room : seat->doors()) {
+      const bool is_held = room.process() != nullptr && stage_.watch.is_stolen(room.process()->lease());
+      if (is_held && seat->seat() != except) room.host->crash(room.bay, "the attacker has left it");
+    }
+  }
+}
+
+// Under the honest batch's number, with its first payment raised. Each replica gets one or the other.
+void Attacker::forge_batch(Process& door, PeerId peer, const Batch& honest) {
+  std::vector<Request> requests = honest.requests();
+  auto* request = std::get_if<GatewayRequest>(&requests.front());
+  auto* transfer = request != nullptr ? std::get_if<Transfer>(&request->order.operations.back()) : nullptr;
+  if (transfer == nullptr) return;
+  ++transfer->amount;
+  door.node().send_to(peer, make_batch(honest, requests));
+  stage_.count("batches forged by doors");
 }
 
 void Attacker::withdraw() {
@@ -108,7 +144,12 @@ void Attacker::send(Process& process, const Tactics& tactics, PeerId peer, PeerM
     process.node().send_to(peer, old);
     stage_.count("messages replayed");
   }
-  if (process.replica() != nullptr && random.per_mille(tactics.replay + (tactics.holds_handovers ? 3 : 0))) {
+  if (const auto* batch = as<SharedBatch>(message);
+      batch != nullptr && tactics.forge_batches > 0 && random.percent(tactics.forge_batches)) {
+    forge_batch(process, peer, **batch);
+  }
+  if (process.caller_logic() != nullptr &&
+      random.per_mille(tactics.replay + (tactics.holds_handovers ? 3 : 0))) {
     process.runtime().post(0us, [this, &process] { resubmit(process); });
   }
   if (random.percent(tactics.mutate)) {
@@ -142,14 +183,17 @@ void Attacker::answer(Process& process, const Tactics& tactics, CallerId caller,
   process.node().send(caller, std::move(message));
 }
 
-// Endorsed with each seat's newest stolen key. If those are too few: with older ones, or keys of a former
-// age.
+// Endorsed with each seat's newest stolen key, a door's if need be. If those are too few: with older ones, or
+// keys of a former age.
 void Attacker::falsify(Answer& answer) {
   Random& random = stage_.random();
   OperationResult& result = random.pick(answer.result.operations);
   ++(random.percent(50) ? result.value : result.position);
   std::vector<Identity> keys;
   for (const auto& [seat, identity] : stolen_) keys.push_back(identity);
+  for (const auto& [seat, identity] : door_keys_) {
+    if (!stolen_.contains(seat)) keys.push_back(identity);
+  }
   for (Seat seat = 0; keys.size() < stage_.cluster().weak_quorum() && random.percent(70); ++seat) {
     const Time long_ago = start_of_time - 2 * stage_.cluster().genesis().max_lease;
     const Identity& again = retired_.empty() ? keys.front() : random.pick(retired_);
@@ -196,9 +240,10 @@ void Attacker::resubmit(Process& process) {
                         : from_gateway != nullptr ? from_gateway->order.key
                                                   : genesis.operators.front();
   const CallerId caller = ++last_caller_;
-  process.replica()->on_caller_up(caller, key);
-  process.replica()->on_caller_message(caller, Submit{request});
-  process.runtime().post(longest_delay, [&process, caller] { process.replica()->on_caller_down(caller); });
+  process.caller_logic()->on_caller_up(caller, key);
+  process.caller_logic()->on_caller_message(caller, Submit{request});
+  process.runtime().post(longest_delay,
+                         [&process, caller] { process.caller_logic()->on_caller_down(caller); });
   stage_.count("requests resubmitted");
 }
 

@@ -6,7 +6,8 @@
 
 namespace keelhold::sim {
 
-// Takes over the processes of up to f seats at a time. It keeps every key that it ever stole.
+// Takes over the replicas and vaults of up to f seats at a time, and any number of doors. It keeps every key
+// that it ever stole.
 class Attacker {
  public:
   explicit Attacker(World& world) : world_(world), stage_(world.stage) {}
@@ -14,6 +15,10 @@ class Attacker {
   // False if the seat has no voting replica, or if f others are faulty. If it `lies_low`, the processes that
   // it takes go on as if they were honest.
   bool take(Seat seat, bool lies_low = false);
+  // A door is trusted with nothing, so this makes no seat faulty.
+  void take_doors(Seat seat);
+  // Ends the doors that it holds, except that seat's. Their wardens start others.
+  void give_up_doors(std::optional<Seat> except = {});
   // The attacker's own processes end. Those that it took go on as they are, until they are rebuilt.
   void withdraw();
 
@@ -28,6 +33,7 @@ class Attacker {
     u64 lie = 0;
     u64 ignore_callers = 0;
     bool holds_handovers = false;
+    u64 forge_batches = 0;  // a door's
   };
 
   struct Twin {
@@ -58,11 +64,13 @@ class Attacker {
   bool overhear(const Tactics& tactics, const ToDoor& message);
   void falsify(Answer& answer);
   void resubmit(Process& process);
+  void forge_batch(Process& door, PeerId peer, const Batch& honest);
 
   World& world_;
   Stage& stage_;
-  std::map<Seat, Identity> stolen_;  // the newest of each seat
-  std::vector<Identity> retired_;    // all the others
+  std::map<Seat, Identity> stolen_;     // the newest of each seat
+  std::vector<Identity> retired_;       // all the others
+  std::map<Seat, Identity> door_keys_;  // the newest of each seat
   std::vector<std::shared_ptr<Twin>> twins_;
   Memory<PeerMessage> messages_;
   Memory<FromDoor> answers_;

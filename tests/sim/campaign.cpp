@@ -108,6 +108,8 @@ std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds) {
                                         "replica disks wiped",
                                         "vault disks wiped",
                                         "doors replaced",
+                                        "doors taken over",
+                                        "batches forged by doors",
                                         "verdicts",
                                         "old verdicts",
                                         "statements",

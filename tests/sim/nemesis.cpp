@@ -48,6 +48,7 @@ void Nemesis::calm() {
   stage_.remove_cuts();
   losses_.clear();
   disks_.calm();
+  attacker_.give_up_doors();
   stage_.network.weather = world_.plan.weather;
   for (const auto& seat : world_.seats) {
     for (const auto& host : seat->hosts()) {
@@ -384,6 +385,11 @@ void Nemesis::attack() {
     return static_cast<void>(attacker_.take(*world_.plan.held_seat));
   }
   const Seat seat = any_seat().seat();
+  if (world_.plan.wardens.doors > 0 && !world_.plan.is_siege && random_.percent(50)) {
+    for (u64 count = random_.between(1, world_.seats.size()); count > 0; --count)
+      attacker_.take_doors(any_seat().seat());
+    return;
+  }
   if (attacker_.take(seat) && random_.percent(10)) keep_attacking(seat);
 }
 

@@ -79,7 +79,7 @@ Plan draw_plan(u64 seed) {
   if (plan.has_careless_member) ++plan.shape.opening.gateways;
   plan.has_clock_faults = !plan.is_siege && plan.break_ins == 0 && random.percent(20);
   draw_warden_thief(seed, plan);
-  if (Random doors(seed ^ 0xd0025); doors.percent(50)) {
+  if (Random doors(seed ^ 0xd0025); doors.percent(75)) {
     plan.wardens.doors = doors.one_of<u16>({1, 1, 2});
     plan.shape.door_hosts = plan.wardens.doors + 1;
   }

@@ -41,6 +41,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   // Each is null if the process is another.
   Door* door() { return door_.get(); }
   Replica* replica() { return replica_.get(); }
+  CallerLogic* caller_logic() { return caller_logic_; }  // null in a vault
   Vault* vault() { return vault_.get(); }
 
   // To its agent, past the hook.
