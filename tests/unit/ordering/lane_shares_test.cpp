@@ -53,5 +53,18 @@ TEST(LaneShares, OthersSingleTransfersBuyALaneNoFloodOfOperations) {
   EXPECT_LT(operations, 150'000U);
 }
 
+// A batch is logged before it is authenticated, so one request may be padded to fill it.
+TEST(LaneShares, PaddingGetsNoMoreOfTheLogThanTransfers) {
+  const fakes::TestCluster keys;
+  LaneShares shares(keys.cluster());
+  const Batch padded({.lane = {0}}, {GatewayRequest{.tags = std::vector<Tag>(16'000)}});
+  std::size_t bytes = 0;
+  for (u64 step = 1; step <= 500; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (; shares.has_room(0); bytes += padded.bytes()) shares.charge(padded);
+  }
+  EXPECT_LT(bytes, 16 * mib);
+}
+
 }  // namespace
 }  // namespace keelhold
