@@ -34,6 +34,10 @@ exact text that `deploy` would write. A founding is now a kind of motion with a 
 
 `join` needs the cluster's id from the operators. Without it, a deployer could hand over a founding with the true machines' keys, signed by operators of its own.
 
+At first that id covered the genesis file alone. A deployer whose founding had been signed and then withdrawn, say for its images, could offer a sound one with the same genesis file, and hand the machines
+the first under the id that the operators gave out. So the genesis file's salt is now the digest of the plan, the console's key and the first images, and no command reads a founding with any other. It needs no random
+part, since the plan says when it was made.
+
 It refuses a directory that holds anything but keys, also one that has already joined. To answer "already done" would bless a tree that somebody had copied there.
 
 ## What went, and what stayed

@@ -27,6 +27,7 @@ The argument had always been that two sets of 2f+1 wardens meet. That needs the 
 
 There is no separate check at a start. The state on the disk is simply not saved yet, and an old one never will be. The record has a digest as well as a number, since after a rollback two states can have
 one number. If hosts have been added, the majority must hold for every size that the pool has had since the state was written.
+That alone was not enough: an old disk has the old `warden.toml` too, and half of six hosts need not meet four of seven. So the first state after a change is witnessed under both sizes, as in Raft's joint consensus.
 
 **The price.** Every decision takes one more round trip and one more sync. A warden stands still while most of its hosts are down, which with the least pool of three means two. The last host breaks a tie: without that, real tests that pause
 three spare hosts of six stopped the warden. Two wardens that are

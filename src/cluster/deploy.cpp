@@ -133,8 +133,7 @@ SeatCharter charter_of(const WardenConfig& config, const PublicKey& warden) {
 
 Genesis draft_genesis(const ClusterPlan& plan, const PlanKeys& keys, const std::vector<WardenConfig>& seats,
                       const Ancestor* ancestor) {
-  Genesis genesis{.salt = random_bytes<Digest>(),
-                  .operators = keys.operators,
+  Genesis genesis{.operators = keys.operators,
                   .operator_threshold = plan.operator_threshold,
                   .opening = plan.opening,
                   .max_lease = Schedule::promise,
@@ -297,14 +296,17 @@ Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterD
   std::vector<WardenConfig> seats;
   while (seats.size() < plan.seats.size())
     seats.push_back(draft_seat(plan, *keys, static_cast<Seat>(seats.size())));
-  const auto cluster = Cluster::from(draft_genesis(plan, *keys, seats, ancestor));
-  KEELHOLD_TRY(cluster);
+  Genesis genesis = draft_genesis(plan, *keys, seats, ancestor);
+  const auto draft = Cluster::from(genesis);
+  KEELHOLD_TRY(draft);
   // As every machine will, so that a plan which they would refuse is never signed.
-  const auto configs = configure_seats(*cluster, plan, keys->console);
+  const auto configs = configure_seats(*draft, plan, keys->console);
   KEELHOLD_TRY(configs);
 
-  const auto list = file_images(*cluster, images, directory.images());
+  const auto list = file_images(*draft, images, directory.images());
   KEELHOLD_TRY(list);
+  const Founding matter{{to_toml(plan), keys->console}, *list};
+  genesis.salt = matter.salt();
   for (const auto& [file, seeds] : secrets) KEELHOLD_TRY(store_key_seeds(file, seeds));
   if (ancestor == nullptr)
     KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(keys->gateways), Readers::everyone));
@@ -312,8 +314,8 @@ Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterD
     for (const WardenConfig& seat : *configs) KEELHOLD_TRY(write_seat(plan, seat, directory));
   }
   KEELHOLD_TRY(store_plan(plan, directory.plan()));
-  KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));
-  Motion founding{cluster->genesis(), Founding{{to_toml(plan), keys->console}, *list}};
+  KEELHOLD_TRY(store_file(directory.genesis(), encode(genesis), Readers::everyone));
+  Motion founding{genesis, matter};
   KEELHOLD_TRY(store_motion(founding, directory.founding_motion()));
   return founding;
 }

@@ -38,6 +38,10 @@ bool carries_on(const Genesis& genesis, const Cluster& known) {
 
 }  // namespace
 
+Digest Founding::salt() const {
+  return Approval{images, {}, digest_of(settings)}.subject();
+}
+
 OperatorOrder order_to_spend(u64 serial) {
   return {serial, OpenAccounts{}};
 }
@@ -108,6 +112,11 @@ Expected<Motion> load_motion(const fs::path& file) {
   if (!from_hex(text, bytes)) bytes.clear();
   auto motion = decode_motion(bytes);
   if (!motion) return failure("{} {}", file.string(), motion.error().message);
+  const auto* founding = std::get_if<Founding>(&motion->matter);
+  if (founding != nullptr && founding->salt() != motion->genesis.salt) {
+    return failure("{} has a genesis file that was made for another plan or other images: do not act on it",
+                   file.string());
+  }
   return motion;
 }
 

@@ -21,6 +21,10 @@ struct FoundingSettings {
 struct Founding {
   FoundingSettings settings;
   ImageList images;
+
+  // What its genesis file must have as its salt. So the cluster's id, which is all that a machine's owner
+  // knows, names one founding, and no other can stand in for it.
+  Digest salt() const;
 };
 
 // Says that the motion's own genesis file, whose founding was signed, must never be used.
@@ -60,6 +64,7 @@ Expected<> check_concerns(const Motion& motion, const Cluster& known, const std:
 Expected<Motion> decode_motion(ByteView bytes);
 
 bool looks_like_motion(const std::filesystem::path& file);
+// Also refuses a founding whose genesis file was made for another.
 Expected<Motion> load_motion(const std::filesystem::path& file);
 Expected<> store_motion(const Motion& motion, const std::filesystem::path& file);
 

@@ -222,7 +222,7 @@ Lines describe(const Cluster& cluster) {
   Lines lines;
   add(lines, "Cluster {} has {} seats, of which {} may be faulty.", to_hex(cluster.id()), seats.size(),
       cluster.f());
-  add(lines, "Its salt, which only makes that id unique, is {}.", to_hex(salt));
+  add(lines, "Its salt, which ties that id to the plan and images of its founding, is {}.", to_hex(salt));
   add(lines, "It is run by any {} of these {} operators:", operator_threshold, operators.size());
   for (std::size_t index = 0; index < operators.size(); ++index)
     add(lines, "  operator {}: key {}", index, to_hex(operators[index]));

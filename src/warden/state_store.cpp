@@ -25,7 +25,6 @@ StateStore::StateStore(const WardenSettings& settings, Runtime& runtime, Files& 
   for (std::size_t host = 0; host < witnesses_.size(); ++host)
     witnesses_[host].counts = settings.hosts[host].role != Role::door;
   on_written(state);
-  state_.hosts = static_cast<HostId>(witnesses_.size());
 }
 
 void StateStore::on_report(HostId host, const WardenRecord& record) {
@@ -65,13 +64,19 @@ bool StateStore::has_majority() const {
 
 void StateStore::poll() {
   if (is_writing_) return;
+  if (is_witnessed_ && state_.hosts != witnesses_.size()) {
+    // An old copy of the disk has the old configuration too, and asks only the hosts of that time. So those
+    // must witness a later state before a majority of the new pool is enough.
+    if (!has_written_) return write();
+    state_.hosts = static_cast<HostId>(witnesses_.size());
+  }
   if ((is_witnessed_ || state_.is_old) && encode(state_) != written_) return write();
   if (is_witnessed_ && runtime_.now() >= written_at_ + save_again_after) return write();
   if (!state_.is_old) send_record();
 }
 
 void StateStore::write() {
-  is_writing_ = true;
+  is_writing_ = has_written_ = true;
   is_witnessed_ = false;
   ++state_.generation;
   runtime_.run(

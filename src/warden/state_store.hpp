@@ -73,6 +73,7 @@ class StateStore {
   Time written_at_;
 
   bool is_writing_ = false;
+  bool has_written_ = false;   // since this warden started
   bool is_witnessed_ = false;  // never while it is writing
   std::optional<WardenState> saved_;
 };

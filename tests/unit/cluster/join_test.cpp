@@ -205,6 +205,8 @@ TEST_F(Joining, RefusesASignedPlanThatCouldHaveMisledItsReaders) {
   const auto refusal_of = [&](const std::string& was, const std::string& is) {
     std::get<Founding>(founding.matter).settings.plan =
         std::string(proper).replace(proper.find(was), was.size(), is);
+    founding.genesis.salt = std::get<Founding>(founding.matter).salt();
+    id = digest_of(founding.genesis);
     hand_out_signed(founding);
     return refusal_on_a_new_machine();
   };
@@ -214,6 +216,40 @@ TEST_F(Joining, RefusesASignedPlanThatCouldHaveMisledItsReaders) {
   EXPECT_THAT(refusal_of("opening_balance = 100", "opening_balance = 1"), HasSubstr("different ledgers"));
   EXPECT_THAT(refusal_of(to_string(plan.seats[1].replica_hosts[0]), "192.0.2.1:7000"),
               HasSubstr("seat 1 differently"));
+}
+
+// The id is all that a machine's owner has from the operators. If they could sign a second founding under it
+// in place of one that they had withdrawn, the deployer could hand out the first.
+TEST_F(Joining, OneIdNamesOneFounding) {
+  ASSERT_EQ(refusal_on_a_new_machine(), "");
+  const auto expect_refusal = [&](const std::function<void(Founding&)>& change) {
+    Motion second = founding;
+    change(std::get<Founding>(second.matter));
+    ASSERT_TRUE(store_motion(second, scratch.path / "to be signed"));
+    EXPECT_FALSE(load_motion(scratch.path / "to be signed"));
+    hand_out_signed(second);
+    EXPECT_THAT(refusal_on_a_new_machine(), HasSubstr("made for another"));
+  };
+  expect_refusal([](Founding& second) {
+    const std::string sandboxed = "allow_no_sandbox = false";
+    std::string& text = second.settings.plan;
+    text.replace(text.find(sandboxed), sandboxed.size(), "allow_no_sandbox = true");
+  });
+  expect_refusal([](Founding& second) { second.settings.console = test_key("deployer").public_key(); });
+  expect_refusal([](Founding& second) { second.images.compilations[0].allocators[0].name = "other.a"; });
+}
+
+// Checksums stop a flipped bit, but a deployer can write them anew.
+TEST_F(Joining, RefusesAWellFormedLedgerThatTheOperatorsDidNotSign) {
+  found_recovery();
+  Genesis richer = founding.genesis;
+  richer.descent.reset();
+  ++richer.opening.balance;
+  auto other = preload_history(Cluster::from(richer).value(), plan.keys->gateways, {}, 1,
+                               [](const SealedSegment& /*segment*/) { return Expected<>{}; });
+  const auto files = open_disk_files(handout.recovered()).value();
+  ASSERT_TRUE(CheckpointFile::write(*files, Height{}, other->snapshot()));
+  EXPECT_THAT(refusal_on_a_new_machine(), HasSubstr("lacks the checkpoint that the genesis file names"));
 }
 
 TEST_F(Joining, TellsAMachineThatTheDeployerPutAnotherKeyInItsPlace) {

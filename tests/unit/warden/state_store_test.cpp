@@ -1,0 +1,71 @@
+#include "warden/state_store.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "fakes/fake_runtime.hpp"
+#include "fakes/memory_files.hpp"
+#include "fakes/test_cluster.hpp"
+
+namespace keelhold {
+namespace {
+
+class StateStores : public testing::Test, WardenLinks {
+ protected:
+  // Starts a warden that has `hosts` in its configuration, and changes its state `changes` times. The agents
+  // in `reporting` say what they have, and those in `recording` also take new records. True if all is saved.
+  bool run(std::size_t hosts, int changes, const std::set<HostId>& reporting, std::set<HostId> recording) {
+    recording_ = std::move(recording);
+    const WardenSettings settings{.hosts = std::vector<PoolHost>(hosts), .shard_segments = 0};
+    WardenState state = load_state(settings, disk).value();
+    fakes::FakeRuntime runtime(scheduler_);
+    Verifier verifier(keys_.cluster());
+    StateStore store(settings, runtime, disk, *this, verifier, state, [](const WardenState& /*saved*/) {});
+    for (int step = 0; step < 100; ++step) {
+      for (const HostId host : reporting) store.on_report(host, records_[host]);
+      if (store.is_saved() && changes-- > 0) ++state.last_serial;
+      store.poll();
+      scheduler_.run_for(10ms);
+    }
+    return store.is_saved();
+  }
+
+  fakes::MemoryFiles disk;
+
+ private:
+  void send_to_agent(HostId host, const ToAgent& message) override {
+    const auto& record = std::get<WardenRecord>(message);
+    if (recording_.contains(host) && record.generation > records_[host].generation) records_[host] = record;
+  }
+  void send_to_door(const Address& /*door*/, const ToDoor& /*message*/) override {}
+  void send_to_warden(Seat /*seat*/, const ClockMessage& /*message*/) override {}
+
+  fakes::Scheduler scheduler_;
+  fakes::TestCluster keys_;
+  std::map<HostId, WardenRecord> records_;
+  std::set<HostId> recording_;
+};
+
+// The configuration is on the same disk as the state, so an old copy does not know of the added host.
+TEST_F(StateStores, AStateFromBeforeAHostWasAddedCannotBeSavedBesideALaterOne) {
+  ASSERT_TRUE(save_state({.hosts = 6}, disk));
+  const std::set<HostId> first_six{0, 1, 2, 3, 4, 5};
+  ASSERT_TRUE(run(6, 1, first_six, first_six));
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+
+  const bool saved_later = run(7, 3, {0, 1, 2, 3, 6}, {0, 1, 2, 6});
+  disk.copy_from(old);
+  const bool saved_old = run(6, 0, {3, 4, 5}, {3, 4, 5});
+  EXPECT_FALSE(saved_later && saved_old);
+}
+
+TEST_F(StateStores, AnAddedHostCountsOnceTheEarlierHostsHaveWitnessedAStateWithIt) {
+  ASSERT_TRUE(save_state({.hosts = 6}, disk));
+  ASSERT_TRUE(run(7, 0, {0, 1, 2, 3, 6}, {0, 1, 2, 3, 6}));
+  EXPECT_TRUE(run(7, 3, {0, 1, 2, 6}, {0, 1, 2, 6}));
+}
+
+}  // namespace
+}  // namespace keelhold
