@@ -24,7 +24,9 @@ Agent::Agent(Bay bays, Runtime& runtime, Machine& machine)
 
 void Agent::look_into(Bay bay) {
   bays_[bay].empty = machine_.is_empty(bay);
-  bays_[bay].segment = machine_.any_segment(bay);
+  const auto segment = machine_.any_segment(bay);
+  bays_[bay].segment = segment.value_or(std::nullopt);
+  bays_[bay].unreadable = !segment;
 }
 
 void Agent::on_new_warden() {
@@ -208,6 +210,7 @@ AgentReport Agent::report(Time now) {
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(BayReport{
         bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});
+    entry.unreadable = state.unreadable;
     entry.crashed = state.serial != 0 && state.crashed_serial == state.serial;
     if (state.process && state.process->serial == state.serial) {
       entry.process = state.process->report;

@@ -48,14 +48,16 @@ bool HostDisks::is_empty(Bay bay) const {
   return fs::is_empty(path(bay), error) || error == std::errc::no_such_file_or_directory;
 }
 
-std::optional<SegmentNumber> HostDisks::any_segment(Bay bay) const {
+Expected<std::optional<SegmentNumber>> HostDisks::any_segment(Bay bay) const {
   std::error_code error;
   fs::directory_iterator entry(path(bay), error);
   for (int names = 0; names < most_names_searched && !error && entry != fs::directory_iterator(); ++names) {
     if (const auto number = segment_number(entry->path().filename().native())) return number;
     entry.increment(error);
   }
-  return {};
+  if (error && error != std::errc::no_such_file_or_directory)
+    return failure("cannot list {}: {}", path(bay).string(), error.message());
+  return std::nullopt;
 }
 
 Expected<Descriptor> HostDisks::claim(Bay bay) const {

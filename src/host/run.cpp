@@ -97,7 +97,7 @@ class Host final : public Machine {
 
   bool has_sandbox() override { return !sandbox_.missing(); }
   bool is_empty(Bay bay) override { return disks_.is_empty(bay); }
-  std::optional<SegmentNumber> any_segment(Bay bay) override { return disks_.any_segment(bay); }
+  Expected<std::optional<SegmentNumber>> any_segment(Bay bay) override { return disks_.any_segment(bay); }
 
   bool prepare(Bay bay, const Start& order) override {
     const auto known = linking_.find(bay);

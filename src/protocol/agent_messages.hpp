@@ -104,6 +104,7 @@ struct BayReport {
   std::optional<ProcessReport> process;
   std::string trouble;  // why the last process ended, or the last order failed
   bool crashed = false;  // the process that this order started has ended early, and the agent did not kill it
+  bool unreadable = false;  // so it may hold segments, although `segment` names none
 };
 
 // Sent on a beat, and at once when anything but a process's routine report changes.

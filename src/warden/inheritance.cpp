@@ -13,8 +13,9 @@ void Inheritance::decide(const ReplicaKeeper& replicas, const VaultKeeper& vault
   std::erase_if(state_.unsurveyed, [&](HostId host) { return survey(host); });
   std::erase_if(state_.strays, [&](const Disk& disk) { return is_gone(disk); });
   adopt_strays();
+  const bool lacks_bay = !state_.strays.empty() && vault.lacks_bay();
   for (Disk& disk : state_.strays) {
-    if (disk.is_ordered_to<Wipe>() ||
+    if (disk.is_ordered_to<Wipe>() || (lacks_bay && is_junk_in_vault(disk)) ||
         (is_whole_without_them() && (role_of(disk) == Role::replica || has_vault_all_of_theirs(vault))))
       pool_.wipe(disk);
   }
@@ -69,6 +70,19 @@ void Inheritance::make_room(const VaultKeeper& vault) {
   runtime_.warn("no host is free: handing the seat to incarnation {}, which has no disk", state_.vacancy);
 }
 
+bool Inheritance::is_beyond_journal(const BayReport& bay) const {
+  return !bay.empty && bay.segment &&
+         *bay.segment / settings_.shard_segments > watch_.sealed() / settings_.shard_segments;
+}
+
+bool Inheritance::is_junk_in_vault(const Disk& stray) {
+  const AgentReport* report = pool_.report(stray.place.host);
+  if (role_of(stray) != Role::vault || report == nullptr) return false;
+  const auto bay = std::ranges::find(report->bays, stray.place.bay, &BayReport::bay);
+  if (bay == report->bays.end() || bay->unreadable) return false;
+  return !bay->segment || (has_read_after_strays() && is_beyond_journal(*bay));
+}
+
 // Wiped, or moved aside by an operator.
 bool Inheritance::is_gone(const Disk& disk) const {
   if (disk.is_ordered_to<Wipe>()) return pool_.condition(disk) == Condition::wiped;
@@ -85,11 +99,8 @@ bool Inheritance::survey(HostId host) {
   const PoolHost& machine = settings_.hosts[host];
   // Whatever a door has left there is junk, even if it looks like a segment. DoorKeeper wipes it.
   if (machine.role == Role::door) return true;
-  const u64 last_shard = watch_.sealed() / settings_.shard_segments;
   // A copy that is beyond the journal is either junk or a sign that the header is old. A read tells which.
-  const auto is_beyond = [&](const BayReport& bay) {
-    return !bay.empty && bay.segment && *bay.segment / settings_.shard_segments > last_shard;
-  };
+  const auto is_beyond = [&](const BayReport& bay) { return is_beyond_journal(bay); };
   if (machine.role == Role::vault && std::ranges::any_of(report->bays, is_beyond)) {
     if (!reads_.contains(host)) reads_[host] = watch_.read_ledger();
     if (!watch_.has_read(reads_[host])) return false;
@@ -126,9 +137,13 @@ bool Inheritance::is_whole_without_them() const {
 }
 
 // Whatever segments the strays have were sealed before they were found, so a later read covers them.
-bool Inheritance::has_vault_all_of_theirs(const VaultKeeper& vault) {
+bool Inheritance::has_read_after_strays() {
   if (!read_after_strays_) read_after_strays_ = watch_.read_ledger();
-  return watch_.has_read(*read_after_strays_) && vault.holds_all();
+  return watch_.has_read(*read_after_strays_);
+}
+
+bool Inheritance::has_vault_all_of_theirs(const VaultKeeper& vault) {
+  return has_read_after_strays() && vault.holds_all();
 }
 
 void Inheritance::describe(WardenStatus& status) const {

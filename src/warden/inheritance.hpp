@@ -13,7 +13,8 @@ namespace keelhold {
 //
 // If strays fill the pool while the seat has no replica that can vote, it never would be. The warden then
 // hands the seat over to an incarnation that has no disk, which shows that no stray can ever serve again, and
-// wipes one of them once the seat's vault holds the whole journal.
+// wipes one of them once the seat's vault holds the whole journal. If they leave a shard no bay, those that
+// hold no part of the journal are wiped.
 class Inheritance : Keeper {
  public:
   using Keeper::Keeper;
@@ -26,11 +27,14 @@ class Inheritance : Keeper {
   void adopt_strays();
   bool is_gone(const Disk& disk) const;
   void make_room(const VaultKeeper& vault);
+  bool is_beyond_journal(const BayReport& bay) const;
+  bool is_junk_in_vault(const Disk& stray);
 
   Role role_of(const Disk& disk) const { return settings_.hosts[disk.place.host].role; }
   const ReplicaReport* incumbents_report() const;
   bool are_predecessors_outlived() const;
   bool is_whole_without_them() const;
+  bool has_read_after_strays();
   bool has_vault_all_of_theirs(const VaultKeeper& vault);
 
   // Of the ledger. Each was begun after the processes of that host, or of the last stray, had ended.

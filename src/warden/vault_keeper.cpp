@@ -150,6 +150,14 @@ bool VaultKeeper::holds_all() const {
   return true;
 }
 
+bool VaultKeeper::lacks_bay() const {
+  for (u32 shard = 0; shard < shards_needed(); ++shard) {
+    const Copies copies = copies_of(shard);
+    if ((copies.empty() || wants_new_copy(copies)) && !fresh_place(shard)) return true;
+  }
+  return false;
+}
+
 bool VaultKeeper::has_files(const ShardDisk& copy, SegmentNumber sealed) const {
   const VaultReport* report = pool_.vault_report(copy.disk);
   return report != nullptr && report->present_below >= std::min(sealed, settings_.range_of(copy.shard).end);

@@ -13,6 +13,8 @@ class VaultKeeper : Keeper {
   void describe(WardenStatus& status) const;
   // Each shard has a copy that has verified its share of the journal.
   bool holds_all() const;
+  // Some shard needs a new copy, and no bay is free for it.
+  bool lacks_bay() const;
 
  private:
   // A shard's disks that are not being wiped, oldest first.

@@ -3,6 +3,7 @@
 
 #include "client/core/trust.hpp"
 #include "scenario/scenario.hpp"
+#include "vault/segment_file.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -109,6 +110,47 @@ TEST_F(NewWardensWithFullPools, KeepEveryDiskUntilTheVaultHasTheJournal) {
   EXPECT_EQ(disks_kept(), 3);
   heal();
   EXPECT_TRUE(takes_over(1));
+}
+
+// The thief has emptied the vault, and has left junk in every bay that a shard could be copied to.
+class NewWardensWithFullVaults : public NewWardens {
+ protected:
+  void replace_after_filling_with(const std::string& name, bool is_readable = true) {
+    begin();
+    seal_segments();
+    machines(1).stop_warden();
+    for (const auto& host : machines(1).hosts()) {
+      if (host->role() != Role::vault) continue;
+      host->stop();
+      for (Bay bay = 0; bay < host->bays(); ++bay) {
+        MemoryFiles& files = host->disk(bay).files;
+        files.wipe();
+        KEELHOLD_ASSERT(write_atomically(files, name, Bytes{1}).has_value());
+        files.set_unreadable([is_readable] { return !is_readable; });
+      }
+      host->boot();
+    }
+    replace(1);
+  }
+};
+
+TEST_F(NewWardensWithFullVaults, WipeWhatHoldsNoSegment) {
+  replace_after_filling_with("junk");
+  EXPECT_TRUE(takes_over(1));
+}
+
+TEST_F(NewWardensWithFullVaults, WipeWhatClaimsASegmentThatWasNeverSealed) {
+  replace_after_filling_with(segment_name(1'000'000));
+  EXPECT_TRUE(takes_over(1));
+}
+
+TEST_F(NewWardensWithFullVaults, KeepWhatTheyCannotRead) {
+  replace_after_filling_with(segment_name(0), false);
+  stage().run_for(30s);
+  for (const auto& host : machines(1).hosts()) {
+    for (Bay bay = 0; host->role() == Role::vault && bay < host->bays(); ++bay)
+      EXPECT_NE(host->disk(bay).files.peek(segment_name(0)), nullptr);
+  }
 }
 
 TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {

@@ -76,11 +76,13 @@ bool Host::obeys(Term term) {
   return term == term_;
 }
 
-std::optional<SegmentNumber> Host::any_segment(Bay bay) {
-  for (const std::string& name : disk(bay).files.names()) {
+Expected<std::optional<SegmentNumber>> Host::any_segment(Bay bay) {
+  const auto names = disk(bay).files.list();
+  KEELHOLD_TRY(names);
+  for (const std::string& name : *names) {
     if (const auto number = segment_number(name)) return number;
   }
-  return {};
+  return std::nullopt;
 }
 
 void Host::deliver(const ToAgent& message, Duration delay) {

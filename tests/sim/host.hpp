@@ -59,7 +59,7 @@ class Host final : Machine {
   std::vector<std::string> approved_variants() override { return {"alder", "birch", "cedar"}; }
   bool has_sandbox() override { return true; }
   bool is_empty(Bay bay) override { return disk(bay).files.names().empty(); }
-  std::optional<SegmentNumber> any_segment(Bay bay) override;
+  Expected<std::optional<SegmentNumber>> any_segment(Bay bay) override;
   Expected<Digest> start(Bay bay, const Start& order) override;
   u32 pid(Bay bay) override { return bay + 1U; }
   void tell(Bay bay, const ToProcess& message) override;

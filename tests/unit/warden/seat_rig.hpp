@@ -53,7 +53,7 @@ class RigHost final : public Machine {
   std::vector<std::string> approved_variants() override;
   bool has_sandbox() override { return true; }
   bool is_empty(Bay bay) override { return !disks.contains(bay); }
-  std::optional<SegmentNumber> any_segment(Bay bay) override {
+  Expected<std::optional<SegmentNumber>> any_segment(Bay bay) override {
     return disks.contains(bay) ? disks.at(bay).segment : std::nullopt;
   }
   Expected<Digest> start(Bay bay, const Start& order) override;
