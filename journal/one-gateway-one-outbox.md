@@ -121,6 +121,13 @@ all at once, and its member never releases. What it found, and what reading foun
 
 Discarding every waiting payment of a damaged outbox would be simpler, but its intact keys would all read `discarded`, and a caller without keys would hear nothing.
 
+A sixth review looked at recoveries that lose the end of the journal.
+
+| Fault | Cure |
+|---|---|
+| An admission and a revocation were lost, and the operators repeated both with the same key. The count of admissions was the one that the outbox knew, so what the revoked gateway had taken in was paid | The ledger adds up the admissions' times. A journal position would not do, since the same orders land on the same positions |
+| With vaults ahead of every log, `recover` knew no session, or only old ones. It executed a fenced order beside the one that a restored backup had sent in its place | It then executes no order that has a session |
+
 ## What is left
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.
@@ -128,4 +135,5 @@ Discarding every waiting payment of a damaged outbox would be simpler, but its i
 - A rescue also discards a waiting payment whose key has expired, or that had none and was released. It names each.
 - A payment that names no gateway pays again through another.
 - A machine that is restored with its memory shares its origin and its session with the original.
-- `recover` executes signed requests that it finds outside any block. It skips those that a survivor's state shows as fenced, but cannot know of a session that was opened only on lost disks.
+- `recover` executes signed requests that it finds outside any block. It skips those that a survivor's state shows as fenced, but cannot know what lost blocks had fenced, made void or declined.
+  Such a transfer is then paid beside the one that replaced it. Executing none of them would end that, and would lose saved transfers that a lagging survivor holds.

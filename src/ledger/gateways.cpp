@@ -62,12 +62,9 @@ void Gateways::prefetch(GatewayId gateway, TransferId floor) const {
   marks_.prefetch(word_of(gateway, floor));
 }
 
-Outcome Gateways::admit(const AdmitGateway& order) {
+Outcome Gateways::admit(const AdmitGateway& order, Time time) {
   if (order.gateway > size() || order.gateway >= limits::gateways) return Outcome::invalid;
-  if (order.gateway == size()) {
-    add(order.institution, order.key);
-    return Outcome::ok;
-  }
+  if (order.gateway == size()) add(order.institution, order.key);
   Row row = rows_[order.gateway];
   // A gateway may look up its old verdicts, so it must never pass to another institution.
   if (row.institution != order.institution) return Outcome::invalid;
@@ -75,7 +72,8 @@ Outcome Gateways::admit(const AdmitGateway& order) {
   row.revoked = false;
   // Even under the same key, what was signed before a revocation must not execute after it.
   row.session_token = 0;
-  ++row.admissions;
+  // Not a count: one that `recover` has lost and the operators repeat must not pass for the same admission.
+  row.admissions += 1 + static_cast<u64>(time.time_since_epoch().count());
   rows_.set(order.gateway, row);
   return Outcome::ok;
 }

@@ -28,7 +28,7 @@ class Gateways {
   // What an order with this floor will touch first. Any numbers will do.
   void prefetch(GatewayId gateway, TransferId floor) const;
 
-  Outcome admit(const AdmitGateway& order);
+  Outcome admit(const AdmitGateway& order, Time time);
   Outcome revoke(GatewayId gateway);
 
   // The rest are for known gateways only.

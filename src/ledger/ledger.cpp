@@ -189,7 +189,7 @@ void Ledger::perform(const AdmitGateway& action, JournalEntry& entry) {
   entry.gateway = action.gateway;
   entry.debit = action.institution;
   std::copy_n(action.key.begin(), entry.reference.size(), entry.reference.begin());
-  entry.outcome = gateways_.admit(action);
+  entry.outcome = gateways_.admit(action, entry.time);
 }
 
 void Ledger::perform(const RevokeGateway& action, JournalEntry& entry) {

@@ -46,7 +46,7 @@ struct ReadNextId {
 enum class GatewayField : u8 {
   session,        // the number of the last session that was opened
   session_token,  // what it was opened with, or 0 if it has ended
-  admissions,     // how often the operators have admitted this gateway again
+  admissions,     // a sum over the operators' admissions of this gateway, which each one changes
   kept_below,     // above the id of every decided transfer that has an origin
   last_origin,    // the origin of the highest of those
 };

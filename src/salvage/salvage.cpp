@@ -216,22 +216,24 @@ class Salvager {
     return applied ? applied : contradiction(applied.error().message);
   }
 
-  // The journal does not show sessions, so only a survivor's state can tell. But it shows admissions, and
-  // one that came after that state has ended every session that the state knows.
-  bool was_fenced(const GatewayOrder& order) {
-    if (!trail_.state || order.session == no_session) return false;
+  // The journal does not show sessions, so only a survivor's state can tell, and only if it is as new as the
+  // journal. An admission that came after that state has ended every session that the state knows.
+  bool may_be_fenced(const GatewayOrder& order, bool is_state_current) {
+    if (order.session == no_session) return false;
+    if (!is_state_current) return true;
     const Ledger& seen = trail_.state->ledger();
     const Ledger& now = reenactment_.ledger();
     if (order.gateway >= std::min(seen.gateway_count(), now.gateway_count())) return false;
-    const bool is_admitted_anew = now.read(order.gateway, GatewayField::admissions) >
+    const bool is_admitted_anew = now.read(order.gateway, GatewayField::admissions) !=
                                   seen.read(order.gateway, GatewayField::admissions);
     return is_admitted_anew ? order.session <= seen.read(order.gateway, GatewayField::session)
                             : seen.is_fenced(order);
   }
 
-  // Any door could have ordered these at any time, and an id that has a verdict does nothing, so none can do
-  // harm.
+  // An id that has a verdict does nothing. But if blocks are lost, one of them may have declined, voided or
+  // fenced what is executed here.
   void take_stragglers() {
+    const bool is_state_current = trail_.state && trail_.state->ledger().journal().size() == journal().size();
     std::multimap<u64, OperatorOrder> by_serial;
     // A floor voids the ids below it, so those go first.
     std::multimap<TransferId, GatewayOrder> by_floor;
@@ -248,7 +250,7 @@ class Salvager {
     }
     for (const auto& [serial, order] : by_serial) reenactment_.execute(order);
     for (const auto& [floor, order] : by_floor) {
-      if (!was_fenced(order)) reenactment_.ledger().execute(order, reenactment_.time());
+      if (!may_be_fenced(order, is_state_current)) reenactment_.ledger().execute(order, reenactment_.time());
     }
   }
 

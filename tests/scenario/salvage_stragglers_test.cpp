@@ -42,6 +42,44 @@ TEST_F(Salvages, ATransferOutsideAnyBlockIsKeptUnlessItsSessionHadEnded) {
   EXPECT_EQ(ledger.execute(read.order, stage().now()).at(0).value, 5U) << "a lost outbox is still found out";
 }
 
+// A backup that lacks id 2 is restored, and pays the same order as id 1. Only the session kept id 2 unpaid.
+class SalvagedFences : public Salvages {
+ protected:
+  void pay_from_a_restored_backup() {
+    const SessionNumber first = ended_session + 2;  // the idle gateway has opened one
+    ASSERT_EQ(settle_at_seat_0(order_in(ended_session, OpenSession{first, 7})), Outcome::ok);
+    ASSERT_EQ(settle_at_seat_0(order_in(ended_session, OpenSession{first + 1, 8})), Outcome::ok);
+    ASSERT_EQ(settle_at_seat_0(order_in(first + 1, Transfer{1, 1, 3, 500, {}, 6})), Outcome::ok);
+    ASSERT_EQ(settle_at_seat_0(order_in(first, Transfer{2, 1, 3, 500, {}, 5})), Outcome::fenced);
+    stage().run_for(20ms);
+  }
+
+  // Seat 3 holds the requests but executes none, and seat 1's vaults have their segment.
+  std::vector<SurvivingDisk> vaults_ahead_of_seat_3() {
+    begin();
+    EXPECT_EQ(settle_at_seat_0(stage().keys.request(1, {ReadNextId{}})), Outcome::ok);
+    stage().run_for(50ms);
+    drop([](Seat, Seat to, const PeerMessage& message) { return to == 3 && !is<SharedBatch>(message); });
+    pay_from_a_restored_backup();
+    pay_for(100ms);
+    stage().run_for(2s);
+    cut_all_power();
+    std::vector<SurvivingDisk> disks = disks_of({1}, Role::vault);
+    disks.push_back(disks_of({3}, Role::replica).at(0));
+    return disks;
+  }
+};
+
+TEST_F(SalvagedFences, HoldIfNoStateIsBelieved) {
+  EXPECT_EQ(salvage_from(vaults_ahead_of_seat_3(), 1).value().ledger.accounts()[3].balance, 1500U);
+}
+
+TEST_F(SalvagedFences, HoldIfTheJournalGoesOnBeyondTheState) {
+  std::vector<SurvivingDisk> disks = vaults_ahead_of_seat_3();
+  for (SurvivingDisk& disk : disks) disk.seat = 3;
+  EXPECT_EQ(salvage_from(disks, 3).value().ledger.accounts()[3].balance, 1500U);
+}
+
 // Every seat's log is intact, and holds requests that no block took in.
 class SalvagedStragglers : public Salvages {
  protected:

@@ -487,6 +487,21 @@ TEST_F(OutboxFaults, TheSameKeyAdmittedAgainPaysNothingFromBeforeEvenWithoutARes
   EXPECT_EQ(paid(), 1U);
 }
 
+TEST_F(OutboxFaults, AnAdmissionThatIsRepeatedAfterARecoveryIsNotTakenForTheLostOne) {
+  const Snapshot surviving = service.ledger.snapshot();
+  admit(old_key);
+  machine.start();
+  operators(RevokeGateway{0});
+  leave_unsent(machine, "loot", 5000);
+  service.ledger = Ledger::restore(service.cluster(), surviving).value();
+  serial = 0;
+  operators(RevokeGateway{0});
+  admit(old_key);
+  machine.start();
+  EXPECT_EQ(machine.post("loot", 5000), "held");
+  EXPECT_EQ(paid(), 0U);
+}
+
 TEST_F(OutboxFaults, MoreHeldPaymentsThanTheIdWindowBlockNoLaterOne) {
   operators(RevokeGateway{0});
   const std::vector<Payment> loot(limits::id_window + 1, {0, 1, 1});

@@ -190,7 +190,7 @@ class NaiveLedger {
     if (valid) {
       gateways_[action.gateway].key = action.key;
       gateways_[action.gateway].token = 0;
-      gateways_[action.gateway].admissions += is_new ? 0 : 1;
+      gateways_[action.gateway].admissions += 1 + static_cast<u64>(time_.time_since_epoch().count());
     }
     JournalEntry entry{EntryKind::admission, ok_if(valid), action.gateway, 0, action.institution};
     std::copy_n(action.key.begin(), entry.reference.size(), entry.reference.begin());
