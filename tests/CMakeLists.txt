@@ -19,7 +19,7 @@ endforeach()
 # The audit shares no code with the ledger, but its tests need a ledger to audit.
 target_link_libraries(unit_audit PRIVATE keelhold_ledger)
 # The gateway's tests put fake doors in front of a real ledger.
-target_link_libraries(unit_client PRIVATE keelhold_ledger keelhold_api)
+target_link_libraries(unit_client PRIVATE keelhold_ledger keelhold_salvage keelhold_api)
 target_compile_definitions(unit_client PRIVATE RECEIPT_VECTORS="${CMAKE_SOURCE_DIR}/clients/receipt-vectors.json")
 
 # The warden is tested with real agents, and the sandbox with a program that tries to get out of it.

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "api/keyed_transfers.hpp"
+#include "salvage/reenactment.hpp"
 #include "unit/client/fake_service.hpp"
 
 namespace keelhold::fakes {
@@ -79,7 +80,7 @@ struct Machine {
 
 class Search {
  public:
-  explicit Search(u64 seed) : random_(seed) {
+  Search(u64 seed, bool has_recoveries) : random_(seed), has_recoveries_(has_recoveries) {
     service_.has_other_traffic = false;
     for (Manners& manners : service_.manners) {
       manners.misread = [this](ToDoor& message) {
@@ -114,6 +115,7 @@ class Search {
 
   void act(Machine& at) {
     if (!at.process) return start(at);
+    if (has_recoveries_ && random_.percent(4)) return recover(at);
     const u64 choice = random_.below(100);
     if (at.gateway().refusal() && choice < 25) return resume(at);
     if (!at.gateway().held().empty() && random_.percent(30)) return decide_on_held(at);
@@ -161,6 +163,28 @@ class Search {
     operators(AdmitGateway{0, 0, key_.public_key()});
     ++admissions_;
     if (is_new_key) std::ranges::for_each(machines_, &Machine::crash);
+  }
+
+  // As `keelhold recover` does when no block is lost: the journal is executed again, which forgets sessions
+  // and floors, and then some of the orders that doors had kept.
+  void recover(Machine& at) {
+    note(at, "sees the cluster recovered");
+    std::ranges::for_each(machines_, &Machine::crash);
+    run_for(200ms);
+    const std::array keys{TestCluster::gateway_key(0).public_key(), TestCluster::gateway_key(1).public_key()};
+    Reenactment again(service_.cluster(), keys, &service_.ledger);
+    const Journal& journal = service_.ledger.journal();
+    for (Position position = 0; position < journal.size(); ++position)
+      ASSERT_TRUE(again.apply(encode(journal.entry(position))));
+    ASSERT_EQ(again.ledger().journal().root(), journal.root());
+    std::ranges::sort(orders_, {}, &GatewayOrder::floor);
+    for (const GatewayOrder& order : orders_) {
+      const bool pays = std::holds_alternative<Transfer>(order.operations.back());
+      if (pays && !service_.ledger.is_fenced(order) && random_.percent(60))
+        again.ledger().execute(order, in(0s));
+    }
+    service_.ledger = std::move(again.ledger());
+    orders_.clear();  // signed for the lost cluster
   }
 
   void replay() {
@@ -336,6 +360,7 @@ class Search {
   }
 
   Random random_;
+  bool has_recoveries_;
   FakeService service_;
   Trust trust_{service_.cluster()};
   std::array<Machine, 2> machines_;
@@ -352,15 +377,28 @@ class Search {
   Key last_key_ = 1;
 };
 
-TEST(OutboxSearch, NoKeyIsPaidTwiceAndNothingFalseIsTold) {
-  static u64 next_seed =
-      std::getenv("KEELHOLD_FIRST_SEED") ? std::stoull(std::getenv("KEELHOLD_FIRST_SEED")) : 0;
-  for (int seeds = 0; seeds < 10 && !HasFailure(); ++seeds) {
+u64 first_seed() {
+  const char* given = std::getenv("KEELHOLD_FIRST_SEED");
+  return given != nullptr ? std::stoull(given) : 0;
+}
+
+void search_ten_seeds(u64& next_seed, bool has_recoveries) {
+  for (int seeds = 0; seeds < 10 && !testing::Test::HasFailure(); ++seeds) {
     const u64 seed = next_seed++;
-    Search search(seed);
+    Search search(seed, has_recoveries);
     search.run();
-    EXPECT_FALSE(HasFailure()) << "seed " << seed << ":\n" << search.story;
+    EXPECT_FALSE(testing::Test::HasFailure()) << "seed " << seed << ":\n" << search.story;
   }
+}
+
+TEST(OutboxSearch, NoKeyIsPaidTwiceAndNothingFalseIsTold) {
+  static u64 next_seed = first_seed();
+  search_ten_seeds(next_seed, false);
+}
+
+TEST(OutboxSearch, NorAcrossRecoveriesThatLoseNoBlock) {
+  static u64 next_seed = first_seed();
+  search_ten_seeds(next_seed, true);
 }
 
 }  // namespace
