@@ -66,8 +66,11 @@ TEST_F(Masters, AHostFollowsOnlyTheOperatorsAndNeverGoesBack) {
 
 TEST_F(Masters, AnUnreadableListDoesNotBringBackTheFirstWarden) {
   start(files);
-  files.set_unreadable([] { return true; });
-  EXPECT_FALSE(Master::load(keys.cluster(), 1, files));
+  // From the listing on, the opening, the size, or the reads.
+  for (int good_looks = 0; good_looks < 4; ++good_looks) {
+    files.set_unreadable([left = good_looks]() mutable { return left-- <= 0; });
+    EXPECT_FALSE(Master::load(keys.cluster(), 1, files)) << good_looks;
+  }
 }
 
 TEST_F(Masters, AFullDiskDoesNotKeepAHostFromWitnessingItsWardensState) {
