@@ -28,6 +28,7 @@ Our first version of that gave up, unasked, what f+1 vaults held when the truste
 That left a hole, which the next review found. `recover` told a vault's disk from a replica's by the files on it, and the drills forged only segments on vaults' disks. A forged checkpoint on an old
 vault's disk and on a hostile seat's made f+1 when no honest replica's disk was left to show a successor: a million that nobody had signed for came out as proved. Asking for a replica's lease on
 the disk would not do, since an attacker that held the seat has one. So the role now comes from the operators, as the seat does (`--vault`), and only segments are read from such a disk.
+A directory that is named in both roles, one inside the other, is refused: it was read in both, which undid that.
 
 **What cannot be promised.** We wanted "nothing that the cluster did not decide". But a block that one survivor has locked looks the same whether or not it was decided on the lost seats, and to drop it
 could lose a saved transfer. So that holds below the proved position. After it, the promise is only that senders signed what is there. Nor can a cleanly rolled-back log be told from a slow seat's.

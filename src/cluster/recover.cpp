@@ -51,6 +51,11 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
           (fs::canonical(folder) / "").native().starts_with((fs::weakly_canonical(outer.path) / "").native());
       if (other != seat && is_within)
         return failure("--survivor: {} is given for both seat {} and seat {}", folder.string(), seat, other);
+      // It would be read in both roles, and a vault's disk would count as a replica's after all.
+      if (outer.role != directory.role && is_within) {
+        return failure("{} is given as both a replica's and a vault's: name each host's disks apart",
+                       folder.string());
+      }
     }
   }
   return {};

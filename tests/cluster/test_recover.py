@@ -60,6 +60,18 @@ def test_a_survivor_whose_log_is_a_terabyte_of_holes_is_named(new_cluster):
     assert cluster.json("recover", "--examine", "--ignore-seat", 1)["entries"] > 0
 
 
+def test_a_vaults_disk_inside_a_survivors_directory_does_not_pass_for_a_replicas(cluster):
+    cluster.transfer(0, 1, 5)
+    cluster.kill_everything()
+    # A machine whose vault has made its disk look like a replica's.
+    machine = cluster.home / "machine"
+    shutil.copytree(cluster.dir / "hosts/seat2-replica0/disks", machine / "vault")
+    examine = ["recover", "--examine", "--survivor", f"0={cluster.dir}/hosts/seat0-replica0/disks", "--vault", f"2={machine}/vault"]
+    assert cluster.json(*examine, "--trust-seat", 0)["surviving_logs"] == [0]
+    said = cluster.json(*examine, "--survivor", f"2={machine}", check=False)
+    assert "both a replica's and a vault's" in said.get("error", ""), said
+
+
 def test_a_damaged_log_is_reported_and_the_operators_sign_for_it(cluster):
     cluster.transfer(0, 1, 900)
     cluster.kill_everything()
