@@ -144,16 +144,20 @@ void Ingress::charge(CallerId caller, const ToDoor& message) {
   Caller& known = found->second;
   if (const auto gateway = known.institution ? std::nullopt : gateway_named_in(message))
     known.institution = institution_of(caller, *gateway);
-  if (!known.institution) return;
+  // Their requests have a quota of their own. Their queries share a link with the lane, like any gateway's.
+  const bool is_staff_query =
+      !known.institution && std::holds_alternative<ReadJournal>(message) && is_operator(caller);
+  if (!known.institution && !is_staff_query) return;
+  const InstitutionId institution = known.institution.value_or(staff);
 
   using Work = InstitutionShares::Work;
   const Time now = runtime_.now();
   const auto* submit = std::get_if<Submit>(&message);
   const Work work = submit != nullptr ? Work::requests : Work::questions;
-  Time until = shares_.charge(*known.institution, known.key, work, 1, now);
+  Time until = shares_.charge(institution, known.key, work, 1, now);
   const std::size_t operations = submit != nullptr ? operation_count(submit->request) : 0;
   if (operations > operations_free_with_a_request) {
-    until = std::max(until, shares_.charge(*known.institution, known.key, Work::operations,
+    until = std::max(until, shares_.charge(institution, known.key, Work::operations,
                                            operations - operations_free_with_a_request, now));
   }
   if (until > now) links_.rest(caller, until);

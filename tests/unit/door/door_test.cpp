@@ -183,6 +183,14 @@ TEST_F(OpenDoor, LeavesHistoryToItsOwnSeatsReplica) {
   EXPECT_EQ(answers(), 1U);
 }
 
+TEST_F(OpenDoor, ThrottlesAnOperatorsKeyThatFloodsItsReplicaWithQueries) {
+  pay();
+  const CallerId caller = call(keys.operator_key(0));
+  for (u64 query = 0; query < 10'000 && throttled == 0; ++query)
+    door.on_caller_message(caller, ReadJournal{query});
+  EXPECT_GT(throttled, 0U);
+}
+
 TEST_F(OpenDoor, ShowsTheNewestHeaderAndTheDoorsThatItsOwnReplicaKnows) {
   const Executed old{header};
   ++header.height;

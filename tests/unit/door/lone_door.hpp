@@ -53,7 +53,7 @@ struct LoneDoor : fakes::SevenSeats, PeerLinks, CallerLinks {
   }
   void send(CallerId /*caller*/, FromDoor message) override { told.push_back(std::move(message)); }
   void close(CallerId /*caller*/) override {}
-  void rest(CallerId /*caller*/, Time /*until*/) override {}
+  void rest(CallerId /*caller*/, Time /*until*/) override { ++throttled; }
 
   fakes::Scheduler scheduler;
   fakes::FakeRuntime runtime{scheduler};
@@ -61,6 +61,7 @@ struct LoneDoor : fakes::SevenSeats, PeerLinks, CallerLinks {
   std::map<PublicKey, PeerId> links;
   std::map<PeerId, fakes::FakePeerLinks> sent;
   std::vector<FromDoor> told;
+  std::size_t throttled = 0;
   CallerId last_caller = 0;
   BlockHeader header{.roster = Roster(seats, incarnation)};
   TransferId last_id = 0;

@@ -51,11 +51,13 @@ TEST_F(RepeatedRequests, AnotherPaymentUnderTheSameIdGetsNoVerdict) {
   EXPECT_EQ(execute(order({Transfer{1, 0, 1, 6}}))[0].outcome, Outcome::decided_earlier);
 }
 
-TEST_F(RepeatedRequests, ARequestThatUsedASpentIdIsNeverToldThatItWasPaid) {
-  execute(order({Transfer{2, 0, 1, 5}}));
-  const GatewayOrder overlapping = order({Transfer{1, 0, 1, 5}, Transfer{2, 0, 1, 6}});
-  execute(overlapping);
-  EXPECT_EQ(execute(overlapping)[1].outcome, Outcome::decided_earlier);
+// Its entries are not where the cache would say.
+TEST_F(RepeatedRequests, ARequestThatUsedASpentIdIsLeftToTheJournal) {
+  execute(order({Transfer{1, 0, 1, 5}}));
+  const GatewayOrder overlapping = order({Transfer{1, 0, 1, 6}, Transfer{2, 0, 1, 5}});
+  ASSERT_EQ(execute(overlapping)[1].outcome, Outcome::ok);
+  for (const OperationResult& again : execute(overlapping))
+    EXPECT_EQ(again.outcome, Outcome::decided_earlier);
 }
 
 TEST_F(RepeatedRequests, ADeclineThatOthersHaveOverwrittenIsLeftToTheJournal) {
