@@ -32,11 +32,20 @@ bool Verifier::is_live(const Lease& lease, Time now) {
 bool Verifier::learn(const SignedWardenList& wardens) {
   if (wardens == wardens_) return true;
   if (!check(wardens)) return false;
-  for (const Appointment& appointment : wardens.list.appointments)
-    latest_[appointment.seat] = combine(latest_[appointment.seat], appointment);
+  for (const Appointment& appointment : wardens.list.appointments) {
+    Appointment& latest = latest_[appointment.seat];
+    const Appointment before = latest;
+    latest = combine(latest, appointment);
+    if (latest != before) news_[appointment.seat] = wardens;
+  }
   // This list goes into leases, so it must never forget a replacement, whatever else the other one adds.
   if (wardens.list != wardens_.list && wardens.list.covers(wardens_.list)) wardens_ = wardens;
   return true;
+}
+
+const SignedWardenList& Verifier::news_of(Seat seat) const {
+  const auto found = news_.find(seat);
+  return found != news_.end() ? found->second : wardens_;
 }
 
 bool Verifier::check(const SignedWardenList& wardens) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <unordered_set>
 
 #include "protocol/lease.hpp"
@@ -31,6 +32,8 @@ class Verifier {
   const SignedWardenList& wardens() const { return wardens_; }
   // What all the lists that were learned say of the seat, combined.
   const Appointment& warden(Seat seat) const { return latest_[seat]; }
+  // The list that told it so. If two lists do not know of each other, wardens() is only one of them.
+  const SignedWardenList& news_of(Seat seat) const;
 
   // A replica with a genuine lease signed `subject`. The lease may have ended, so this is enough only for
   // the prepare votes inside a lock, and for proofs of misbehaviour.
@@ -59,6 +62,7 @@ class Verifier {
   const Cluster& cluster_;
   SignedWardenList wardens_;
   std::vector<Appointment> latest_;  // by seat
+  std::map<Seat, SignedWardenList> news_;
   u64 checks_ = 0;
   std::unordered_set<Digest, DigestHash> recent_;
   std::unordered_set<Digest, DigestHash> older_;

@@ -43,7 +43,8 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
     seats_[from.seat].serving = runtime_.now();
   }
   const bool is_attested = standing.attested && learn_attested(*standing.attested);
-  if (believes_replaced_warden(standing)) links_.send_to_door(door, ShowWardens{verifier_.wardens()});
+  if (const auto seat = replaced_warden_in(standing))
+    links_.send_to_door(door, ShowWardens{verifier_.news_of(*seat)});
   if (from.nonce == standing.query) {
     from.nonce.reset();
     const auto& synced = standing.synced;
@@ -68,13 +69,14 @@ void RosterWatch::on_answer(const Address& door, const Answer& answer) {
   read_.reset();
 }
 
-bool RosterWatch::believes_replaced_warden(const DoorStanding& standing) const {
-  const auto is_superseded = [&](const Lease& lease) {
-    return lease.terms.seat < cluster_.seats() && verifier_.is_superseded(lease);
+std::optional<Seat> RosterWatch::replaced_warden_in(const DoorStanding& standing) const {
+  std::optional<Seat> seat;
+  const auto look_at = [&](const Lease& lease) {
+    if (lease.terms.seat < cluster_.seats() && verifier_.is_superseded(lease)) seat = lease.terms.seat;
   };
-  return std::ranges::any_of(standing.replicas, is_superseded) ||
-         (standing.attested &&
-          std::ranges::any_of(standing.attested->endorsements, is_superseded, &Endorsement::lease));
+  std::ranges::for_each(standing.replicas, look_at);
+  if (standing.attested) std::ranges::for_each(standing.attested->endorsements, look_at, &Endorsement::lease);
+  return seat;
 }
 
 bool RosterWatch::learn_attested(const AttestedHeader& attested) {

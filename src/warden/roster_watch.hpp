@@ -68,7 +68,7 @@ class RosterWatch {
     Time synced_until;
   };
 
-  bool believes_replaced_warden(const DoorStanding& standing) const;
+  std::optional<Seat> replaced_warden_in(const DoorStanding& standing) const;
   bool learn_attested(const AttestedHeader& attested);
   void learn_synced(const SyncedHeader& synced);
   Time poll_read();

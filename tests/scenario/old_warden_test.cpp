@@ -147,6 +147,21 @@ TEST_F(ForgottenNews, AReplacedWardenThatRunsOnConfirmsNobody) {
   machines(3).stop_warden();
 }
 
+// Seat 2's successor signs no lease, so only the other wardens can tell the replicas of it. Until they do,
+// whoever knows both lists believes no header, and the operators cannot propose the motion that mends it.
+TEST_F(OldWardens, ReplicasHearOfAReplacementThatNoLeaseCanCarry) {
+  begin();
+  drop([](Seat from, Seat, const PeerMessage& message) { return from != 2 && is<Attestation>(message); });
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
+  ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1 && machines(1).is_voting(); }));
+  stage().run_for(2s);
+  heal();
+  machines(2).replace_warden(TestCluster::later_warden_key(2, 1), stage().keys.replace_warden(2));
+  stage().run_for(10s);
+  EXPECT_TRUE(has_alarm(0, "warden_lists_differ"));
+  EXPECT_FALSE(has_alarm(0, "cluster_silent"));
+}
+
 TEST_F(OldWardens, AreFoundOutWhileTheHostsThatHadLaterOrdersAreDown) {
   begin();
   stage().run_for(3s);
