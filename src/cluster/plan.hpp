@@ -63,7 +63,7 @@ std::string to_toml(const ClusterPlan& plan);
 Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file);
 
 // For each seat of a cluster on one machine.
-inline constexpr u16 default_doors = 0;
+inline constexpr u16 default_doors = 1;
 
 // Gives every host its own loopback address, in a block and on a port that are drawn at random.
 Expected<std::vector<SeatPlan>> loopback_seats(std::size_t seats, bool has_doors = false);

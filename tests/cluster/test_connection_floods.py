@@ -16,18 +16,19 @@ FLOODER = "127.66.0.1"
 ROUND_TRIP_MS = 30
 RATE = 20_000  # a second, at each port
 FLOOD_S = 60
-# From a host's agent.
-PORT_OFFSETS = {"peers": 1, "doors": 2}
+# The kind of host, and how far the port is from its agent's.
+PORTS = {"peers": ("replica", 1), "wardens": ("replica", 2), "doors": ("door", 2)}
 
 
 def ports_of(cluster, kind):
-    """On every replica host, empty or not, so that each successor meets the flood from its start."""
+    """On every such host, empty or not, so that each successor meets the flood from its start."""
     for seat in range(cluster.replicas):
         settings = tomllib.loads((cluster.dir / "wardens" / f"seat{seat}" / "warden.toml").read_text())
         for host in settings["host"]:
             ip, port = host["agent"].split(":")
-            if host["role"] == "replica":
-                yield f"{ip}:{int(port) + PORT_OFFSETS[kind]}"
+            role, offset = PORTS[kind]
+            if host["role"] == role:
+                yield f"{ip}:{int(port) + offset}"
 
 
 def flood_alarms(cluster):
@@ -36,7 +37,7 @@ def flood_alarms(cluster):
 
 @pytest.mark.soak
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 16, reason="the flood itself needs many cores")
-@pytest.mark.parametrize("ports", PORT_OFFSETS)
+@pytest.mark.parametrize("ports", PORTS)
 @pytest.mark.parametrize("manner", ["silent", "stalling"])
 def test_a_peak_flood_of_connections_stops_no_payment_and_no_rebuild(network, new_cluster, ports, manner):
     with round_trip(ROUND_TRIP_MS, except_for=FLOODER), ExitStack() as stack:

@@ -5,7 +5,7 @@ import select
 import socket
 from contextlib import ExitStack, suppress
 
-from harness import PATIENCE_S
+from harness import PATIENCE_S, Process
 
 # A stranger may be hung up on or ignored at any point, so it does not wait for long.
 STRANGER_TIMEOUT_S = 2
@@ -23,13 +23,14 @@ def every_address(cluster):
     listeners = cluster.seat_processes(*range(cluster.replicas))
     addresses = [process.listening_addresses() for process in listeners
                  if process.program() != "bwrap" and not process.is_watchdog()]
-    assert all(addresses), "every warden, agent, replica and vault listens somewhere"
+    assert all(addresses), "every warden, agent, replica, door and vault listens somewhere"
     return sorted(set().union(*addresses))
 
 
 def genuine_hello(cluster):
     """What a real gateway sends first, overheard by standing in for the doors of a cluster that is down."""
-    doors = [address for seat in range(4) for address in cluster.replica(seat).listening_addresses()]
+    doors = [address for seat in cluster.seats() for door in seat["doors"]
+             for address in Process.of(door["pid"]).listening_addresses()]
     cluster.down()
     with ExitStack() as held:
         listeners = [held.enter_context(socket.create_server(address)) for address in doors]

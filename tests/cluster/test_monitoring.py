@@ -72,7 +72,7 @@ def test_every_process_is_in_the_metrics_and_in_the_log(new_cluster):
         assert 0 < metrics["keelhold_journal_entries_total"] <= cluster.position()
         timed = sum(value for series, value in metrics.items() if series.startswith("keelhold_door_wait_seconds_count"))
         assert 0 < timed <= 4 * answered
-        for process in ("warden", "agent", "replica", "vault"):
+        for process in ("warden", "agent", "replica", "vault", "door"):
             prefix = f'keelhold_process_resident_bytes{{seat="0",process="{process}"'
             assert any(value > 1e6 for series, value in metrics.items() if series.startswith(prefix)), process
 
@@ -82,4 +82,4 @@ def test_every_process_is_in_the_metrics_and_in_the_log(new_cluster):
     wait_until("the alarm and its end are logged", lambda: alarm_lines()[-2:] == ["warning", "info"])
     lines = [json.loads(line) for line in cluster.log(0).splitlines()]
     assert all({"time", "level", "message"} <= line.keys() and line["seat"] == 0 for line in lines)
-    assert {line["process"] for line in lines} == {"warden", "agent", "replica", "vault"}
+    assert {line["process"] for line in lines} == {"warden", "agent", "replica", "vault", "door"}

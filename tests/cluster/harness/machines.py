@@ -8,7 +8,7 @@ import subprocess
 from .programs import KEELHOLD, keelhold
 from .waiting import wait_until
 
-HOSTS = ["replica0", "replica1", "replica2", "vault0", "vault1"]
+HOSTS = ["replica0", "replica1", "replica2", "vault0", "vault1", "door0"]
 
 
 def admin(*arguments, check=True):
@@ -58,14 +58,15 @@ class Machines:
             self.parts += parts
             self.plan += ["[[seat]]", f"warden = '{addresses[0]}'", f"warden_key = '{keys[0]}'",
                           f"replica_hosts = {addresses[1:4]}", f"replica_host_keys = {keys[1:4]}",
-                          f"vault_hosts = {addresses[4:]}", f"vault_host_keys = {keys[4:]}"]
+                          f"vault_hosts = {addresses[4:6]}", f"vault_host_keys = {keys[4:6]}",
+                          f"door_hosts = {addresses[6:]}", f"door_host_keys = {keys[6:]}"]
 
     def dir(self, part):
         return self.home / part.split("/")[1]
 
     def write_plan(self, people):
         plan = self.home / "plan.toml"
-        plan.write_text("\n".join(people.plan + self.plan))
+        plan.write_text("\n".join([*people.plan, "doors = 1", "door_bays = 2", *self.plan]))
         return plan
 
     def start(self, origin):

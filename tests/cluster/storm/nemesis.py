@@ -13,7 +13,7 @@ from harness.rebuilds import KILL_SLACK_S, lease_s, leased_processes
 from . import network
 from .members import now_us
 
-PARTS = ("oldest replica", "newest replica", "warden", "agent", "vault", "seat")
+PARTS = ("oldest replica", "newest replica", "warden", "agent", "vault", "door", "seat")
 # The last outlasts a warden's patience with a silent replica.
 FAULT_LENGTHS_S = (0.3, 1, 2, 4, 7)
 FLURRY_FAULTS = 20
@@ -94,7 +94,8 @@ class Nemesis:
         everything = roots + [process for root in roots for process in root.descendants()]
         if part == "seat":
             return everything
-        mark = {"warden": "warden.toml", "agent": "agent.toml", "vault": "keelhold-vault"}.get(part, "keelhold-replica")
+        mark = {"warden": "warden.toml", "agent": "agent.toml", "vault": "keelhold-vault",
+                "door": "keelhold-door"}.get(part, "keelhold-replica")
         found = sorted((process for process in everything
                         if mark in process.command() and process.program() != "bwrap" and not process.is_watchdog()),
                        key=lambda process: process.start_ticks)
