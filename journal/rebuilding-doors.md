@@ -57,6 +57,14 @@ with a door's lease, which can have the same seat and incarnation as a member of
 
 A door's lease has no part in the window of vulnerability. The window bounds how long a stolen key can help to fool somebody, and a door's key never can.
 
+## Two things that the first runs with doors found
+Both come from assuming that a door is as good as its seat.
+
+- At four seats a gateway keeps two doors, and never looked for a third, since one of two seats is honest. But doors may be hostile in any number of seats. With three hostile and one honest,
+  133 of 761 requests were still unanswered after 30 s. A gateway now moves on whenever both of its doors have failed it.
+- Each replica used to show a header with its own signature and a neighbour's, so one could always find a header without a given seat's. Doors all choose the same signers. When one of
+  those had lost its warden in a way that only the operators' tool knew of, every door of an idle cluster showed a header that the tool refused. A door now replaces the signature of a replica whose link is gone.
+
 ## Who may still call a replica
 Wardens must hand over while no door runs, and an operator's tool must be able to count seats, which it cannot do on doors' word. So a replica keeps its port, and refuses during the handshake every key
 but a warden's, an operator's and the clerk's. A new warden is unknown to replicas that started before it, so it shows the operators' list in its handshake. A stranger can still cost a

@@ -93,9 +93,14 @@ bool ResultCollector::is_settled(const Key& key, Time now) const {
     return settled_.contains(key) || (settled_.size() == settled_ranges_kept && key < *settled_.begin());
   }
   if (!newest_ || key.first != newest_->header.height) return newest_ && key.first < newest_->header.height;
-  // While no block is made, the last header must stay attested under whatever leases are live.
+  // While no block is made, the last header must stay attested under whatever leases are live. A signer that
+  // has gone may have been ended by a replacement of its warden that callers know of, and this door does not.
   return std::ranges::none_of(newest_->endorsements, [&](const Endorsement& endorsement) {
-    return is_doubtful(endorsement.lease, now) || verifier_.is_superseded(endorsement.lease);
+    const auto is_signer = [&](const auto& linked) {
+      return linked.second.lease.terms.key == endorsement.lease.terms.key;
+    };
+    return is_doubtful(endorsement.lease, now) || verifier_.is_superseded(endorsement.lease) ||
+           std::ranges::none_of(replicas_, is_signer);
   });
 }
 

@@ -86,9 +86,9 @@ def test_a_lying_replica_moves_no_figure(drill):
         assert state["leader"] != liar or any(seat.get("view") for seat in drill.seats() if seat["seat"] != liar)
 
         attacker.wait_for("wrote in the log as its warden")
-        wait_until("the forged line is logged", lambda: "all is well" in drill.log(liar))
+        wait_until("both forged lines are logged", lambda: drill.log(liar).count("all is well") >= 2)
         forged = [json.loads(line) for line in drill.log(liar).splitlines() if "all is well" in line]
-        assert {line["process"] for line in forged} == {"replica"}
+        assert {line["process"] for line in forged} == {"replica", "door"}
     load.finish()
 
 

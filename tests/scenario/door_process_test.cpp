@@ -29,12 +29,6 @@ TEST_F(DoorProcesses, AHandoverMovesNoGateway) {
   // Seat 0's door has its turn at 13 s, its replica at 20 s, and the next door at 33 s.
   begin_with_doors(80s, 4);
   stage().run_for(start_of_time + 19s - stage().now());
-  std::set<PublicKey> doors_used;
-  stage().network.on_caller_send = [&, next = stage().network.on_caller_send](
-                                       const FakeNode& caller, const FakeNode& to, const ToDoor& message) {
-    if (to.lease().terms.role == Role::door) doors_used.insert(to.lease().terms.key);
-    if (next) next(caller, to, message);
-  };
   std::size_t turned_away = 0;
   stage().network.on_door_send = [&, next = stage().network.on_door_send](const FakeNode& from,
                                                                           const FromDoor& message) {
@@ -87,6 +81,29 @@ TEST_F(DoorProcesses, ReplicasAreRebuiltWhileNoDoorRuns) {
   for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
   EXPECT_TRUE(settles());
 }
+
+class OneHonestDoor : public DoorProcesses, public testing::WithParamInterface<Seat> {};
+
+// The others answer probes, and so look healthy. Hostile doors do not count among the f.
+TEST_P(OneHonestDoor, IsFoundAmongDoorsThatPassNothingOn) {
+  const Seat honest = GetParam();
+  begin_with_doors(16min);
+  for (Seat seat = 0; seat < 4; ++seat) {
+    if (seat == honest) continue;
+    door(seat).process()->hooks.from_caller = [](const ToDoor& message) {
+      return !std::holds_alternative<Submit>(message);
+    };
+  }
+  // Other gateways keep blocks coming.
+  std::function<void()> order_a_read = [&] {
+    submit(honest, TestCluster::gateway_key(1), stage().keys.request(1, {ReadAccount{1}}));
+    stage().scheduler.after(20ms, order_a_read);
+  };
+  order_a_read();
+  EXPECT_LT(pay_for(1s), 5s);
+}
+
+INSTANTIATE_TEST_SUITE_P(InEachSeat, OneHonestDoor, testing::Values(0, 1, 2, 3));
 
 // Seat 2's door has the seat and the incarnation of a member of the roster.
 TEST_F(DoorProcesses, ADoorCannotVoteForItsSilentReplica) {

@@ -98,7 +98,8 @@ void DoorRace::judge() {
     patience_.restart(*race.second.took);
   } else if (suspicion_ == 0 && dawdles_ == 0) {
     ++races_;
-    if (doors_.may_all_be_faulty() && wants_third_opinion(*race.second.took)) doors_.rotate(race.second.door);
+    if (doors_.may_all_be_in_faulty_seats() && wants_third_opinion(*race.second.took))
+      doors_.rotate(race.second.door);
   }
 }
 

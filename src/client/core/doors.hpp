@@ -37,7 +37,12 @@ class Doors {
   std::vector<DoorId> warm_beside(DoorId id) const;
   std::size_t wanted() const { return wanted_; }
   bool are_all_open() const { return open_seats() >= wanted_; }
-  bool may_all_be_faulty() const { return wanted_ <= trust_.cluster().f(); }
+  bool may_all_be_in_faulty_seats() const { return wanted_ <= trust_.cluster().f(); }
+  // A door that is a process of its own may be hostile in any seat.
+  bool may_all_be_faulty() const {
+    return may_all_be_in_faulty_seats() ||
+           std::ranges::any_of(trust_.cluster().genesis().seats, &SeatCharter::has_doors);
+  }
   bool is_greeted(DoorId id) const;
   bool has_answered(DoorId id) const;
   // An open door beside the first that has yet to show that it takes requests.

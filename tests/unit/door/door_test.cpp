@@ -202,6 +202,16 @@ TEST_F(OpenDoor, ShowsTheNewestHeaderAndTheDoorsThatItsOwnReplicaKnows) {
   EXPECT_EQ(standing().doors.size(), 1U);
 }
 
+TEST_F(OpenDoor, ReplacesTheSignatureOfAReplicaThatHasGoneWhileNoBlockIsMade) {
+  ++header.height;
+  tell({0, 2, 3, 4}, {header});
+  door.on_peer_down(link(member(2)));
+  tell({0, 3, 4}, {header});  // as they do on their beat
+  const AttestedHeader shown = standing().attested.value();
+  EXPECT_EQ(shown.header, header);
+  EXPECT_EQ(std::ranges::count(shown.endorsements, 2, &Endorsement::seat), 0);
+}
+
 TEST_F(OpenDoor, SendsItsGatewaysAwayWhenTooFewSeatsAreLinked) {
   for (Seat seat = 0; seat <= 2 * f; ++seat) {
     EXPECT_EQ(standing().state, DoorState::open);
