@@ -40,6 +40,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Running exactly the approved bytes, and leaving nothing behind](sandbox.md)
 - [A replica that outlived its lease](outliving-a-lease.md)
 - [Limiting network, disk and processors without privileges](limits-without-privileges.md)
+- [Bounding what the kernel counts by user or by machine](what-the-kernel-shares.md)
 - [A successor that was seated unheard](a-successor-seated-unheard.md)
 - [Four compilations, and a layout for each process](variants.md)
 - [Rebuilds with too little processor time](too-little-processor-time.md)

@@ -60,5 +60,5 @@ A review with native code then found three more ways, all through things that th
 | Spins in 1,000 threads on a host with two processors | The watchdog killed only the init, which then waited for a processor. The process died 0.6 to 2.8 s after its lease | The watchdog kills the process too: 0.51 to 0.52 s. Five runs each |
 
 ## What is left
-A process can use up the `epoll` watches of its user (29 million on a machine with 125 GB), after which the agent cannot add one. The kernel has no such limit for one process.
+What the kernel counts by user or by machine has [an entry of its own](what-the-kernel-shares.md).
 A process can talk to whoever connects to it. It can write for a few seconds beyond its limit, and nothing limits its rate of I/O.

@@ -11,7 +11,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <map>
 
+#include "base/allowance.hpp"
 #include "host/descriptor_message.hpp"
 #include "io/sockets.hpp"
 #include "io/spawn.hpp"
@@ -91,6 +93,7 @@ struct NetworkGuard::Shared {
     const bool connects = call.nr == SYS_connect;
     const Address address{ntohl(native.sin_addr.s_addr), ntohs(native.sin_port)};
     if (!permits(connects ? &Shared::destinations : &Shared::listeners, address)) return EACCES;
+    if (connects && !take_local_port(address)) return EADDRNOTAVAIL;
     // A connection stays in the kernel after its process has died, for as long as the other end likes.
     // Without this option, which accepted sockets inherit, it would keep every later process from its port.
     const int on = 1;
@@ -106,6 +109,18 @@ struct NetworkGuard::Shared {
     refusal = address;
     return false;
   }
+
+  bool take_local_port(const Address& destination) {
+    constexpr Duration cost = Duration(1s) / connections_per_second;
+    const Time now{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()) +
+                   cost * connections_at_once};  // so that the allowance is full even just after booting
+    Allowance& allowance = local_ports.try_emplace(destination, cost * connections_at_once).first->second;
+    if (!allowance.allows(now)) return false;
+    allowance.spend(now, cost);
+    return true;
+  }
+
+  std::map<Address, Allowance> local_ports;  // by destination; only for the guard's thread
 
   std::mutex mutex;  // never held across a system call
   std::vector<PortRange> destinations;

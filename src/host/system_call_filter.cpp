@@ -20,7 +20,9 @@ namespace keelhold {
 namespace {
 
 // With any arguments. Never add sendmsg: with it a process can hand its agent a descriptor that takes for
-// ever to close. Nor mkdir, symlink, chmod or setxattr, which leave traps for whoever wipes the disk.
+// ever to close. Nor mkdir, symlink, chmod or setxattr, which leave traps for whoever wipes the disk. Nor
+// dup, with which one file could be watched under ever more numbers, or a call that makes pipes or POSIX
+// timers, which the kernel counts by user.
 constexpr const char* allowed[] = {
     // Loading the image, and bubblewrap's init waiting for it.
     "execve", "arch_prctl", "set_tid_address", "seccomp", "wait4",
@@ -28,8 +30,7 @@ constexpr const char* allowed[] = {
     "brk", "munmap", "mremap", "mprotect", "madvise", "mlock", "munlock",
     // Threads and signals. No process outside the sandbox has a number inside it.
     "futex", "set_robust_list", "rseq", "sched_yield", "sched_getaffinity", "getcpu", "getpid", "gettid",
-    "tgkill", "rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack", "restart_syscall", "exit",
-    "exit_group",
+    "rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack", "restart_syscall", "exit", "exit_group",
     // Time, randomness and facts about the system.
     "clock_gettime", "clock_getres", "gettimeofday", "time", "nanosleep", "clock_nanosleep", "getrandom",
     "uname", "sysinfo", "getrlimit", "getuid", "geteuid", "getgid", "getegid",
@@ -38,7 +39,7 @@ constexpr const char* allowed[] = {
     "newfstatat", "access", "faccessat", "faccessat2", "readlink", "readlinkat", "getdents64", "ftruncate",
     "fsync", "fdatasync", "sync_file_range", "renameat", "unlinkat",
     // Waiting for events.
-    "epoll_create1", "epoll_ctl", "epoll_wait", "epoll_pwait", "poll", "ppoll", "eventfd2", "timerfd_create",
+    "epoll_create1", "epoll_ctl", "epoll_wait", "epoll_pwait", "eventfd2", "timerfd_create",
     "timerfd_settime",
     // Connections. A NetworkGuard checks their addresses.
     "bind", "listen", "accept4", "connect", "shutdown", "getsockname", "recvfrom"};
@@ -46,6 +47,10 @@ constexpr const char* allowed[] = {
 // Compares the bits of `mask`. The kernel ignores the upper half of an int, so the filter must too.
 scmp_arg_cmp is(unsigned argument, u32 value, u32 mask = ~0U) {
   return {argument, SCMP_CMP_MASKED_EQ, mask, value};
+}
+
+scmp_arg_cmp is_below(unsigned argument, u32 power_of_two) {
+  return is(argument, 0, ~(power_of_two - 1));
 }
 
 }  // namespace
@@ -65,7 +70,12 @@ Expected<> write_system_call_filter(const Descriptor& out) {
   // A thread with descriptors of its own could hold deleted files that a Meter does not see.
   allow("clone", {is(0, CLONE_THREAD | CLONE_FILES, CLONE_THREAD | CLONE_FILES)});
   // Shared memory can stay in use after it is unmapped, which would defeat the limit on address space.
-  allow("mmap", {is(3, MAP_PRIVATE, MAP_TYPE)});
+  // MAP_HUGETLB takes from a pool that the whole host shares.
+  allow("mmap", {is(3, MAP_PRIVATE, MAP_TYPE | MAP_HUGETLB)});
+  // Real-time signals, from 32 on, queue up against a limit of the user's. The others merge.
+  allow("tgkill", {is_below(2, 32)});
+  // A thread that waits in these keeps its files alive after they are closed, beyond the limit on open files.
+  for (const char* name : {"poll", "ppoll"}) allow(name, {is_below(1, 8)});
   // The host's network is shared, and with it the abstract Unix sockets of its services. So only TCP.
   allow("socket", {is(0, AF_INET), is(1, SOCK_STREAM, ~u32{SOCK_NONBLOCK | SOCK_CLOEXEC}), is(2, 0)});
   for (const u32 option : {SO_REUSEADDR, SO_KEEPALIVE, SO_RCVBUF, SO_SNDBUF})

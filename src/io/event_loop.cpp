@@ -8,6 +8,7 @@
 
 #include "io/clock.hpp"
 #include "io/descriptor.hpp"
+#include "io/seal.hpp"
 
 namespace keelhold {
 namespace {
@@ -156,7 +157,7 @@ struct EventLoop::State {
   }
 
   // These come first, since a task that is left over may own a watch or a timer.
-  Descriptor epoll{epoll_create1(EPOLL_CLOEXEC)};
+  Descriptor epoll{open_epoll()};
   Timer::State::Schedule timers;
 
   Clock clock;

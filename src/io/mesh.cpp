@@ -4,6 +4,7 @@
 #include "io/handshaker.hpp"
 #include "io/mesh_directory.hpp"
 #include "io/mesh_news.hpp"
+#include "io/seal.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/verifier.hpp"
 
@@ -33,6 +34,8 @@ constexpr ReadingPace pace_of_history{.per_frame = 40us, .bytes_per_microsecond 
 // For all of one seat's doors together.
 constexpr ReadingPace pace_of_doors{.per_frame = 40us, .bytes_per_microsecond = 160, .is_per_account = true};
 constexpr std::size_t door_carriers = 2;
+// A replica runs an event loop for each of f carriers, and up to 12 others after it is sealed.
+static_assert(limits::seats / 3 + 12 <= spare_epoll_instances);
 
 constexpr Duration bulk_awaited_for = 1s;
 

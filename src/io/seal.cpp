@@ -3,11 +3,14 @@
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
+#include <atomic>
 #include <cerrno>
 #include <cstddef>
 #include <vector>
@@ -26,6 +29,9 @@ constexpr __u32 first_x32_call = 0x40000000;
 constexpr sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
 constexpr sock_filter refuse = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM);
 
+std::array<int, spare_epoll_instances> spare_epolls;
+std::atomic<int> spare_epolls_left = 0;
+
 sock_filter load(__u32 offset) {
   return BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset);
 }
@@ -39,6 +45,12 @@ sock_filter only_if(__u16 test, __u32 value, __u8 count) {
 
 // Written without libseccomp, which everybody who links the client library would otherwise need.
 bool seal_code() {
+  for (int& spare : spare_epolls) {
+    spare = ::epoll_create1(EPOLL_CLOEXEC);
+    if (spare < 0) return false;
+  }
+  spare_epolls_left = spare_epoll_instances;
+
   std::vector<sock_filter> filter{load(offsetof(seccomp_data, arch)),
                                   BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, own_architecture, 1, 0),
                                   refuse,
@@ -46,7 +58,8 @@ bool seal_code() {
                                   only_if(BPF_JGE, first_x32_call, 1),
                                   refuse};
   // A personality can make all readable memory executable, and the kernel compiles a filter to machine code.
-  for (const __u32 call : {SYS_execve, SYS_execveat, SYS_personality, SYS_shmat, SYS_seccomp}) {
+  for (const __u32 call :
+       {SYS_execve, SYS_execveat, SYS_personality, SYS_shmat, SYS_seccomp, SYS_epoll_create1}) {
     filter.insert(filter.end(), {only_if(BPF_JEQ, call, 1), refuse});
   }
   // A mapping would keep a deleted file on the disk, where the agent cannot count it.
@@ -61,6 +74,13 @@ bool seal_code() {
   const sock_fprog program{static_cast<unsigned short>(filter.size()), filter.data()};
   return ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
          ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program) == 0;
+}
+
+int open_epoll() {
+  const int made = ::epoll_create1(EPOLL_CLOEXEC);
+  if (made >= 0 || errno != EPERM) return made;
+  const int spare = --spare_epolls_left;
+  return spare >= 0 ? spare_epolls[static_cast<std::size_t>(spare)] : -1;
 }
 
 }  // namespace keelhold

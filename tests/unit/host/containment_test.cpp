@@ -8,6 +8,7 @@
 #include "host/meter.hpp"
 #include "host/network_rules.hpp"
 #include "io/cluster_files.hpp"
+#include "io/seal.hpp"
 #include "io/sockets.hpp"
 #include "io/threads.hpp"
 #include "unit/host/scratch.hpp"
@@ -124,6 +125,30 @@ TEST_F(Containment, AProcessCannotKeepOthersFromTheGenesisFile) {
     inmate.kill();
     inmate.root().wait(60s);
   });
+}
+
+TEST_F(Containment, AProcessCannotUseUpTheHostsLocalPorts) {
+  if (const auto tried = NetworkGuard::try_out(); !tried) GTEST_SKIP() << tried.error().message;
+  without_privileges([&] {
+    const Address unused = local_address(listen_on(any_loopback_port).value());
+    NetworkGuard guard = NetworkGuard::make().value();
+    const Inmate inmate = start("local-ports", std::to_string(unused.port), {.network = &guard},
+                                [&](const Inmate& /*inmate*/) { guard.allow({{unused, 2}}, {}); });
+    ASSERT_TRUE(inmate.child.wait(120s));
+    ASSERT_EQ(inmate.child.reap(), worked) << "another destination has ports of its own";
+    int calls = 0;
+    ASSERT_EQ(::read(stream_->outside.get(), &calls, sizeof calls), 4);
+    EXPECT_GE(calls, NetworkGuard::connections_at_once);
+    EXPECT_LT(calls, 3 * NetworkGuard::connections_at_once);
+  });
+}
+
+TEST_F(Containment, ASealedProcessHasOnlyItsSpareEpollInstances) {
+  for (const int instances : {spare_epoll_instances, spare_epoll_instances + 1}) {
+    const Inmate inmate = start("watch", std::to_string(instances), {}, [](const Inmate& /*inmate*/) {});
+    ASSERT_TRUE(inmate.child.wait(60s));
+    EXPECT_EQ(inmate.child.reap(), instances > spare_epoll_instances ? refused : worked);
+  }
 }
 
 TEST_F(Containment, AProcessWithinItsDiskLimitsIsLeftAlone) {

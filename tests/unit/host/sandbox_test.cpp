@@ -134,6 +134,19 @@ TEST_F(SandboxTest, LimitsMemoryAndFiles) {
   EXPECT_EQ(attempt("share"), refused);
 }
 
+TEST_F(SandboxTest, KeepsItFromWhatTheKernelCountsByUserOrByHost) {
+  EXPECT_EQ(attempt("poll", "7"), worked);
+  EXPECT_EQ(attempt("poll", "8"), refused);
+  EXPECT_EQ(attempt("signal-itself", std::to_string(SIGABRT)), worked);
+  EXPECT_EQ(attempt("signal-itself", std::to_string(SIGRTMIN)), refused);
+  EXPECT_EQ(attempt("huge-page"), refused);
+  for (const long call : {SYS_dup, SYS_dup3, SYS_pipe2, SYS_mknodat, SYS_pselect6, SYS_timer_create,
+                          SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_mq_open, SYS_add_key, SYS_io_setup,
+                          SYS_io_uring_setup, SYS_fanotify_init}) {
+    EXPECT_EQ(attempt("call", std::to_string(call)), refused) << "system call " << call;
+  }
+}
+
 TEST_F(SandboxTest, LimitsThreads) {
   const auto is_limited = [&] {
     // The kernel does not hold root to this limit.

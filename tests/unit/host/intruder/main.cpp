@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -21,6 +23,7 @@
 #include <future>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "io/seal.hpp"
 
@@ -176,6 +179,48 @@ bool take_file_lease(const char* path) {
   return file >= 0;
 }
 
+// Puts its output in that many epoll instances, which it makes itself or takes from the spare ones.
+bool watch(int instances) {
+  if (!keelhold::seal_code()) std::_Exit(1);
+  for (epoll_event event{}; instances > 0; --instances) {
+    if (::epoll_ctl(keelhold::open_epoll(), EPOLL_CTL_ADD, STDOUT_FILENO, &event) != 0) return false;
+  }
+  return true;
+}
+
+bool poll_files(std::size_t count) {
+  std::vector<pollfd> files(count, {.fd = -1});
+  const timespec no_wait{};
+  return ::poll(files.data(), count, 0) == 0 || ::ppoll(files.data(), count, &no_wait, nullptr) == 0;
+}
+
+bool send_blocked_signal(int number) {
+  sigset_t all;
+  ::sigfillset(&all);
+  return ::sigprocmask(SIG_BLOCK, &all, nullptr) == 0 && ::tgkill(::getpid(), ::gettid(), number) == 0;
+}
+
+// On a host that has none, the kernel refuses with another error than the filter's.
+bool asks_for_huge_page() {
+  return map(1, PROT_READ, MAP_PRIVATE | MAP_HUGETLB) != nullptr || errno != ENOSYS;
+}
+
+// Calls a port where nobody listens until it is refused a local port, and then the next port once.
+// Says how many calls it made to the first.
+bool use_up_local_ports(int port) {
+  const auto gets_port = [](int destination) {
+    const sockaddr_in address{AF_INET, htons(destination), {htonl(INADDR_LOOPBACK)}};
+    const int own = ::socket(AF_INET, SOCK_STREAM, 0);
+    const bool got = ::connect(own, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 ||
+                     errno == ECONNREFUSED;
+    ::close(own);
+    return got;
+  };
+  int calls = 0;
+  while (calls < 4000 && gets_port(port)) ++calls;
+  return ::write(STDOUT_FILENO, &calls, sizeof calls) > 0 && gets_port(port + 1);
+}
+
 bool attempt(std::string_view deed, const char* target, const char* self) {
   if (deed == "call") return reaches_kernel(std::atol(target));
   if (deed == "load") return load_code(target, self);
@@ -186,6 +231,11 @@ bool attempt(std::string_view deed, const char* target, const char* self) {
   if (deed == "leave-connection") return get_ready() && leave_connection(target);
   if (deed == "lease") return take_file_lease(target) && greet("!") && ::sleep(120) == 0;
   if (deed.starts_with("occupy-")) return get_ready() && occupy(deed.substr(deed.find('-') + 1), target);
+  if (deed == "watch") return greet("!") && watch(std::atoi(target));
+  if (deed == "poll") return poll_files(std::atoi(target));
+  if (deed == "signal-itself") return send_blocked_signal(std::atoi(target));
+  if (deed == "huge-page") return asks_for_huge_page();
+  if (deed == "local-ports") return get_ready() && use_up_local_ports(std::atoi(target));
   if (deed == "own-descriptors")
     return ::syscall(SYS_clone, CLONE_THREAD, 0L, 0L, 0L, 0L) != -1 || errno != ENOSYS;
   if (deed == "share") return map(1, PROT_READ, MAP_SHARED) != nullptr;
