@@ -105,7 +105,7 @@ void Agreement::record_prepare(const SignedBallot& vote) {
   auto& known = slot_at(vote.ballot.height).prepares[vote.endorsement.seat()];
   if (known && known->ballot.view > vote.ballot.view) return;
   if (known && known->ballot.view == vote.ballot.view) {
-    if (known->ballot != vote.ballot) return context_.outlet.on_equivocation({*known, vote});
+    if (known->ballot != vote.ballot) return context_.effects.accuse({*known, vote});
     if (known->endorsement.lease == vote.endorsement.lease) return;
   }
   known = vote;
@@ -129,7 +129,7 @@ void Agreement::on_shown_vote(const SignedBallot& vote) {
   if (found == slots_.end() || !context_.terms.has_member(vote.endorsement.lease)) return;
   const auto& known = found->second.prepares[vote.endorsement.seat()];
   if (known && known->ballot.view == vote.ballot.view && known->ballot != vote.ballot) {
-    context_.outlet.on_equivocation({*known, vote});
+    context_.effects.accuse({*known, vote});
   }
 }
 
@@ -145,7 +145,7 @@ void Agreement::show_leader_if_contradicted(Slot& slot) const {
 }
 
 void Agreement::poll() {
-  if (context_.outlet.is_synced(reservation_logged_)) {
+  if (context_.effects.is_synced(reservation_logged_)) {
     synced_reservation_ = reservation_;
     reservation_logged_ = 0;
   }
@@ -169,7 +169,7 @@ void Agreement::reserve() {
   const Reservation wanted{context_.terms.epoch, view_, executed_ + limits::pipeline_depth};
   if (wanted <= reservation_ || (reservation_logged_ != 0 && reservation_.view == view_)) return;
   reservation_ = wanted;
-  reservation_logged_ = context_.outlet.persist(reservation_);
+  reservation_logged_ = context_.effects.persist(reservation_);
 }
 
 void Agreement::try_prepare(Slot& slot, Round& round) {
@@ -191,7 +191,7 @@ void Agreement::send_prepare(const Slot& slot, const Round& round) const {
 
 // A lock must convince others, so its signatures are checked: the own vote is free, then as few as will do.
 std::optional<Lock> Agreement::make_lock(Slot& slot, Round& round) {
-  if (round.precheck && !round.precheck->is_done()) return std::nullopt;
+  if (round.check && !context_.effects.is_checked(*round.check)) return std::nullopt;
   const Time now = context_.now();
   std::vector<std::optional<SignedBallot>*> votes;
   for (auto& vote : slot.prepares) {
@@ -204,10 +204,11 @@ std::optional<Lock> Agreement::make_lock(Slot& slot, Round& round) {
   const Digest subject = digest_of(round.ballot);
   std::ranges::partition(
       votes, [&](const auto* vote) { return context_.verifier.remembers((*vote)->endorsement, subject); });
-  if (!round.precheck) {
-    std::vector<Precheck::Claim> claims;
+  if (!round.check) {
+    std::vector<SignedClaim> claims;
     for (const auto* vote : std::span(votes).first(quorum)) claims.push_back({(*vote)->endorsement, subject});
-    if (!round.precheck.emplace(context_, std::move(claims)).is_done()) return std::nullopt;
+    round.check = context_.check_ahead(std::move(claims));
+    if (!context_.effects.is_checked(*round.check)) return std::nullopt;
   }
 
   Lock lock{view_, round.block};
@@ -229,10 +230,10 @@ void Agreement::try_lock(Slot& slot, Round& round) {
     auto lock = make_lock(slot, round);
     if (!lock) return;
     keep_lock(*lock);
-    round.lock_logged = context_.outlet.persist(std::move(*lock));
+    round.lock_logged = context_.effects.persist(std::move(*lock));
     reserve();
   }
-  if (!round.prepare_sent || !context_.outlet.is_synced(round.lock_logged)) return;
+  if (!round.prepare_sent || !context_.effects.is_synced(round.lock_logged)) return;
   round.commit_sent = true;
   on_commit(context_.identity.lease, Commit{round.ballot});
   context_.broadcast(Commit{round.ballot});
@@ -250,7 +251,7 @@ void Agreement::try_decide(Slot& slot, const Round& round) {
   });
   if (static_cast<std::size_t>(commits) < context_.cluster.quorum()) return;
   slot.decided = round.block;
-  context_.outlet.on_decided(round.block);
+  context_.effects.decide(round.block);
 }
 
 void Agreement::advance_decided() {

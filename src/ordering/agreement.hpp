@@ -4,7 +4,6 @@
 
 #include "ordering/context.hpp"
 #include "ordering/cut.hpp"
-#include "ordering/precheck.hpp"
 
 namespace keelhold {
 
@@ -72,7 +71,7 @@ class Agreement {
     Block block;
     Ballot ballot;
     std::optional<Summaries> certificate;  // if this replica proposed it
-    std::optional<Precheck> precheck;      // of the first quorum of prepare votes
+    std::optional<CheckId> check;          // of the first quorum of prepare votes
     LogMark lock_logged = 0;
     bool prepare_sent = false;
     bool commit_sent = false;

@@ -2,6 +2,7 @@
 
 #include "base/runtime.hpp"
 #include "ordering/delay_gauge.hpp"
+#include "ordering/effects.hpp"
 #include "ordering/tag_keys.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/ordering_messages.hpp"
@@ -28,49 +29,6 @@ struct EpochTerms {
   }
 };
 
-// "I will not vote in an earlier view."
-struct EnteredView {
-  Epoch epoch;
-  View view;
-};
-
-// "I may have prepared blocks up to this height in this view." It is written ahead of the votes, so that no
-// prepare vote waits for a sync.
-struct Reservation {
-  Epoch epoch;
-  View view;
-  Height through;
-
-  auto operator<=>(const Reservation&) const = default;
-  bool covers(const Ballot& ballot) const { return ballot.view == view && ballot.height <= through; }
-};
-
-// What a replica must never forget, because it has told others: batches that it has, where it may have cast
-// prepare votes, the locks behind its commit votes, and the view that it has reached.
-using OrderingRecord = std::variant<SharedBatch, Reservation, Lock, EnteredView>;
-
-// Counts the records of the log, from 1.
-using LogMark = u64;
-
-// Where ordering's effects go.
-class Outlet {
- public:
-  virtual ~Outlet() = default;
-
-  virtual void send(const EpochTerms& terms, Seat member, OrderingMessage message) = 0;
-  virtual void send_to_members(const EpochTerms& terms, OrderingMessage message) = 0;
-  // To whoever writes one of that seat's lanes.
-  virtual void send_to_writers(Seat seat, OrderingMessage message) = 0;
-
-  virtual LogMark persist(OrderingRecord record) = 0;
-  virtual bool is_synced(LogMark mark) const = 0;
-
-  // In any order, and perhaps beyond the block that ends the epoch.
-  virtual void on_decided(const Block& block) = 0;
-  // Its signatures have not been checked.
-  virtual void on_equivocation(const Equivocation& proof) = 0;
-};
-
 // One replica process, as its parts see it.
 struct Process {
   const Cluster& cluster;
@@ -92,13 +50,25 @@ struct Process {
 
 // One replica process in one epoch.
 struct Context : Process {
-  Outlet& outlet;
+  EffectQueue& effects;
   EpochTerms terms;
 
-  void send(Seat member, OrderingMessage message) const { outlet.send(terms, member, std::move(message)); }
-  void broadcast(OrderingMessage message) const { outlet.send_to_members(terms, std::move(message)); }
+  void send(Seat member, OrderingMessage message) const {
+    effects.send({Effects::To::member, member, std::move(message)});
+  }
+  void broadcast(OrderingMessage message) const {
+    effects.send({Effects::To::all_members, 0, std::move(message)});
+  }
   void send_to_writers(Seat of, OrderingMessage message) const {
-    outlet.send_to_writers(of, std::move(message));
+    effects.send({Effects::To::writers, of, std::move(message)});
+  }
+
+  // Has signatures checked on other threads, if enough are unknown to be worth waking one. Either way the
+  // Verifier may be asked once effects.is_checked().
+  CheckId check_ahead(std::vector<SignedClaim> claims) const {
+    std::erase_if(claims,
+                  [&](const SignedClaim& one) { return verifier.remembers(one.endorsement, one.subject); });
+    return claims.size() > 1 ? effects.check(std::move(claims)) : 0;
   }
 };
 

@@ -63,7 +63,7 @@ void Lane::on_decided(Tip tip, Time ask_at) {
     Held& held = found->second;
     if (held.decided) return;
     held.decided = true;
-    held.authenticity = std::make_shared<Authenticity>(Authenticity::authentic);
+    held.authenticity = Authenticity::authentic;
     tip = held.batch->parent_tip();
   }
 }

@@ -26,9 +26,12 @@ class Lane {
     bool decided = false;
     bool forgery_reported = false;
     std::optional<std::vector<u32>> untagged;  // the requests that no tag authenticates, once looked for
-    // Shared with the job that checks the signatures.
-    std::shared_ptr<u32> forged_index = std::make_shared<u32>();
-    std::shared_ptr<Authenticity> authenticity = std::make_shared<Authenticity>(Authenticity::unchecked);
+    Authenticity authenticity = Authenticity::unchecked;
+    // Of the untagged requests, while their signatures are checked.
+    std::size_t checks_begun = 0;
+    std::size_t checks_passed = 0;
+    Time checking_since;
+    u32 forged_index = 0;
   };
 
   // A decided batch that is missing here.

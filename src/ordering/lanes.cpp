@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration least_check_patience = 4ms;
 constexpr Duration excused_for = 2s;
-constexpr std::size_t requests_per_job = 8;
+constexpr std::size_t requests_per_check = 8;
+constexpr int checks_per_seat = 4;
 constexpr Duration least_fetch_retry = 5ms;
 
 std::vector<u32> find_untagged(const Batch& batch, const TagKeys& keys) {
@@ -25,7 +26,7 @@ using Authenticity = Lane::Authenticity;
 // Then the bare opening of its run would only cost a block.
 bool is_about_to_list(const Lane& lane) {
   const auto next = lane.held().find({lane.run(), lane.base().number + 1});
-  return next != lane.held().end() && *next->second.authenticity != Authenticity::forged;
+  return next != lane.held().end() && next->second.authenticity != Authenticity::forged;
 }
 
 }  // namespace
@@ -36,8 +37,7 @@ Lanes::Lanes(const Context& context, SummaryTable& summaries, const Tips& execut
       recent_(context.cluster.seats()),
       shares_(context.cluster),
       acknowledged_(executed),
-      excused_until_(context.cluster.seats()),
-      check_time_(std::make_shared<Duration>()) {
+      excused_until_(context.cluster.seats()) {
   on_executed(executed);
 }
 
@@ -114,8 +114,8 @@ LaneReport Lanes::on_query(const LaneQuery& query) const {
   for (const auto& [id, held] : lane.current()) {
     if (id.number != report.received + 1) break;
     ++report.received;
-    if (!report.forgery && *held.authenticity == Authenticity::forged)
-      report.forgery = Forgery{id.number, *held.forged_index};
+    if (!report.forgery && held.authenticity == Authenticity::forged)
+      report.forgery = Forgery{id.number, held.forged_index};
   }
   return report;
 }
@@ -202,7 +202,7 @@ Time Lanes::log_batches_of(Seat seat) {
     if (oldest == nullptr) return never;
     if (!oldest->decided && !shares_.has_room(seat)) return shares_.next_change();
     shares_.charge(*oldest->batch);
-    last_logged_ = oldest->logged = context_.outlet.persist(oldest->batch);
+    last_logged_ = oldest->logged = context_.effects.persist(oldest->batch);
   }
 }
 
@@ -210,13 +210,13 @@ Time Lanes::authenticate(Lane& lane) {
   Time wake = never;
   for (auto& [id, held] : lane.current()) {
     if (held.logged == 0) break;
-    if (*held.authenticity == Authenticity::forged) {
+    if (held.authenticity == Authenticity::forged) {
       const LaneId lane_id = held.batch->lane;
       if (!std::exchange(held.forgery_reported, true))
         context_.send_to_writers(lane_id.seat, on_query({context_.terms.epoch, lane_id, {id.run}}));
       break;
     }
-    if (*held.authenticity != Authenticity::authentic) wake = std::min(wake, authenticate(held));
+    if (held.authenticity != Authenticity::authentic) wake = std::min(wake, authenticate(held));
   }
   return wake;
 }
@@ -233,20 +233,25 @@ Time Lanes::authenticate(Lane::Held& held) {
     return listing >= context_.cluster.weak_quorum();
   };
   if (held.untagged->empty() || is_listed_by_enough()) {
-    held.authenticity = std::make_shared<Authenticity>(Authenticity::authentic);
+    held.authenticity = Authenticity::authentic;
     return never;
   }
-  if (*held.authenticity == Authenticity::checking) return never;
+  if (held.authenticity == Authenticity::checking) {
+    check_signatures(held);
+    return never;
+  }
 
+  const Time now = context_.now();
   const std::vector<Seat> checkers = checkers_of(tip.lane.seat);
   if (std::ranges::find(checkers, context_.seat()) == checkers.end()) {
-    const Time now = context_.now();
-    const Time overdue = held.arrived + least_check_patience + 2 * context_.gauge.delay() + 3 * *check_time_;
+    const Time overdue = held.arrived + least_check_patience + 2 * context_.gauge.delay() + 3 * check_time_;
     if (now < overdue) return overdue;
     for (const Seat checker : checkers) {
       if (!seat_lists(checker, tip)) excused_until_[checker] = now + excused_for;
     }
   }
+  held.authenticity = Authenticity::checking;
+  held.checking_since = now;
   check_signatures(held);
   return never;
 }
@@ -268,34 +273,37 @@ std::vector<Seat> Lanes::checkers_of(Seat owner) const {
   return checkers;
 }
 
-// A job does nothing once its batch is gone or settled otherwise, so the lane's credit bounds the backlog.
+// A few at a time for each seat, so that no seat's lanes can take all the processors or leave a backlog.
 void Lanes::check_signatures(Lane::Held& held) {
-  *held.authenticity = Authenticity::checking;
-  const std::weak_ptr<Authenticity> awaited = held.authenticity;
-  const std::size_t count = held.untagged->size();
-  auto jobs_left = std::make_shared<std::size_t>((count + requests_per_job - 1) / requests_per_job);
-  for (std::size_t first = 0; first < count; first += requests_per_job) {
-    const auto share = std::span(*held.untagged).subspan(first, std::min(requests_per_job, count - first));
-    context_.runtime.run(
-        Queue::compute,
-        [&cluster = context_.cluster, awaited, batch = held.batch,
-         indexes = std::vector(share.begin(), share.end())] {
-          if (awaited.expired()) return std::optional<u32>();
-          const auto forged = std::ranges::find_if_not(
-              indexes, [&](u32 index) { return is_authentic(cluster, batch->request(index)); });
-          return forged != indexes.end() ? std::optional(*forged) : std::nullopt;
-        },
-        [&runtime = context_.runtime, awaited, forged_index = held.forged_index, jobs_left,
-         check_time = check_time_, started = context_.now()](std::optional<u32> forged) {
-          const bool is_last = --*jobs_left == 0;
-          if (is_last) *check_time += (runtime.now() - started - *check_time) / 8;
-          const auto authenticity = awaited.lock();
-          if (!authenticity) return;
-          if (forged) *authenticity = Authenticity::forged;
-          if (forged) *forged_index = *forged;
-          if (is_last && *authenticity == Authenticity::checking) *authenticity = Authenticity::authentic;
-        });
+  const Tip tip = held.batch->tip();
+  const auto is_of_seat = [&](const auto& entry) { return entry.second.batch.lane.seat == tip.lane.seat; };
+  while (held.checks_begun < held.untagged->size() &&
+         std::ranges::count_if(checks_, is_of_seat) < checks_per_seat) {
+    const auto rest = std::span(*held.untagged).subspan(held.checks_begun);
+    const auto share = rest.first(std::min(requests_per_check, rest.size()));
+    held.checks_begun += share.size();
+    checks_[context_.effects.check(held.batch, {share.begin(), share.end()})] = {tip, share.size()};
   }
+}
+
+void Lanes::on_checked(CheckId id, std::optional<u32> forged) {
+  const auto check = checks_.extract(id);
+  if (check.empty()) return;
+  const Tip& tip = check.mapped().batch;
+  Lane& lane = lane_of(tip.lane);
+  if (lane.find(tip) == nullptr) return;
+  Lane::Held& held = lane.held().at(tip.id());
+  if (held.authenticity != Authenticity::checking) return;
+  if (forged) {
+    held.authenticity = Authenticity::forged;
+    held.forged_index = *forged;
+    return;
+  }
+  held.checks_passed += check.mapped().requests;
+  KEELHOLD_ASSERT(held.checks_passed <= held.checks_begun);
+  if (held.checks_passed < held.untagged->size()) return;
+  held.authenticity = Authenticity::authentic;
+  check_time_ += (context_.now() - held.checking_since - check_time_) / 8;
 }
 
 LaneAck Lanes::ack_for(const Lane& lane, std::size_t batches_max) const {
@@ -305,8 +313,8 @@ LaneAck Lanes::ack_for(const Lane& lane, std::size_t batches_max) const {
   for (const auto& [id, held] : lane.current()) {
     if (ack.digests.size() == batches_max || bytes >= limits::lane_bytes) break;
     if (held.batch->parent_tip() != end) break;
-    if (*held.authenticity != Authenticity::authentic) break;
-    if (!context_.outlet.is_synced(held.logged)) break;
+    if (held.authenticity != Authenticity::authentic) break;
+    if (!context_.effects.is_synced(held.logged)) break;
     end = held.batch->tip();
     ack.digests.push_back(end.digest);
     bytes += held.batch->bytes();
@@ -315,7 +323,7 @@ LaneAck Lanes::ack_for(const Lane& lane, std::size_t batches_max) const {
 }
 
 bool Lanes::is_syncing() const {
-  return last_logged_ != 0 && !context_.outlet.is_synced(last_logged_);
+  return last_logged_ != 0 && !context_.effects.is_synced(last_logged_);
 }
 
 Time Lanes::summarise() {

@@ -26,6 +26,8 @@ class Lanes {
   std::vector<SharedBatch> on_fetch(const FetchBatches& fetch) const;
   LaneReport on_query(const LaneQuery& query) const;
 
+  // The outcome of an Effects::RequestCheck.
+  void on_checked(CheckId id, std::optional<u32> forged);
   void on_decided(const Block& block);
   void on_executed(const Tips& tips);
   // Among the batches held, or executed lately.
@@ -37,6 +39,11 @@ class Lanes {
   Time acknowledge();
 
  private:
+  struct Check {
+    Tip batch;
+    std::size_t requests = 0;
+  };
+
   Lane& lane_of(LaneId id) { return lanes_.try_emplace(id, Tip{id}).first->second; }
   auto lanes_of(Seat seat) {
     return std::ranges::subrange(lanes_.lower_bound({seat}), lanes_.upper_bound({seat, 255})) |
@@ -67,7 +74,8 @@ class Lanes {
   LogMark last_logged_ = 0;
 
   std::vector<Time> excused_until_;       // by seat: it failed to check a batch in time
-  std::shared_ptr<Duration> check_time_;  // smoothed, queueing included; jobs update it
+  std::map<CheckId, Check> checks_;       // under way
+  Duration check_time_{};                 // for a batch; smoothed, queueing included
   Seat last_source_ = 0;
 };
 

@@ -28,9 +28,9 @@ Epoch epoch_of(const OrderingRecord& record) {
                     record);
 }
 
-Ordering::Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Height executed,
+Ordering::Ordering(const Process& process, EffectQueue& effects, EpochTerms terms, Height executed,
                    const Tips& tips)
-    : context_{process, outlet, std::move(terms)},
+    : context_{process, effects, std::move(terms)},
       summaries_(context_),
       lanes_(context_, summaries_, tips),
       agreement_(context_, executed),

@@ -13,7 +13,7 @@ Epoch epoch_of(const OrderingRecord& record);
 // that attested blocks can be executed at once, and says nothing.
 class Ordering {
  public:
-  Ordering(const Process& process, Outlet& outlet, EpochTerms terms, Height executed, const Tips& tips);
+  Ordering(const Process& process, EffectQueue& effects, EpochTerms terms, Height executed, const Tips& tips);
   Ordering(const Ordering&) = delete;
   Ordering& operator=(const Ordering&) = delete;
 

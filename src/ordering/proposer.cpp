@@ -37,7 +37,7 @@ Time Proposer::poll(View view) {
     if (!drafted) return is_patient ? impatient_at : never;
     drafted_at_ = context_.now();
   }
-  if (!draft_->precheck.is_done()) return never;
+  if (!context_.effects.is_checked(draft_->check)) return never;
   propose(*height, summaries_.presentable(std::exchange(draft_, std::nullopt)->summaries));
   context_.send_to_writers(context_.seat(), CutNow{context_.terms.epoch});
   return context_.now();
@@ -84,9 +84,9 @@ std::optional<Summaries> Proposer::worth_quoting(Summaries summaries) const {
 }
 
 void Proposer::draft(Summaries summaries) {
-  std::vector<Precheck::Claim> claims;
+  std::vector<SignedClaim> claims;
   for (const SharedSummary& one : summaries) claims.push_back({one->endorsement, digest_of(one->summary)});
-  draft_.emplace(Draft{std::move(summaries), Precheck(context_, std::move(claims))});
+  draft_.emplace(Draft{std::move(summaries), context_.check_ahead(std::move(claims))});
 }
 
 // Every honest seat lists an honest lane's batch before long, so such a lane needs no faulty seat's lease.

@@ -28,7 +28,7 @@ class Proposer {
   // Summaries that certify something new, while their signatures are checked.
   struct Draft {
     Summaries summaries;
-    Precheck precheck;
+    CheckId check = 0;
   };
 
   struct Reminded {

@@ -64,13 +64,13 @@ void Views::enter(View view) {
   restore(view);
   own_change_.reset();
   own_new_view_.reset();
-  entry_logged_ = context_.outlet.persist(EnteredView{context_.terms.epoch, view});
+  entry_logged_ = context_.effects.persist(EnteredView{context_.terms.epoch, view});
   context_.runtime.info("epoch {}: view {}, led by seat {}", context_.terms.epoch, view, leader());
 }
 
 void Views::send_view_change() {
   if (!own_change_) {
-    if (entry_logged_ != 0 && !context_.outlet.is_synced(entry_logged_)) return;
+    if (entry_logged_ != 0 && !context_.effects.is_synced(entry_logged_)) return;
     ViewChange change{context_.terms.epoch, view_, agreement_.locks()};
     Endorsement endorsement = context_.endorse(digest_of(change));
     own_change_ = SignedViewChange{std::move(change), endorsement};

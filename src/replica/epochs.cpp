@@ -12,7 +12,7 @@ constexpr std::size_t early_senders_per_seat = 4;
 }  // namespace
 
 std::unique_ptr<Ordering> Epochs::begin(const EpochTerms& terms, Height executed, const Tips& tips) {
-  auto ordering = std::make_unique<Ordering>(process_, outlet_, terms, executed, tips);
+  auto ordering = std::make_unique<Ordering>(process_, effects_, terms, executed, tips);
   if (may_vote_ && is_member(*ordering)) ordering->start_voting();
   return ordering;
 }

@@ -12,7 +12,7 @@ namespace keelhold {
 // that is behind holds on to the new epoch's first messages, so that a handover costs no retransmission.
 class Epochs {
  public:
-  Epochs(const Process& process, Outlet& outlet) : process_(process), outlet_(outlet) {}
+  Epochs(const Process& process, EffectQueue& effects) : process_(process), effects_(effects) {}
 
   // After every block, and on taking up a checkpoint. `reached` are the last block's tips in its own epoch.
   void follow(const Chain& chain, const Tips& reached);
@@ -53,7 +53,7 @@ class Epochs {
   void keep_for_later(const Lease& from, const OrderingMessage& message);
 
   const Process& process_;
-  Outlet& outlet_;
+  EffectQueue& effects_;
   std::unique_ptr<Ordering> current_;
   std::unique_ptr<Ordering> closing_;
   std::map<std::pair<Seat, Incarnation>, Early> early_;

@@ -1,5 +1,6 @@
 #include "replica/replica.hpp"
 
+#include "ordering/checks.hpp"
 #include "ordering/cut.hpp"
 #include "recovery/disk_claim.hpp"
 
@@ -29,7 +30,7 @@ Replica::Replica(const Cluster& cluster, Identity identity, const Grant& grant, 
       log_(runtime, files),
       checkpoints_(cluster, runtime, files),
       archive_(cluster, identity_, runtime, files, peers, queries_),
-      epochs_(process_, *this),
+      epochs_(process_, effects_),
       catch_up_(process_, peers_),
       log_replay_(runtime, log_, catch_up_),
       attestations_(process_),
@@ -55,6 +56,7 @@ Time Replica::poll() {
     return never;
   }
   Time wake = never;
+  notice_syncs();
   deliver_own_messages();
   if (state_) {
     if (follows_blocks_) {
@@ -65,6 +67,7 @@ Time Replica::poll() {
       wake = std::min(wake, catch_up_.poll());
       consider_stopping();
     }
+    carry_out_effects();
     wake = std::min(wake, log_.poll());
     wake = std::min(wake, checkpoints_.poll(log_.synced()));
   }
@@ -82,6 +85,7 @@ Time Replica::order_and_execute() {
   while (true) {
     Time wake = epochs_.is_voting() ? write_own_lane() : never;
     wake = std::min(wake, epochs_.poll());
+    carry_out_effects();
     if (state_->height() >= first + blocks_per_poll) return process_.now();
     // A small block is finished at once. That may allow another vote, or another batch.
     if (!start_next_block() || !finish_block()) return wake;
@@ -219,17 +223,34 @@ Standing Replica::standing() const {
           follows_blocks_ ? checkpoints_.names() : std::vector<CheckpointName>(), memory_ == Memory::lost};
 }
 
-void Replica::send(const EpochTerms& terms, Seat member, OrderingMessage message) {
-  peers_.send_where([&](const Lease& lease) { return lease.terms.seat == member && terms.has_member(lease); },
-                    std::move(message));
+void Replica::notice_syncs() {
+  for (; !unsynced_.empty() && log_.is_synced(unsynced_.front().second); unsynced_.pop_front())
+    effects_.on_synced(unsynced_.front().first);
 }
 
-void Replica::send_to_members(const EpochTerms& terms, OrderingMessage message) {
-  peers_.send_where([&](const Lease& lease) { return terms.has_member(lease); }, std::move(message));
+void Replica::carry_out_effects() {
+  Effects effects = effects_.take();
+  for (Effects::Message& outgoing : effects.send) send(std::move(outgoing));
+  for (const OrderingRecord& record : effects.persist) log_.append(record);
+  if (!effects.persist.empty()) unsynced_.emplace_back(effects_.last_mark(), log_.last_mark());
+  for (const Block& block : effects.decided) catch_up_.on_decided(block);
+  for (const Equivocation& proof : effects.equivocations) on_equivocation(proof);
+  start_checks(process_, effects, effects_, [this](Epoch epoch, CheckId id, std::optional<u32> forged) {
+    if (Ordering* ordering = epochs_.find(epoch)) ordering->lanes().on_checked(id, forged);
+  });
 }
 
-void Replica::send_to_writers(Seat seat, OrderingMessage message) {
-  door_feed_.send_to_writers(seat, state_->chain().terms, std::move(message));
+void Replica::send(Effects::Message outgoing) {
+  auto& [to, seat, message] = outgoing;
+  const Ordering* ordering = epochs_.find(epoch_of(message));
+  if (ordering == nullptr) return;
+  if (to == Effects::To::writers)
+    return door_feed_.send_to_writers(seat, state_->chain().terms, std::move(message));
+  const auto is_addressed = [&](const Lease& lease) {
+    return ordering->terms().has_member(lease) &&
+           (to == Effects::To::all_members || lease.terms.seat == seat);
+  };
+  peers_.send_where(is_addressed, std::move(message));
 }
 
 void Replica::on_equivocation(const Equivocation& proof) {

@@ -22,7 +22,7 @@ namespace keelhold {
 // It only connects its parts, in three files: replica.cpp takes a block from decision to answer,
 // replica_joining.cpp leads from a disk in any condition to the first vote, and replica_messages.cpp hands
 // each message to the part that it concerns.
-class Replica final : public PeerLogic, public CallerLogic, private Outlet {
+class Replica final : public PeerLogic, public CallerLogic {
  public:
   // Reads the disk, as untrusted input. Everything passed by reference outlives the replica.
   Replica(const Cluster& cluster, Identity identity, const Grant& grant, Runtime& runtime, Files& files,
@@ -53,13 +53,10 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   // Whether the log can be trusted to hold every vote that this incarnation has cast.
   enum class Memory : u8 { in_doubt, whole, lost };
 
-  void send(const EpochTerms& terms, Seat member, OrderingMessage message) override;
-  void send_to_members(const EpochTerms& terms, OrderingMessage message) override;
-  void send_to_writers(Seat seat, OrderingMessage message) override;
-  LogMark persist(OrderingRecord record) override { return log_.append(record); }
-  bool is_synced(LogMark mark) const override { return log_.is_synced(mark); }
-  void on_decided(const Block& block) override { catch_up_.on_decided(block); }
-  void on_equivocation(const Equivocation& proof) override;
+  void notice_syncs();
+  void carry_out_effects();
+  void send(Effects::Message outgoing);
+  void on_equivocation(const Equivocation& proof);
 
   Time order_and_execute();
   Time write_own_lane();
@@ -121,6 +118,8 @@ class Replica final : public PeerLogic, public CallerLogic, private Outlet {
   std::optional<Executor> state_;
   Archive archive_;
 
+  EffectQueue effects_;
+  std::deque<std::pair<LogMark, LogMark>> unsynced_;  // the marks of one record: ordering's, and the log's
   Epochs epochs_;
   CatchUp catch_up_;
   LogReplay log_replay_;

@@ -99,6 +99,7 @@ void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage me
 void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message) {
   if (const auto* fetch = std::get_if<FetchBatches>(&message)) return on_fetch_batches(from, peer, *fetch);
   epochs_.on_message(peer.lease, message);
+  carry_out_effects();  // now, so that checking an accusation is charged to its sender
 }
 
 void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message) {

@@ -4,6 +4,7 @@
 
 #include "fakes/fake_runtime.hpp"
 #include "fakes/test_cluster.hpp"
+#include "ordering/checks.hpp"
 #include "ordering/view_change.hpp"
 #include "protocol/links.hpp"
 
@@ -85,29 +86,23 @@ struct FakePeerLinks final : PeerLinks {
 };
 
 // Keeps all that ordering does. Records count as synced at once, except between hold_syncs() and sync().
-class FakeOutlet final : public Outlet {
+class FakeOutlet {
  public:
-  void send(const EpochTerms& /*terms*/, Seat /*member*/, OrderingMessage message) override {
-    messages.push_back(std::move(message));
+  // Carries out what has gathered in `queue`. True if records have been synced, so that a poll is due.
+  bool take_effects(const Process& process, const OnRequestsChecked& on_checked = {}) {
+    Effects effects = queue.take();
+    for (Effects::Message& outgoing : effects.send) messages.push_back(std::move(outgoing.message));
+    std::ranges::move(effects.persist, std::back_inserter(records));
+    std::ranges::move(effects.decided, std::back_inserter(decided));
+    std::ranges::move(effects.equivocations, std::back_inserter(equivocations));
+    start_checks(process, effects, queue, on_checked);
+    if (holds_syncs_ || records.empty() || queue.is_synced(records.size())) return false;
+    queue.on_synced(records.size());
+    return true;
   }
-  void send_to_members(const EpochTerms& /*terms*/, OrderingMessage message) override {
-    messages.push_back(std::move(message));
-  }
-  void send_to_writers(Seat /*seat*/, OrderingMessage message) override {
-    messages.push_back(std::move(message));
-  }
-  LogMark persist(OrderingRecord record) override {
-    records.push_back(std::move(record));
-    return records.size();
-  }
-  bool is_synced(LogMark mark) const override {
-    return mark != 0 && mark <= held_at_.value_or(records.size());
-  }
-  void on_decided(const Block& block) override { decided.push_back(block); }
-  void on_equivocation(const Equivocation& proof) override { equivocations.push_back(proof); }
 
-  void hold_syncs() { held_at_ = records.size(); }
-  void sync() { held_at_.reset(); }
+  void hold_syncs() { holds_syncs_ = true; }
+  void sync() { holds_syncs_ = false; }
 
   template <class Message>
   std::vector<Message> sent() const {
@@ -118,13 +113,14 @@ class FakeOutlet final : public Outlet {
     return found;
   }
 
+  EffectQueue queue;
   std::vector<OrderingMessage> messages;
   std::vector<OrderingRecord> records;
   std::vector<Block> decided;
   std::vector<Equivocation> equivocations;
 
  private:
-  std::optional<LogMark> held_at_;
+  bool holds_syncs_ = false;
 };
 
 }  // namespace keelhold::fakes

@@ -3,13 +3,15 @@
 namespace keelhold {
 
 Voter::Voter(bool votes) {
-  ordering.emplace(process, outlet, terms, start, Tips{});
+  ordering.emplace(process, outlet.queue, terms, start, Tips{});
   if (votes) ordering->start_voting();
   runtime.drive([this] {
     // A replica polls again when a sync has finished, and here each does at once.
-    const std::size_t logged = outlet.records.size();
     const Time wake = ordering->poll();
-    return outlet.records.size() > logged ? runtime.now() : wake;
+    const bool has_synced = outlet.take_effects(
+        process,
+        [this](Epoch, CheckId id, std::optional<u32> forged) { ordering->lanes().on_checked(id, forged); });
+    return has_synced ? runtime.now() : wake;
   });
   settle();
 }
@@ -18,7 +20,7 @@ void Voter::restart(Log log) {
   std::vector<OrderingRecord> records;
   if (log == Log::appended) records = outlet.records;
   if (log == Log::rewritten) ordering->append_records(records);
-  ordering.emplace(process, outlet, terms, start, Tips{});
+  ordering.emplace(process, outlet.queue, terms, start, Tips{});
   for (const OrderingRecord& record : records) ordering->restore(record);
   ordering->start_voting();
   outlet.messages.clear();

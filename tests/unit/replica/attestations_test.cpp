@@ -88,15 +88,17 @@ struct EpochChanges : testing::Test, fakes::FakeProcess {
     return epochs.find(epoch)->agreement().newest_vote_of(seat).has_value();
   }
   bool speaks_in(Epoch epoch) {
+    outlet.take_effects(process);
     outlet.messages.clear();
     settle(2 * beat);
     epochs.poll();
+    outlet.take_effects(process);
     return std::ranges::any_of(outlet.messages,
                                [&](const auto& message) { return epoch_of(message) == epoch; });
   }
 
   fakes::FakeOutlet outlet;
-  Epochs epochs{process, outlet};
+  Epochs epochs{process, outlet.queue};
   Chain chain;
 };
 
@@ -147,7 +149,7 @@ TEST_F(EpochChanges, ANewEpochDoesNotLetAReplicaVoteThatMayNot) {
 TEST_F(EpochChanges, TheOldEpochsVotesAreKeptWhileTheReplicaMayStillVoteInIt) {
   epochs.restore(Lock{{}, {old_epoch, Height{11}}});
   hand_over(2);
-  Epochs restarted(process, outlet);
+  Epochs restarted(process, outlet.queue);
   restarted.follow(chain, chain.tips);
   for (const OrderingRecord& record : epochs.records()) restarted.restore(record);
   EXPECT_EQ(restarted.find(old_epoch)->agreement().locks().size(), 1U);
