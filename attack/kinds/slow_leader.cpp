@@ -1,28 +1,23 @@
 // As leader, proposes everything as late as it can without being replaced. It knows the bound, since it
-// measures the same network as its judges. To that it adds the time before they start their clocks, takes off
-// the time that its slowest recent block took, and gives way a little whenever one complains. It goes to the
-// full bound as often as it may, and otherwise to the usual one. In any role it answers pings late and claims
-// a slow disk, to stretch the bounds, and it votes only when that keeps it in office.
+// measures the same network as its judges, and gives way a little whenever one complains. On top of that it
+// spends its grace as fast as it earns it. In any role it answers pings late and claims a slow disk, to
+// stretch the bound, and it votes only when that keeps it in office.
 //
-// Or it is late only for f lanes, always, and by the full bound. Their owners complain, and are too few.
+// Or it is late only for the lanes of f seats, always, and by the whole bound.
 
 #include "attack/ambition.hpp"
 #include "attack/kinds.hpp"
-#include "ordering/leader_watch.hpp"
+#include "ordering/leader_monitor.hpp"
 
 namespace keelhold::attack {
 namespace {
 
 // Of the bound, in percent.
-constexpr int first_share = 95;
+constexpr int first_share = 90;
 constexpr int share_setback = 10;
-constexpr Duration head_start = 3ms;
-// It keeps its judges' score, somewhat more strictly, and is late in spells that end well short of their
-// limit.
-constexpr int marks_for_being_late = Punctuality::marks_for_being_late * 3 / 2;
-constexpr int marks_risked = Punctuality::most_marks * 3 / 10;
-// A slow block is remembered for about this many more.
-constexpr int blocks_remembered = 8;
+// It is this much later still, at intervals that earn back twice as much.
+constexpr Duration overrun = 10ms;
+constexpr Duration overrun_period = 2 * overrun * LeaderMonitor::time_to_earn_grace;
 
 constexpr Duration echo_delay = 400ms;
 constexpr Duration claimed_sync_time = 10s;
@@ -38,15 +33,10 @@ class SlowLeader : public Attack {
     if (as<Reminder>(message)) return foothold_.count("ignored a reminder");
     if (!as<SharedSummary>(message)) return Attack::from_peer(from, std::move(message));
     foothold_.count("held back a proposal");
-    const Duration hold = hold_within(limit());
-    foothold_.later(hold, [this, from, hold, message = std::move(message)] {
-      if (++released_ == foothold_.cluster.f() + 1U) next_ = {{}, foothold_.now(), hold};
-      foothold_.deliver(from, message);
-    });
+    hold(from, std::move(message), delay());
   }
 
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
-    time_block(message);
     if (const auto* echo = as<Echo>(message)) {
       foothold_.count("feigned a slow network");
       return foothold_.later(echo_delay, [this, to = std::vector(to.begin(), to.end()), sent = echo->sent] {
@@ -60,40 +50,17 @@ class SlowLeader : public Attack {
   }
 
  protected:
-  Duration hold_within(Duration limit) const { return std::max(limit - block_time_, Duration{}); }
-  Duration share_of(Duration bound) const { return bound * share_ / 100; }
+  Duration within_bound() const { return foothold_.report().leader_bound * share_ / 100; }
+
+  void hold(PeerId from, PeerMessage message, Duration wait) {
+    foothold_.later(wait, [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
+  }
 
  private:
-  struct Timed {
-    Height height;
-    Time released;  // about when its certificate was complete
-    Duration held;
-  };
-
-  virtual Duration limit() const {
-    return is_in_spell_ ? head_start + share_of(foothold_.report().leader_bound) : share_of(usual_bound());
-  }
-
-  Duration usual_bound() const {
-    return LeaderWatch::usual_bound(foothold_.cluster, foothold_.report().leader_bound);
-  }
-
-  void keep_score(Duration took) {
-    marks_ = took > usual_bound() ? marks_ + marks_for_being_late : std::max(marks_ - 1, 0);
-    is_in_spell_ = marks_ == 0 || (is_in_spell_ && marks_ < marks_risked);
-  }
-
-  // The judges decide about when this replica has executed.
-  void time_block(const PeerMessage& message) {
-    const auto* proposal = as<Proposal>(message);
-    if (proposal != nullptr && std::exchange(released_, 0) > foothold_.cluster.f() && !timed_) {
-      timed_ = {proposal->block.height, next_.released, next_.held};
-    }
-    const auto* attestation = as<Attestation>(message);
-    if (attestation == nullptr || !timed_ || attestation->block.height < timed_->height) return;
-    const Duration took = foothold_.now() - timed_->released;
-    keep_score(std::exchange(timed_, std::nullopt)->held + took);
-    block_time_ = std::max(took, block_time_ - block_time_ / blocks_remembered);
+  // The puppet may wait for the gap between blocks as well.
+  virtual Duration delay() const {
+    const Duration in_period = foothold_.now().time_since_epoch() % overrun_period;
+    return within_bound() - Cadence(foothold_.cluster).blocks + std::max(overrun - in_period, Duration{});
   }
 
   void note_complaint(PeerId from, const Progress& progress) {
@@ -105,12 +72,6 @@ class SlowLeader : public Attack {
   }
 
   int share_ = first_share;
-  int marks_ = 0;
-  bool is_in_spell_ = false;
-  std::size_t released_ = 0;  // summaries, since the last proposal
-  Timed next_{};
-  std::optional<Timed> timed_;
-  Duration block_time_{};
   std::optional<std::pair<Epoch, View>> last_complaint_in_;
 };
 
@@ -126,13 +87,11 @@ class SlowLanes final : public SlowLeader {
     if (!as<SharedBatch>(message) && !as<SharedSummary>(message))
       return Attack::from_peer(from, std::move(message));  // NOLINT(bugprone-parent-virtual-call)
     foothold_.count("held back a lane");
-    foothold_.later(hold_within(share_of(LeaderWatch::full_bound(foothold_.report().leader_bound))),
-                    [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
+    hold(from, std::move(message), within_bound() - Cadence(foothold_.cluster).incomplete_blocks);
   }
 
  private:
-  // One more complaint would be enough, so it gives the others no cause.
-  Duration limit() const override { return {}; }
+  Duration delay() const override { return {}; }
 };
 
 }  // namespace

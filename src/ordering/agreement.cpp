@@ -54,7 +54,6 @@ void Agreement::leave_for(View view) {
   view_ = view;
   in_view_ = false;
   carried_to_ = accepted_ = context_.terms.start;
-  accepted_tips_.clear();
   for (auto& [height, slot] : slots_) slot.round.reset();
 }
 
@@ -62,8 +61,10 @@ void Agreement::start_view(const std::vector<Block>& carried_over) {
   in_view_ = true;
   for (const Block& block : carried_over) {
     // Kept even above the window: nobody will send it again, and this replica may be needed once it is there.
-    if (block.height > executed_ - window_below) accept(block, std::nullopt);
-    carried_to_ = accepted_ = block.height;
+    // One that has been adopted stays, since it may have been prepared.
+    if (block.height > executed_ - window_below && !slot_at(block.height).round) accept(block, std::nullopt);
+    carried_to_ = block.height;
+    accepted_ = std::max(accepted_, block.height);
   }
 }
 
@@ -90,13 +91,29 @@ void Agreement::on_proposal(const Proposal& proposal) {
 }
 
 void Agreement::accept(const Block& block, std::optional<Summaries> certificate) {
-  slot_at(block.height).round = Round{block, ballot_of(view_, block), std::move(certificate)};
+  std::optional<Round>& round = slot_at(block.height).round;
+  KEELHOLD_ASSERT(!round);
+  round = Round{block, ballot_of(view_, block), std::move(certificate)};
   accepted_ = std::max(accepted_, block.height);
-  raise_tips(accepted_tips_, block.tips);
 }
 
 void Agreement::on_prepare(const Lease& from, const Prepare& prepare) {
   record_prepare({prepare.ballot, {from, prepare.signature}});
+  if (prepare.block) adopt(prepare.ballot, *prepare.block);
+}
+
+// One of f + 1 members is honest, and has seen that the block is justified in this view. Without this, a
+// leader could keep its proposals or its new view from f honest replicas, and every block would then wait for
+// the faulty seats' votes.
+void Agreement::adopt(const Ballot& ballot, const Block& block) {
+  const auto found = slots_.find(ballot.height);
+  if (found == slots_.end() || found->second.round || !in_window(ballot.height)) return;
+  const Time now = context_.now();
+  const auto prepared = std::ranges::count_if(found->second.prepares, [&](const auto& vote) {
+    return vote && vote->ballot == ballot && !context_.verifier.has_ended(vote->endorsement.lease, now);
+  });
+  if (static_cast<std::size_t>(prepared) < context_.cluster.weak_quorum()) return;
+  if (ballot == ballot_of(view_, block)) accept(block, std::nullopt);
 }
 
 void Agreement::record_prepare(const SignedBallot& vote) {
@@ -185,7 +202,7 @@ void Agreement::send_prepare(const Slot& slot, const Round& round) const {
   if (round.certificate) {
     context_.broadcast(Proposal{view_, round.block, *round.certificate, signature});
   } else {
-    context_.broadcast(Prepare{round.ballot, signature});
+    context_.broadcast(Prepare{round.ballot, signature, round.block});
   }
 }
 
@@ -286,6 +303,22 @@ Height Agreement::accepted() const {
     if (lock.view == view_) highest = std::max(highest, height);
   }
   return highest;
+}
+
+Height Agreement::proposed_through() const {
+  Height through = decided_;
+  for (auto next = slots_.upper_bound(decided_); next != slots_.end() && next->second.round; ++next) {
+    if (next->first != through + 1 || through == decided_ + limits::pipeline_depth) break;
+    ++through;
+  }
+  return through;
+}
+
+Tips Agreement::proposed_tips() const {
+  Tips tips = decided_tips_;
+  for (Height height = proposed_through(); height > decided_; height = height - 1)
+    raise_tips(tips, slots_.at(height).round->block.tips);
+  return tips;
 }
 
 std::vector<Lock> Agreement::locks() const {

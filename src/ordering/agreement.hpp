@@ -11,6 +11,7 @@ namespace keelhold {
 //
 // Invariants:
 // - This replica prepares at most one block for each view and height, and none in a view that it has left.
+// - It prepares a block only on the leader's proposal or new view, or once f + 1 members have prepared it.
 // - It prepares height h only when it has executed h - pipeline_depth, and that is on its disk.
 // - A prepare vote lies within a synced Reservation. After a restart the replica does not know which of those
 //   votes it cast, so it casts none of them. If that leaves no quorum, the view changes.
@@ -49,11 +50,13 @@ class Agreement {
   // Every block up to here is decided.
   Height decided() const { return decided_; }
   const Tips& decided_tips() const { return decided_tips_; }
-  // Of the blocks that this view has accepted.
-  const Tips& accepted_tips() const { return accepted_tips_; }
+  // How far the blocks that are decided or accepted go without a gap, and within one pipeline.
+  Height proposed_through() const;
+  Tips proposed_tips() const;
   Height executed() const { return executed_; }
   // The highest block that this view has accepted, or locked before a restart.
   Height accepted() const;
+  bool has_accepted_any() const { return accepted_ > context_.terms.start; }
   std::vector<Lock> locks() const;
 
   const std::optional<SignedBallot>& newest_vote_of(Seat seat) const { return newest_votes_[seat]; }
@@ -88,6 +91,7 @@ class Agreement {
   bool in_window(Height height) const;
   Slot& slot_at(Height height);
   void accept(const Block& block, std::optional<Summaries> certificate);
+  void adopt(const Ballot& ballot, const Block& block);
   void record_prepare(const SignedBallot& vote);
   void note_newest(const SignedBallot& vote);
   void show_leader_if_contradicted(Slot& slot) const;
@@ -108,7 +112,6 @@ class Agreement {
   Height decided_;
   Height executed_;
   Tips decided_tips_;
-  Tips accepted_tips_;
   Reservation before_restart_;
   Reservation synced_reservation_;
   Reservation reservation_;

@@ -36,7 +36,7 @@ Ordering::Ordering(const Process& process, EffectQueue& effects, EpochTerms term
       agreement_(context_, executed),
       views_(context_, agreement_),
       proposer_(context_, summaries_, lanes_, agreement_),
-      watch_(context_, summaries_, agreement_, views_) {
+      monitor_(context_, summaries_, agreement_, views_) {
   agreement_.on_executed(executed, tips);
 }
 
@@ -86,8 +86,11 @@ void Ordering::on_message(const Lease& from, const OrderingMessage& message) {
 
 void Ordering::on_proposal(const Lease& from, const Proposal& proposal) {
   if (from.terms.seat != terms().leader_of(proposal.view)) return;
-  agreement_.on_prepare(from, {ballot_of(proposal.view, proposal.block), proposal.signature});
+  const Ballot ballot = ballot_of(proposal.view, proposal.block);
+  agreement_.on_prepare(from, {ballot, proposal.signature});
   if (!agreement_.awaits(proposal) || !proposer_.is_justified(proposal)) return;
+  // The lock would check it anyway. Checked first, it makes two accepted blocks proof against the leader.
+  if (!context_.verifier.is_genuine({from, proposal.signature}, digest_of(ballot))) return;
   agreement_.on_proposal(proposal);
   context_.send_to_writers(context_.seat(), CutNow{terms().epoch});
 }
@@ -104,7 +107,7 @@ Time Ordering::poll() {
   wake = std::min(wake, views_.poll());
   if (!closed_ && views_.leader() == context_.seat()) wake = std::min(wake, proposer_.poll(views_.view()));
   agreement_.poll();
-  return std::min(wake, watch_.poll(!closed_));
+  return std::min(wake, monitor_.poll(!closed_));
 }
 
 }  // namespace keelhold

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ordering/lanes.hpp"
-#include "ordering/leader_watch.hpp"
+#include "ordering/leader_monitor.hpp"
 #include "ordering/proposer.hpp"
 
 namespace keelhold {
@@ -26,7 +26,7 @@ class Ordering {
   // This replica has executed the epoch's last block. It goes on voting, since others may need its votes to
   // get there too, but orders nothing new.
   void close() { closed_ = true; }
-  void go_on_from(const Ordering& earlier) { watch_.go_on_from(earlier.watch_); }
+  void go_on_from(const Ordering& earlier) { monitor_.go_on_from(earlier.monitor_); }
   // About a leader that is proved faulty, or has gone.
   void complain() { views_.complain(); }
 
@@ -40,7 +40,7 @@ class Ordering {
   Lanes& lanes() { return lanes_; }
   const Agreement& agreement() const { return agreement_; }
   const Views& views() const { return views_; }
-  Duration leader_bound() const { return watch_.bound(); }
+  Duration leader_bound() const { return monitor_.bound(); }
 
  private:
   void on_proposal(const Lease& from, const Proposal& proposal);
@@ -51,7 +51,7 @@ class Ordering {
   Agreement agreement_;
   Views views_;
   Proposer proposer_;
-  LeaderWatch watch_;
+  LeaderMonitor monitor_;
   bool voting_ = false;
   bool closed_ = false;
 };

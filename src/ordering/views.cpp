@@ -163,14 +163,16 @@ Height Views::widely_decided() const {
 }
 
 Time Views::poll() {
-  if (!in_view_ && (!own_change_ || repeat_at_ <= context_.now())) send_view_change();
+  // A block that has been adopted shows that the view has started without this replica's help.
+  const bool is_needed = !in_view_ && !agreement_.has_accepted_any();
+  if (is_needed && (!own_change_ || repeat_at_ <= context_.now())) send_view_change();
   if (!in_view_) try_new_view();
   if (beat_at_ <= context_.now()) {
     beat_at_ = context_.now() + beat;
     announce();
     resend();
   }
-  return !in_view_ && own_change_ ? std::min(beat_at_, repeat_at_) : beat_at_;
+  return is_needed && own_change_ ? std::min(beat_at_, repeat_at_) : beat_at_;
 }
 
 void Views::announce() {

@@ -78,6 +78,7 @@ struct Proposal {
 struct Prepare {
   Ballot ballot;
   Signature signature{};
+  std::optional<Block> block;  // for a replica that the leader has left out
 };
 
 struct Commit {
@@ -120,7 +121,7 @@ struct Progress {
   Height decided;
 };
 
-// Hands the leader a certificate that it seems to lack. The leader watch times from here.
+// Hands the leader a certificate that it seems to lack.
 struct Reminder {
   Epoch epoch;
   std::vector<SharedSummary> summaries;

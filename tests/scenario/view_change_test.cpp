@@ -68,12 +68,13 @@ TEST_F(ViewChanges, OneReplicaAloneCannotDeposeTheLeader) {
 // Seat 0 leads, and holds back the summaries that it gets.
 class LateLeaders : public Scenario {
  protected:
-  void run_with_delay_while(const std::function<bool()>& is_late) {
+  void run_with_delay_while(Duration beyond_bound, const std::function<bool()>& is_late) {
     begin();
+    stage().run_for(1s);  // for the bound to settle
     Process& leader = take_over(0);
     leader.hooks.from_peer = [&](PeerId from, PeerMessage& message) {
       if (!is<SharedSummary>(message) || !is_late()) return !is<Reminder>(message);
-      leader.runtime().post(report(1).leader_bound - 2ms,
+      leader.runtime().post(report(1).leader_bound + beyond_bound,
                             [&leader, from, message] { leader.replica()->on_peer_message(from, message); });
       return false;
     };
@@ -88,14 +89,43 @@ class LateLeaders : public Scenario {
   }
 };
 
-TEST_F(LateLeaders, OneThatIsAlwaysJustWithinTheBoundIsReplaced) {
-  run_with_delay_while([] { return true; });
+TEST_F(LateLeaders, OneThatIsAlwaysJustBeyondTheBoundIsReplaced) {
+  run_with_delay_while(1ms, [] { return true; });
   EXPECT_EQ(report(1).view, View{1});
   EXPECT_TRUE(settles());
 }
 
+TEST_F(LateLeaders, OneThatKeepsWithinTheBoundStaysAndTheBoundIsAFewMilliseconds) {
+  run_with_delay_while(-2ms, [] { return true; });
+  EXPECT_EQ(report(1).view, View{});
+  EXPECT_LT(report(1).leader_bound, 8ms);
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(LateLeaders, OneThatIsLateNowAndThenStays) {
-  run_with_delay_while([&] { return stage().now().time_since_epoch() / 50ms % 8 == 0; });
+  run_with_delay_while(5ms, [&] { return stage().now().time_since_epoch() / 20ms % 20 == 0; });
+  EXPECT_EQ(report(1).view, View{});
+  EXPECT_TRUE(settles());
+}
+
+// Seat 3's complaint alone is not enough, and the leader could then hold up every block with its own vote.
+TEST_F(ViewChanges, AReplicaThatIsSentNoProposalAndNoNewViewStillVotes) {
+  begin();
+  silence(0);
+  drop([](Seat, Seat to, const PeerMessage& message) {
+    return to == 3 && (is<Proposal>(message) || is<NewView>(message));
+  });
+  EXPECT_TRUE(settles());
+  EXPECT_EQ(report(1).view, View{1});
+}
+
+TEST_F(ViewChanges, SlowDisksDeposeNobody) {
+  begin();
+  stage().run_for(1s);
+  for (int round = 0; round < 20; ++round) {
+    for (Seat seat = 0; seat < 4; ++seat) replica(seat).runtime().stall_log(40ms);
+    for (int count = 0; count < 20; ++count, stage().run_for(5ms)) pay();
+  }
   EXPECT_EQ(report(1).view, View{});
   EXPECT_TRUE(settles());
 }
@@ -169,7 +199,9 @@ TEST_F(ViewChanges, OfTwoLocksForOnePlaceTheLaterSurvives) {
   heal();
   silence(0);
   drop([](Seat from, Seat to, const PeerMessage& message) {
-    return from == 1 && to == 3 && is<NewView>(message);
+    const auto* prepare = as<Prepare>(message);
+    return to == 3 &&
+           ((from == 1 && is<NewView>(message)) || (prepare != nullptr && prepare->ballot.view == View{1}));
   });
   EXPECT_TRUE(settles());
   EXPECT_GT(report(3).view, View{1});

@@ -171,6 +171,49 @@ TEST(Restarts, NoHeightIsPreparedAgainThatMayHaveBeenPreparedBefore) {
   }
 }
 
+TEST_F(Proposals, AreNotPreparedUnderAFalseSignature) {
+  const Proposal unsigned_proposal = proposal();
+  deliver(member(0), unsigned_proposal);
+  EXPECT_FALSE(has_prepared(ballot_of(unsigned_proposal)));
+}
+
+struct Adoption : testing::Test, Voter {
+  void prepare_with(const Identity& from, const Ballot& ballot, const Block& block) {
+    deliver(from, Prepare{ballot, endorse(from, ballot).signature, block});
+  }
+  bool is_adopted(const Ballot& ballot, const Block& block, std::size_t votes = f + 1) {
+    for (const Seat seat : std::span(others).first(votes)) prepare_with(member(seat), ballot, block);
+    return has_prepared(ballot_of(ordering->views().view(), block)) || has_prepared(ballot);
+  }
+};
+
+TEST_F(Adoption, NeedsTheVotesOfFPlusOneLiveMembers) {
+  const Proposal missed = proposal();
+  prepare_with(expiring(6), ballot_of(missed), missed.block);
+  settle(short_lease);
+  prepare_with(successor(5), ballot_of(missed), missed.block);
+  prepare(member(4), ballot_of(proposal()));
+  EXPECT_FALSE(is_adopted(ballot_of(missed), missed.block, f));
+  EXPECT_TRUE(is_adopted(ballot_of(missed), missed.block));
+}
+
+TEST_F(Adoption, IsOnlyOfTheBlockThatWasVotedForInThisView) {
+  EXPECT_FALSE(is_adopted(ballot_of(proposal()), proposal().block));
+  const Proposal of_other_view = proposal(first + 1, View{2});
+  EXPECT_FALSE(is_adopted(ballot_of(of_other_view), of_other_view.block));
+}
+
+TEST_F(Adoption, NeverMakesASecondVoteForOnePlace) {
+  wish_for(View{2});
+  const Proposal adopted = proposal(first, View{2});
+  ASSERT_TRUE(is_adopted(ballot_of(adopted), adopted.block));
+  const Block carried = proposal().block;
+  deliver(member(2), new_view(View{2}, {lock_of({}, carried)}));
+  ASSERT_TRUE(is_in(View{2}));
+  EXPECT_FALSE(has_prepared(ballot_of(View{2}, carried)));
+  EXPECT_FALSE(is_adopted(ballot_of(View{2}, carried), carried, quorum));
+}
+
 TEST(Followers, SayAndLogNothing) {
   Voter follower(/*votes=*/false);
   follower.deliver(follower.member(0), follower.batch_after(Voter::epoch, follower.opening(0)));
