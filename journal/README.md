@@ -6,6 +6,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A view change that does not grow with the checkpoint interval](view-change-from-the-pipeline.md)
 - [Keeping a closed epoch closed against an attacker who moves](an-attacker-who-moves.md)
 - [When to give up on a leader](watching-the-leader.md)
+- [One rule for the leader](one-rule-for-the-leader.md)
 - [What a flooding peer may cost](a-flooding-peer.md)
 - [Through lanes, or through the leader?](lanes-or-through-the-leader.md)
 - [Who checks a gateway's signature](who-checks-a-signature.md)

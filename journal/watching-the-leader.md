@@ -5,6 +5,8 @@ A fixed timeout lets a faulty leader run just under it. A tight one deposes hone
 tips, its work is the same at any load, and the bound can follow the network: 15 ms plus three times the measured delay, from
 the moment that it is handed a certificate.
 
+Since superseded by [one rule for the leader](one-rule-for-the-leader.md).
+
 ## False alarms
 We expected them to be rare and harmless. On a machine short of processors they were neither: 7 to 23 leader changes in runs
 of 10 to 15 s at peak, often several in a row, with gaps of up to 420 ms. Each stall also made thousands of gateways blame

@@ -26,17 +26,15 @@ class SlowLeader : public Attack {
  public:
   using Attack::Attack;
 
-  // The puppet proposes the moment that summaries certify something, so it is the summaries that are held.
   void from_peer(PeerId from, PeerMessage message) override {
     if (const auto* progress = as<Progress>(message)) note_complaint(from, *progress);
-    if (!foothold_.leads()) return Attack::from_peer(from, std::move(message));
-    if (as<Reminder>(message)) return foothold_.count("ignored a reminder");
-    if (!as<SharedSummary>(message)) return Attack::from_peer(from, std::move(message));
-    foothold_.count("held back a proposal");
-    hold(from, std::move(message), delay());
+    if (foothold_.leads() && as<Reminder>(message)) return foothold_.count("ignored a reminder");
+    if (as<SharedSummary>(message)) owed_since_ = std::min(owed_since_, foothold_.now());
+    Attack::from_peer(from, std::move(message));
   }
 
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
+    if (as<Proposal>(message) && holds_proposals()) return hold_proposal(to, message);
     if (const auto* echo = as<Echo>(message)) {
       foothold_.count("feigned a slow network");
       return foothold_.later(echo_delay, [this, to = std::vector(to.begin(), to.end()), sent = echo->sent] {
@@ -52,15 +50,18 @@ class SlowLeader : public Attack {
  protected:
   Duration within_bound() const { return foothold_.report().leader_bound * share_ / 100; }
 
-  void hold(PeerId from, PeerMessage message, Duration wait) {
-    foothold_.later(wait, [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
-  }
-
  private:
-  // The puppet may wait for the gap between blocks as well.
-  virtual Duration delay() const {
-    const Duration in_period = foothold_.now().time_since_epoch() % overrun_period;
-    return within_bound() - Cadence(foothold_.cluster).blocks + std::max(overrun - in_period, Duration{});
+  virtual bool holds_proposals() const { return true; }
+
+  // No judge can have seen this block's certificate before the first summary since the block before.
+  void hold_proposal(std::span<const PeerId> to, const PeerMessage& proposal) {
+    const Time now = foothold_.now();
+    const Time since = std::min(std::exchange(owed_since_, never), now);
+    const Duration extra = std::max(overrun - now.time_since_epoch() % overrun_period, Duration{});
+    foothold_.count("held back a proposal");
+    foothold_.later(
+        std::max(since + within_bound() + extra - now, Duration{}),
+        [this, to = std::vector(to.begin(), to.end()), proposal] { foothold_.send(to, proposal); });
   }
 
   void note_complaint(PeerId from, const Progress& progress) {
@@ -72,6 +73,7 @@ class SlowLeader : public Attack {
   }
 
   int share_ = first_share;
+  Time owed_since_ = never;
   std::optional<std::pair<Epoch, View>> last_complaint_in_;
 };
 
@@ -87,11 +89,13 @@ class SlowLanes final : public SlowLeader {
     if (!as<SharedBatch>(message) && !as<SharedSummary>(message))
       return Attack::from_peer(from, std::move(message));  // NOLINT(bugprone-parent-virtual-call)
     foothold_.count("held back a lane");
-    hold(from, std::move(message), within_bound() - Cadence(foothold_.cluster).incomplete_blocks);
+    // The puppet may wait for the gap between blocks as well.
+    foothold_.later(within_bound() - Cadence(foothold_.cluster).incomplete_blocks,
+                    [this, from, message = std::move(message)] { foothold_.deliver(from, message); });
   }
 
  private:
-  Duration delay() const override { return {}; }
+  bool holds_proposals() const override { return false; }
 };
 
 }  // namespace

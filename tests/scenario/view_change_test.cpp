@@ -65,18 +65,27 @@ TEST_F(ViewChanges, OneReplicaAloneCannotDeposeTheLeader) {
   EXPECT_EQ(report(1).view, View{});
 }
 
-// Seat 0 leads, and holds back the summaries that it gets.
+// Seat 0 leads, and holds back each proposal, counting from the first summary since the one before.
 class LateLeaders : public Scenario {
  protected:
   void run_with_delay_while(Duration beyond_bound, const std::function<bool()>& is_late) {
     begin();
     stage().run_for(1s);  // for the bound to settle
     Process& leader = take_over(0);
-    leader.hooks.from_peer = [&](PeerId from, PeerMessage& message) {
-      if (!is<SharedSummary>(message) || !is_late()) return !is<Reminder>(message);
-      leader.runtime().post(report(1).leader_bound + beyond_bound,
-                            [&leader, from, message] { leader.replica()->on_peer_message(from, message); });
-      return false;
+    Time owed_since = never;
+    std::map<Height, Time> due;
+    leader.hooks.from_peer = [&](PeerId /*from*/, PeerMessage& message) {
+      if (is<SharedSummary>(message)) owed_since = std::min(owed_since, stage().now());
+      return !is<Reminder>(message);
+    };
+    leader.hooks.send_to_peer = [&](PeerId peer, const PeerMessage& message) {
+      const auto* proposal = as<Proposal>(message);
+      if (proposal == nullptr) return leader.node().send_to(peer, message);
+      const auto [entry, is_new] = due.try_emplace(proposal->block.height, stage().now());
+      const Time since = is_new ? std::min(std::exchange(owed_since, never), stage().now()) : never;
+      if (is_new && is_late()) entry->second = since + report(1).leader_bound + beyond_bound;
+      leader.runtime().post(std::max(entry->second - stage().now(), Duration{}),
+                            [&leader, peer, message] { leader.node().send_to(peer, message); });
     };
     for (Seat round = 0; round < 400; ++round) {
       for (Seat door = 1; door < 4; ++door) {
@@ -90,20 +99,20 @@ class LateLeaders : public Scenario {
 };
 
 TEST_F(LateLeaders, OneThatIsAlwaysJustBeyondTheBoundIsReplaced) {
-  run_with_delay_while(1ms, [] { return true; });
+  run_with_delay_while(2ms, [] { return true; });
   EXPECT_EQ(report(1).view, View{1});
   EXPECT_TRUE(settles());
 }
 
 TEST_F(LateLeaders, OneThatKeepsWithinTheBoundStaysAndTheBoundIsAFewMilliseconds) {
-  run_with_delay_while(-2ms, [] { return true; });
+  run_with_delay_while(-500us, [] { return true; });
   EXPECT_EQ(report(1).view, View{});
   EXPECT_LT(report(1).leader_bound, 8ms);
   EXPECT_TRUE(settles());
 }
 
 TEST_F(LateLeaders, OneThatIsLateNowAndThenStays) {
-  run_with_delay_while(5ms, [&] { return stage().now().time_since_epoch() / 20ms % 20 == 0; });
+  run_with_delay_while(20ms, [&] { return stage().now().time_since_epoch() / 4ms % 200 == 0; });
   EXPECT_EQ(report(1).view, View{});
   EXPECT_TRUE(settles());
 }
@@ -111,9 +120,10 @@ TEST_F(LateLeaders, OneThatIsLateNowAndThenStays) {
 // Seat 3's complaint alone is not enough, and the leader could then hold up every block with its own vote.
 TEST_F(ViewChanges, AReplicaThatIsSentNoProposalAndNoNewViewStillVotes) {
   begin();
-  silence(0);
-  drop([](Seat, Seat to, const PeerMessage& message) {
-    return to == 3 && (is<Proposal>(message) || is<NewView>(message));
+  drop([](Seat from, Seat to, const PeerMessage& message) {
+    if (from == 0) return is<Proposal>(message);
+    return from == 1 &&
+           (is<Commit>(message) || (to == 3 && std::holds_alternative<OrderingMessage>(message)));
   });
   EXPECT_TRUE(settles());
   EXPECT_EQ(report(1).view, View{1});
