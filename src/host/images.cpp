@@ -5,8 +5,10 @@
 #include <set>
 
 #include "base/files.hpp"
+#include "base/mirrored_file.hpp"
 #include "host/linker.hpp"
 #include "io/cluster_files.hpp"
+#include "io/disk_files.hpp"
 
 namespace keelhold {
 namespace {
@@ -46,15 +48,20 @@ Expected<Bytes> load_approved(const fs::path& store, const ImageFile& file) {
   return bytes;
 }
 
-Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u64 above_version = 0) {
-  const auto bytes = load_file(file, max_approval_bytes);
-  KEELHOLD_TRY(bytes);
-  auto approval = decode<Approval>(*bytes);
+Expected<Approval> check_approval(const Cluster& cluster, const fs::path& file, ByteView bytes,
+                                  u64 above_version = 0) {
+  auto approval = decode<Approval>(bytes);
   if (approval && approval->list.version <= above_version) return Approval{};
   if (!approval || !is_signed_by_operators(cluster, approval->subject(), approval->signatures)) {
     return failure("{} is not signed by this cluster's operators", file.string());
   }
   return approval;
+}
+
+Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u64 above_version = 0) {
+  const auto bytes = load_file(file, max_approval_bytes);
+  KEELHOLD_TRY(bytes);
+  return check_approval(cluster, file, *bytes, above_version);
 }
 
 std::set<fs::path> entries_of(const fs::path& folder) {
@@ -185,13 +192,28 @@ ApprovedImages::ApprovedImages(const Cluster& cluster, fs::path store, fs::path 
   (void)recall();  // refresh() tries again, and says why it fails
 }
 
-// While the remembered list is unreadable nothing is approved, since the store's may be older. One that is
-// damaged is replaced by the store's, which the operators have signed.
+// While the remembered list is unreadable nothing is approved, since the store's may be older. Only if
+// both its copies are damaged is it replaced by the store's, which the operators have signed.
 Expected<> ApprovedImages::recall() {
-  const auto remembered = load_approval(cluster_, memory_);
-  if (is_unreadable(remembered)) return tl::unexpected(remembered.error());
-  if (remembered) list_ = remembered->list;
+  const auto files = open_disk_files(memory_.parent_path());
+  KEELHOLD_TRY(files);
+  const auto file = read_mirrored(**files, memory_.filename(), max_approval_bytes);
+  // Files takes a link for a missing file, but the list may be behind it.
+  std::error_code none;
+  const bool is_hidden = is_unreadable(file) || (!file && fs::is_symlink(memory_, none));
+  if (is_hidden) return tl::unexpected(file.error());
+  if (!file) return {};
+  const auto remembered = check_approval(cluster_, memory_, file->contents);
+  if (!remembered) return {};
+  list_ = remembered->list;
+  if (file->needs_repair) unsaved_ = file->contents;
   return {};
+}
+
+Expected<> ApprovedImages::remember() {
+  const auto files = open_disk_files(memory_.parent_path());
+  KEELHOLD_TRY(files);
+  return write_mirrored(**files, memory_.filename(), unsaved_);
 }
 
 Expected<> ApprovedImages::refresh() {
@@ -203,7 +225,7 @@ Expected<> ApprovedImages::refresh() {
     list_ = approval->list;
     unsaved_ = encode(*approval);
   }
-  if (!unsaved_.empty()) KEELHOLD_TRY(store_file(memory_, unsaved_, Readers::everyone));
+  if (!unsaved_.empty()) KEELHOLD_TRY(remember());
   unsaved_.clear();
   return {};
 }

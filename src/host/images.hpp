@@ -54,7 +54,7 @@ Expected<Image> link_image(const ImageList& list, const std::filesystem::path& s
 // One host's view of a store.
 class ApprovedImages {
  public:
-  // The newest approval that the host has seen is kept in the file `memory`.
+  // The newest approval that the host has seen is kept in the mirrored file `memory`.
   ApprovedImages(const Cluster& cluster, std::filesystem::path store, std::filesystem::path memory);
 
   // Adopts the store's list if it is newer. If that is no good, the last good one stays in force. One that
@@ -65,6 +65,7 @@ class ApprovedImages {
 
  private:
   Expected<> recall();
+  Expected<> remember();
 
   const Cluster& cluster_;
   std::filesystem::path store_;

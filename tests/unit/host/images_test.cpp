@@ -85,6 +85,23 @@ TEST_F(ImagesTest, AHostNeverGoesBackToAnOlderList) {
   EXPECT_TRUE(load(images, "new", Role::replica));
 }
 
+TEST_F(ImagesTest, AFlippedBitInAHostsLastListRevivesNoOlderOne) {
+  ASSERT_TRUE(approve("old"));
+  fs::copy(store_ / "approved", scratch_.path / "earlier");
+  ASSERT_TRUE(approve("new"));
+  ASSERT_TRUE(start_host().refresh());
+  fs::copy(scratch_.path / "earlier", store_ / "approved", fs::copy_options::overwrite_existing);
+  // The second flip is survived only if the first was repaired.
+  for (const std::size_t half : {0U, 1U}) {
+    Bytes memory = load_file(scratch_.path / "memory", mib).value();
+    memory.at(half * memory.size() / 2 + 100) ^= 1;
+    ASSERT_TRUE(store_file(scratch_.path / "memory", memory, Readers::everyone));
+    ApprovedImages images = start_host();
+    ASSERT_TRUE(images.refresh());
+    ASSERT_EQ(images.list().version, 2U);
+  }
+}
+
 // A replica that was broken into could otherwise keep its own image approved, by filling the disk.
 TEST_F(ImagesTest, AListThatCannotBeRememberedIsInForceAllTheSame) {
   ASSERT_TRUE(approve("old"));
