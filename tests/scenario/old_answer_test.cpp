@@ -220,6 +220,27 @@ TEST_F(BorrowedAnswers, OneDoorCannotHideAReplacedWardenFromWhoeverProposesTheNe
   EXPECT_EQ(term_of(roster.value().at(1)), 1U);
 }
 
+// Two replacements were signed at once. The operators' directory has one list, and the leases the other.
+TEST_F(BorrowedAnswers, ReplacingAThirdSeatsWardenMergesTwoListsThatDiffer) {
+  begin();
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
+  ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1; }));
+  stage().run_for(3s);
+
+  const SignedWardenList rival = stage().keys.replace_warden(2);
+  const Cluster directory = Cluster::from(stage().cluster().genesis(), rival).value();
+  WardenList present;
+  const Tool tool(stage(), 0s, [&](Tool& shell) {
+    OperatorDesk desk(directory, shell, test_key("stranger"), 30s);
+    if (desk.roster()) present = desk.wardens();
+  });
+  ASSERT_TRUE(eventually([&] { return tool.has_ended(); }));
+  const WardenList merged = present.with_next(3, TestCluster::later_warden_key(3, 1).public_key());
+  ASSERT_EQ(merged.appointments.size(), 3U);
+  for (const Seat seat : {Seat{1}, Seat{2}, Seat{3}})
+    EXPECT_TRUE(merged.covers(stage().keys.replace_warden(seat).list)) << "seat " << seat;
+}
+
 TEST_F(BorrowedAnswers, ANewWardenThatIsShownAnOldHeaderStillTakesOverEveryShard) {
   Plan plan = calm_plan(
       {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}, .segment_bits = 4});
