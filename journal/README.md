@@ -53,6 +53,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Replacing a warden](replacing-a-warden.md)
 - [Witnessing a warden's state, and an unbounded window](witnessing-a-wardens-state.md)
 - [Recovering from the survivors](recovering.md)
+- [Requests outside blocks are listed, not executed](requests-outside-blocks.md)
 - [Signing all that matters, and seeing all that is signed](signed-unseen.md)
 - [The deployer hands over input, never state](joining.md)
 - [Keeping a thief out of the operators' way](the-operators-way.md)

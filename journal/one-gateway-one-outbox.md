@@ -135,5 +135,5 @@ A sixth review looked at recoveries that lose the end of the journal.
 - A rescue also discards a waiting payment whose key has expired, or that had none and was released. It names each.
 - A payment that names no gateway pays again through another.
 - A machine that is restored with its memory shares its origin and its session with the original.
-- `recover` executes signed requests that it finds outside any block. It skips those that a survivor's state shows as fenced, but cannot know what lost blocks had fenced, made void or declined.
+- `recover` cannot know what lost blocks had fenced, made void or declined, so it [only lists](requests-outside-blocks.md) the transfers that it finds outside any block.
   Such a transfer is then paid beside the one that replaced it. Executing none of them would end that, and would lose saved transfers that a lagging survivor holds.

@@ -14,8 +14,8 @@ and the operators are asked.
 
 **A wrong guess.** The first design followed a block on one seat's word if all its requests were signed by their gateways. That cannot mint,
 but it can lose: a liar leaves out a saved transfer and puts in the same gateway's next order, whose floor voids it. It is now a dispute like
-any other. Two honest survivors never need it, since one of them locked every decided block. Requests outside blocks run by rising floor for
-the same reason.
+any other. Two honest survivors never need it, since one of them locked every decided block. Requests outside blocks are
+[listed and not executed](requests-outside-blocks.md).
 
 **Working the ledger out again.** A survivor's checkpoint gives only the journal and admitted gateways' keys. Balances and spent ids come
 from executing every entry again. That takes longer than restoring pages, but a trusted seat cannot hide a changed balance or a cleared id

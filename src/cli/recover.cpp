@@ -1,6 +1,8 @@
 #include "cluster/recover.hpp"
 
 #include <charconv>
+#include <fstream>
+#include <sstream>
 
 #include "admin/operator_desk.hpp"
 #include "cli/command.hpp"
@@ -69,6 +71,33 @@ void report(const Descent& descent, std::size_t seats, Output& output) {
   for (const std::string& line : describe(descent, seats)) output.say("{}", line);
 }
 
+// Counts the file's rows, since a recovery that was cut short and is finished now has nothing else.
+void report_left_out(std::istream& csv, const std::string& where, Output& output) {
+  u64 transfers = 0;
+  u64 orders = 0;
+  std::string row;
+  std::getline(csv, row);  // the heading
+  while (std::getline(csv, row)) ++(row.starts_with("transfer,") ? transfers : orders);
+  output.json["left_out_transfers"] = transfers;
+  output.json["left_out_orders"] = orders;
+  if (transfers + orders == 0) return;
+  output.say("LEFT OUT: {} transfers and {} operators' orders that were in no surviving block. {}", transfers,
+             orders, where);
+  output.say(
+      "  Unless the ledger is Complete, they may have been confirmed, or else declined and replaced. Each "
+      "member "
+      "must check its transfers against its own records, and pay again those that are still owed. The "
+      "operators must do the same with their orders.");
+}
+
+Expected<> report_left_out(const ClusterDirectory& directory, Output& output) {
+  std::ifstream csv(directory.left_out());
+  if (!csv) return failure("the ledger is recovered, but {} cannot be read", directory.left_out().string());
+  report_left_out(csv, fmt::format("They are listed in {}.", directory.left_out().string()), output);
+  output.json["left_out"] = directory.left_out();
+  return {};
+}
+
 Expected<> recover_here(const Options& options, const ClusterDirectory& directory, Output& output) {
   const auto reservation = reserve_local(directory);
   KEELHOLD_TRY(reservation);
@@ -87,6 +116,7 @@ Expected<> recover_here(const Options& options, const ClusterDirectory& director
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
   report(*cluster->genesis().descent, cluster->seats(), output);
+  KEELHOLD_TRY(report_left_out(directory, output));
   output.json["kept"] = *kept;
   output.say("The old disks are kept in {}. `keelhold up` starts the new cluster.", kept->string());
   return {};
@@ -105,6 +135,7 @@ Expected<> recover_elsewhere(const Options& options, const Cluster& cluster, con
       recover_into(lost, survivors, *plan, options.images.value_or(built_images(plan->drill)), directory);
   KEELHOLD_TRY(founding);
   report(*founding->genesis.descent, cluster.seats(), output);
+  KEELHOLD_TRY(report_left_out(directory, output));
   output.json["signatures_missing"] = founding->missing();
   if (founding->missing() == 0) return {};
   output.say("No machine can join until {} operators have signed {}.", founding->missing(),
@@ -122,14 +153,16 @@ Expected<> recover(const Options& options, Output& output) {
   const auto survivors = gather(options, lost);
   KEELHOLD_TRY(survivors);
   if (!options.only_examine) return recover_elsewhere(options, *cluster, lost, *survivors, output);
-  const auto descent = examine(lost, *survivors);
-  KEELHOLD_TRY(descent);
-  report(*descent, cluster->seats(), output);
+  const auto found = examine(lost, *survivors);
+  KEELHOLD_TRY(found);
+  report(found->descent, cluster->seats(), output);
+  std::istringstream csv(found->left_out);
+  report_left_out(csv, "A recovery lists them in a file.", output);
   if (options.motion.empty()) return {};
   const auto motion = load_motion(options.motion);
   KEELHOLD_TRY(motion);
   KEELHOLD_TRY(check_concerns(*motion, *cluster, lost.root()));
-  if (!motion->is_founding() || motion->genesis.descent != *descent)
+  if (!motion->is_founding() || motion->genesis.descent != found->descent)
     return failure("{} does not found a cluster on these findings: do not sign it", options.motion.string());
   output.say("{} has exactly these findings.", options.motion.string());
   return {};

@@ -27,6 +27,8 @@ class ClusterDirectory {
   Path founding_motion() const { return root_ / "founding.motion"; }
   // The ledger and the segments that a recovered cluster starts from.
   Path recovered() const { return root_ / "recovered"; }
+  // The requests that a recovery found outside any block, and did not execute.
+  Path left_out() const { return root_ / "left-out.csv"; }
 
   // Secret.
   Path keys() const { return root_ / "keys"; }
@@ -61,6 +63,7 @@ class ClusterDirectory {
             warden_list(),
             founding_motion(),
             recovered(),
+            left_out(),
             keys(),
             wardens(),
             hosts(),

@@ -1,6 +1,7 @@
 #include "cluster/recover.hpp"
 
 #include "cluster/provision.hpp"
+#include "io/cluster_files.hpp"
 #include "io/disk_files.hpp"
 #include "salvage/salvage.hpp"
 #include "vault/segment_file.hpp"
@@ -90,8 +91,8 @@ Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {
 }
 
 Expected<Descent> write_ledger(const Cluster& cluster, const ClusterDirectory& lost,
-                               const Survivors& survivors, const fs::path& folder) {
-  const auto files = open_disk_files(folder);
+                               const Survivors& survivors, const ClusterDirectory& directory) {
+  const auto files = open_disk_files(directory.recovered());
   KEELHOLD_TRY(files);
   auto salvaged = salvage(cluster, lost, survivors, [&](const SealedSegment& segment) {
     return write_segment(cluster, **files, segment);
@@ -99,13 +100,14 @@ Expected<Descent> write_ledger(const Cluster& cluster, const ClusterDirectory& l
   KEELHOLD_TRY(salvaged);
   const auto written = CheckpointFile::write(**files, Height{}, salvaged->ledger.snapshot());
   KEELHOLD_TRY(written);
+  KEELHOLD_TRY(store_file(directory.left_out(), bytes_of(to_csv(salvaged->left_out)), Readers::owner));
   salvaged->descent.ledger = written->name().manifest;
   return salvaged->descent;
 }
 
 Expected<Motion> found(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
                        const ClusterPlan& plan, const fs::path& images, const ClusterDirectory& directory) {
-  const auto descent = write_ledger(cluster, lost, survivors, directory.recovered());
+  const auto descent = write_ledger(cluster, lost, survivors, directory);
   KEELHOLD_TRY(descent);
   fs::copy(lost.gateway_public_keys(), directory.gateway_public_keys());
   const Ancestor ancestor{cluster, lost, *descent};
@@ -165,13 +167,13 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   return survivors;
 }
 
-Expected<Descent> examine(const ClusterDirectory& lost, const Survivors& survivors) {
+Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& survivors) {
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
   const auto discard = [](const SealedSegment& /*segment*/) { return Expected<>{}; };
   return salvage(*cluster, lost, survivors, discard).map([](Salvaged salvaged) {
     salvaged.descent.ledger = digest_of(manifest_of(Height{}, salvaged.ledger.snapshot()));
-    return salvaged.descent;
+    return Examination{salvaged.descent, to_csv(salvaged.left_out)};
   });
 }
 

@@ -22,8 +22,13 @@ struct Survivors {
 // The hosts' homes that are in the directory.
 Expected<Survivors> survivors_in(const ClusterDirectory& directory);
 
+struct Examination {
+  Descent descent;
+  std::string left_out;  // as a recovery would write it to ClusterDirectory::left_out()
+};
+
 // Writes nothing.
-Expected<Descent> examine(const ClusterDirectory& lost, const Survivors& survivors);
+Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& survivors);
 
 // As deploy() does, but the ledger and the operators are those of `lost`. If the plan names no keys, those in
 // `lost` are copied, and sign the founding motion.

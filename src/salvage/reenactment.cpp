@@ -19,6 +19,7 @@ Expected<> Reenactment::apply(ByteView entries) {
 void Reenactment::execute(const OperatorOrder& order) {
   time_ = ledger_.time_set_by(order, time_).value_or(time_);
   ledger_.execute(order, time_);
+  if (order.serial == next_serial_) ++next_serial_;
 }
 
 void Reenactment::execute(const JournalEntry& entry) {

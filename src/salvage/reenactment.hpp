@@ -23,6 +23,7 @@ class Reenactment {
   Ledger& ledger() { return ledger_; }
   // No earlier than the last entry's.
   Time time() const { return time_; }
+  u64 next_serial() const { return next_serial_; }
 
  private:
   void execute(const JournalEntry& entry);
@@ -32,6 +33,7 @@ class Reenactment {
   Ledger ledger_;
   const Ledger* last_seen_;
   Time time_;
+  u64 next_serial_ = 1;
 };
 
 }  // namespace keelhold

@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "ordering/cut.hpp"
 #include "salvage/findings.hpp"
 #include "salvage/reenactment.hpp"
 #include "salvage/trail.hpp"
@@ -18,16 +17,6 @@ tl::unexpected<Error> disputed(std::string_view what) {
       "{}: add --trust-seat N for a seat that you know was not broken into, or --ignore-seat N for one that "
       "was",
       what);
-}
-
-bool is_unexecuted(const Batch& batch, const Chain& chain) {
-  if (batch.epoch != chain.terms.epoch) return batch.epoch > chain.terms.epoch;
-  return batch.id() > tip_in(chain.tips, batch.lane).id();
-}
-
-bool pays(const GatewayOrder& order) {
-  return std::ranges::any_of(order.operations,
-                             [](const Operation& one) { return std::holds_alternative<Transfer>(one); });
 }
 
 std::vector<Seat> survivors_of(const Remains& remains) {
@@ -72,6 +61,7 @@ class Salvager {
         remains_(remains),
         trail_(trail),
         proved_(proved),
+        stragglers_(cluster, remains, trail.certain),
         reenactment_(cluster, orders.opening_keys, trail.state ? &trail.state->ledger() : nullptr) {}
 
   Expected<> run() {
@@ -101,7 +91,7 @@ class Salvager {
                           .survivors = survivors_of(remains_),
                           .trusted = trail_needed_trust || used_trust_ ? orders_.trusted : std::nullopt,
                           .flaws = flaws_of(remains_, trail_)};
-    return {std::move(reenactment_.ledger()), descent};
+    return {std::move(reenactment_.ledger()), descent, std::move(left_out_)};
   }
 
  private:
@@ -206,6 +196,7 @@ class Salvager {
 
   // Whoever is trusted, the journal must begin with what f + 1 seats agree on.
   Expected<> take_entries(ByteView entries) {
+    stragglers_.drop_recorded(entries);
     const u64 size = journal().size();
     const bool passes_mark = size < proved_.size && proved_.size - size <= entries.size() / entry_bytes;
     const std::size_t split = passes_mark ? (proved_.size - size) * entry_bytes : 0;
@@ -216,41 +207,18 @@ class Salvager {
     return applied ? applied : contradiction(applied.error().message);
   }
 
-  // The journal does not show sessions, so only a survivor's state can tell, and only if it is as new as the
-  // journal. An admission that came after that state has ended every session that the state knows.
-  bool may_be_fenced(const GatewayOrder& order, bool is_state_current) {
-    if (order.session == no_session) return false;
-    if (!is_state_current) return true;
-    const Ledger& seen = trail_.state->ledger();
-    const Ledger& now = reenactment_.ledger();
-    if (order.gateway >= std::min(seen.gateway_count(), now.gateway_count())) return false;
-    const bool is_admitted_anew = now.read(order.gateway, GatewayField::admissions) !=
-                                  seen.read(order.gateway, GatewayField::admissions);
-    return is_admitted_anew ? order.session <= seen.read(order.gateway, GatewayField::session)
-                            : seen.is_fenced(order);
-  }
-
-  // An id that has a verdict does nothing. But if blocks are lost, one of them may have declined, voided or
-  // fenced what is executed here.
+  // Only a revocation is executed, if its serial is due: it pays nobody, and without it a stolen key could
+  // spend. Any other order may have been withdrawn in a lost block, and given again under a later serial.
   void take_stragglers() {
-    const bool is_state_current = trail_.state && trail_.state->ledger().journal().size() == journal().size();
-    std::multimap<u64, OperatorOrder> by_serial;
-    // A floor voids the ids below it, so those go first.
-    std::multimap<TransferId, GatewayOrder> by_floor;
-    for (const auto& [digest, batch] : remains_.batches) {
-      if (trail_.certain && !is_unexecuted(*batch, *trail_.certain)) continue;
-      for (const Request& request : batch->requests()) {
-        const auto* gateways = std::get_if<GatewayRequest>(&request);
-        const auto* operators = std::get_if<OperatorRequest>(&request);
-        if (gateways != nullptr && pays(gateways->order) && is_authentic(cluster_, request))
-          by_floor.emplace(gateways->order.floor, gateways->order);
-        if (operators != nullptr && is_authentic(cluster_, request))
-          by_serial.emplace(operators->order.serial, operators->order);
+    left_out_.transfers = stragglers_.transfers(reenactment_.ledger());
+    const u64 first_unspent = reenactment_.next_serial();
+    for (const OperatorOrder& order : stragglers_.orders()) {
+      const bool is_due = order.serial == reenactment_.next_serial();
+      if (is_due && std::holds_alternative<RevokeGateway>(order.action)) {
+        reenactment_.execute(order);
+      } else if (order.serial >= first_unspent) {
+        left_out_.orders.push_back(order);
       }
-    }
-    for (const auto& [serial, order] : by_serial) reenactment_.execute(order);
-    for (const auto& [floor, order] : by_floor) {
-      if (!may_be_fenced(order, is_state_current)) reenactment_.ledger().execute(order, reenactment_.time());
     }
   }
 
@@ -262,6 +230,8 @@ class Salvager {
   const Trail& trail_;
   const JournalPrefix proved_;
   bool used_trust_ = false;
+  Stragglers stragglers_;
+  LeftOut left_out_;
   Reenactment reenactment_;
 };
 

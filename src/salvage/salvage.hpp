@@ -5,12 +5,13 @@
 //   1. remains       what each seat's disks say
 //   2. trail         the journal, from a checkpoint and the blocks after it
 //   3. reenactment   the ledger, from that whole journal, and from any later segments of the trusted seat
-//   4. stragglers    signed requests that survivors hold outside any block: they may have been saved too
+//   4. stragglers    signed requests that survivors hold outside any block: listed, and not executed
 //
 // The same disks always give the same ledger, so each operator can check the result alone.
 
 #include "ledger/preload.hpp"
 #include "salvage/remains.hpp"
+#include "salvage/stragglers.hpp"
 
 namespace keelhold {
 
@@ -24,6 +25,7 @@ struct SalvageOrders {
 struct Salvaged {
   Ledger ledger;
   Descent descent;  // all but the ledger's digest
+  LeftOut left_out;
 };
 
 // Hands `sink` every sealed segment, in order. Rather than guess, it fails, and says what the operators must

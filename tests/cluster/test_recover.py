@@ -103,6 +103,8 @@ def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
     recovered = cluster.json("recover")
     assert recovered["journal_root"] == found["journal_root"]
     assert (recovered["surviving_logs"], recovered["trusted_seat"]) == ([2, 3], None)
+    listed = Path(recovered["left_out"]).read_text().splitlines()[1:]
+    assert len(listed) == recovered["left_out_transfers"] == found["left_out_transfers"]
     founding = admin("show", cluster.dir / "founding.motion", "--dir", old)
     assert founding["signatures_missing"] == 0
     # Whoever ran it could have put any balances and keys beside the true journal.

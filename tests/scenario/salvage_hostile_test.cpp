@@ -74,8 +74,8 @@ TEST_F(HostileSalvages, ALockThatIsForgedWithAWholeRostersKeysMintsNothing) {
   expect_nothing_minted(salvage_from(disks_of({liar, honest}), honest));
 }
 
-// An honest survivor has locked a block that may have been decided. Another payment has the same id, and
-// would go first outside any block, so the balance shows whether that block was followed.
+// An honest survivor has locked a block that may have been decided. Another payment has the same id, so
+// the balance shows which block was followed.
 class RivalLocks : public HostileSalvages {
  protected:
   void SetUp() override {

@@ -1,12 +1,23 @@
 // What `recover` does with requests that survivors hold outside any block.
 
-#include "audit/replay.hpp"
+#include "salvage/findings.hpp"
+#include "salvage/reenactment.hpp"
 #include "scenario/salvages.hpp"
 
 namespace keelhold::sim {
 namespace {
 
-TEST_F(Salvages, TransfersThatTheOnlySurvivorHeldOutsideAnyBlockAreKept) {
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::vector<TransferId> ids_left_out(const Salvaged& salvaged) {
+  std::vector<TransferId> ids;
+  for (auto [next, end] = salvaged.left_out.transfers.equal_range(1); next != end; ++next)
+    ids.push_back(next->second.id);
+  return ids;
+}
+
+TEST_F(Salvages, TransfersThatTheOnlySurvivorHeldOutsideAnyBlockAreListedAndNotPaid) {
   begin();
   drop([](Seat, Seat to, const PeerMessage& message) { return to == 3 && !is<SharedBatch>(message); });
   std::vector<GatewayRequest> requests;
@@ -17,10 +28,15 @@ TEST_F(Salvages, TransfersThatTheOnlySurvivorHeldOutsideAnyBlockAreKept) {
   EXPECT_THAT(salvage_from(disks_of({3})).error().message, HasSubstr("--trust-seat"));
   auto salvaged = salvage_from(disks_of({3}), 3).value();
   EXPECT_EQ(salvaged.descent.trusted, 3);
+  EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1000U);
+  EXPECT_THAT(ids_left_out(salvaged), ElementsAre(1, 2, 3, 4, 5, 6));
+  EXPECT_THAT(to_csv(salvaged.left_out), HasSubstr("\ntransfer,1,6,1,3,1," + to_hex(Reference{}) + "\n"));
+  for (const GatewayRequest& request : requests)
+    EXPECT_EQ(salvaged.ledger.execute(request.order, stage().now()).at(0).outcome, Outcome::ok);
   for (const GatewayRequest& request : requests) expect_paid_once(salvaged, request, 1006);
 }
 
-TEST_F(Salvages, ATransferOutsideAnyBlockIsKeptUnlessItsSessionHadEnded) {
+TEST_F(Salvages, ATransferOutsideAnyBlockIsListedWhateverItsSession) {
   begin();
   const auto settle = [&](SessionNumber session, const Operation& operation) {
     return settle_at_seat_0(order_in(session, operation));
@@ -36,8 +52,10 @@ TEST_F(Salvages, ATransferOutsideAnyBlockIsKeptUnlessItsSessionHadEnded) {
   ASSERT_EQ(settle(first + 2, Transfer{3, 1, 3, 20}), Outcome::ok);
   stage().run_for(50ms);
   cut_all_power();
-  Ledger ledger = std::move(salvage_from(disks_of({3}), 3).value().ledger);
-  EXPECT_EQ(ledger.accounts()[3].balance, 1021U);
+  Salvaged salvaged = salvage_from(disks_of({3}), 3).value();
+  EXPECT_THAT(ids_left_out(salvaged), ElementsAre(2, 3));
+  Ledger& ledger = salvaged.ledger;
+  EXPECT_EQ(ledger.accounts()[3].balance, 1001U);
   const auto read = stage().keys.request(1, {ReadGateway{GatewayField::last_origin}});
   EXPECT_EQ(ledger.execute(read.order, stage().now()).at(0).value, 5U) << "a lost outbox is still found out";
 }
@@ -77,7 +95,82 @@ TEST_F(SalvagedFences, HoldIfNoStateIsBelieved) {
 TEST_F(SalvagedFences, HoldIfTheJournalGoesOnBeyondTheState) {
   std::vector<SurvivingDisk> disks = vaults_ahead_of_seat_3();
   for (SurvivingDisk& disk : disks) disk.seat = 3;
-  EXPECT_EQ(salvage_from(disks, 3).value().ledger.accounts()[3].balance, 1500U);
+  const Salvaged salvaged = salvage_from(disks, 3).value();
+  EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1500U);
+  EXPECT_THAT(ids_left_out(salvaged), ElementsAre(2)) << "the journal has id 1";
+}
+
+// The lost blocks paid one request of two, and the survivor holds both.
+class ReplacedStragglers : public SalvagedFences {
+ protected:
+  void SetUp() override {
+    begin();
+    ASSERT_EQ(settle_at_seat_0(stage().keys.request(1, {ReadNextId{}})), Outcome::ok);
+    stage().run_for(50ms);
+    drop([](Seat, Seat to, const PeerMessage& message) { return to == 3 && !is<SharedBatch>(message); });
+  }
+
+  Outcome give(const OperatorOrder& given) {
+    return settle_at_seat_0(stage().keys.request(given), TestCluster::operator_key(0));
+  }
+
+  Salvaged lose_cluster() {
+    stage().run_for(50ms);
+    cut_all_power();
+    return salvage_from(disks_of({3}), 3).value();
+  }
+
+  void expect_both_listed_and_neither_paid() {
+    const Salvaged salvaged = lose_cluster();
+    EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1000U);
+    EXPECT_THAT(ids_left_out(salvaged), ElementsAre(1, 2));
+  }
+};
+
+TEST_F(ReplacedStragglers, AFencedTransferIsNotPaid) {
+  pay_from_a_restored_backup();
+  expect_both_listed_and_neither_paid();
+}
+
+TEST_F(ReplacedStragglers, ADeclinedTransferIsNotPaid) {
+  ASSERT_EQ(settle_at_seat_0(order(1, 1500)), Outcome::insufficient_funds);
+  ASSERT_EQ(give({1, FundAccount{1, 5000}}), Outcome::ok);
+  ASSERT_EQ(settle_at_seat_0(order(2, 1500)), Outcome::ok);
+  expect_both_listed_and_neither_paid();
+}
+
+TEST_F(ReplacedStragglers, AVoidTransferIsNotPaid) {
+  ASSERT_EQ(settle_at_seat_0(order(2, 500)), Outcome::ok);  // its floor voids id 1
+  ASSERT_EQ(settle_at_seat_0(order(1, 500)), Outcome::decided_earlier);
+  expect_both_listed_and_neither_paid();
+}
+
+TEST_F(ReplacedStragglers, AWithdrawnFundingMintsNothing) {
+  ASSERT_EQ(give({1, OpenAccounts{1, 0}}), Outcome::invalid);  // spends the serial
+  ASSERT_EQ(give({1, FundAccount{3, 500}}), Outcome::decided_earlier);
+  ASSERT_EQ(give({2, FundAccount{3, 500}}), Outcome::ok);
+  const Salvaged salvaged = lose_cluster();
+  EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1000U);
+  EXPECT_EQ(salvaged.left_out.orders.size(), 3U);
+  EXPECT_THAT(to_csv(salvaged.left_out), HasSubstr("\nfunding,,2,,3,500,"));
+}
+
+TEST_F(ReplacedStragglers, ATransferIsListedOnlyUnderAKeyThatTheOperatorsAdmitted) {
+  const auto signed_by = [&](const SigningKey& key, TransferId id) {
+    GatewayRequest request = order(id, 1);
+    request.order.key = key.public_key();
+    request.signature = stage().cluster().sign(key, digest_of(request.order));
+    return request;
+  };
+  ASSERT_EQ(give({1, AdmitGateway{1, 1, test_key("later").public_key()}}), Outcome::ok);
+  GatewayRequest unsigned_one = order(3, 1);
+  unsigned_one.signature = {};
+  const std::vector<Request> requests{signed_by(test_key("later"), 1), signed_by(test_key("later"), 1),
+                                      signed_by(test_key("stranger"), 2), unsigned_one};
+  stage().run_for(50ms);
+  cut_all_power();
+  forge_log(3, {OrderingRecord{make_batch(header_after(Epoch{9}, tip_in(Tips{}, {})), requests)}});
+  EXPECT_THAT(ids_left_out(salvage_from(disks_of({3}), 3).value()), ElementsAre(1));
 }
 
 // Every seat's log is intact, and holds requests that no block took in.
@@ -104,20 +197,23 @@ class SalvagedStragglers : public Salvages {
   }
 };
 
-TEST_F(SalvagedStragglers, AnOrderToSetTheTimeLeavesAJournalThatPassesTheAudit) {
+TEST_F(SalvagedStragglers, AnOrderToSetTheTimeIsListedAndTheLedgerIsComplete) {
   stop_ordering();
-  stage().run_for(200ms);
   submit(0, TestCluster::operator_key(0), stage().keys.request(OperatorOrder{1, SetTime{stage().now()}}));
-  const Salvaged salvaged = lose_cluster();
-  ASSERT_TRUE(last_entry().begins_era());
-  EXPECT_EQ(salvaged.descent.time, last_entry().time);
-  Replay replay(stage().cluster().genesis().opening);
-  for (codec::Reader reader(entries); !reader.at_end();) {
-    JournalEntry entry;
-    ASSERT_TRUE(reader.read(entry));
-    const auto applied = replay.apply(entry);
-    ASSERT_TRUE(applied) << applied.error().message;
-  }
+  const Expected<Salvaged> salvaged = lose_cluster();
+  EXPECT_TRUE(keeps_everything(salvaged));
+  EXPECT_EQ(salvaged->descent.journal_size, last_header().journal_size);
+  EXPECT_EQ(intact_logs(salvaged->descent.survivors, salvaged->descent.flaws).size(), 4U);
+  EXPECT_EQ(salvaged->left_out.orders.size(), 1U);
+  EXPECT_THAT(ids_left_out(*salvaged), IsEmpty());
+}
+
+// Such an entry would fail every later audit, so a journal that has one must give another root.
+TEST_F(SalvagedStragglers, AnOrderToSetTheTimeIsNeverDatedBeforeThatTime) {
+  const Time time = stage().now();
+  Reenactment reenactment(stage().cluster(), stage().keys.gateway_keys(), nullptr);
+  reenactment.execute(OperatorOrder{1, SetTime{time}});
+  EXPECT_EQ(reenactment.ledger().journal().entry(0).time, time);
 }
 
 // Even a block without entries moves the ledger's time.
@@ -126,13 +222,13 @@ TEST_F(SalvagedStragglers, NoneIsDatedBeforeTheLastBlock) {
   ASSERT_EQ(settle_at_seat_0(stage().keys.request(1, {ReadNextId{}})), Outcome::ok);
   const Time closed = last_header().time;
   stop_ordering();
-  submit(0, TestCluster::gateway_key(1), order(2, 5));
+  submit(0, TestCluster::operator_key(0), stage().keys.request(OperatorOrder{1, RevokeGateway{1}}));
   lose_cluster();
-  ASSERT_TRUE(last_entry().decides(1, 2));
+  ASSERT_EQ(last_entry().kind, EntryKind::revocation);
   EXPECT_GE(last_entry().time, closed);
 }
 
-TEST_F(SalvagedStragglers, WhatWasSignedBeforeARevocationIsNotPaidAfterAnAdmissionWithTheSameKey) {
+TEST_F(SalvagedStragglers, ARevocationIsExecutedAndAnAdmissionIsOnlyListed) {
   const SessionNumber session = ended_session + 2;  // the idle gateway has opened one
   ASSERT_EQ(settle_at_seat_0(order_in(ended_session, OpenSession{session, 7})), Outcome::ok);
   stop_ordering();
@@ -142,8 +238,10 @@ TEST_F(SalvagedStragglers, WhatWasSignedBeforeARevocationIsNotPaidAfterAnAdmissi
   for (const OperatorOrder& given : {OperatorOrder{1, RevokeGateway{1}}, OperatorOrder{2, admission}})
     submit(1, TestCluster::operator_key(0), stage().keys.request(given));
   const Salvaged salvaged = lose_cluster();
-  ASSERT_TRUE(salvaged.ledger.gateway(1));
-  EXPECT_EQ(last_entry().kind, EntryKind::admission);
+  EXPECT_FALSE(salvaged.ledger.gateway(1));
+  EXPECT_EQ(last_entry().kind, EntryKind::revocation);
+  EXPECT_THAT(salvaged.left_out.orders, ElementsAre(testing::Field(&OperatorOrder::serial, 2)));
+  EXPECT_THAT(ids_left_out(salvaged), ElementsAre(2));
   EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1001U);
 }
 
