@@ -21,7 +21,8 @@ class StateStores : public testing::Test, WardenLinks {
     WardenState state = load_state(settings, disk).value();
     fakes::FakeRuntime runtime(scheduler_);
     Verifier verifier(keys_.cluster());
-    StateStore store(settings, runtime, disk, *this, verifier, state, [](const WardenState& /*saved*/) {});
+    StateStore store(settings, runtime, disk, *this, verifier, state,
+                     [](const WardenState& /*saved*/, Time /*since*/) {});
     for (int step = 0; step < 100; ++step) {
       for (const HostId host : reporting) store.on_report(host, records_[host]);
       if (store.is_saved() && changes-- > 0) ++state.last_serial;
