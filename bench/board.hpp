@@ -4,7 +4,7 @@
 
 #include "base/error.hpp"
 #include "bench/histogram.hpp"
-#include "client/core/courier.hpp"
+#include "client/core/router.hpp"
 
 namespace keelhold::bench {
 
@@ -28,7 +28,7 @@ struct alignas(64) Tally {
   std::array<SharedCount, Histogram::buckets> waits;
   // Set when the driver has finished.
   u64 worst_gateway_p99_us = 0;
-  CourierCounts counts;
+  RouterCounts counts;
 };
 
 // The memory that all of a run's processes share. Times are microseconds since the run's start, on the

@@ -27,18 +27,18 @@ Reference reference_for(GatewayId gateway, TransferId id) {
   return std::bit_cast<Reference>(std::array<u64, 2>{mixed, std::rotl(mixed, 29) * 0xbf58476d1ce4e5b9});
 }
 
-void combine(CourierCounts& total, const CourierCounts& other, const auto& operation) {
-  for (u64 CourierCounts::* count :
-       {&CourierCounts::requests, &CourierCounts::operations_sent, &CourierCounts::samples,
-        &CourierCounts::hedges, &CourierCounts::probes, &CourierCounts::refusals,
-        &CourierCounts::doors_blamed, &CourierCounts::false_answers, &CourierCounts::expired_answers}) {
+void combine(RouterCounts& total, const RouterCounts& other, const auto& operation) {
+  for (u64 RouterCounts::* count :
+       {&RouterCounts::requests, &RouterCounts::operations_sent, &RouterCounts::canaries,
+        &RouterCounts::hedges, &RouterCounts::refusals, &RouterCounts::doors_blamed,
+        &RouterCounts::false_answers, &RouterCounts::expired_answers}) {
     total.*count = operation(total.*count, other.*count);
   }
 }
 
 }  // namespace
 
-CourierCounts& operator+=(CourierCounts& total, const CourierCounts& more) {
+RouterCounts& operator+=(RouterCounts& total, const RouterCounts& more) {
   combine(total, more, std::plus());
   return total;
 }
@@ -93,15 +93,14 @@ Time Driver::connect() {
   for (std::size_t index = 0; index < fleet_.size(); ++index) {
     const Gateway& gateway = fleet_[index];
     if (!gateway.is_started() && idle > connect_patience) {
-      require(
-          failure("gateway {} cannot start: {}", index * drivers_ + number_, gateway.courier().trouble()));
+      require(failure("gateway {} cannot start: {}", index * drivers_ + number_, gateway.router().trouble()));
     }
-    if (!gateway.is_started() || (!gateway.courier().has_all_doors() && idle < warm_door_patience))
+    if (!gateway.is_started() || (!gateway.router().has_all_doors() && idle < warm_door_patience))
       return never;
   }
   TransferId highest_id = 0;
   for (std::size_t index = 0; index < fleet_.size(); ++index) {
-    counts_at_start_ += fleet_[index].courier().counts();
+    counts_at_start_ += fleet_[index].router().counts();
     highest_id = std::max(highest_id, fleet_[index].next_id());
   }
   counts_at_start_.operations_sent += fleet_.operations_resent();
@@ -291,7 +290,7 @@ void Driver::finish() {
   while (!calls_.empty()) give_up(calls_.begin());
   flush_record();
   for (std::size_t index = 0; index < fleet_.size(); ++index) {
-    tally_.counts += fleet_[index].courier().counts();
+    tally_.counts += fleet_[index].router().counts();
     const Histogram& waits = experience_[index].waits;
     if (waits.count() < rows_for_a_gateways_p99) continue;
     tally_.worst_gateway_p99_us = std::max(tally_.worst_gateway_p99_us, waits.percentile(0.99));

@@ -84,13 +84,13 @@ class Driver {
   std::deque<Row> rows_;
   bool has_all_rows_ = false;
   Time last_started_;
-  CourierCounts counts_at_start_;
+  RouterCounts counts_at_start_;
   Calls calls_;  // by due time
   std::size_t waiting_rows_ = 0;
   u64 last_sent_us_ = 0;
   fmt::memory_buffer record_;
 };
 
-CourierCounts& operator+=(CourierCounts& total, const CourierCounts& more);
+RouterCounts& operator+=(RouterCounts& total, const RouterCounts& more);
 
 }  // namespace keelhold::bench

@@ -21,7 +21,7 @@ class Fleet {
   // For making a call: the gateway is polled afterwards.
   Gateway& use(std::size_t index);
 
-  // By impatient gateways, beyond what their couriers count.
+  // By impatient gateways, beyond what their routers count.
   u64 operations_resent() const;
   void calm_down();
 

@@ -106,7 +106,7 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   KEELHOLD_TRY(timeline);
   const Crew::Shape shape = Crew::Shape::for_run(
       (gateways + options.part.count - 1) / options.part.count,
-      options.is_impatient ? local.cluster().seats() : Doors::most_connections(local.cluster()),
+      options.is_impatient ? local.cluster().seats() : ConnectionPool::most_connections(local.cluster()),
       threads_for(options));
   const auto shared = Board::create(shape.drivers());
   KEELHOLD_TRY(shared);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bench/rows.hpp"
-#include "client/core/courier.hpp"
+#include "client/core/router.hpp"
 #include "client/local_gateways.hpp"
 
 namespace keelhold::bench {
@@ -28,7 +28,7 @@ struct Summary {
   u64 worst_gateway_p99_us = 0;
   u64 longest_gap_us = 0;
   u64 longest_lag_us = 0;
-  CourierCounts counts;
+  RouterCounts counts;
 };
 
 // Offers the rows to the cluster, each when it is due, whatever became of earlier ones. A wrong answer ends

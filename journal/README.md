@@ -24,10 +24,11 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A key stands for ids, not for an answer](idempotency-keys.md)
 - [A gateway pays only from the outbox that the ledger knows](one-gateway-one-outbox.md)
 - [A receipt expires](receipts-expire.md)
-- [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md)
-- [Hedging a late request](hedging.md)
+- [Choosing a door: a score, a hedge, canaries and ejection](choosing-a-door.md)
+- [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md) (superseded)
+- [Hedging a late request](hedging.md) (superseded)
 - [What a flooding member may cost](a-flooding-member.md)
-- [A door that answers for others](free-rides.md)
+- [A door that answers for others](free-rides.md) (superseded)
 - [Finding a door again after a blackout](finding-a-door-again.md)
 - [One door, or f+1 at once?](one-door-or-several.md)
 - [In an overload, gateways share signatures](overload.md)

@@ -1,5 +1,7 @@
 # Telling a bad door from a stall
 
+> Superseded by [Choosing a door](choosing-a-door.md): gateways no longer probe a witness or keep an adaptive patience.
+
 **Problem.** An answer is late. If the door is at fault the gateway must move within tens of milliseconds. If the leader has
 died, all 6,000 gateways are late together, and moving only doubles the backlog that the next leader meets.
 

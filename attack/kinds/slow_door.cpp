@@ -1,19 +1,18 @@
-// Holds each answer until just before its gateway would call it late. It runs the gateway's own estimator to
-// know when that is, and every answer that it holds stretches that patience further. A gateway compares doors
-// by sending a sample through another. The sample shows up in that door's lane, so this one sees it, and for
+// Holds each answer until just before its gateway would call it late. A gateway compares doors
+// by sending a canary through another. The canary shows up in that door's lane, so this one sees it, and for
 // once answers promptly. It sees a hedge in the same way, and then answers at once, so that the hedge seems
 // needless.
 
 #include "attack/kinds.hpp"
-#include "client/core/patience.hpp"
+#include "client/core/door_scores.hpp"
 
 namespace keelhold::attack {
 namespace {
 
-constexpr int share_of_patience_percent = 85;
+constexpr int share_of_timeout_percent = 85;
 constexpr Duration way_there_and_back = 1ms;
-// A sample may overtake the request that it races.
-constexpr Duration sample_lead = 5ms;
+// A canary may overtake the request that it races.
+constexpr Duration canary_lead = 5ms;
 constexpr std::size_t most_awaited = 100'000;
 
 class SlowDoor final : public Attack {
@@ -35,7 +34,7 @@ class SlowDoor final : public Attack {
         const auto* seen = as<GatewayRequest>(request);
         if (seen == nullptr) continue;
         Victim& victim = victims_[seen->order.gateway];
-        victim.sampled_at = foothold_.now();
+        victim.canary_at = foothold_.now();
         if (!victim.held.empty() && victim.held.contains(digest_of(seen->order))) {
           foothold_.count("hurried for a hedge");
           release(victim, digest_of(seen->order));
@@ -51,12 +50,12 @@ class SlowDoor final : public Attack {
     if (found == awaited_.end()) return Attack::to_caller(to, std::move(message));
     const Awaited awaited = awaited_.extract(found).mapped();
     Victim& victim = victims_[awaited.gateway];
-    const bool is_raced = victim.sampled_at + sample_lead >= awaited.since;
-    const Duration wait = victim.patience.bound(0s) * share_of_patience_percent / 100 - way_there_and_back;
+    const bool is_raced = victim.canary_at + canary_lead >= awaited.since;
+    const Duration wait = DoorScores::timeout_min * share_of_timeout_percent / 100 - way_there_and_back;
     const Duration hold = is_raced ? 0s : std::max<Duration>(0s, awaited.since + wait - foothold_.now());
     foothold_.count(is_raced ? "hurried for a race" : "held an answer");
     const Digest request = answer->result.request;
-    victim.held.emplace(request, Held{to, std::move(message), awaited.since});
+    victim.held.emplace(request, Held{to, std::move(message)});
     foothold_.later(hold, [this, &victim, request] { release(victim, request); });
   }
 
@@ -69,19 +68,16 @@ class SlowDoor final : public Attack {
   struct Held {
     CallerId caller = 0;
     FromDoor answer;
-    Time since;
   };
 
   struct Victim {
-    Patience patience;
-    Time sampled_at;
+    Time canary_at;
     std::map<Digest, Held> held;
   };
 
   void release(Victim& victim, const Digest& request) {
     const auto held = victim.held.extract(request);
     if (!held) return;
-    victim.patience.observe(foothold_.now() - held.mapped().since);
     foothold_.answer(held.mapped().caller, held.mapped().answer);
   }
 

@@ -34,7 +34,7 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* outbo
   const Time deadline = client.now() + 30s;
   gateway.start(never, [](const auto& /*header*/) {}, show);
   if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
-    return failure("nothing was sent: {}", gateway.courier().trouble());
+    return failure("nothing was sent: {}", gateway.router().trouble());
   }
 
   std::optional<TransferReply> reply;

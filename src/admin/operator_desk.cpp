@@ -48,8 +48,8 @@ OperatorDesk::OperatorDesk(const Cluster& cluster, ToolShell& shell, const Signi
       patience_(patience),
       trust_(cluster),
       links_(shell.links_for(clerk)),
-      courier_(trust_, shell.runtime(), *links_, key_) {
-  links_->attach(courier_);
+      router_(trust_, shell.runtime(), *links_, key_) {
+  links_->attach(router_);
 }
 
 Expected<u64> OperatorDesk::next_serial() {
@@ -60,13 +60,12 @@ Expected<u64> OperatorDesk::next_serial() {
 
 Expected<Roster> OperatorDesk::roster() {
   std::optional<BlockHeader> shown;
-  courier_.fetch_header([&](const AttestedHeader& attested) { shown = attested.header; });
+  router_.fetch_header([&](const AttestedHeader& attested) { shown = attested.header; });
   KEELHOLD_TRY(wait_for([&] { return shown.has_value(); }));
   // That door may have shown an old header. Wardens must be replaceable while seats are down, so it is no
   // failure if too few others answer.
   RosterPoll all(trust_, shell_, key_);
-  shell_.run_until([this] { return courier_.poll(); }, [&] { return all.is_complete(); },
-                   roster_poll_timeout);
+  shell_.run_until([this] { return router_.poll(); }, [&] { return all.is_complete(); }, roster_poll_timeout);
   return all.header() && all.header()->height > shown->height ? all.header()->roster : shown->roster;
 }
 
@@ -98,7 +97,7 @@ OrderOutcome OperatorDesk::execute(const OperatorRequest& request) {
 Expected<Answer> OperatorDesk::submit(OperatorRequest request) {
   request.nonce = draw_nonce(shell_.runtime());
   std::optional<Answer> answer;
-  courier_.submit(std::move(request), [&](const Answer& attested) { answer = attested; });
+  router_.submit(std::move(request), [&](const Answer& attested) { answer = attested; });
   KEELHOLD_TRY(wait_for([&] { return answer.has_value(); }));
   return *answer;
 }
@@ -130,7 +129,7 @@ Expected<OrderOutcome> OperatorDesk::look_up(const OperatorOrder& order, const B
 
 Expected<std::vector<JournalEntry>> OperatorDesk::read_slice(Position start, const BlockHeader& header) {
   std::optional<HashedSlice> slice;
-  courier_.ask(slice_query(cluster_, header, start, [&](HashedSlice proved) { slice = std::move(proved); }));
+  router_.ask(slice_query(cluster_, header, start, [&](HashedSlice proved) { slice = std::move(proved); }));
   KEELHOLD_TRY(wait_for([&] { return slice.has_value(); }));
   std::vector<JournalEntry> entries(slice->entries.size() / JournalEntry::encoded_bytes);
   codec::Reader reader(slice->entries);
@@ -141,8 +140,8 @@ Expected<std::vector<JournalEntry>> OperatorDesk::read_slice(Position start, con
 }
 
 Expected<> OperatorDesk::wait_for(const std::function<bool()>& is_done) {
-  if (!shell_.run_until([this] { return courier_.poll(); }, is_done, patience_))
-    return failure("{}", courier_.trouble());
+  if (!shell_.run_until([this] { return router_.poll(); }, is_done, patience_))
+    return failure("{}", router_.trouble());
   return {};
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/core/courier.hpp"
+#include "client/core/router.hpp"
 #include "client/core/tool_shell.hpp"
 
 namespace keelhold {
@@ -64,7 +64,7 @@ class OperatorDesk {
   Duration patience_;
   Trust trust_;
   std::unique_ptr<ToolShell::Links> links_;
-  Courier courier_;
+  Router router_;
 };
 
 }  // namespace keelhold

@@ -209,7 +209,7 @@ void Service::get_metrics(const Call& call) {
     page.counter("keelhold_gateway_transfers_total", "New transfers, by what their first answer said",
                  {{"status", std::string(status)}}, count);
   }
-  const CourierCounts& counts = gateway_.courier().counts();
+  const RouterCounts& counts = gateway_.router().counts();
   page.gauge("keelhold_gateway_started", "1 once the cluster has answered", {}, gateway_.is_started());
   page.gauge("keelhold_gateway_unsettled", "Transfers that wait for a verdict", {}, gateway_.unsettled());
   page.gauge("keelhold_gateway_held", "Transfers held back until they are released or discarded", {},
@@ -227,7 +227,7 @@ void Service::get_metrics(const Call& call) {
 
 HttpResponse Service::no_answer() const {
   return refusal({problems::unavailable,
-                  fmt::format("The cluster gave no answer in time ({}).", gateway_.courier().trouble())});
+                  fmt::format("The cluster gave no answer in time ({}).", gateway_.router().trouble())});
 }
 
 }  // namespace keelhold

@@ -3,11 +3,11 @@
 namespace keelhold {
 
 DoorSource::Caller::Caller(DoorSource& source, const SigningKey& own_key,
-                           std::function<Request()> make_sample)
+                           std::function<Request()> make_canary)
     : key(own_key),
       links(source.shell_.links_for(key)),
-      courier(source.trust_, source.shell_.runtime(), *links, key, std::move(make_sample)) {
-  links->attach(courier);
+      router(source.trust_, source.shell_.runtime(), *links, key, std::move(make_canary)) {
+  links->attach(router);
 }
 
 DoorSource::DoorSource(const Cluster& cluster, ToolShell& shell, const SigningKey& operator_key,
@@ -22,10 +22,10 @@ DoorSource::DoorSource(const Cluster& cluster, ToolShell& shell, const SigningKe
 // A header that a door merely shows may be as old as a lease. That of a read which is ordered now is not.
 Expected<AttestedHeader> DoorSource::read_header() {
   std::optional<AttestedHeader> read;
-  operator_.courier.submit(ledger_read(draw_nonce(shell_.runtime())),
-                           [&](const Answer& answer) { read = *answer.attested; });
+  operator_.router.submit(ledger_read(draw_nonce(shell_.runtime())),
+                          [&](const Answer& answer) { read = *answer.attested; });
   if (!run_until([&] { return read.has_value(); })) {
-    return failure("could not learn where the journal ends: {}", operator_.courier.trouble());
+    return failure("could not learn where the journal ends: {}", operator_.router.trouble());
   }
   return std::move(*read);
 }
@@ -52,7 +52,7 @@ Expected<Receipt> DoorSource::receipt(Position position) {
     return Query::Finding::answered;
   };
   const ReadJournal question{.start = position, .count = 1, .journal_size = header.journal_size};
-  operator_.courier.ask({question, examine, [] { return true; }});
+  operator_.router.ask({question, examine, [] { return true; }});
   if (!run_until([&] { return found.has_value(); })) {
     return failure("no door could prove the entry at position {}", position);
   }
@@ -65,7 +65,7 @@ Expected<> DoorSource::read_journal(Position start, const BlockHeader& header, c
   Position unasked = start;
   for (Position next = start; next < header.journal_size; next += width) {
     for (; unasked < std::min(header.journal_size, next + slices_ahead * width); unasked += width) {
-      operator_.courier.ask(slice_query(cluster_, header, unasked, [&arrived, unasked](HashedSlice slice) {
+      operator_.router.ask(slice_query(cluster_, header, unasked, [&arrived, unasked](HashedSlice slice) {
         arrived.emplace(unasked, std::move(slice));
       }));
     }
@@ -103,13 +103,13 @@ Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<
     for (const AccountId account : orders[index].accounts)
       order.operations.emplace_back(ReadAccount{account});
     const Signature signature = cluster_.sign(caller.key, digest_of(order));
-    caller.courier.submit(GatewayRequest{std::move(order), signature},
-                          [&, index](const Answer& answer) { answers[index] = answer.result; });
+    caller.router.submit(GatewayRequest{std::move(order), signature},
+                         [&, index](const Answer& answer) { answers[index] = answer.result; });
   }
   for (std::size_t index = 0; index < orders.size(); ++index) {
     const GatewayId gateway = orders[index].gateway;
     if (!run_until([&] { return answers[index].has_value(); })) {
-      return failure("could not read balances as gateway {}: {}", gateway, reader(gateway).courier.trouble());
+      return failure("could not read balances as gateway {}: {}", gateway, reader(gateway).router.trouble());
     }
     const std::vector<OperationResult>& reads = answers[index]->operations;
     if (reads.front().outcome == Outcome::not_admitted) {
@@ -123,18 +123,18 @@ Expected<> DoorSource::read_together(std::span<const Reads> orders, std::vector<
 DoorSource::Caller& DoorSource::reader(GatewayId gateway) {
   if (const auto found = readers_.find(gateway); found != readers_.end()) return found->second;
   const SigningKey key(gateway_seeds_.at(gateway));
-  // Without samples, a slow door could stretch each of an audit's many reads to seconds.
-  const auto make_sample = [this, gateway, key]() -> Request {
+  // Without canaries, a slow door could stretch each of an audit's many reads to seconds.
+  const auto make_canary = [this, gateway, key]() -> Request {
     const GatewayOrder order{gateway, key.public_key(), draw_nonce(shell_.runtime()), 0, {ReadNextId{}}};
     return GatewayRequest{order, cluster_.sign(key, digest_of(order))};
   };
-  return readers_.try_emplace(gateway, *this, key, make_sample).first->second;
+  return readers_.try_emplace(gateway, *this, key, make_canary).first->second;
 }
 
 bool DoorSource::run_until(const std::function<bool()>& is_done) {
   const auto poll = [this] {
-    Time wake = operator_.courier.poll();
-    for (auto& [gateway, caller] : readers_) wake = std::min(wake, caller.courier.poll());
+    Time wake = operator_.router.poll();
+    for (auto& [gateway, caller] : readers_) wake = std::min(wake, caller.router.poll());
     return wake;
   };
   return shell_.run_until(poll, is_done, patience_);

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "audit/audit.hpp"
-#include "client/core/courier.hpp"
 #include "client/core/receipt.hpp"
+#include "client/core/router.hpp"
 #include "client/core/tool_shell.hpp"
 
 namespace keelhold {
@@ -29,11 +29,11 @@ class DoorSource final : public AuditSource {
 
   // One key's connections.
   struct Caller {
-    Caller(DoorSource& source, const SigningKey& own_key, std::function<Request()> make_sample = {});
+    Caller(DoorSource& source, const SigningKey& own_key, std::function<Request()> make_canary = {});
 
     SigningKey key;
     std::unique_ptr<ToolShell::Links> links;
-    Courier courier;
+    Router router;
   };
 
   Expected<AttestedHeader> read_header();

@@ -34,7 +34,7 @@ void report(const bench::Summary& summary, Output& output) {
   const double seconds = static_cast<double>(summary.duration_us) / 1e6;
   const double per_second =
       seconds > 0 ? std::round(10 * static_cast<double>(summary.answered) / seconds) / 10 : 0;
-  const CourierCounts& counts = summary.counts;
+  const RouterCounts& counts = summary.counts;
   output.json = {{"offered", summary.offered},
                  {"answered", summary.answered},
                  {"unknown", summary.unknown},
@@ -48,9 +48,8 @@ void report(const bench::Summary& summary, Output& output) {
                  {"longest_gap_ms", ms(summary.longest_gap_us)},
                  {"sends", counts.operations_sent},
                  {"signed_requests", counts.requests},
-                 {"samples", counts.samples},
+                 {"canaries", counts.canaries},
                  {"hedges", counts.hedges},
-                 {"probes", counts.probes},
                  {"refusals", counts.refusals},
                  {"doors_blamed", counts.doors_blamed},
                  {"false_answers_caught", counts.false_answers},

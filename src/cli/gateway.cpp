@@ -63,7 +63,7 @@ void start(ClientLoop& client, Gateway& gateway, Duration patience) {
         loop.info("transfer {}, whose outcome was unknown, is {}", late.transfer.id, status_of(late));
       });
   if (client.run_until(gateway, [&] { return gateway.is_started(); }, client.now() + patience)) return;
-  loop.warn("new payments are refused until the cluster answers: {}", gateway.courier().trouble());
+  loop.warn("new payments are refused until the cluster answers: {}", gateway.router().trouble());
 }
 
 Expected<> serve(const ServeOptions& options, Output& output) {

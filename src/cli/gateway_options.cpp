@@ -48,7 +48,7 @@ Expected<AccountReply> read_account(const GatewayOptions& options, AccountId acc
 
   output.json["account"] = account;
   output.json["outcome"] = reply ? to_string(reply->outcome) : "unknown";
-  if (!reply) return failure("no answer in {} s: {}", options.timeout_s, gateway.courier().trouble());
+  if (!reply) return failure("no answer in {} s: {}", options.timeout_s, gateway.router().trouble());
   output.json["position"] = reply->position;
   if (reply->outcome == Outcome::invalid) return failure("there is no account {}", account);
   if (reply->outcome == Outcome::forbidden) {

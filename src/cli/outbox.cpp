@@ -33,7 +33,7 @@ Expected<> start(PayingGateway& paying, Verb verb, Time deadline, Output& output
     return gateway.refusal() || (gateway.is_started() && gateway.unsettled() == 0);
   };
   if (!paying.client.run_until(gateway, is_ready, deadline))
-    return failure("run this again: {}", gateway.courier().trouble());
+    return failure("run this again: {}", gateway.router().trouble());
   if (const auto refused = gateway.refusal()) return tl::unexpected(*refused);
   return {};
 }

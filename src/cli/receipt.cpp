@@ -38,7 +38,7 @@ Expected<Receipt> fetch_by_id(const FetchOptions& options) {
   KEELHOLD_TRY(*told);
   if (const std::optional<Receipt>& receipt = **told) return *receipt;
   return failure("no proof in {} s, which says nothing about the transfer: {}", options.timeout_s,
-                 gateway.courier().trouble());
+                 gateway.router().trouble());
 }
 
 Expected<Receipt> fetch_by_position(const FetchOptions& options) {

@@ -30,7 +30,7 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
                        payment.reference};
   if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
     if (options.id) return TransferReply{again};
-    return failure("the transfer was not sent, and never will be: {}", gateway.courier().trouble());
+    return failure("the transfer was not sent, and never will be: {}", gateway.router().trouble());
   }
   std::optional<Expected<TransferReply>> reply;
   KeyedTransfers keyed(gateway, *paying.outbox);

@@ -10,13 +10,13 @@ namespace keelhold {
 bool poll_until(LogicLoop& loop, const std::function<Time()>& poll, const std::function<bool()>& is_done,
                 Time deadline);
 
-// All the I/O that one Gateway or Courier needs, on the thread that calls run_until().
+// All the I/O that one Gateway or Router needs, on the thread that calls run_until().
 //
 //   ClientLoop client(cluster, key);
-//   Courier courier(client.trust(), client.loop(), client.links(), key);
+//   Router router(client.trust(), client.loop(), client.links(), key);
 //   std::optional<Result> result;
-//   courier.submit(request, [&](const Answer& answer) { result = answer.result; });
-//   client.run_until(courier, [&] { return result.has_value(); }, client.now() + 10s);
+//   router.submit(request, [&](const Answer& answer) { result = answer.result; });
+//   client.run_until(router, [&] { return result.has_value(); }, client.now() + 10s);
 class ClientLoop {
  public:
   ClientLoop(const Cluster& cluster, const SigningKey& key)

@@ -210,14 +210,14 @@ TEST_F(BorderlineLeases, ADoorShowsNoEndorsementThatHasEndedForAGateway) {
   member().runtime()->options().skew = 1s;
   speak_under_leases_of(nearly_over, {0, 1, 2});
   expect_payments_without_a_view_change();
-  EXPECT_EQ(member().gateway()->courier().counts().false_answers, 0U);
+  EXPECT_EQ(member().gateway()->router().counts().false_answers, 0U);
 }
 
 TEST_F(BorderlineLeases, ADoorShowsNoEndorsementThatSeemsTooLongToAGateway) {
   run_clock_ahead({0, 1, 2});
   speak_under_leases_of(barely_begun() + 1s, {0, 1, 2});
   expect_payments_without_a_view_change();
-  EXPECT_EQ(member().gateway()->courier().counts().false_answers, 0U);
+  EXPECT_EQ(member().gateway()->router().counts().false_answers, 0U);
 }
 
 }  // namespace

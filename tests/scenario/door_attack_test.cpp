@@ -119,7 +119,8 @@ TEST_F(Attacks, ADoorKeepsItsGatewayJustUnderTheWaitAtWhichItWouldLeave) {
   int answers = 0;
   door.hooks.send_to_caller = [&](CallerId caller, FromDoor message) {
     answers += std::holds_alternative<Answer>(message) ? 1 : 0;
-    door.runtime().post(Patience::least / 2, [&door, caller, message] { door.node().send(caller, message); });
+    door.runtime().post(DoorScores::timeout_min / 3,
+                        [&door, caller, message] { door.node().send(caller, message); });
   };
   constexpr int payments = 400;
   for (int count = 0; count < payments; ++count) {

@@ -21,7 +21,7 @@ class DoorLinks {
   virtual void close(DoorId door) = 0;
 };
 
-// A Courier or a Gateway, as its shell drives it, all on one thread.
+// A Router or a Gateway, as its shell drives it, all on one thread.
 class DoorLogic {
  public:
   virtual ~DoorLogic() = default;

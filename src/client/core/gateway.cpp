@@ -31,7 +31,7 @@ Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, D
       outbox_(outbox),
       session_(id, key_.public_key(), runtime, outbox),
       tagger_(cluster_, key_),
-      courier_(trust, runtime, links, key_, [this] { return sign({ReadNextId{}}); }) {}
+      router_(trust, runtime, links, key_, [this] { return sign({ReadNextId{}}); }) {}
 
 void Gateway::start(Time deadline, OnHeader done, OnTransfer late, GatewaySession::IfBehind if_behind) {
   late_ = std::move(late);
@@ -51,7 +51,7 @@ void Gateway::send_session_order() {
   if (!operations) return;
   Request request =
       sign(std::move(*operations), session_.question_number(), std::max(floor(), session_.question_floor()));
-  courier_.submit(std::move(request), [this](const Answer& answer) {
+  router_.submit(std::move(request), [this](const Answer& answer) {
     note_ledger_time(answer);
     const OperationResult& next_id = answer.result.operations.front();
     if (next_id.outcome != Outcome::ok) {
@@ -269,7 +269,7 @@ void Gateway::find_entry(TransferId id, Attested attested, std::function<void(co
     found(proven);
     return Query::Finding::answered;
   };
-  courier_.ask({question, std::move(examine), std::move(is_wanted)});
+  router_.ask({question, std::move(examine), std::move(is_wanted)});
 }
 
 Expected<> Gateway::receipt(TransferId id, Time deadline, OnReceipt done) {
@@ -325,7 +325,7 @@ void Gateway::continue_walk(AccountId account, std::shared_ptr<StatementWalk> wa
     continue_walk(account, walk, waiter);
     return is_short ? Query::Finding::in_part : Query::Finding::answered;
   };
-  courier_.ask({question, std::move(examine), [waiter] { return waiter->is_waiting(); }});
+  router_.ask({question, std::move(examine), [waiter] { return waiter->is_waiting(); }});
 }
 
 Expected<> Gateway::fresh_header(Time deadline, OnHeader done) {
@@ -340,7 +340,7 @@ Expected<> Gateway::fresh_header(Time deadline, OnHeader done) {
 
 std::string Gateway::trouble() const {
   const auto refused = refusal();
-  return refused ? refused->message : std::string(courier_.trouble());
+  return refused ? refused->message : std::string(router_.trouble());
 }
 
 Expected<> Gateway::check_room_to_ask() {
@@ -365,13 +365,13 @@ TransferId Gateway::floor() const {
   return first == unsettled_.end() ? next_id_ : first->first;
 }
 
-// A call goes out at once if the courier has room. Otherwise calls wait here, and share a signature later.
+// A call goes out at once if the router has room. Otherwise calls wait here, and share a signature later.
 // That is what ends an overload: most of the cost is for each request, whatever it holds.
 void Gateway::send_orders() {
-  if (courier_.has_room() && runtime_.now() >= held_until_) send_session_order();
-  while (!(asks_.empty() && unsent_.empty()) && courier_.has_room() && runtime_.now() >= held_until_) {
+  if (router_.has_room() && runtime_.now() >= held_until_) send_session_order();
+  while (!(asks_.empty() && unsent_.empty()) && router_.has_room() && runtime_.now() >= held_until_) {
     const bool fills_a_request = asks_.size() + unsent_.size() >= limits::operations_per_request;
-    if ((!fills_a_request && courier_.is_backed_up()) || !send_order()) return;
+    if ((!fills_a_request && router_.is_backed_up()) || !send_order()) return;
   }
 }
 
@@ -399,7 +399,7 @@ bool Gateway::send_order() {
     for (const TransferId id : ids) on_transfer_result(id, *result++, answer.attested);
     if (has_recovered) has_recovered_in_flight_ = false;
   };
-  courier_.submit(sign(std::move(operations)), std::move(on_answer));
+  router_.submit(sign(std::move(operations)), std::move(on_answer));
   return true;
 }
 
@@ -438,15 +438,15 @@ Request Gateway::sign(std::vector<Operation> operations, SessionNumber session, 
 }
 
 Time Gateway::poll() {
-  tagger_.address(courier_.members());
+  tagger_.address(router_.members());
   deadlines_.expire_until(runtime_.now());
   WakeTime wake(runtime_.now());
-  Time courier_wake = courier_.poll();
-  const u64 requests_before = courier_.counts().requests;
+  Time router_wake = router_.poll();
+  const u64 requests_before = router_.counts().requests;
   send_orders();
-  if (courier_.counts().requests != requests_before) courier_wake = courier_.poll();
+  if (router_.counts().requests != requests_before) router_wake = router_.poll();
   wake.offer(held_until_);
-  return std::min({wake.earliest(), courier_wake, deadlines_.next()});
+  return std::min({wake.earliest(), router_wake, deadlines_.next()});
 }
 
 }  // namespace keelhold

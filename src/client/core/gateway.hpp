@@ -2,11 +2,11 @@
 
 #include <deque>
 
-#include "client/core/courier.hpp"
 #include "client/core/deadlines.hpp"
 #include "client/core/outbox.hpp"
 #include "client/core/receipt.hpp"
 #include "client/core/replies.hpp"
+#include "client/core/router.hpp"
 #include "client/core/session.hpp"
 #include "client/core/tagger.hpp"
 
@@ -80,12 +80,12 @@ class Gateway final : public DoorLogic {
   Time ledger_time() const { return ledger_time_; }
   // A hint at why an answer has not come.
   std::string trouble() const;
-  const Courier& courier() const { return courier_; }
+  const Router& router() const { return router_; }
 
-  void on_door_up(DoorId door, const PublicKey& key) override { courier_.on_door_up(door, key); }
-  void on_door_down(DoorId door) override { courier_.on_door_down(door); }
+  void on_door_up(DoorId door, const PublicKey& key) override { router_.on_door_up(door, key); }
+  void on_door_down(DoorId door) override { router_.on_door_down(door); }
   void on_door_message(DoorId door, FromDoor message) override {
-    courier_.on_door_message(door, std::move(message));
+    router_.on_door_message(door, std::move(message));
   }
   Time poll() override;
 
@@ -154,7 +154,7 @@ class Gateway final : public DoorLogic {
   Outbox& outbox_;
   GatewaySession session_;
   Tagger tagger_;
-  Courier courier_;
+  Router router_;
   Deadlines deadlines_;
   OnTransfer late_;
   std::shared_ptr<Waiter<std::optional<AttestedHeader>>> starting_;

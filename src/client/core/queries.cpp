@@ -4,7 +4,6 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t most_in_flight = 16;
-// Faulty doors can stretch the patience for answers, and a query is cheap to ask again.
 constexpr Duration longest_first_timeout = 200ms;
 constexpr Duration longest_timeout = 4s;
 constexpr Duration first_pause = 2ms;
@@ -12,13 +11,11 @@ constexpr Duration longest_pause = 1s;
 constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
 constexpr u32 failures_per_rotation = 8;
 constexpr u32 tries_out_of_turn = 4;
-// An honest door always replies, so silence from both says more than "not here" does.
-constexpr u32 silences_per_rotation = 2;
 
 }  // namespace
 
 void Queries::ask(Query query) {
-  const u64 number = next_number();
+  const u64 number = ++last_number_;
   std::visit([&](auto& question) { question.query = number; }, query.question);
   asking_.emplace(number, Asking{std::move(query)});
 }
@@ -31,14 +28,13 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   const Query::Finding finding = asking.query.examine(reply);
   if (finding == Query::Finding::in_part) last_to_fail_ = door;
   if (finding == Query::Finding::answered || finding == Query::Finding::in_part) {
-    if (asking.door) doors_.count_awaited(*asking.door, -1);
     const bool was_stuck = asking.failures >= failures_per_rotation;
     asking_.erase(found);
     if (was_stuck) retry_at_once();
     return;
   }
   if (asking.door == door) on_failed(asking);
-  if (finding == Query::Finding::lie) doors_.dismiss(door);
+  if (finding == Query::Finding::lie) pool_.dismiss(door);
 }
 
 void Queries::on_lost(DoorId door) {
@@ -49,7 +45,6 @@ void Queries::on_lost(DoorId door) {
 
 void Queries::on_failed(Asking& asking) {
   last_to_fail_ = std::exchange(asking.door, std::nullopt);
-  doors_.count_awaited(*last_to_fail_, -1);
   const Duration pause = jittered(runtime_, doubled(first_pause, asking.failures, longest_pause));
   asking.next_try = runtime_.now() + pause;
   // What so many doors could not answer waits for the vaults. Such queries take turns, or in a long outage
@@ -59,8 +54,7 @@ void Queries::on_failed(Asking& asking) {
         std::min(std::max(last_turn_, runtime_.now()) + pause, runtime_.now() + longest_wait_for_turn);
     asking.next_try = last_turn_;
   }
-  if (++asking.failures % failures_per_rotation != 0) return;
-  if (const auto second = doors_.second()) doors_.rotate(*second);
+  if (++asking.failures % failures_per_rotation == 0) pool_.rotate();
 }
 
 void Queries::retry_at_once() {
@@ -70,46 +64,38 @@ void Queries::retry_at_once() {
   }
 }
 
-void Queries::on_silence(Asking& asking) {
-  const DoorId door = *asking.door;
+void Queries::expire(Asking& asking) {
+  if (!asking.door || runtime_.now() < asking.next_try) return;
   on_failed(asking);
-  if (++asking.silences % silences_per_rotation != 0 || !doors_.may_all_be_faulty()) return;
-  doors_.rotate(door);
-  doors_.hurry();
+  ++asking.silences;
 }
 
-std::optional<DoorId> Queries::next_door() const {
-  const auto first = doors_.first();
-  if (!first || !last_to_fail_) return first;
-  const std::vector<DoorId> warm = doors_.warm_beside(*first);
-  auto next = std::ranges::find(warm, *last_to_fail_);
-  if (next != warm.end()) ++next;
-  if (first == last_to_fail_) next = warm.begin();
-  return next != warm.end() ? *next : first;
+DoorId Queries::next_door() const {
+  const auto routes = pool_.routes();
+  auto next = std::ranges::find(routes, last_to_fail_, &Route::door);
+  return next != routes.end() && ++next != routes.end() ? next->door : routes.front().door;
 }
 
-void Queries::send(u64 number, Asking& asking, Duration patience) {
+void Queries::send(Asking& asking) {
+  if (pool_.routes().empty()) return;
   asking.door = next_door();
-  if (!asking.door) return;
-  const Duration timeout = std::min(2 * patience, longest_first_timeout);
-  asking.next_try =
-      runtime_.now() + doubled(timeout, asking.silences / silences_per_rotation, longest_timeout);
-  doors_.count_awaited(*asking.door, +1);
-  if (std::holds_alternative<Probe>(asking.query.question)) return doors_.probe(*asking.door, number);
-  std::visit([&](const auto& question) { links_.send(*asking.door, question); }, asking.query.question);
+  const Duration timeout = std::min(pool_.timeout(), longest_first_timeout);
+  const auto rounds = static_cast<u32>(asking.silences / pool_.routes().size());
+  asking.next_try = runtime_.now() + doubled(timeout, rounds, longest_timeout);
+  std::visit([&](const auto& question) { pool_.send(*asking.door, question); }, asking.query.question);
 }
 
-bool Queries::tend(u64 number, Asking& asking, Duration patience) {
-  if (asking.door && runtime_.now() >= asking.next_try) on_silence(asking);
+bool Queries::tend(Asking& asking) {
+  expire(asking);
   if (!asking.door && !asking.query.is_wanted()) return false;
-  if (!asking.door && runtime_.now() >= asking.next_try) send(number, asking, patience);
+  if (!asking.door && runtime_.now() >= asking.next_try) send(asking);
   return true;
 }
 
-void Queries::poll(Duration patience, WakeTime& wake) {
+void Queries::poll(WakeTime& wake) {
   auto next = asking_.begin();
   for (std::size_t active = 0; next != asking_.end() && active < most_in_flight;) {
-    if (!tend(next->first, next->second, patience)) {
+    if (!tend(next->second)) {
       next = asking_.erase(next);
       continue;
     }
@@ -117,18 +103,18 @@ void Queries::poll(Duration patience, WakeTime& wake) {
     ++active;
     ++next;
   }
-  if (next != asking_.end()) overtake(next->first, patience, wake);
+  if (next != asking_.end()) overtake(next->first, wake);
 }
 
 // The oldest may all be waiting for one lost segment. So each of the rest gets a few tries, one at a time.
-void Queries::overtake(u64 first_in_line, Duration patience, WakeTime& wake) {
+void Queries::overtake(u64 first_in_line, WakeTime& wake) {
   for (auto next = asking_.lower_bound(std::max(first_in_line, overtaker_)); next != asking_.end();) {
     Asking& asking = next->second;
     overtaker_ = next->first;
-    if (asking.door && runtime_.now() >= asking.next_try) on_silence(asking);
+    expire(asking);
     if (asking.failures >= tries_out_of_turn) {
       ++next;
-    } else if (tend(overtaker_, asking, patience)) {
+    } else if (tend(asking)) {
       return wake.offer(asking.next_try);
     } else {
       next = asking_.erase(next);

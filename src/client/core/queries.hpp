@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/core/doors.hpp"
+#include "client/core/connection_pool.hpp"
 
 namespace keelhold {
 
@@ -21,16 +21,12 @@ struct Query {
 // Puts each query to one door after another until one answers it well.
 class Queries {
  public:
-  Queries(Runtime& runtime, DoorLinks& links, Doors& doors)
-      : runtime_(runtime), links_(links), doors_(doors) {}
-
-  // Numbers are shared with the probes that others send.
-  u64 next_number() { return ++last_number_; }
+  Queries(Runtime& runtime, ConnectionPool& pool) : runtime_(runtime), pool_(pool) {}
 
   void ask(Query query);
   void on_reply(DoorId door, u64 number, const FromDoor& reply);
   void on_lost(DoorId door);
-  void poll(Duration patience, WakeTime& wake);
+  void poll(WakeTime& wake);
 
  private:
   struct Asking {
@@ -42,17 +38,16 @@ class Queries {
   };
 
   // Sends it if it is due. False if nobody wants it any more.
-  bool tend(u64 number, Asking& asking, Duration patience);
-  void overtake(u64 first_in_line, Duration patience, WakeTime& wake);
-  std::optional<DoorId> next_door() const;
-  void send(u64 number, Asking& asking, Duration patience);
+  bool tend(Asking& asking);
+  void overtake(u64 first_in_line, WakeTime& wake);
+  DoorId next_door() const;
+  void send(Asking& asking);
   void on_failed(Asking& asking);
-  void on_silence(Asking& asking);
+  void expire(Asking& asking);
   void retry_at_once();
 
   Runtime& runtime_;
-  DoorLinks& links_;
-  Doors& doors_;
+  ConnectionPool& pool_;
   u64 last_number_ = 0;
   std::map<u64, Asking> asking_;
   std::optional<DoorId> last_to_fail_;

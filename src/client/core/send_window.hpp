@@ -13,30 +13,32 @@ class SendWindow {
   bool allows(std::size_t in_flight) const { return in_flight < size_ && runtime_.now() >= paused_until_; }
   Time paused_until() const { return paused_until_; }
   // Pauses that answers have not yet made up for.
-  u32 setbacks() const { return setbacks_; }
+  u32 backoff_count() const { return backoff_count_; }
 
   void on_answer() {
     size_ = std::min(size_ + 1, largest);
-    setbacks_ /= 2;
+    backoff_count_ /= 2;
   }
 
-  // False if this refusal belongs to a pause that has already begun.
-  bool on_refusal(std::size_t in_flight, Duration patience) {
+  // False if this refusal belongs to a pause that has already begun. The pause grows only once each of the
+  // gateway's `doors` has refused, or hostile ones could idle it beside an honest one.
+  bool on_refusal(std::size_t in_flight, Duration timeout, std::size_t doors) {
     const Time now = runtime_.now();
     if (now < paused_until_) return false;
     size_ = std::max<std::size_t>(1, std::min(size_, in_flight) / 2);
+    const auto rounds = static_cast<u32>(++backoff_count_ / std::max<std::size_t>(doors, 1));
     paused_until_ =
-        now + jittered(runtime_, doubled(std::min(patience / 2, longest_pause), setbacks_++, longest_pause));
+        now + jittered(runtime_, doubled(std::min(timeout / 8, pause_max), 2 * rounds, pause_max));
     return true;
   }
 
  private:
   static constexpr std::size_t largest = 256;
-  static constexpr Duration longest_pause = 1s;
+  static constexpr Duration pause_max = 1s;
 
   Runtime& runtime_;
   std::size_t size_ = 32;
-  u32 setbacks_ = 0;
+  u32 backoff_count_ = 0;
   Time paused_until_;
 };
 

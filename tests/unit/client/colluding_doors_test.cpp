@@ -20,7 +20,7 @@ class TwoColluders : public OneGateway {
   Duration time_to_pay_unhedged() {
     const Time start = service.scheduler.now();
     pay_all(std::vector<Payment>(20, {0, 1, 1}));
-    EXPECT_EQ(gateway()->courier().counts().hedges, 0U);
+    EXPECT_EQ(gateway()->router().counts().hedges, 0U);
     return service.scheduler.now() - start;
   }
 };
@@ -28,7 +28,7 @@ class TwoColluders : public OneGateway {
 TEST_F(TwoColluders, TwoFreeRidersCostOneHedge) {
   for (const Seat seat : colluders()) service.manners[seat].free_rides = true;
   EXPECT_LT(longest_of_payments(20, 2ms), 100ms);
-  EXPECT_EQ(gateway()->courier().counts().hedges, 2U);
+  EXPECT_EQ(gateway()->router().counts().hedges, 2U);
   EXPECT_LT(time_to_pay(), 10ms);
 }
 
@@ -56,17 +56,13 @@ TEST_F(TwoColluders, AWitnessThatHoldsARequestAndFeignsAStallYieldsToTheThirdDoo
 
 // Stalls can leave honest seats with long records, beside which two fresh offenders look mild.
 TEST_F(TwoColluders, TheyAreNotPardonedInTurnWhileHonestSeatsStayShunned) {
-  SeatRanking ranking(service.cluster(), gateway().runtime, PublicKey{});
-  const auto shun = [&](Seat seat) {
-    ranking.shun(seat);
+  DoorScores scores(gateway().runtime, 7);
+  for (const Seat seat : std::array<Seat, 8>{3, 4, 3, 4, 3, 4, 1, 2}) {
+    scores.eject(seat, DoorScores::Evidence::clear);
     run_for(100ms);
-  };
-  const auto is_shunned = [&](Seat seat) { return ranking.shunned_since(seat, in(0s)).has_value(); };
-  for (const Seat honest : std::array<Seat, 6>{3, 4, 3, 4, 3, 4}) shun(honest);
-  shun(1);
-  shun(2);
-  EXPECT_TRUE(is_shunned(1) && is_shunned(2));
-  EXPECT_FALSE(is_shunned(3) && is_shunned(4));
+  }
+  EXPECT_LT(std::max(scores.ejection(3), scores.ejection(4)),
+            std::min(scores.ejection(1), scores.ejection(2)));
 }
 
 TEST_F(TwoColluders, NeitherCanAnswerAProbeThatWentToAnotherDoor) {
@@ -84,6 +80,29 @@ TEST_F(TwoColluders, NeitherCanAnswerAProbeThatWentToAnotherDoor) {
   }
   service.network.weather = {.shortest_delay = 200us, .longest_delay = 200us};
   EXPECT_LT(time_to_pay_unhedged(), 100ms);
+}
+
+bool is_file(const ToDoor& message) {
+  const auto* submit = std::get_if<Submit>(&message);
+  return submit != nullptr && operation_count(submit->request) > 1;
+}
+
+TEST_F(OneGateway, AFileGetsPastDoorsInMoreThanFSeatsThatForwardOnlyCanaries) {
+  for (const Seat seat : {favourites()[0], favourites()[1]}) {
+    Manners& manners = service.manners[seat];
+    manners.misread = [&manners](ToDoor& message) { manners.withholds = is_file(message); };
+  }
+  EXPECT_EQ(pay_all(std::vector<Payment>(20, {0, 1, 1}), 2s).back().fate, Fate::decided);
+}
+
+// Nobody is hostile, but it looks the same: a busy door serves small requests first.
+TEST_F(OneGateway, FilesThatQueueAtEveryDoorAreRarelySentTwice) {
+  for (Manners& manners : service.manners)
+    manners.misread = [&manners](ToDoor& message) { manners.delay = is_file(message) ? 400ms : 0ms; };
+  constexpr u64 files = 50;
+  constexpr u64 size = 100;
+  for (u64 file = 0; file < files; ++file) pay_all(std::vector<Payment>(size, {0, 1, 1}));
+  EXPECT_LT(gateway()->router().counts().operations_sent, files * size * 11 / 10);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ TEST_F(OneGateway, OneLateRequestIsHedgedThoughNoBlockWouldShowItsDoorUp) {
   service.manners[first_seat()].withholds = true;
   EXPECT_LT(time_to_pay(), 40ms);
   run_for(100ms);
-  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 1U);
+  EXPECT_EQ(gateway()->router().counts().doors_blamed, 1U);
 }
 
 TEST_F(OneGateway, HedgesRunOutInAClusterThatKeepsStalling) {
@@ -56,8 +56,8 @@ TEST_F(OneGateway, HedgesRunOutInAClusterThatKeepsStalling) {
     time_to_pay();
     time_to_pay();
   }
-  EXPECT_LE(gateway()->courier().counts().hedges, 4U);
-  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 0U);
+  EXPECT_LE(gateway()->router().counts().hedges, 4U);
+  EXPECT_EQ(gateway()->router().counts().doors_blamed, 0U);
 }
 
 TEST_F(OneGateway, ASeatThatFailedGetsNoRequestWhileTheOtherIsRebuilt) {
@@ -70,8 +70,7 @@ TEST_F(OneGateway, ASeatThatFailedGetsNoRequestWhileTheOtherIsRebuilt) {
 }
 
 TEST_F(OneGateway, AWarmDoorThatWithholdsIsReplacedBeforeItIsNeeded) {
-  const SeatRanking ranking(service.cluster(), gateway().runtime, TestCluster::gateway_key(0).public_key());
-  const std::vector<Seat> seats = ranking.in_order(service.scheduler.now());
+  const std::vector<Seat> seats = favourites();
   service.manners[seats[1]].withholds = true;
   service.rebuild(seats[1]);
   run_for(3s);
@@ -100,7 +99,7 @@ TEST_F(OneGateway, ADoorThatIsOnlySlowerIsLeft) {
   const Seat slow = first_seat();
   service.manners[slow].delay = 12ms;
   for (int payments = 0; payments < 80; ++payments) time_to_pay();
-  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 0U) << "it was never late";
+  EXPECT_EQ(gateway()->router().counts().doors_blamed, 0U) << "it was never late";
   EXPECT_NE(first_seat(), slow);
 }
 
@@ -113,7 +112,7 @@ TEST_F(OneGateway, ADoorCannotStretchThePatienceByCreeping) {
 
 TEST_F(OneGateway, ADoorCannotCreepUpBetweenTwoSamples) {
   Duration& delay = service.manners[first_seat()].delay;
-  const auto samples = [&] { return gateway()->courier().counts().samples; };
+  const auto samples = [&] { return gateway()->router().counts().canaries; };
   for (const u64 before = samples(); samples() == before;) time_to_pay();
   Duration worst{};
   for (delay = 5ms; delay < 2s; delay = delay * 5 / 4) worst = std::max(worst, time_to_pay());
@@ -125,10 +124,10 @@ TEST_F(OneGateway, ADoorThatHurriesForEachRaceCannotCreepAndIsLeft) {
   const Seat slow = first_seat();
   Duration hold = 12ms;
   Duration worst{};
-  u64 samples = gateway()->courier().counts().samples;
+  u64 samples = gateway()->router().counts().canaries;
   service.manners[slow].misread = [&](ToDoor& message) {
     if (!std::holds_alternative<Submit>(message)) return;
-    const u64 samples_now = gateway()->courier().counts().samples;
+    const u64 samples_now = gateway()->router().counts().canaries;
     const bool is_raced = std::exchange(samples, samples_now) != samples_now;
     hold = is_raced ? hold : hold * 21 / 20;
     service.manners[slow].delay = is_raced ? 0ms : hold;
@@ -143,7 +142,7 @@ TEST_F(OneGateway, FarAwayItIsPatientAndStillLeavesABadDoor) {
   service.block_time = 60ms;
   restart();
   for (int payments = 0; payments < 100; ++payments) time_to_pay();
-  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 0U);
+  EXPECT_EQ(gateway()->router().counts().doors_blamed, 0U);
   EXPECT_LT(service.probes, 10U);
   service.manners[first_seat()].withholds = true;
   EXPECT_LT(time_to_pay(), 1500ms);
@@ -233,7 +232,7 @@ TEST_F(TenSeats, TwoDoorsThatNeverGreetDoNotLeaveTheGatewayAloneWithAThird) {
   for (const Seat mute : {seats[0], seats[1]}) service.manners[mute].tamper = [](FromDoor&) { return false; };
   restart();
   ASSERT_EQ(first_seat(), seats[2]);
-  EXPECT_TRUE(gateway()->courier().has_all_doors());
+  EXPECT_TRUE(gateway()->router().has_all_doors());
   service.manners[seats[2]].withholds = true;
   EXPECT_LT(time_to_pay(), 100ms);
 }
@@ -290,7 +289,7 @@ class ManyGateways : public testing::Test {
 
   void TearDown() override {
     for (const TestGateway& gateway : gateways)
-      EXPECT_LE(gateway.most_connections, Doors::most_connections(service.cluster()));
+      EXPECT_LE(gateway.most_connections, ConnectionPool::most_connections(service.cluster()));
   }
 
   FakeService service{4, count};
@@ -307,7 +306,7 @@ TEST_F(ManyGateways, AStallMakesNobodyMove) {
   measure(2s);
   EXPECT_LT(sends_per_request(), 1.2);
   EXPECT_EQ(service.connections, 0U);
-  for (TestGateway& gateway : gateways) EXPECT_EQ(gateway->courier().counts().doors_blamed, 0U);
+  for (TestGateway& gateway : gateways) EXPECT_EQ(gateway->router().counts().doors_blamed, 0U);
 }
 
 TEST_F(ManyGateways, OverloadMakesNobodyMoveThoughBlocksAdvance) {
@@ -315,7 +314,7 @@ TEST_F(ManyGateways, OverloadMakesNobodyMoveThoughBlocksAdvance) {
   measure(1500ms);
   EXPECT_GT(waiting, offered / 2);
   EXPECT_LT(sends_per_request(), 1.3);
-  for (TestGateway& gateway : gateways) EXPECT_EQ(gateway->courier().counts().doors_blamed, 0U);
+  for (TestGateway& gateway : gateways) EXPECT_EQ(gateway->router().counts().doors_blamed, 0U);
 }
 
 TEST_F(ManyGateways, HiccupsOfHonestDoorsCostNoHandshake) {

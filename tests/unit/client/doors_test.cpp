@@ -5,7 +5,7 @@
 namespace keelhold::fakes {
 namespace {
 
-// Doors alone, whose dials are greeted within a millisecond.
+// A pool alone, whose dials are greeted within a millisecond.
 class DoorsAlone : public testing::Test, public DoorLinks {
  protected:
   DoorId dial(const Address& address) override {
@@ -34,16 +34,20 @@ class DoorsAlone : public testing::Test, public DoorLinks {
   FakeService service;
   Trust trust{service.cluster()};
   FakeRuntime runtime{service.scheduler};
-  Doors doors{trust, runtime, *this, TestCluster::gateway_key(0).public_key()};
+  ConnectionPool doors{trust, runtime, *this, TestCluster::gateway_key(0).public_key()};
   DoorId dials = 0;
   u64 handshakes = 0;
 };
 
-TEST_F(DoorsAlone, GivingUpOnBothAtOnceCostsTwoHandshakes) {
+TEST_F(DoorsAlone, GivingUpOnBothCostsTwoHandshakes) {
   run_for(3s);
-  const std::array old{doors.first().value(), doors.second().value()};
+  const std::array old{doors.routes()[0].door, doors.routes()[1].door};
   handshakes = 0;
-  for (const DoorId door : old) doors.rotate(door);
+  doors.rotate();
+  run_for(1s);
+  doors.scores().eject(doors.routes().front().seat, DoorScores::Evidence::clear);
+  doors.sort_routes();
+  doors.rotate();
   run_for(3s);
   EXPECT_EQ(handshakes, 2U);
   EXPECT_TRUE(doors.are_all_open());

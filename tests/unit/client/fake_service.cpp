@@ -61,7 +61,11 @@ void FakeDoor::on_submit(CallerId caller, const Request& request) {
   ++service_.submits[identity_.seat()];
   if (state_ == DoorState::joining)
     return send(caller, Refusal{request_digest(request), RefusalReason::not_open});
-  if (manners.refuses) return send(caller, Refusal{request_digest(request), *manners.refuses});
+  if (manners.refuses) {
+    const Refusal refusal{request_digest(request), *manners.refuses};
+    if (manners.delay == 0us) return send(caller, refusal);
+    return runtime_.post(manners.delay, [=, this] { send(caller, refusal); });
+  }
   if (manners.withholds) return;
   const std::weak_ptr<FakeDoor> self = weak_from_this();
   if (manners.free_rides) {

@@ -14,7 +14,7 @@ class FakeService;
 
 // How a seat's door behaves, and every successor's after it.
 struct Manners {
-  Duration delay{};  // before a request is passed on
+  Duration delay{};  // before a request is passed on, or refused
   bool withholds = false;
   bool free_rides = false;  // passes nothing on, but is the first to answer what another door has passed on
   std::optional<RefusalReason> refuses;

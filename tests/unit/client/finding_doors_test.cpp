@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "client/core/doors.hpp"
+#include "client/core/connection_pool.hpp"
 #include "fakes/fake_runtime.hpp"
 #include "fakes/test_cluster.hpp"
 
@@ -38,7 +38,7 @@ class FindingDoors : public testing::Test {
     }
 
     FindingDoors& world;
-    Doors doors;
+    ConnectionPool doors;
     std::vector<Address> dialled;
   };
 
@@ -130,7 +130,7 @@ TEST_F(FindingDoors, NoOtherRolePassesForADoorNorADoorForAReplica) {
   for (const Role role : {Role::vault, Role::replica}) {
     open_all(role);
     add_callers(callers.size() + 1);
-    EXPECT_FALSE(callers.back()->doors.first());
+    EXPECT_TRUE(callers.back()->doors.routes().empty());
   }
   EXPECT_FALSE(trust.believes(lease_in(0, 0), runtime.now()));
 }

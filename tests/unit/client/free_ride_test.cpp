@@ -34,14 +34,14 @@ TEST_F(OneGateway, ADoorThatSeemedToRideFreeGoesFirstAgainAfterAGoodSample) {
   run_for(1s);
   for (int payments = 0; payments < 12; ++payments) time_to_pay();
   EXPECT_EQ(first_seat(), door);
-  EXPECT_EQ(gateway()->courier().counts().doors_blamed, 0U);
+  EXPECT_EQ(gateway()->router().counts().doors_blamed, 0U);
 }
 
 TEST_F(OneGateway, AShortStallSendsNobodyToADoorThatIsPaused) {
   service.doors[favourites()[1]]->runtime().pause();
   stall_for(40ms);
   time_to_pay();
-  ASSERT_EQ(gateway()->courier().counts().hedges, 1U);
+  ASSERT_EQ(gateway()->router().counts().hedges, 1U);
   run_for(100ms);
   EXPECT_LT(time_to_pay(), 10ms);
 }
@@ -50,7 +50,7 @@ TEST_F(OneGateway, AShortStallSendsNobodyToAFreeRider) {
   service.manners[favourites()[1]].free_rides = true;
   stall_for(40ms);
   time_to_pay();
-  ASSERT_EQ(gateway()->courier().counts().hedges, 1U);
+  ASSERT_EQ(gateway()->router().counts().hedges, 1U);
   run_for(100ms);
   EXPECT_LT(time_to_pay(), 10ms);
 }

@@ -87,11 +87,10 @@ class OneGateway : public testing::Test {
 
   // The seats that the gateway likes best, best first.
   std::vector<Seat> favourites() {
-    const SeatRanking ranking(service.cluster(), gateway().runtime, TestCluster::gateway_key(0).public_key());
-    return ranking.in_order(service.scheduler.now());
+    return preferred_seats(service.cluster(), TestCluster::gateway_key(0).public_key());
   }
 
-  // Where requests go now: a sample may go elsewhere, but not three.
+  // Where requests go now: a canary may go elsewhere, but not three.
   Seat first_seat() {
     std::ranges::fill(service.submits, 0);
     for (int reads = 0; reads < 5; ++reads) read(0);

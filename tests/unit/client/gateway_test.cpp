@@ -51,7 +51,7 @@ TEST_F(OneGateway, CallsShareASignatureInABacklogAndOnlyThen) {
   pay();
   constexpr u64 calls = 30;
   const auto requests_made = [&](bool is_stalled) {
-    const CourierCounts before = gateway()->courier().counts();
+    const RouterCounts before = gateway()->router().counts();
     u64 told = 0;
     service.is_stalled = is_stalled;
     for (u64 call = 0; call < calls; ++call) {
@@ -61,8 +61,8 @@ TEST_F(OneGateway, CallsShareASignatureInABacklogAndOnlyThen) {
     }
     service.is_stalled = false;
     EXPECT_TRUE(service.scheduler.run_until([&] { return told == calls; }, 10s));
-    const CourierCounts& after = gateway()->courier().counts();
-    return after.requests - before.requests - (after.samples - before.samples);
+    const RouterCounts& after = gateway()->router().counts();
+    return after.requests - before.requests - (after.canaries - before.canaries);
   };
   EXPECT_EQ(requests_made(false), calls);
   EXPECT_LT(requests_made(true), calls / 2);

@@ -1,3 +1,4 @@
+#include "protocol/limits.hpp"
 #include "unit/client/gateway_fixture.hpp"
 
 namespace keelhold::fakes {
@@ -222,7 +223,7 @@ class EndedLeases : public OneGateway {
     };
   }
 
-  const CourierCounts& counts() { return gateway()->courier().counts(); }
+  const RouterCounts& counts() { return gateway()->router().counts(); }
 };
 
 TEST_F(EndedLeases, ADoorIsNotShunnedForALeaseThatHasJustEnded) {

@@ -1,4 +1,4 @@
-#include "client/core/host_search.hpp"
+#include "client/core/endpoint_discovery.hpp"
 
 #include <utility>
 
@@ -8,14 +8,10 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t most_leased_hosts = 3;
-constexpr Duration first_short_rest = 200ms;
-constexpr Duration longest_short_rest = 1500ms;
-constexpr Duration first_long_rest = 4s;
-constexpr Duration longest_long_rest = 30s;
 
 }  // namespace
 
-void HostSearch::learn(const LeaseTerms& terms) {
+void EndpointDiscovery::learn(const LeaseTerms& terms) {
   std::erase_if(leased_, [&](const auto& known) { return known.second == terms.addresses.door; });
   leased_.emplace_back(terms.expires, terms.addresses.door);
   std::ranges::sort(leased_);
@@ -23,7 +19,7 @@ void HostSearch::learn(const LeaseTerms& terms) {
     leased_.erase(leased_.begin());
 }
 
-std::vector<Address> HostSearch::plan_sweep() {
+std::vector<Address> EndpointDiscovery::plan_sweep() {
   std::vector<Address> hosts;
   for (const HostAddresses& host : charter_.entry_hosts()) hosts.push_back(host.door);
   // From a random one, so that a host that swallows connections does not hold up every gateway.
@@ -42,21 +38,13 @@ std::vector<Address> HostSearch::plan_sweep() {
   return hosts;
 }
 
-std::optional<Address> HostSearch::next() {
+std::optional<Address> EndpointDiscovery::next() {
   if (successor_) return std::exchange(successor_, std::nullopt);
   if (!sweep_) sweep_ = plan_sweep();
   if (sweep_->empty()) return std::nullopt;
   const Address address = sweep_->back();
   sweep_->pop_back();
   return address;
-}
-
-void HostSearch::rest() {
-  const Time now = runtime_.now();
-  sweep_.reset();
-  short_rest_ends_ = now + jittered(runtime_, doubled(first_short_rest, failures_, longest_short_rest));
-  long_rest_ends_ = now + jittered(runtime_, doubled(first_long_rest, failures_, longest_long_rest));
-  ++failures_;
 }
 
 }  // namespace keelhold

@@ -1,0 +1,309 @@
+#include "client/core/connection_pool.hpp"
+
+#include <numeric>
+#include <ranges>
+
+namespace keelhold {
+namespace {
+
+constexpr Duration greeting_timeout = 2s;  // doubles twice with a seat's failures
+// A dial that takes longer is left to run, and another seat is tried beside it.
+constexpr Duration slow_dial = 600ms;
+// A door's death reaches all its gateways in the same instant. They replace it over this long.
+constexpr Duration redial_spread = 1500ms;
+constexpr Duration first_retry = 200ms;
+constexpr Duration first_avoidance = 4s;
+constexpr Duration avoidance_max = 32s;
+// A connection that has lasted this long clears its seat's failures.
+constexpr Duration stable_age = 5s;
+// After a blackout every door is joining, and going round them would cost a handshake at each step.
+constexpr Duration joining_timeout = 2s;
+constexpr Duration linger = 1s;
+
+}  // namespace
+
+std::vector<Seat> preferred_seats(const Cluster& cluster, const PublicKey& key) {
+  std::vector<Seat> order(cluster.seats());
+  std::iota(order.begin(), order.end(), Seat{0});
+  std::ranges::sort(order, {}, [&](Seat seat) { return DigestHash{}(sha256({key, encode(seat)})); });
+  return order;
+}
+
+ConnectionPool::ConnectionPool(Trust& trust, Runtime& runtime, DoorLinks& links, const PublicKey& own_key)
+    : trust_(trust),
+      runtime_(runtime),
+      links_(links),
+      wanted_(trust.cluster().weak_quorum()),
+      scores_(runtime, trust.cluster().seats()) {
+  for (const SeatCharter& charter : trust.cluster().genesis().seats) seats_.push_back({{charter, runtime}});
+  std::size_t rank = 0;
+  for (const Seat seat : preferred_seats(trust.cluster(), own_key)) seats_[seat].rank = rank++;
+}
+
+ConnectionPool::Connection* ConnectionPool::find(DoorId id) {
+  const auto found = std::ranges::find(connections_, id, &Connection::id);
+  return found == connections_.end() ? nullptr : &*found;
+}
+
+const ConnectionPool::Connection* ConnectionPool::find(Seat seat, std::optional<DoorState> state) const {
+  const auto found = std::ranges::find_if(
+      connections_, [&](const Connection& one) { return one.seat == seat && one.state == state; });
+  return found == connections_.end() ? nullptr : &*found;
+}
+
+bool ConnectionPool::is_greeted(DoorId id) const {
+  return std::ranges::any_of(connections_, [&](const Connection& one) { return one.id == id && one.state; });
+}
+
+bool ConnectionPool::are_all_open() const {
+  const auto is_open = [&](const Route& route) { return find(route.seat, DoorState::open) != nullptr; };
+  return std::cmp_greater_equal(std::ranges::count_if(routes_, is_open), wanted_);
+}
+
+std::span<const PublicKey> ConnectionPool::members() const {
+  if (routes_.empty()) return {};
+  return std::ranges::find(connections_, routes_.front().door, &Connection::id)->members;
+}
+
+void ConnectionPool::send(DoorId id, const ToDoor& message) {
+  if (Connection* connection = find(id)) connection->lingers_until = runtime_.now() + linger;
+  links_.send(id, message);
+}
+
+void ConnectionPool::sort_routes() {
+  std::ranges::sort(connections_, {}, [&](const Connection& one) {
+    return std::tuple(scores_.ejection(one.seat), one.state != DoorState::open, seats_[one.seat].rank,
+                      one.id);
+  });
+  routes_.clear();
+  for (const Connection& one : connections_) {
+    if (one.serves() && std::ranges::count(routes_, one.seat, &Route::seat) == 0)
+      routes_.push_back({one.id, one.seat});
+  }
+  has_had_door_ = has_had_door_ || !routes_.empty();
+  arrange_at_ = {};
+}
+
+void ConnectionPool::on_up(DoorId id, const PublicKey& key) {
+  Connection* connection = find(id);
+  if (connection == nullptr) return;
+  connection->key = key;
+  connection->ends =
+      runtime_.now() + doubled(greeting_timeout, seats_[connection->seat].failures, 4 * greeting_timeout);
+  arrange_at_ = std::min(arrange_at_, connection->ends);
+}
+
+void ConnectionPool::on_down(DoorId id) {
+  if (Connection* connection = find(id); connection != nullptr && connection->serves()) {
+    set_state(*connection, DoorState::joining);
+    back_off(find(id)->seat, true);
+  }
+  drop(id);
+}
+
+void ConnectionPool::on_greeting(DoorId id, const Greeting& greeting) {
+  Connection* connection = find(id);
+  if (connection == nullptr) return;
+  const Time now = runtime_.now();
+  const auto is_door_of_seat = [&](const Lease& lease) {
+    return lease.terms.seat == connection->seat && trust_.is_door(lease, now);
+  };
+  const LeaseTerms& terms = greeting.lease.terms;
+  if (connection->key != terms.key || !is_door_of_seat(greeting.lease)) return on_down(id);
+  if (greeting.state == DoorState::closed) return on_down(id);
+  if (!connection->state) scores_.on_connected(connection->seat, now - connection->dialled);
+  connection->ends = terms.expires;
+  if (greeting.members.size() == seats_.size()) connection->members = greeting.members;
+  EndpointDiscovery& discovery = seats_[connection->seat].discovery;
+  discovery.learn(terms);
+  // Only when it begins to leave, so a door cannot have signatures checked without end.
+  const bool begins_to_leave = greeting.state == DoorState::leaving && connection->state != greeting.state;
+  if (begins_to_leave && greeting.successor && is_door_of_seat(*greeting.successor))
+    discovery.follow(greeting.successor->terms);
+  set_state(*connection, greeting.state);
+}
+
+// A false lease costs a signature check, so only a door that was asked is heard, and only about lost seats.
+void ConnectionPool::on_standing(DoorId id, const DoorStanding& standing) {
+  if (asked_for_leases_ != id) return;
+  asked_for_leases_.reset();
+  for (const std::span<const Lease> leases : {std::span(standing.replicas), std::span(standing.doors)}) {
+    for (const Lease& lease : leases.first(std::min(leases.size(), 2 * seats_.size()))) {
+      if (lease.terms.seat >= seats_.size() || seats_[lease.terms.seat].failures == 0) continue;
+      if (trust_.is_door(lease, runtime_.now())) seats_[lease.terms.seat].discovery.learn(lease.terms);
+    }
+  }
+}
+
+// If it was only catching up, it will greet again.
+void ConnectionPool::on_not_open(DoorId id) {
+  if (Connection* connection = find(id)) set_state(*connection, DoorState::joining);
+}
+
+void ConnectionPool::set_state(Connection& connection, DoorState state) {
+  if (connection.state == state) return;
+  const Time now = runtime_.now();
+  if (connection.serves() && now - connection.dialled > stable_age) seats_[connection.seat].failures = 0;
+  if (connection.serves() && state == DoorState::joining) {
+    lost_.push_back(connection.id);
+    dial_after_ = now + between(runtime_, 0s, redial_spread);
+  }
+  if (state == DoorState::open) seats_[connection.seat].discovery.end_sweep();
+  connection.promising_until = {};
+  connection.state = state;
+  sort_routes();
+}
+
+void ConnectionPool::back_off(Seat seat, bool is_alone_at_fault) {
+  SeatState& state = seats_[seat];
+  const Time now = runtime_.now();
+  state.discovery.end_sweep();
+  state.retry_at = now + jittered(runtime_, doubled(first_retry, state.failures, redial_spread));
+  const auto is_successor = [&](const Connection& one) {
+    return one.seat == seat && one.promising_until == never;
+  };
+  if (std::ranges::any_of(connections_, is_successor)) return;
+  // After an outage of many seats, gateways must not stay long with those that happened to be back first.
+  const Duration avoidance = is_alone_at_fault && state.failures > 0 ? avoidance_max : first_avoidance;
+  ++state.failures;
+  state.avoid_until = std::max(state.avoid_until, now + jittered(runtime_, avoidance));
+}
+
+void ConnectionPool::drop(DoorId id) {
+  const Connection* connection = find(id);
+  if (connection == nullptr) return;
+  if (connection->serves()) lost_.push_back(id);
+  std::erase_if(connections_, [&](const Connection& one) { return one.id == id; });
+  links_.close(id);
+  sort_routes();
+}
+
+void ConnectionPool::dismiss(DoorId id) {
+  const Connection* connection = find(id);
+  if (connection == nullptr) return;
+  scores_.eject(connection->seat, DoorScores::Evidence::clear);
+  seats_[connection->seat].avoid_until = scores_.term_ends(connection->seat);
+  on_down(id);
+}
+
+void ConnectionPool::rotate() {
+  if (routes_.size() < 2) return;
+  const auto connected_at = [&](const Route& route) { return find(route.door)->dialled; };
+  const Route oldest = std::ranges::min(routes().subspan(1), {}, connected_at);
+  seats_[oldest.seat].avoid_until = std::max(seats_[oldest.seat].avoid_until, runtime_.now() + avoidance_max);
+  hurry();
+}
+
+void ConnectionPool::hurry() {
+  dial_after_ = std::min(dial_after_, runtime_.now() + between(runtime_, 0s, first_retry));
+  for (Connection& one : connections_) {
+    if (one.state) one.promising_until = std::min(one.promising_until, runtime_.now() + first_retry);
+  }
+  arrange_at_ = {};
+}
+
+void ConnectionPool::poll(WakeTime& wake) {
+  const Time now = runtime_.now();
+  if (now >= arrange_at_) {
+    arrange(now);
+    WakeTime next(now);
+    for (const Time time : {dial_after_, leave_joining_after_}) next.offer(time);
+    for (const SeatState& seat : seats_) {
+      for (const Time time : {seat.retry_at, seat.avoid_until}) next.offer(time);
+    }
+    for (const Connection& one : connections_) {
+      for (const Time time : {one.ends, one.promising_until, one.lingers_until}) next.offer(time);
+    }
+    arrange_at_ = next.earliest();
+  }
+  wake.offer(arrange_at_);
+}
+
+void ConnectionPool::arrange(Time now) {
+  for (const Connection& one : std::vector(connections_)) {
+    if (now >= one.ends) on_down(one.id);
+  }
+  // What took all of this gateway's doors took everybody's, and each needs one before any needs a warm one.
+  // So on losing the last door, and on finding one again, dials that still wait are in the wrong queue.
+  if (is_doorless_ != (has_had_door_ && routes_.empty())) {
+    is_doorless_ = !is_doorless_;
+    for (const Connection& one : std::vector(connections_)) {
+      if (one.key) continue;
+      seats_[one.seat].discovery.end_sweep();
+      drop(one.id);
+    }
+    dial_after_ = now + between(runtime_, 0s, redial_spread);
+  }
+  std::vector<Seat> order(seats_.size());
+  std::iota(order.begin(), order.end(), Seat{0});
+  std::ranges::sort(order, {}, [&](Seat seat) {
+    const bool is_primary = !routes_.empty() && routes_.front().seat == seat;
+    return std::tuple(!is_primary, std::max(seats_[seat].avoid_until, now), seats_[seat].rank);
+  });
+  std::vector<Seat> chosen;
+  for (const Seat seat : order) {
+    if (chosen.size() < (is_doorless_ ? 1 : wanted_) && cover(seat, chosen, now)) chosen.push_back(seat);
+  }
+  const auto is_open = [&](Seat seat) { return find(seat, DoorState::open) != nullptr; };
+  if (chosen.size() < wanted_ || !std::ranges::all_of(chosen, is_open)) return;
+  for (const Connection& one : std::vector(connections_)) {
+    const bool is_wanted =
+        std::ranges::count(chosen, one.seat) > 0 && find(one.seat, DoorState::open)->id == one.id;
+    if (!is_wanted && one.state && now >= one.lingers_until) drop(one.id);
+  }
+}
+
+// Whether the seat has an open door, or is likely to have one soon.
+bool ConnectionPool::cover(Seat seat, std::span<const Seat> better, Time now) {
+  if (find(seat, DoorState::open) != nullptr) return true;
+  const bool is_leaving = find(seat, DoorState::leaving) != nullptr;
+  for (Connection& one : connections_) {
+    if (one.seat != seat || one.serves()) continue;
+    // A leaving door's successor is as good as open, and waiting a little for it saves two handshakes.
+    if (is_leaving && one.state) one.promising_until = never;
+    if (!is_leaving && one.promising_until == never)
+      one.promising_until = now + jittered(runtime_, joining_timeout);
+    if (!one.state || now < one.promising_until) return now < one.promising_until;
+  }
+  if (now < seats_[seat].retry_at) return false;
+  // A leaving door has spread its gateways out already, and its successor will soon be needed.
+  const bool can_wait = !routes_.empty() && scores_.ejection(routes_.front().seat) == 0 && !is_leaving;
+  return (can_wait && now < dial_after_) || (make_room(better, now) && dial(seat, now));
+}
+
+// Gives up the worst greeted connection that is not in use, if there is no other way.
+bool ConnectionPool::make_room(std::span<const Seat> better, Time now) {
+  // Faulty seats may accept a connection and never greet, and f of them must not fill every place.
+  const auto is_slow_dial = [&](const Connection& one) { return !one.state && now >= one.promising_until; };
+  const auto slow_dials = static_cast<std::size_t>(std::ranges::count_if(connections_, is_slow_dial));
+  if (connections_.size() < std::min(wanted_ + 1 + slow_dials, 2 * wanted_ - 1)) return true;
+  for (const Connection& one : connections_ | std::views::reverse) {
+    if (!one.serves()) {
+      if (!one.state || now < leave_joining_after_) continue;
+      leave_joining_after_ = now + jittered(runtime_, joining_timeout);
+      back_off(one.seat, false);
+    } else if (std::ranges::count(better, one.seat) > 0 && one.state == DoorState::open) {
+      continue;
+    } else if (routes_.size() <= wanted_ && std::ranges::count(routes_, one.id, &Route::door) > 0) {
+      continue;
+    }
+    drop(one.id);
+    return true;
+  }
+  return false;
+}
+
+bool ConnectionPool::dial(Seat seat, Time now) {
+  while (const auto address = seats_[seat].discovery.next()) {
+    if (std::ranges::count(connections_, *address, &Connection::address) > 0) continue;
+    connections_.push_back({links_.dial(*address), seat, *address, now});
+    connections_.back().promising_until = now + slow_dial;
+    return true;
+  }
+  back_off(seat, are_all_open());
+  // The seat may have moved to a host that the genesis file does not name.
+  if (!routes_.empty()) links_.send(asked_for_leases_.emplace(routes_.front().door), Probe{});
+  return false;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,133 @@
+#pragma once
+
+#include <list>
+#include <unordered_map>
+
+#include "client/core/hedge.hpp"
+#include "client/core/queries.hpp"
+#include "client/core/send_window.hpp"
+
+namespace keelhold {
+
+struct RouterCounts {
+  u64 requests = 0;         // distinct, canaries too
+  u64 operations_sent = 0;  // counted again each time that their request is sent
+  u64 canaries = 0;
+  u64 hedges = 0;  // copies sent
+  u64 refusals = 0;
+  u64 doors_blamed = 0;  // for staying silent while another door answered
+  u64 false_answers = 0;
+  u64 expired_answers = 0;  // sound, but for a lease that may have ended on the way
+};
+
+// Carries any signed request to the cluster, and brings back only an answer that f + 1 seats attest. It
+// finds, watches and changes doors by itself, and never gives up. A request may be executed more than once on
+// the way, and the answer may be to any of those executions.
+//
+// It takes no door's word about anything. A door loses its place when another seat does the same job better:
+// in a hedge, if it is late, or with canaries, if it is only slow.
+class Router final : public DoorLogic {
+ public:
+  using OnAnswer = std::function<void(const Answer& answer)>;
+
+  // `own_key` is the key that the connections prove. `make_canary`, if given, makes a fresh request that
+  // changes nothing, with which doors can be compared. Everything passed by reference outlives the router.
+  Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKey& own_key,
+         std::function<Request()> make_canary = {});
+  Router(const Router&) = delete;
+  Router& operator=(const Router&) = delete;
+
+  // The answer has one result for each operation. The same request must not be under way already.
+  void submit(Request request, OnAnswer done);
+  // The newest attested header that some door will show. Only an ordered request proves that none is newer.
+  void fetch_header(std::function<void(const AttestedHeader&)> done);
+  void ask(Query query);
+
+  // A request submitted now would go out at once.
+  bool has_room() const { return waiting_.empty() && can_send(); }
+  // Requests are piling up on the way, so that one more would only wait behind them.
+  bool is_backed_up() const;
+  std::span<const PublicKey> members() const { return pool_.members(); }
+  bool has_all_doors() const { return pool_.are_all_open(); }
+  // What seems to be holding up answers, for a person to read. Doors are not trusted, so it is only a hint.
+  std::string_view trouble() const;
+  const RouterCounts& counts() const { return counts_; }
+
+  void on_door_up(DoorId door, const PublicKey& key) override { pool_.on_up(door, key); }
+  void on_door_down(DoorId door) override { pool_.on_down(door); }
+  void on_door_message(DoorId door, FromDoor message) override;
+  Time poll() override;
+
+ private:
+  struct PendingRequest {
+    ToDoor submit;
+    Digest digest{};
+    std::size_t operations = 0;
+    OnAnswer done;
+    std::optional<Route> route;  // while in flight
+    bool is_stopgap = false;     // it went to an ejected door, for want of a better one
+    std::optional<Time> first_sent;
+    Time last_sent;
+    Duration allowance{};  // what it may take beyond a small request, for itself and those ahead of it
+    u32 moves = 0;         // away from doors that lost a hedge
+  };
+  using Requests = std::list<PendingRequest>;
+
+  struct Canary {
+    Route route;
+    Digest request{};
+    Time sent;
+    Time deadline = never;  // set once another door has shown that the cluster works
+  };
+
+  bool can_send() const { return !pool_.routes().empty() && window_.allows(in_flight_.size()); }
+  void on_answer(DoorId door, Answer answer);
+  void on_refusal(DoorId door, const Refusal& refusal);
+  bool is_canary(DoorId door, const Digest& request) const;
+  void end_canary(Duration took);
+  void measure(const PendingRequest& request, DoorId door);
+  void finish(Requests::iterator request, const Answer& answer);
+
+  Route target() const;
+  void send_waiting();
+  void send(const PendingRequest& request, DoorId door);
+  Digest send_canary(DoorId door);
+  void take_back(Requests::iterator request);
+  void take_back_all(DoorId door);
+  void take_back_lost();
+  void eject(Seat seat, DoorScores::Evidence evidence);
+
+  Duration hedge_timeout() const;
+  bool may_copy(const PendingRequest& request) const;
+  Time hedge_due(const PendingRequest& request) const;
+  void start_hedge_if_late(WakeTime& wake);
+  void extend_hedge(WakeTime& wake);
+  void on_hedge_answer(DoorId door, const Digest& request);
+  void end_hedge();
+
+  Trust& trust_;
+  Runtime& runtime_;
+  const SigningKey& own_key_;
+  std::function<Request()> make_canary_;
+  ConnectionPool pool_;
+  SendWindow window_;
+  Queries queries_;
+  Requests waiting_;
+  Requests in_flight_;  // in the order in which they were sent
+  std::size_t operations_in_flight_ = 0;
+  std::unordered_map<Digest, Requests::iterator, DigestHash> requests_;
+  std::optional<Canary> canary_;
+  u32 comparisons_ = 0;         // canaries, and hedges that had a loser
+  std::optional<Hedge> hedge_;  // one at a time
+  u32 hedge_price_;             // in timely answers
+  u32 free_hedges_;             // enough for f colluders, one after another
+  u32 hedge_debt_ = 0;
+  Time last_needless_hedge_;
+  Time last_measured_;
+  Duration quickest_answer_ = 5s;
+  Duration last_large_answer_{};
+  std::optional<RefusalReason> last_refusal_;
+  RouterCounts counts_;
+};
+
+}  // namespace keelhold
