@@ -162,6 +162,11 @@ void DoorFeed::send_news(bool to_other_seats) {
       return is_door(lease) && (lease.terms.seat == process_.seat()) == own_seat;
     });
   };
+  // Two lists that do not know of each other have no single successor, and a door must hear of both.
+  for (Seat seat = 0; to_other_seats && seat < process_.cluster.seats(); ++seat) {
+    const SignedWardenList& list = process_.verifier.news_of(seat);
+    if (!wardens_told_.list.covers(list.list)) links_.send(doors(), ClusterNews{list});
+  }
   if (to_other_seats && !wardens_told_.list.appointments.empty()) links_.send(doors_of(false), news);
   news.quorum_delay = process_.gauge.delay();
   for (const PeerId door : doors()) {

@@ -341,6 +341,18 @@ TEST_F(OneReplica, ServesItsDoorsAtALimitedRateHoweverManyAsk) {
   EXPECT_LT((peers.sent<DoorLinkMessage, RegistryPage>().size()), 100U);
 }
 
+TEST_F(OneReplica, TellsDoorsOfAReplacementThatNoLeaseCanCarry) {
+  deliver(keys.identity(2, Role::door), FetchRegistryPage{});
+  for (const Seat seat : {5, 6}) {
+    ask(call(keys.later_warden_key(seat, 1)), ShowWardens{keys.replace_warden(seat)});
+    settle();
+  }
+  settle(1s);
+  Verifier door(cluster);
+  for (const ClusterNews& news : peers.sent<DoorLinkMessage, ClusterNews>()) door.learn(news.wardens);
+  for (const Seat seat : {5, 6}) EXPECT_EQ(door.warden(seat).term, 1U);
+}
+
 TEST_F(OneReplica, CountsNothingThatDoorsSayOfBlocks) {
   const Block block = next_block({payment()});
   for (const Seat seat : others) deliver(keys.identity(seat, Role::door), Blocks{{block}});
