@@ -22,7 +22,7 @@ Answer under_own_header(const Cluster& cluster, Answer answer, std::span<const I
   attested.header.results_root = digest_of(answer.result);
   const Digest subject = digest_of(attested.header);
   for (const Identity& signer : signers) attested.endorsements.push_back(signer.endorse(cluster, subject));
-  return {std::move(answer.result), 0, {}, std::make_shared<const AttestedHeader>(std::move(attested))};
+  return {std::move(answer.result), 0, {}, {}, std::make_shared<const AttestedHeader>(std::move(attested))};
 }
 
 std::vector<Identity> live_keys(const Foothold& foothold) {

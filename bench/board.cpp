@@ -14,23 +14,18 @@ void raise_to(SharedCount& highest, u64 value) {
 
 Expected<std::shared_ptr<Board>> Board::create(std::size_t drivers) {
   if (drivers > most_drivers) return failure("a run has at most {} threads", most_drivers);
-  void* memory = ::mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  const std::size_t bytes = sizeof(Board) + drivers * sizeof(Details);
+  void* memory = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (memory == MAP_FAILED) return system_failure("cannot map shared memory");
-  return std::shared_ptr<Board>(new (memory) Board(drivers),
-                                [](Board* board) { ::munmap(board, sizeof(Board)); });
+  auto* details = reinterpret_cast<Details*>(static_cast<u8*>(memory) + sizeof(Board));
+  return std::shared_ptr<Board>(new (memory) Board(drivers, details),
+                                [bytes](Board* board) { ::munmap(board, bytes); });
 }
 
 u64 Board::sum(SharedCount Tally::* count) const {
   u64 total = 0;
   for (std::size_t driver = 0; driver < drivers_; ++driver) total += tallies_[driver].*count;
   return total;
-}
-
-u64 Board::highest(SharedCount Tally::* count) const {
-  u64 most = 0;
-  for (std::size_t driver = 0; driver < drivers_; ++driver)
-    most = std::max<u64>(most, tallies_[driver].*count);
-  return most;
 }
 
 void Board::start_in(Duration delay) {

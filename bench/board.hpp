@@ -3,7 +3,8 @@
 #include <atomic>
 
 #include "base/error.hpp"
-#include "bench/histogram.hpp"
+#include "bench/rows.hpp"
+#include "bench/stages.hpp"
 #include "client/core/router.hpp"
 
 namespace keelhold::bench {
@@ -31,18 +32,25 @@ struct alignas(64) Tally {
   RouterCounts counts;
 };
 
+// What one driver has measured, to be read once it has finished. It starts as untouched pages of zeros.
+struct Details {
+  Histogram::Counts lags;
+  std::array<Histogram::Counts, kind_names.size()> waits;
+  StageTable stages;
+};
+
 // The memory that all of a run's processes share. Times are microseconds since the run's start, on the
 // machine's one monotonic clock.
 class Board {
  public:
-  static constexpr std::size_t most_drivers = 256;
+  static constexpr std::size_t most_drivers = 384;
 
   // Processes forked after this see the same board.
   static Expected<std::shared_ptr<Board>> create(std::size_t drivers);
 
+  std::span<Details> details() { return {details_, drivers_}; }
   std::span<Tally> tallies() { return std::span(tallies_).first(drivers_); }
   u64 sum(SharedCount Tally::* count) const;
-  u64 highest(SharedCount Tally::* count) const;
 
   void start_in(Duration delay);
   // Negative before the start.
@@ -65,11 +73,12 @@ class Board {
   SharedCount longest_gap_us;
 
  private:
-  explicit Board(std::size_t drivers) : drivers_(drivers) {}
+  Board(std::size_t drivers, Details* details) : drivers_(drivers), details_(details) {}
 
   void measure_gap(u64 last_us, u64 now_us);
 
   std::size_t drivers_;
+  Details* details_;  // by driver, behind the board in the same mapping
   std::atomic<std::chrono::steady_clock::time_point> start_;
   std::atomic<bool> failed_;
   std::array<char, 512> reason_{};

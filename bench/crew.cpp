@@ -1,41 +1,32 @@
 #include "bench/crew.hpp"
 
-#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
-
-#include "bench/write_all.hpp"
+#include <map>
 
 namespace keelhold::bench {
 namespace {
 
-constexpr std::size_t files_besides_doors = 500;
-// Linux shares the processors among sessions, and each replica has one. In a single session, these threads
-// would wait for a processor many times as long as a replica's do, and that would count as the cluster's
-// wait.
-constexpr std::size_t threads_per_process = 4;
-constexpr int pipe_bytes = 1 * mib;
+// Rows are dealt this long before they are due, whether or not the drivers keep up.
+constexpr u64 read_ahead_us = 2'000'000;
+// Only beyond this many unsent rows, which take 1.3 GB, does a driver that has fallen behind hold up others.
+constexpr u64 unsent_rows_max = 32'000'000;
 
-std::size_t divided_up(std::size_t total, std::size_t parts) {
-  return (total + parts - 1) / parts;
-}
-
-[[noreturn]] void run_process(const Setting& setting, std::size_t first_driver,
-                              std::vector<Descriptor> pipes) {
-  Handshaker handshaker(divided_up(pipes.size(), 2), Priority::normal);
+[[noreturn]] void run_process(const Setting& setting, std::map<std::size_t, RowReader> queues) {
+  const Assignment& assignment = setting.assignment;
+  Handshaker handshaker(std::max<std::size_t>(assignment.busy_threads / assignment.processes / 2, 1),
+                        Priority::normal);
   const auto headers = std::make_shared<HeaderCache>();
-  const std::size_t gateways_each = divided_up(setting.gateways, setting.board.tallies().size());
   std::deque<Driver> drivers;
-  for (Descriptor& pipe : pipes) {
-    auto sent_log = SentLog::create(setting.local.state_directory(), gateways_each);
+  for (auto& [driver, rows] : queues) {
+    auto sent_log = SentLog::create(setting.local.state_directory(), assignment.gateways[driver].size());
     if (!sent_log) {
       setting.board.fail(sent_log.error());
       ::_exit(EXIT_FAILURE);
     }
-    drivers.emplace_back(setting, first_driver + drivers.size(), std::move(pipe), std::move(*sent_log),
-                         handshaker, headers);
+    drivers.emplace_back(setting, driver, std::move(rows), std::move(*sent_log), handshaker, headers);
   }
   std::vector<std::thread> threads;
   threads.reserve(drivers.size());
@@ -47,30 +38,22 @@ std::size_t divided_up(std::size_t total, std::size_t parts) {
 
 }  // namespace
 
-Crew::Shape Crew::Shape::for_run(std::size_t gateways, std::size_t connections_each, std::size_t threads) {
-  const std::size_t files = raise_open_file_limit();
-  const std::size_t for_doors = files - std::min(files / 2, files_besides_doors);
-  const std::size_t drivers = std::min(threads, gateways);
-  const std::size_t processes =
-      std::max(divided_up(gateways * connections_each, for_doors), divided_up(drivers, threads_per_process));
-  return {processes, divided_up(drivers, processes)};
-}
-
-Crew::Crew(const Setting& setting, Shape shape) : board_(setting.board), part_(setting.part) {
-  for (std::size_t process = 0; process < shape.processes && !board_.has_failed(); ++process) {
-    const auto forked = fork_process(setting, process * shape.threads_each, shape.threads_each);
+Crew::Crew(const Setting& setting)
+    : board_(setting.board), assignment_(setting.assignment), queues_(assignment_.drivers()) {
+  for (std::size_t process = 0; process < assignment_.processes && !board_.has_failed(); ++process) {
+    const auto forked = fork_process(setting, process);
     if (!forked) board_.fail(forked.error());
   }
 }
 
-Expected<> Crew::fork_process(const Setting& setting, std::size_t first_driver, std::size_t drivers) {
-  std::vector<Descriptor> reading_ends;
-  while (reading_ends.size() < drivers) {
-    std::array<int, 2> ends{};
-    if (::pipe(ends.data()) != 0) return system_failure("cannot make a pipe");
-    reading_ends.emplace_back(ends[0]);
-    pipes_.emplace_back(ends[1]);
-    ::fcntl(ends[1], F_SETPIPE_SZ, pipe_bytes);  // only saves wake-ups, so it may fail
+Expected<> Crew::fork_process(const Setting& setting, std::size_t process) {
+  std::map<std::size_t, RowReader> readers;
+  for (std::size_t driver = 0; driver < assignment_.drivers(); ++driver) {
+    if (assignment_.process_of(driver) != process) continue;
+    auto queue = make_row_queue();
+    KEELHOLD_TRY(queue);
+    queues_[driver] = std::move(queue->first);
+    readers.emplace(driver, std::move(queue->second));
   }
   const pid_t parent = ::getpid();
   const pid_t child = ::fork();
@@ -79,8 +62,8 @@ Expected<> Crew::fork_process(const Setting& setting, std::size_t first_driver, 
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != parent) ::_exit(EXIT_FAILURE);
     ::setsid();
-    pipes_.clear();
-    run_process(setting, first_driver, std::move(reading_ends));
+    queues_.clear();
+    run_process(setting, std::move(readers));
   }
   processes_.push_back(child);
   return {};
@@ -104,22 +87,27 @@ void Crew::await_connections() {
 }
 
 void Crew::deal(std::span<const Row> rows) {
-  std::vector<std::vector<Row>> hands(pipes_.size());
+  std::vector<std::vector<Row>> hands(queues_.size());
   for (const Row& row : rows) {
-    if (part_.has(row.gateway)) hands[row.gateway / part_.count % hands.size()].push_back(row);
+    if (const auto& place = assignment_.places[row.gateway]) hands[place->driver].push_back(row);
   }
   raise_to(board_.last_due_us, rows.back().at_us);
   for (std::size_t driver = 0; driver < hands.size() && !board_.has_failed(); ++driver) {
-    const ByteView bytes(reinterpret_cast<const u8*>(hands[driver].data()),
-                         hands[driver].size() * sizeof(Row));
-    if (const auto written = write_all(pipes_[driver], bytes, "to a load process"); !written) {
-      board_.fail(written.error());
-    }
+    dealt_ += hands[driver].size();
+    if (const auto written = queues_[driver]->write(hands[driver]); !written) board_.fail(written.error());
+  }
+  const auto is_far_enough_ahead = [&] {
+    return rows.back().at_us > board_.now_us() + read_ahead_us ||
+           dealt_ - board_.sum(&Tally::offered) > unsent_rows_max;
+  };
+  while (!board_.has_failed() && is_far_enough_ahead()) {
+    std::this_thread::sleep_for(10ms);
+    reap(false);
   }
 }
 
 void Crew::join() {
-  pipes_.clear();
+  queues_.clear();
   reap(true);
 }
 

@@ -5,14 +5,13 @@
 namespace keelhold::bench {
 namespace {
 
-constexpr std::size_t most_connecting = 48;
+constexpr std::size_t connecting_per_busy_thread = 48;
 constexpr Duration connect_patience = 30s;
 constexpr Duration warm_door_patience = 3s;
 constexpr u64 answer_patience_us = 30'000'000;
 // How soon a driver sees that another has failed.
 constexpr Duration longest_sleep = 100ms;
 
-constexpr std::size_t most_rows_ahead = 8 * RowSource::chunk_rows;
 // Beyond this many without an answer, rows are not sent, and count as unknown.
 constexpr std::size_t most_waiting_rows = 1'500'000;
 // A driver that has fallen behind still takes in answers this often.
@@ -43,20 +42,20 @@ RouterCounts& operator+=(RouterCounts& total, const RouterCounts& more) {
   return total;
 }
 
-Driver::Driver(const Setting& setting, std::size_t number, Descriptor rows, SentLog sent_log,
+Driver::Driver(const Setting& setting, std::size_t number, RowReader rows, SentLog sent_log,
                Handshaker& handshaker, std::shared_ptr<HeaderCache> headers)
     : setting_(setting),
       opening_(setting.local.cluster().genesis().opening),
       board_(setting.board),
       tally_(board_.tallies()[number]),
-      number_(number * setting.part.count + setting.part.index),
-      drivers_(board_.tallies().size() * setting.part.count),
-      experience_((setting.gateways + drivers_ - 1 - number_) / drivers_),
+      details_(board_.details()[number]),
+      gateways_(setting.assignment.gateways[number]),
+      experience_(gateways_.size()),
       sent_log_(std::move(sent_log)),
       loop_("bench"),
       fleet_(setting.local.cluster(), loop_, handshaker, std::move(headers)),
-      pipe_(std::move(rows)),
-      pipe_watch_(loop_, pipe_.get(), [this] { read_rows(); }),
+      queue_(std::move(rows)),
+      queue_watch_(loop_, queue_.pipe(), [this] { on_more_rows(); }),
       last_started_(loop_.now()) {}
 
 void Driver::run() {
@@ -77,15 +76,17 @@ Time Driver::poll() {
   const auto is_out_of_patience = [&] {
     return board_.now_us() > std::max<u64>(board_.last_due_us, last_sent_us_) + answer_patience_us;
   };
-  const bool is_over = has_all_rows_ && rows_.empty() && (calls_.empty() || is_out_of_patience());
+  const bool is_over = queue_.has_ended() && rows_.empty() && (calls_.empty() || is_out_of_patience());
   if (is_over || board_.has_failed()) loop_.stop();
   return std::min({own_wake, fleet_wake, loop_.now() + longest_sleep});
 }
 
 Time Driver::connect() {
+  const Assignment& all = setting_.assignment;
+  const std::size_t most_connecting = 1 + connecting_per_busy_thread * all.busy_threads / all.drivers();
   while (fleet_.size() < experience_.size() && fleet_.size() < tally_.started_gateways + most_connecting) {
     const std::size_t index = fleet_.size();
-    const auto id = static_cast<GatewayId>(index * drivers_ + number_);
+    const GatewayId id = gateways_[index];
     fleet_.add(id, *setting_.local.key(id), setting_.first_id, setting_.is_impatient)
         .start(never, [this, index](const auto& attested) { on_started(index, attested->header); });
   }
@@ -93,7 +94,7 @@ Time Driver::connect() {
   for (std::size_t index = 0; index < fleet_.size(); ++index) {
     const Gateway& gateway = fleet_[index];
     if (!gateway.is_started() && idle > connect_patience) {
-      require(failure("gateway {} cannot start: {}", index * drivers_ + number_, gateway.router().trouble()));
+      require(failure("gateway {} cannot start: {}", gateways_[index], gateway.router().trouble()));
     }
     if (!gateway.is_started() || (!gateway.router().has_all_doors() && idle < warm_door_patience))
       return never;
@@ -116,19 +117,11 @@ void Driver::on_started(std::size_t index, const BlockHeader& header) {
   last_started_ = loop_.now();
 }
 
-void Driver::read_rows() {
-  std::array<u8, 256 * kib> bytes;
-  std::ranges::copy(partial_row_, bytes.begin());
-  const ssize_t count = ::read(pipe_.get(), &bytes[partial_row_.size()], bytes.size() - partial_row_.size());
-  if (count < 0 && errno == EINTR) return;
-  if (count < 0) return require(system_failure("cannot read rows"));
-  has_all_rows_ = count == 0;
-  ByteView rest(bytes.data(), partial_row_.size() + static_cast<std::size_t>(count));
-  for (; rest.size() >= sizeof(Row); rest = rest.subspan(sizeof(Row))) {
-    std::memcpy(&rows_.emplace_back(), rest.data(), sizeof(Row));
-  }
-  partial_row_.assign(rest.begin(), rest.end());
-  if (has_all_rows_ || rows_.size() >= most_rows_ahead) pipe_watch_.set_reading(false);
+void Driver::on_more_rows() {
+  require(queue_.on_readable());
+  if (queue_.is_closed()) queue_watch_.set_reading(false);
+  if (!rows_.empty()) return;
+  require(queue_.read(rows_));
   publish_oldest();
 }
 
@@ -140,10 +133,9 @@ Time Driver::send_due() {
   while (!rows_.empty() && until_next() <= 0us && due.size() < calls_per_turn) {
     gather(rows_.front(), due);
     rows_.pop_front();
+    if (rows_.empty()) require(queue_.read(rows_));
   }
   for (const auto call : due) require(send(call));
-  const bool has_space = rows_.size() + RowSource::chunk_rows < most_rows_ahead;
-  if (!due.empty() && !has_all_rows_ && has_space) pipe_watch_.set_reading(true);
   if (rows_.empty()) return never;
   return loop_.now() + Duration(static_cast<std::int64_t>(rows_.front().at_us) - board_.clock_us());
 }
@@ -157,7 +149,7 @@ void Driver::gather(const Row& row, std::vector<Calls::iterator>& due) {
     if (batch[0].op != Op::transfer || row.op != Op::transfer) break;
     return batch.push_back(row);
   }
-  due.push_back(calls_.insert(calls_.end(), Call{{row}, row.gateway / drivers_}));
+  due.push_back(calls_.insert(calls_.end(), Call{{row}, setting_.assignment.places[row.gateway]->index}));
 }
 
 Expected<> Driver::send(Calls::iterator call) {
@@ -167,6 +159,7 @@ Expected<> Driver::send(Calls::iterator call) {
   call->sent_us = has_room ? last_sent_us_ : row.at_us;
   tally_.offered += call->rows.size();
   raise_to(tally_.longest_lag_us, last_sent_us_ - row.at_us);
+  details_.lags[Histogram::bucket_of(last_sent_us_ - row.at_us)] += call->rows.size();
   if (row.op == Op::resend) return send_again(call, has_room);
   call->known.journal_at_least = experience_[call->index].journal_at_least;
   return row.op == Op::transfer ? send_transfers(call, has_room) : send_read(call, has_room);
@@ -232,6 +225,8 @@ void Driver::on_transfers(Calls::iterator call, std::span<const TransferReply> r
     sent_log_.set_position(call->index, call->first_in_log + place, reply.position);
     write({row, reply.transfer.id, call->sent_us, now_us, reply.outcome, reply.position});
   }
+  if (const auto& trace = replies.back().trace)
+    details_.stages.add(call->sent_us - call->rows.front().at_us, *trace, replies.size());
   tally_.answered += replies.size();
   board_.on_answer(now_us);
   close(call, now_us);
@@ -260,6 +255,7 @@ void Driver::close(Calls::iterator call, u64 now_us) {
   const u64 wait_us = now_us - call->rows.front().at_us;
   const std::size_t bucket = Histogram::bucket_of(wait_us);
   tally_.waits[bucket] += call->rows.size();
+  details_.waits[kind_of(call->rows)][bucket] += call->rows.size();
   experience_[call->index].waits.add_to_bucket(bucket, call->rows.size());
   raise_to(tally_.longest_wait_us, wait_us);
   waiting_rows_ -= call->rows.size();
@@ -285,7 +281,7 @@ void Driver::flush_record() {
 }
 
 void Driver::finish() {
-  pipe_watch_.set_reading(false);
+  queue_watch_.set_reading(false);
   if (!calls_.empty()) board_.on_giving_up(board_.now_us());
   while (!calls_.empty()) give_up(calls_.begin());
   flush_record();

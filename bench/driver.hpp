@@ -3,8 +3,10 @@
 #include <list>
 
 #include "bench/answers.hpp"
+#include "bench/assignment.hpp"
 #include "bench/board.hpp"
 #include "bench/fleet.hpp"
+#include "bench/row_queue.hpp"
 #include "bench/sent_log.hpp"
 #include "client/local_gateways.hpp"
 
@@ -13,21 +15,19 @@ namespace keelhold::bench {
 // What all drivers of a run are given.
 struct Setting {
   const LocalGateways& local;
-  GatewayId gateways = 0;
+  const Assignment& assignment;
   TransferId first_id = 0;
   Board& board;
   const Descriptor& record;  // none if no record is kept
   bool is_impatient = false;
-  Part part;
 };
 
-// One thread of the load. Driver d of n, counted over all parts, has gateways d, d + n, ...: it connects
-// them, then reads their rows from a pipe, sends each when it is due, and checks, counts and records the
-// answers.
+// One thread of the load. It connects its gateways, then sends each of their rows when it is due, and checks,
+// counts and records the answers.
 class Driver {
  public:
-  Driver(const Setting& setting, std::size_t number, Descriptor rows, SentLog sent_log,
-         Handshaker& handshaker, std::shared_ptr<HeaderCache> headers);
+  Driver(const Setting& setting, std::size_t number, RowReader rows, SentLog sent_log, Handshaker& handshaker,
+         std::shared_ptr<HeaderCache> headers);
 
   void run();
 
@@ -51,7 +51,7 @@ class Driver {
   Time poll();
   Time connect();
   void on_started(std::size_t index, const BlockHeader& header);
-  void read_rows();
+  void on_more_rows();
   Time send_due();
   void gather(const Row& row, std::vector<Calls::iterator>& due);
   Expected<> send(Calls::iterator call);
@@ -72,17 +72,15 @@ class Driver {
   const Opening& opening_;
   Board& board_;
   Tally& tally_;
-  std::size_t number_;
-  std::size_t drivers_;
+  Details& details_;
+  const std::vector<GatewayId>& gateways_;
   std::vector<Experience> experience_;  // by index in the fleet
   SentLog sent_log_;
   LogicLoop loop_;
   Fleet fleet_;
-  Descriptor pipe_;
-  Watch pipe_watch_;
-  Bytes partial_row_;
+  RowReader queue_;
+  Watch queue_watch_;
   std::deque<Row> rows_;
-  bool has_all_rows_ = false;
   Time last_started_;
   RouterCounts counts_at_start_;
   Calls calls_;  // by due time

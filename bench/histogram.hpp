@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 
 #include "base/bytes.hpp"
@@ -14,10 +15,16 @@ class Histogram {
   static constexpr unsigned value_bits = 40;
   static constexpr std::size_t buckets = (value_bits - precision_bits + 1) << precision_bits;
 
+  // By bucket. Of fixed size, for shared memory.
+  using Counts = std::array<u64, buckets>;
+
   static std::size_t bucket_of(u64 value);
 
   void add(u64 value) { add_to_bucket(bucket_of(value), 1); }
   void add_to_bucket(std::size_t bucket, u64 count);
+  void add_all(const auto& counts) {
+    for (std::size_t bucket = 0; bucket < buckets; ++bucket) add_to_bucket(bucket, counts[bucket]);
+  }
 
   u64 count() const { return count_; }
   // The least value that this share of all values does not exceed. Zero if there are none.

@@ -20,6 +20,15 @@ struct Row {
   bool operator==(const Row&) const = default;
 };
 
+// Waits are reported for each Op, and apart from those for transfers that were sent together.
+inline constexpr std::array<std::string_view, 5> kind_names{"transfer", "balance", "statement", "resend",
+                                                            "batch"};
+
+// Of rows that went out in one call.
+inline std::size_t kind_of(std::span<const Row> call) {
+  return call.size() > 1 ? op_names.size() : static_cast<std::size_t>(call.front().op);
+}
+
 // One of several machines that offer a load together.
 struct Part {
   GatewayId index = 0;

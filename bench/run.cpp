@@ -32,31 +32,22 @@ std::size_t threads_for(const RunOptions& options) {
   return std::clamp(needed, std::clamp<std::size_t>(cores / 2, 1, most_for_unknown_load), cores);
 }
 
-Summary summarise(Board& board) {
-  const Histogram waits = waits_between(std::vector<u64>(Histogram::buckets), count_waits(board));
-  const u64 max_us = board.highest(&Tally::longest_wait_us);
-  Summary summary{.offered = board.sum(&Tally::offered),
-                  .answered = board.sum(&Tally::answered),
-                  .unknown = board.sum(&Tally::unknown),
-                  .duration_us = std::max<u64>(board.last_answer_us, board.last_due_us),
-                  .p50_us = std::min(waits.percentile(0.5), max_us),
-                  .p99_us = std::min(waits.percentile(0.99), max_us),
-                  .p999_us = std::min(waits.percentile(0.999), max_us),
-                  .max_us = max_us,
-                  .longest_gap_us = board.longest_gap_us,
-                  .longest_lag_us = board.highest(&Tally::longest_lag_us)};
-  for (const Tally& tally : board.tallies()) {
-    summary.worst_gateway_p99_us =
-        std::max(summary.worst_gateway_p99_us, std::min(tally.worst_gateway_p99_us, max_us));
-    summary.counts += tally.counts;
-  }
-  return summary;
+Assignment::Wishes wishes_for(const RunOptions& options, const Cluster& cluster) {
+  constexpr std::size_t spare_files = 200;
+  const std::size_t files = raise_open_file_limit();
+  // In a trace, any one member may have most of the load.
+  const bool may_be_uneven = options.threads == 0 && options.calls_per_second == 0 && available_cores() >= 8;
+  return {
+      .threads = threads_for(options),
+      .threads_per_member = may_be_uneven ? 2U : 1U,
+      .files_per_gateway = options.is_impatient ? cluster.seats() : ConnectionPool::most_connections(cluster),
+      .files_per_process = files - std::min(files / 2, spare_files)};
 }
 
-void offer(const Setting& setting, Crew::Shape shape, RowSource& source, Expected<std::vector<Row>> rows,
-           Descriptor timeline, std::optional<Time> start) {
+void offer(const Setting& setting, RowSource& source, Expected<std::vector<Row>> rows, Descriptor timeline,
+           std::optional<Time> start) {
   Board& board = setting.board;
-  Crew crew(setting, shape);
+  Crew crew(setting);
   crew.await_connections();
   if (board.has_failed()) return;
   if (setting.record) {
@@ -104,18 +95,15 @@ Expected<Summary> run(const LocalGateways& local, RowSource& source, const RunOp
   KEELHOLD_TRY(record);
   auto timeline = create_output(options.timeline);
   KEELHOLD_TRY(timeline);
-  const Crew::Shape shape = Crew::Shape::for_run(
-      (gateways + options.part.count - 1) / options.part.count,
-      options.is_impatient ? local.cluster().seats() : ConnectionPool::most_connections(local.cluster()),
-      threads_for(options));
-  const auto shared = Board::create(shape.drivers());
+  const Assignment assignment(source.opening(), options.part, wishes_for(options, local.cluster()));
+  const auto shared = Board::create(assignment.drivers());
   KEELHOLD_TRY(shared);
   Board& board = **shared;
 
-  offer({local, gateways, *first_id, board, *record, options.is_impatient, options.part}, shape, source,
-        std::move(first_rows), std::move(*timeline), options.start);
+  offer({local, assignment, *first_id, board, *record, options.is_impatient}, source, std::move(first_rows),
+        std::move(*timeline), options.start);
   if (board.has_failed()) return tl::unexpected(board.reason());
-  return summarise(board);
+  return summarise(board, assignment);
 }
 
 }  // namespace keelhold::bench

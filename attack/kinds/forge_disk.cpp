@@ -47,8 +47,8 @@ class ForgeDisk final : public Attack {
     if (auto* answer = std::get_if<Answer>(&message)) {
       false_result_ = falsified(*answer).result;
       if (attested_) {
-        foothold_.answer(to, Answer{forged_result_, 0, {}, attested_});
-        *answer = {false_result_, 0, {}, attested_};
+        foothold_.answer(to, Answer{forged_result_, 0, {}, {}, attested_});
+        *answer = {false_result_, 0, {}, {}, attested_};
         has_answered_ = true;
         foothold_.count("answered under a forged header that a clean process signed");
       }

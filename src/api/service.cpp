@@ -114,7 +114,10 @@ void Service::pay(OrProblem<KeyedPayments> keyed, const Call& call, Render rende
     if (replies->is_retry) {
       response.headers["Idempotent-Replayed"] = "true";
     } else {
-      for (const TransferReply& reply : replies->transfers) ++first_answers_[status_of(reply)];
+      for (const TransferReply& reply : replies->transfers) {
+        ++first_answers_[status_of(reply)];
+        if (reply.trace) stages_.add(*reply.trace);
+      }
     }
     respond(std::move(response));
   };
@@ -208,6 +211,15 @@ void Service::get_metrics(const Call& call) {
   for (const auto& [status, count] : first_answers_) {
     page.counter("keelhold_gateway_transfers_total", "New transfers, by what their first answer said",
                  {{"status", std::string(status)}}, count);
+  }
+  for (const auto& [requests, totals] : {std::pair("all", stages_.all()), {"slowest", stages_.slowest()}}) {
+    page.counter("keelhold_gateway_traces_total", "Sampled payments: all, or the slowest of each 100",
+                 {{"requests", requests}}, totals.traces);
+    for (std::size_t stage = 0; stage < totals.microseconds.size(); ++stage) {
+      page.counter("keelhold_gateway_stage_seconds_total", "The time that those payments spent in a stage",
+                   {{"requests", requests}, {"stage", std::string(stage_names[stage])}},
+                   static_cast<double>(totals.microseconds[stage]) / 1e6);
+    }
   }
   const RouterCounts& counts = gateway_.router().counts();
   page.gauge("keelhold_gateway_started", "1 once the cluster has answered", {}, gateway_.is_started());

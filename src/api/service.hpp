@@ -68,6 +68,7 @@ class Service {
   KeyedTransfers transfers_;
   std::map<std::string_view, Traffic> traffic_;    // by a route's path
   std::map<std::string_view, u64> first_answers_;  // about transfers, by status
+  StageCounter stages_;
 };
 
 }  // namespace keelhold

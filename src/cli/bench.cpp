@@ -29,8 +29,84 @@ Expected<std::unique_ptr<bench::RowSource>> open_source(const BenchOptions& opti
   return std::make_unique<bench::Workload>(opening, options.load, seed);
 }
 
+double ms(auto microseconds) {
+  return std::round(static_cast<double>(microseconds)) / 1e3;
+}
+
+using Json = nlohmann::ordered_json;
+
+Json to_json(const bench::Percentiles& figures) {
+  return {{"rows", figures.rows},
+          {"p50_ms", ms(figures.p50_us)},
+          {"p99_ms", ms(figures.p99_us)},
+          {"max_ms", ms(figures.max_us)}};
+}
+
+void say_heading(std::string_view title, std::string_view more, Output& output) {
+  output.say("\n  {:<16}{:>9}{:>9}{:>9}{:>9}{}", title, "rows", "p50 ms", "p99 ms", "max ms", more);
+}
+
+std::string table_row(std::string_view name, const bench::Percentiles& figures) {
+  return fmt::format("  {:<16}{:9}{:9.1f}{:9.1f}{:9.1f}", name, figures.rows, ms(figures.p50_us),
+                     ms(figures.p99_us), ms(figures.max_us));
+}
+
+void report_kinds(const bench::Summary& summary, Output& output) {
+  Json& kinds = output.json["kinds"] = Json::object();
+  say_heading("kind of request", "", output);
+  for (std::size_t kind = 0; kind < bench::kind_names.size(); ++kind) {
+    if (summary.kinds[kind].rows == 0) continue;
+    kinds[std::string(bench::kind_names[kind])] = to_json(summary.kinds[kind]);
+    output.say("{}", table_row(bench::kind_names[kind], summary.kinds[kind]));
+  }
+}
+
+void report_members(const bench::Summary& summary, Output& output) {
+  constexpr std::size_t slowest_shown = 3;
+  Json& members = output.json["members"] = Json::array();
+  for (const bench::MemberSummary& member : summary.members) {
+    Json one{{"member", member.member}};
+    one.update(to_json(member.waits));
+    one.update({{"unknown", member.unknown},
+                {"lag_p99_ms", ms(member.lag.p99_us)},
+                {"longest_lag_ms", ms(member.lag.max_us)}});
+    members.push_back(std::move(one));
+  }
+  if (summary.members.size() < 2) return;
+  auto by_p99 = summary.members;
+  std::ranges::sort(by_p99, std::greater{}, [](const auto& member) { return member.waits.p99_us; });
+  say_heading("member, by p99", "  bench's lag, p99", output);
+  for (std::size_t rank = 0; rank < by_p99.size(); ++rank) {
+    const bench::MemberSummary& member = by_p99[rank];
+    if (rank >= slowest_shown && rank != by_p99.size() / 2) continue;
+    const std::string name = fmt::format("{}{}", member.member, rank < slowest_shown ? "" : " (median)");
+    output.say("{}{:18.1f}", table_row(name, member.waits), ms(member.lag.p99_us));
+  }
+}
+
+void report_stages(const bench::Summary& summary, Output& output) {
+  output.json["traced"] = summary.traced;
+  Json& stages = output.json["stages"] = Json::array();
+  if (summary.stages.empty()) return;
+  output.say("\nWhere {} sampled transfers spent their time, in ms:", summary.traced);
+  output.say("  {:<16}{:>9}{:>9}{:>9}{:>21}", "stage", "p50", "p99", "mean", "mean of slowest 1%");
+  double mean_us = 0;
+  double slowest_mean_us = 0;
+  for (const bench::StageSummary& stage : summary.stages) {
+    stages.push_back({{"stage", stage.name},
+                      {"p50_ms", ms(stage.p50_us)},
+                      {"p99_ms", ms(stage.p99_us)},
+                      {"mean_ms", ms(stage.mean_us)},
+                      {"slowest_mean_ms", ms(stage.slowest_mean_us)}});
+    output.say("  {:<16}{:9.2f}{:9.2f}{:9.2f}{:21.2f}", stage.name, ms(stage.p50_us), ms(stage.p99_us),
+               ms(stage.mean_us), ms(stage.slowest_mean_us));
+    mean_us += stage.mean_us;
+    slowest_mean_us += stage.slowest_mean_us;
+  }
+  output.say("  {:<34}{:9.2f}{:21.2f}", "all", ms(mean_us), ms(slowest_mean_us));
+}
+
 void report(const bench::Summary& summary, Output& output) {
-  const auto ms = [](u64 microseconds) { return static_cast<double>(microseconds) / 1e3; };
   const double seconds = static_cast<double>(summary.duration_us) / 1e6;
   const double per_second =
       seconds > 0 ? std::round(10 * static_cast<double>(summary.answered) / seconds) / 10 : 0;
@@ -54,13 +130,17 @@ void report(const bench::Summary& summary, Output& output) {
                  {"doors_blamed", counts.doors_blamed},
                  {"false_answers_caught", counts.false_answers},
                  {"expired_answers", counts.expired_answers},
-                 {"longest_lag_ms", ms(summary.longest_lag_us)}};
+                 {"lag_p50_ms", ms(summary.lag.p50_us)},
+                 {"lag_p99_ms", ms(summary.lag.p99_us)},
+                 {"longest_lag_ms", ms(summary.lag.max_us)}};
   output.say("{} of {} answered and verified in {:.1f} s: {:.0f} a second, {} unknown.", summary.answered,
              summary.offered, seconds, per_second, summary.unknown);
   output.say("Wait: p50 {:.1f} ms, p99 {:.1f} ms, p99.9 {:.1f} ms, max {:.1f} ms.", ms(summary.p50_us),
              ms(summary.p99_us), ms(summary.p999_us), ms(summary.max_us));
   output.say("Longest time without an answer: {:.1f} ms. Sends, with retries: {}.",
              ms(summary.longest_gap_us), counts.operations_sent);
+  output.say("Of those waits, bench's own lag: p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms.",
+             ms(summary.lag.p50_us), ms(summary.lag.p99_us), ms(summary.lag.max_us));
 }
 
 Expected<> run(const BenchOptions& options, Output& output) {
@@ -74,6 +154,9 @@ Expected<> run(const BenchOptions& options, Output& output) {
   const auto summary = bench::run(*local, **source, run_options);
   KEELHOLD_TRY(summary);
   report(*summary, output);
+  report_kinds(*summary, output);
+  report_members(*summary, output);
+  report_stages(*summary, output);
   return {};
 }
 
@@ -110,7 +193,9 @@ Action bench_command(CLI::App& command) {
   command.add_option("--timeline", options->run.timeline,
                      "Write rate and waits for every 100 ms to this file");
   command
-      .add_option("--threads", options->run.threads, "Threads that send (default: by the rate and the cores)")
+      .add_option("--threads", options->run.threads,
+                  "The least number of threads that send (default: by the rate and the cores). Each member "
+                  "has its own")
       ->check(CLI::Range(1, 128));
   auto* start = command.add_option_function<u32>(
       "--start-at", [=](u32 second) { options->run.start = Time(std::chrono::seconds(second)); },

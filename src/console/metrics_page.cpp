@@ -150,6 +150,20 @@ class SeatMetrics {
     page_.counter("keelhold_door_shed_requests_total", "Requests refused as busy", place, report.shed);
     page_.histogram("keelhold_door_wait_seconds", "From a request's arrival to the answer", place,
                     report.waits);
+    add_stages(place, "all", report.stages);
+    add_stages(place, "slowest", report.slowest_stages);
+  }
+
+  void add_stages(MetricsPage::Labels door, const char* requests, const StageTotals& totals) {
+    door.emplace_back("requests", requests);
+    page_.counter("keelhold_door_traces_total", "Sampled requests: all, or the slowest of each 100", door,
+                  totals.traces);
+    door.emplace_back("stage", "");
+    for (std::size_t stage = first_door_stage; stage <= last_door_stage; ++stage) {
+      door.back().second = stage_names[stage];
+      page_.counter("keelhold_door_stage_seconds_total", "The time that those requests spent in a stage",
+                    door, static_cast<double>(microseconds_in(totals, stage)) / 1e6);
+    }
   }
 
   void add_vault(const DiskStatus& copy) {

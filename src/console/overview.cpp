@@ -72,13 +72,15 @@ double seconds_between(Time earlier, Time later) {
   return in_seconds(later.time_since_epoch()) - in_seconds(earlier.time_since_epoch());
 }
 
-Overview::Overview(const Cluster& cluster) : cluster_(cluster), verifier_(cluster), heard_(cluster.seats()) {}
+Overview::Overview(const Cluster& cluster)
+    : cluster_(cluster), verifier_(cluster), heard_(cluster.seats()), stages_(cluster.seats()) {}
 
 void Overview::add(Survey survey, Time asked) {
   const Duration elapsed = asked - std::exchange(time_, asked);
   seats_ = std::move(survey.seats);
   for (SeatSurvey& seat : seats_) tame(seat);
   points_.push_back({asked, follow_progress(elapsed), ranked_p99()});
+  for (const SeatSurvey& seat : seats_) follow_stages(seat);
   for (const SeatSurvey& seat : seats_) follow_evidence(seat);
   for (const SeatSurvey& seat : seats_) follow_seat(seat);
   follow_leader();
@@ -135,20 +137,34 @@ void Overview::follow_leader() {
   }
 }
 
+// Null if this process was not in the last survey that its warden answered.
+const DoorReport* Overview::earlier_report(const SeatSurvey& seat, const DiskStatus& door) const {
+  const std::optional<Heard>& heard = heard_[seat.status.seat];
+  if (!heard) return nullptr;
+  const auto found = heard->doors.find(door.place);
+  return found != heard->doors.end() && found->second.first == door.incarnation ? &found->second.second
+                                                                                : nullptr;
+}
+
+void Overview::follow_stages(const SeatSurvey& seat) {
+  RecentStages& stages = stages_[seat.status.seat];
+  stages.begin_survey();
+  for (const auto& [process, report] : entry_points_of(seat)) {
+    if (const DoorReport* before = earlier_report(seat, process)) stages.add(*before, report);
+  }
+}
+
 // Each door times its own requests, and a seat counts once, with its slowest door. Leaving out the f slowest
 // of at least 2f + 1 seats, the next is neither above nor below every honest one.
 std::optional<Duration> Overview::ranked_p99() const {
   std::vector<Duration> doors;
   for (const SeatSurvey& seat : seats_) {
-    const std::optional<Heard>& heard = heard_[seat.status.seat];
-    if (!heard) continue;
+    if (!heard_[seat.status.seat]) continue;
     std::optional<Duration> slowest;
     for (const auto& [process, report] : entry_points_of(seat)) {
-      const auto before = heard->waits.find(process.place);
-      const bool is_same_door = before != heard->waits.end() && before->second.first == process.incarnation;
+      const DoorReport* before = earlier_report(seat, process);
       slowest = std::max(
-          slowest,
-          (is_same_door ? report.waits.since(before->second.second) : report.waits).percentile(0.99));
+          slowest, (before != nullptr ? report.waits.since(before->waits) : report.waits).percentile(0.99));
     }
     if (slowest) doors.push_back(*slowest);
   }
@@ -194,9 +210,9 @@ void Overview::follow_seat(const SeatSurvey& seat) {
                      seat.config.settings.hosts[disk.place.host].name));
   }
   heard->incarnation = disk.incarnation;
-  heard->waits.clear();
+  heard->doors.clear();
   for (const auto& [process, report] : entry_points_of(seat))
-    heard->waits[process.place] = {process.incarnation, report.waits};
+    heard->doors[process.place] = {process.incarnation, report};
 }
 
 void Overview::note(std::string_view kind, Seat seat, std::string text) {

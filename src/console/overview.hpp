@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cluster/survey.hpp"
+#include "console/recent_stages.hpp"
 #include "protocol/evidence.hpp"
 
 namespace keelhold {
@@ -60,6 +61,9 @@ class Overview {
   // For how long f + 1 seats' doors have each left some request unanswered. Replicas vote on through a stall.
   Duration stalled_for() const;
 
+  // That seat's doors' own word.
+  const RecentStages& stages(Seat seat) const { return stages_[seat]; }
+
   // Checked here, whoever brought it.
   const Evidence& evidence() const { return evidence_; }
   // Oldest first.
@@ -71,12 +75,14 @@ class Overview {
   struct Heard {
     Incarnation incarnation;
     std::vector<Alarm> alarms;
-    std::map<Place, std::pair<Incarnation, WaitHistogram>> waits;  // of each of entry_points_of()
+    std::map<Place, std::pair<Incarnation, DoorReport>> doors;  // of each of entry_points_of()
   };
 
   std::optional<double> follow_progress(Duration elapsed);
   void follow_leader();
   std::optional<Duration> ranked_p99() const;
+  const DoorReport* earlier_report(const SeatSurvey& seat, const DiskStatus& door) const;
+  void follow_stages(const SeatSurvey& seat);
   void follow_evidence(const SeatSurvey& seat);
   void follow_seat(const SeatSurvey& seat);
   void note(std::string_view kind, Seat seat, std::string text);
@@ -86,6 +92,7 @@ class Overview {
   Time time_;
   std::vector<SeatSurvey> seats_;
   std::vector<std::optional<Heard>> heard_;
+  std::vector<RecentStages> stages_;  // by seat
   std::optional<Progress> progress_;
   std::optional<Leadership> leadership_;
   std::optional<Leadership> last_leadership_;

@@ -52,6 +52,14 @@ Json describe(const SeatSurvey& seat, const Evidence& evidence) {
   return all;
 }
 
+Json describe(const std::optional<RecentStages::Means>& means) {
+  if (!means) return {};
+  Json all = Json::object();
+  for (std::size_t stage = first_door_stage; stage <= last_door_stage; ++stage)
+    all[std::string(stage_names[stage])] = std::round((*means)[stage]) / 1000;
+  return all;
+}
+
 Json describe(const Equivocation& proof) {
   const LeaseTerms& accused = proof.first.endorsement.lease.terms;
   return {{"seat", accused.seat},
@@ -84,7 +92,12 @@ Page state_page(const Overview& overview) {
            {"journal_size", progress ? Json(progress->journal_size) : Json()},
            {"leader", overview.leadership() ? Json(overview.leadership()->leader) : Json()}};
   for (const char* list : {"seats", "evidence", "points", "events"}) all[list] = Json::array();
-  for (const SeatSurvey& seat : overview.seats()) all["seats"].push_back(describe(seat, overview.evidence()));
+  for (const SeatSurvey& seat : overview.seats()) {
+    Json one = describe(seat, overview.evidence());
+    const RecentStages& stages = overview.stages(seat.status.seat);
+    one.update({{"stages_ms", describe(stages.all())}, {"slowest_stages_ms", describe(stages.slowest())}});
+    all["seats"].push_back(std::move(one));
+  }
   for (const Equivocation& proof : overview.evidence().all()) all["evidence"].push_back(describe(proof));
   for (const Overview::Point& point : overview.points()) all["points"].push_back(describe(point));
   for (const Overview::Event& event : overview.events()) all["events"].push_back(describe(event));

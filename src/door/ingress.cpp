@@ -22,6 +22,8 @@ constexpr Duration least_late_wait = 10ms;
 // A result that has not come this long after its execution was lost with a link.
 constexpr Duration sweep_interval = 200ms;
 constexpr Duration lost_request_kept = 30s;
+// The door picks them, so that no gateway can. A prime does not fall into step with a regular load.
+constexpr u64 requests_per_trace = 13;
 
 std::optional<HistoryQuery> history_query_in(const ToDoor& message) {
   return std::visit(
@@ -198,7 +200,7 @@ void Ingress::on_submit(CallerId caller, Request request) {
     timed_ = digest;
     timed_since_ = now;
   }
-  pending_.insert_or_assign(digest, Pending{caller, now});
+  pending_.insert_or_assign(digest, Pending{caller, now, admitted_++ % requests_per_trace == 0});
 }
 
 // Only to its own seat's replica. A door cannot check the reply, and a gateway leaves a door that lies:
@@ -279,18 +281,36 @@ void Ingress::on_replica_message(PeerId peer, PeerMessage message) {
 
 void Ingress::on_results(PeerId from, const Lease& lease, BlockResults results) {
   const Time now = runtime_.now();
+  // If these results make f + 1, their replica is the one that the requests waited for.
+  const std::vector<BatchTimes> times = std::exchange(results.times, {});
   auto agreed = collector_.on_results(from, lease, std::move(results), now);
   if (!agreed) return;
-  for (Answer& one : agreed->answers) answer(std::move(one), now);
+  for (Answer& one : agreed->answers) answer(std::move(one), times, now);
   lane_.on_executed({agreed->epoch, agreed->batch});
   follow(agreed->attested->header);
 }
 
-void Ingress::answer(Answer answer, Time now) {
+StageTimes Ingress::trace(const Pending& pending, std::span<const BatchTimes> times, Time results_came) {
+  Trace trace;
+  trace[Stage::door_queue] = pending.packed_at - pending.since;
+  // A hostile replica's list may be long, and is searched for each traced request.
+  times = times.first(std::min(times.size(), limits::seat_batches));
+  const auto own = std::ranges::find(times, pending.packed->second.number, &BatchTimes::number);
+  const Duration round_trip = results_came - pending.packed_at;
+  trace[Stage::door_network] = own == times.end()
+                                   ? round_trip
+                                   : trace.adopt(own->stages, Stage::batch_sync, Stage::execute, round_trip);
+  trace[Stage::door_reply] = runtime_.now() - results_came;
+  stages_.add(trace);
+  return trace.to_times();
+}
+
+void Ingress::answer(Answer answer, std::span<const BatchTimes> times, Time now) {
   const auto found = pending_.find(answer.result.request);
   if (found == pending_.end()) return;
   const CallerId caller = found->second.caller;
   const Duration waited = now - found->second.since;
+  if (found->second.is_traced && found->second.packed) answer.stages = trace(found->second, times, now);
   pending_.erase(found);
   // A file also waits for its own institution's other files, which harms nobody else.
   if (answer.result.operations.size() <= operations_free_with_a_request)
@@ -322,6 +342,7 @@ bool Ingress::note_packing(const Intake::Item& item, LaneWriter::Place place) {
     return false;
   }
   found->second.packed = place;
+  if (found->second.is_traced) found->second.packed_at = runtime_.now();
   return true;
 }
 
@@ -395,6 +416,8 @@ DoorReport Ingress::report() const {
   DoorReport report = report_;
   report.waiting = pending_.contains(timed_) ? runtime_.now() - timed_since_ : 0us;
   report.serving = is_open();
+  report.stages = stages_.all();
+  report.slowest_stages = stages_.slowest();
   report.callers = static_cast<u32>(callers_.size());
   return report;
 }

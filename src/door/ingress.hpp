@@ -7,6 +7,7 @@
 #include "door/intake.hpp"
 #include "door/result_collector.hpp"
 #include "protocol/control_messages.hpp"
+#include "protocol/trace.hpp"
 
 namespace keelhold {
 
@@ -70,7 +71,9 @@ class Ingress {
   struct Pending {
     CallerId caller = 0;
     Time since;
+    bool is_traced = false;
     std::optional<LaneWriter::Place> packed;
+    Time packed_at;        // only if it is traced
     bool is_lost = false;  // it was executed, and its result never came
   };
 
@@ -80,7 +83,8 @@ class Ingress {
   void on_query(CallerId caller, const HistoryQuery& query);
   void on_query_reply(PeerId from, QueryReply reply);
   void on_results(PeerId from, const Lease& lease, BlockResults results);
-  void answer(Answer answer, Time now);
+  void answer(Answer answer, std::span<const BatchTimes> times, Time now);
+  StageTimes trace(const Pending& pending, std::span<const BatchTimes> times, Time results_came);
   // False if the request is no longer worth a place in the lane.
   bool note_packing(const Intake::Item& item, LaneWriter::Place place);
   void on_forged(const Digest& request);
@@ -110,6 +114,8 @@ class Ingress {
   ResultCollector collector_{verifier_};
   DoorState state_ = DoorState::joining;
   DoorReport report_;
+  u64 admitted_ = 0;
+  StageCounter stages_;
 
   std::map<PeerId, Lease> replicas_;
   Roster roster_;                   // of the lane's epoch; empty until it is known

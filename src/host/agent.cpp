@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/trace.hpp"
 
 namespace keelhold {
 namespace {
@@ -12,6 +13,14 @@ constexpr Duration busy_beat = 100ms;
 constexpr Duration idle_beat = 500ms;
 // A longer gap between polls means that the whole host stood still, which says nothing about a process.
 constexpr Duration own_pause = 1s;
+
+// Reports are passed on to the warden, in a message of limited size.
+void drop_oversized_counts(DoorReport& report) {
+  if (report.waits.counts.size() > WaitHistogram::buckets) report.waits = {};
+  for (StageTotals* totals : {&report.stages, &report.slowest_stages}) {
+    if (totals->microseconds.size() > stage_count) *totals = {};
+  }
+}
 
 }  // namespace
 
@@ -102,13 +111,13 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                         },
                         [&](ReplicaReport& report) {
                           if (report.evidence.size() > limits::seats) report.evidence.clear();
-                          if (report.door.waits.counts.size() > WaitHistogram::buckets) report.door = {};
+                          drop_oversized_counts(report.door);
                           news_ = news_ || !known.replica || known.replica->phase != report.phase;
                           known.replica = std::move(report);
                         },
                         [&](const VaultReport& report) { known.vault = report; },
                         [&](DoorReport& report) {
-                          if (report.waits.counts.size() > WaitHistogram::buckets) report.waits = {};
+                          drop_oversized_counts(report);
                           news_ = news_ || !known.door || known.door->serving != report.serving;
                           known.door = std::move(report);
                         }},

@@ -72,6 +72,8 @@ struct DoorReport {
   bool serving = false;
   u32 callers = 0;
   std::optional<u32> flooded_from;  // an IPv4 address that floods its listeners with connections
+  StageTotals stages;               // of the requests that it has traced
+  StageTotals slowest_stages;       // see StageCounter
 };
 
 struct DiskReport {

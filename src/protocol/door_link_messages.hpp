@@ -20,12 +20,19 @@ struct ResultRange {
   MerklePath border;  // see MerkleRange
 };
 
+// How long one batch took at each of a replica's stages.
+struct BatchTimes {
+  u64 number = 0;  // in the run of the range's last batch
+  StageTimes stages;
+};
+
 // After a block, to each door that had requests in it. With an empty range it only tells a door of the
 // header.
 struct BlockResults {
   BlockHeader header;
   Signature signature{};  // of the header, under the lease of the link: the same as in an Attestation
   ResultRange range;
+  std::vector<BatchTimes> times;  // unsigned, and only for traces
 };
 
 // The registry is the list of admitted gateways, in pages of this many.

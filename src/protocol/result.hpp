@@ -74,10 +74,20 @@ struct AttestedHeader {
   std::vector<Endorsement> endorsements;
 };
 
+// Microseconds for each Stage of a trace (see trace.hpp). Whoever sends them may lie, about their number too.
+using StageTimes = std::vector<u32>;
+
+// The sums of some traces.
+struct StageTotals {
+  u64 traces = 0;
+  std::vector<u64> microseconds;  // for each Stage
+};
+
 struct Answer {
   Result result;
   u32 index = 0;  // among the block's results
   MerklePath path;
+  StageTimes stages;  // empty unless the door has sampled the request; no signature covers them
   std::shared_ptr<const AttestedHeader> attested;
 };
 

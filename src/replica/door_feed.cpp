@@ -81,13 +81,13 @@ BlockResults DoorFeed::signed_header(Height height) {
   return {std::move(own.header), own.signature};
 }
 
-void DoorFeed::on_executed(Execution& execution, const Executor& state, bool is_recent) {
+void DoorFeed::on_executed(Execution& execution, LaneTimes times, const Executor& state, bool is_recent) {
   const BlockHeader& header = state.chain().header;
   const auto span_of = [](Time time) { return time.time_since_epoch() / header_span; };
   const bool begins_span = span_of(std::exchange(last_block_time_, header.time)) != span_of(header.time);
   executed_at_ = process_.now();
   if (is_recent) {
-    send_results(execution, state.chain(),
+    send_results(execution, std::move(times), state.chain(),
                  begins_span || execution.ends_epoch || header.height.value % header_blocks == 0);
   }
 
@@ -98,16 +98,18 @@ void DoorFeed::on_executed(Execution& execution, const Executor& state, bool is_
   if (const auto all = doors(); !all.empty()) links_.send(all, registry_index(state));
 }
 
-void DoorFeed::send_results(Execution& execution, const Chain& chain, bool is_for_all_doors) {
+void DoorFeed::send_results(Execution& execution, LaneTimes times, const Chain& chain,
+                            bool is_for_all_doors) {
   const EpochTerms& terms = execution.ends_epoch ? *chain.previous_terms : chain.terms;
   PeerMessage message = signed_header(chain.header.height);
-  ResultRange& range = std::get<BlockResults>(std::get<DoorLinkMessage>(message)).range;
+  auto& results = std::get<BlockResults>(std::get<DoorLinkMessage>(message));
   for (LaneResults& own : execution.lanes) {
     const auto writes = [&](const Lease& lease) {
       return LaneId{lease.terms.seat, lease.terms.slot} == own.lane &&
              (is_door(lease) || terms.has_member(lease));
     };
-    range = std::move(own.range);
+    results.range = std::move(own.range);
+    results.times = times[own.lane];
     links_.send(writers_where(writes), message);
   }
   if (!is_for_all_doors) return;
@@ -115,7 +117,8 @@ void DoorFeed::send_results(Execution& execution, const Chain& chain, bool is_fo
     const LaneId lane{lease.terms.seat, lease.terms.slot};
     return is_door(lease) && std::ranges::count(execution.lanes, lane, &LaneResults::lane) == 0;
   };
-  range = {};
+  results.range = {};
+  results.times.clear();
   if (const auto idle = writers_where(is_idle); !idle.empty()) links_.send(idle, message);
 }
 

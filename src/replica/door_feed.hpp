@@ -6,6 +6,7 @@
 #include "protocol/links.hpp"
 #include "recovery/attestations.hpp"
 #include "recovery/executor.hpp"
+#include "replica/batch_tracer.hpp"
 
 namespace keelhold {
 
@@ -28,7 +29,7 @@ class DoorFeed {
   // The replica has taken up a checkpoint.
   void on_state() { pages_.clear(); }
   // After every block. A replica that is far behind says nothing about it, since doors have long heard.
-  void on_executed(Execution& execution, const Executor& state, bool is_recent);
+  void on_executed(Execution& execution, LaneTimes times, const Executor& state, bool is_recent);
   void on_fetch(PeerId door, const FetchRegistryPage& fetch, const Executor& state);
   void on_beat(const Executor& state);
 
@@ -36,7 +37,7 @@ class DoorFeed {
   template <class Predicate>
   std::vector<PeerId> writers_where(Predicate is_wanted) const;
   std::vector<PeerId> doors() const;
-  void send_results(Execution& execution, const Chain& chain, bool is_for_all_doors);
+  void send_results(Execution& execution, LaneTimes times, const Chain& chain, bool is_for_all_doors);
   BlockResults signed_header(Height height);
   RegistryIndex registry_index(const Executor& state);
   void send_news(bool to_other_seats);

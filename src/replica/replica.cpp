@@ -117,8 +117,10 @@ bool Replica::start_next_block() {
   if (decided == nullptr || state_->is_busy() || log_.is_congested() || checkpoints_.is_congested())
     return false;
   auto batches = gather(*decided);
-  if (batches) state_->start(*decided, std::move(*batches));
-  return batches.has_value();
+  if (!batches) return false;
+  tracer_.on_executing(process_.now());
+  state_->start(*decided, std::move(*batches));
+  return true;
 }
 
 bool Replica::finish_block() {
@@ -129,7 +131,7 @@ bool Replica::finish_block() {
   apply(*finished, log_.append(ExecutedBlock{block, finished->batches}));
   const Chain& chain = state_->chain();
   const bool is_recent = execution.ends_epoch || peers_.executed() <= block.height + attests_within_blocks;
-  door_feed_.on_executed(execution, *state_, is_recent);
+  door_feed_.on_executed(execution, tracer_.on_executed(block, process_.now()), *state_, is_recent);
   if (is_recent) peers_.send_to_all(attestations_.attestation(block.height));
   advanced_at_ = executed_at_ = process_.now();
 
@@ -224,12 +226,15 @@ Standing Replica::standing() const {
 }
 
 void Replica::notice_syncs() {
-  for (; !unsynced_.empty() && log_.is_synced(unsynced_.front().second); unsynced_.pop_front())
+  for (; !unsynced_.empty() && log_.is_synced(unsynced_.front().second); unsynced_.pop_front()) {
     effects_.on_synced(unsynced_.front().first);
+    tracer_.on_synced(unsynced_.front().first, process_.now());
+  }
 }
 
 void Replica::carry_out_effects() {
   Effects effects = effects_.take();
+  tracer_.on_effects(effects, effects_.last_mark(), process_.now());
   for (Effects::Message& outgoing : effects.send) send(std::move(outgoing));
   for (const OrderingRecord& record : effects.persist) log_.append(record);
   if (!effects.persist.empty()) unsynced_.emplace_back(effects_.last_mark(), log_.last_mark());

@@ -8,6 +8,7 @@
 #include "recovery/state_transfer.hpp"
 #include "recovery/supplier.hpp"
 #include "replica/archive.hpp"
+#include "replica/batch_tracer.hpp"
 #include "replica/check_budget.hpp"
 #include "replica/door_feed.hpp"
 #include "replica/epochs.hpp"
@@ -120,6 +121,7 @@ class Replica final : public PeerLogic, public CallerLogic {
 
   EffectQueue effects_;
   std::deque<std::pair<LogMark, LogMark>> unsynced_;  // the marks of one record: ordering's, and the log's
+  BatchTracer tracer_;
   Epochs epochs_;
   CatchUp catch_up_;
   LogReplay log_replay_;

@@ -84,7 +84,10 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
 // From a door, or from a replica, this one included. Nothing else that a door sends is looked at.
 void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage message) {
   const auto* ordering = std::get_if<OrderingMessage>(&message);
-  if (std::get_if<SharedBatch>(ordering) != nullptr) return epochs_.on_message(writer, *ordering);
+  if (const auto* batch = std::get_if<SharedBatch>(ordering)) {
+    tracer_.on_arrival(writer, **batch, process_.now());
+    return epochs_.on_message(writer, *ordering);
+  }
   if (const auto* query = std::get_if<LaneQuery>(ordering)) return on_lane_query(from, writer, *query);
   const auto* link = std::get_if<DoorLinkMessage>(&message);
   if (const auto* query = std::get_if<ForwardedQuery>(link)) {

@@ -172,6 +172,21 @@ def test_the_built_in_workload(cluster):
     cluster.verify()
 
 
+def test_bench_accounts_for_every_row_and_for_the_sampled_waits(cluster):
+    rows = [f"{at_ms * 1000},{at_ms % 2},transfer,{at_ms % 2},7,1" for at_ms in range(300)]
+    rows += ["300000,2,balance,2,0,0"] + 5 * ["300000,3,transfer,3,7,1"]
+    report = json.loads(cluster.run("bench", "--trace", "-", "--json", input=HEADER + "\n".join(rows) + "\n").stdout)
+    assert {member["member"]: member["rows"] for member in report["members"]} == {0: 150, 1: 150, 2: 1, 3: 5}
+    assert {kind: waits["rows"] for kind, waits in report["kinds"].items()} == {"transfer": 300, "balance": 1, "batch": 5}
+    assert report["lag_p50_ms"] <= report["lag_p99_ms"] <= report["longest_lag_ms"] <= report["max_ms"]
+
+    report = cluster.json("bench", "--rate", 300, "--seconds", 3)
+    stages = {stage["stage"]: stage for stage in report["stages"]}
+    assert 0 < report["traced"] < report["answered"] and stages["batch_sync"]["mean_ms"] > 0
+    means, slowest = (sum(stage[name] for stage in stages.values()) for name in ("mean_ms", "slowest_mean_ms"))
+    assert means <= slowest + 0.1 and slowest <= report["max_ms"] + 0.1
+
+
 def test_down_leaves_nothing_and_up_loses_nothing(cluster):
     cluster.start_load().finish()
     started = cluster.processes()

@@ -39,6 +39,7 @@ def test_the_page_follows_the_cluster(drill):
         assert MARKUP in page.text("#seats") and not page.texts("main img")
         wait_until("the leader is named", lambda: "Leader" in page.texts(".seat")[drill.leader()])
         wait_until("both curves are drawn", lambda: page.texts("#rate .curve") and page.texts("#p99 .curve"))
+        wait_until("the stages show", lambda: "lock sync" in page.text("#stages"))
 
         seat = drill.leader()
         host = drill.seat(seat)["host"]

@@ -83,7 +83,8 @@ send([0, 0], order, sign(null, join(cluster, request), key), u32(0));
 const answer = await receive(1);
 assert.deepEqual(answer.subarray(0, 32 + 4 + 1), join(request, u32(1), [0]));
 const path = answer.subarray(32 + 4 + 25 + 4);
-const attested = path.subarray(4 + 32 * path.readUInt32LE());
+const stages = path.subarray(4 + 32 * path.readUInt32LE());
+const attested = stages.subarray(4 + 4 * stages.readUInt32LE());
 const journalSize = attested.subarray(8 + 32 + 32 + 8 + 8 + 4 + 32).subarray(0, 8);
 
 const question = join(u32(0), u64(1), journalSize);

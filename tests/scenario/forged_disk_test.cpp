@@ -101,7 +101,7 @@ TEST_P(MovingForgers, AResumedReplicaSignsNothingThatOutlastsTheWindow) {
   door.hooks.from_caller = [](const ToDoor& message) { return !std::holds_alternative<Submit>(message); };
   door.hooks.send_to_caller = [&door, &result, &forged](CallerId caller, FromDoor message) {
     door.node().send(caller, std::move(message));
-    door.node().send(caller, Answer{result, 0, {}, std::make_shared<const AttestedHeader>(forged)});
+    door.node().send(caller, Answer{result, 0, {}, {}, std::make_shared<const AttestedHeader>(forged)});
   };
   stage().remove_cut(cut);
   cut = confine(0, 3);

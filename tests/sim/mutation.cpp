@@ -153,7 +153,7 @@ void forge(Answer& answer, const Cluster& cluster, std::span<const Identity> key
   forged.header.results_root = digest_of(answer.result);
   for (const Identity& key : keys)
     forged.endorsements.push_back(key.endorse(cluster, digest_of(forged.header)));
-  answer = {answer.result, 0, {}, std::make_shared<const AttestedHeader>(std::move(forged))};
+  answer = {answer.result, 0, {}, {}, std::make_shared<const AttestedHeader>(std::move(forged))};
 }
 
 }  // namespace keelhold::sim

@@ -122,6 +122,7 @@ Expected<> Gateway::transfer(std::span<const Payment> payments, Time deadline, O
                              OnSaved saved) {
   KEELHOLD_TRY(check_can_pay(payments.size()));
   auto batch = std::make_shared<Batch>(Batch{.undecided = payments.size(), .done = std::move(done)});
+  batch->called = runtime_.now();
   std::vector<Transfer> transfers;
   transfers.reserve(payments.size());
   batch->replies.reserve(payments.size());
@@ -149,6 +150,7 @@ void Gateway::on_saved(const std::shared_ptr<Batch>& batch, Time deadline, const
 
 void Gateway::tell(Batch& batch) {
   deadlines_.cancel(batch.deadline);
+  batch.replies.back().trace = tracer_.trace_of_call(batch.called);
   std::exchange(batch.done, nullptr)(batch.replies);
   for (const TransferReply& reply : batch.replies) {
     if (reply.fate != Fate::unknown && reply.fate != Fate::held) outbox_.forget(reply.transfer.id);
@@ -390,13 +392,15 @@ bool Gateway::send_order() {
   if (has_recovered) has_recovered_in_flight_ = true;
 
   auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids), has_recovered,
-                    session = session_.number()](const Answer& answer) {
+                    session = session_.number(), sent = runtime_.now()](const Answer& answer) {
     note_ledger_time(answer);
     if (std::ranges::count(answer.result.operations, Outcome::fenced, &OperationResult::outcome) > 0)
       session_.on_ended(session);
     auto result = answer.result.operations.begin();
     for (const OnResult& handler : handlers) handler(*result++, answer.attested);
+    tracer_.begin_answer(answer, sent, router_.answer_asked_at());
     for (const TransferId id : ids) on_transfer_result(id, *result++, answer.attested);
+    tracer_.end_answer();
     if (has_recovered) has_recovered_in_flight_ = false;
   };
   router_.submit(sign(std::move(operations)), std::move(on_answer));

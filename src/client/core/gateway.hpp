@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "client/core/deadlines.hpp"
+#include "client/core/gateway_tracer.hpp"
 #include "client/core/outbox.hpp"
 #include "client/core/receipt.hpp"
 #include "client/core/replies.hpp"
@@ -85,6 +86,7 @@ class Gateway final : public DoorLogic {
   void on_door_up(DoorId door, const PublicKey& key) override { router_.on_door_up(door, key); }
   void on_door_down(DoorId door) override { router_.on_door_down(door); }
   void on_door_message(DoorId door, FromDoor message) override {
+    tracer_.on_message(message);
     router_.on_door_message(door, std::move(message));
   }
   Time poll() override;
@@ -99,6 +101,7 @@ class Gateway final : public DoorLogic {
     std::size_t undecided = 0;
     OnTransfers done;  // empty once told
     Deadlines::Handle deadline;
+    Time called;
   };
 
   struct Asker {
@@ -154,6 +157,7 @@ class Gateway final : public DoorLogic {
   Outbox& outbox_;
   GatewaySession session_;
   Tagger tagger_;
+  GatewayTracer tracer_{runtime_};
   Router router_;
   Deadlines deadlines_;
   OnTransfer late_;

@@ -16,6 +16,7 @@ struct Hedge {
     std::optional<Digest> canary;
     bool has_answered = false;   // the request or its canary
     bool has_forwarded = false;  // it answered what no other door had
+    Time asked;
   };
 
   // The doors before this one lose their place. They have had at least as much time.

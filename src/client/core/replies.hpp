@@ -6,6 +6,8 @@
 
 namespace keelhold {
 
+struct Trace;
+
 // A transfer before it has an id.
 struct Payment {
   AccountId debit = 0;
@@ -30,6 +32,8 @@ struct TransferReply {
   Fate fate = Fate::unknown;
   Outcome outcome = Outcome::invalid;  // only if decided
   Position position = no_position;
+  // On the last reply to a call of transfer(), if a door sampled the request that completed the call.
+  std::shared_ptr<const Trace> trace;
 };
 
 // What the last word on an id means for one who asked with these contents.

@@ -130,6 +130,13 @@ void Router::on_answer(DoorId door, Answer answer) {
     return has_expired ? pool_.on_down(door) : pool_.dismiss(door);
   }
   answer.attested = std::move(verified);
+  if (is_awaited) {
+    const PendingRequest& request = *found->second;
+    const bool is_own_door = request.route && request.route->door == door;
+    answer_asked_at_ = is_own_door ? request.last_sent
+                       : is_leg    ? leg->asked
+                                   : request.first_sent.value_or(now);
+  }
   if (is_awaited) measure(*found->second, door);
   if (is_leg || (hedge_ && hedge_->request == digest)) on_hedge_answer(door, digest);
   if (is_canary) end_canary(now - canary_->sent);
@@ -317,7 +324,7 @@ void Router::extend_hedge(WakeTime& wake) {
   for (const Route& route : pool_.routes()) {
     if (route.seat == request.route->seat || hedge_->leg_at(route.door) != nullptr) continue;
     hedge_->legs.push_back({route});
-    hedge_->last_leg_at = now;
+    hedge_->legs.back().asked = hedge_->last_leg_at = now;
     wake.offer(now + gap);
     if (!may_copy(request)) {
       hedge_->legs.back().canary = send_canary(route.door);

@@ -51,6 +51,8 @@ class Router final : public DoorLogic {
   bool has_all_doors() const { return pool_.are_all_open(); }
   // What seems to be holding up answers, for a person to read. Doors are not trusted, so it is only a hint.
   std::string_view trouble() const;
+  // While an answer is being handed over: when its request was sent to the door that has answered.
+  Time answer_asked_at() const { return answer_asked_at_; }
   const RouterCounts& counts() const { return counts_; }
 
   void on_door_up(DoorId door, const PublicKey& key) override { pool_.on_up(door, key); }
@@ -124,6 +126,7 @@ class Router final : public DoorLogic {
   u32 hedge_debt_ = 0;
   Time last_needless_hedge_;
   Time last_measured_;
+  Time answer_asked_at_;
   Duration quickest_answer_ = 5s;
   Duration last_large_answer_{};
   std::optional<RefusalReason> last_refusal_;

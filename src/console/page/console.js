@@ -190,6 +190,29 @@ function drawChart(id, field, { points, events, time }, { hasSymbols, hasTimes }
   byId(id).replaceChildren(...parts);
 }
 
+// Each cell is shaded by its share of the row, so that the stage to look into stands out.
+function stageRow(title, stages) {
+  const all = Object.values(stages).reduce((sum, ms) => sum + ms, 0);
+  const cells = Object.values(stages).map((ms) => {
+    const cell = html('td', '', ms.toFixed(2));
+    cell.style.setProperty('--share', `${Math.round((60 * ms) / (all || 1))}%`);
+    return cell;
+  });
+  return html('tr', '', html('th', '', title), ...cells, html('td', '', html('b', '', all.toFixed(2))));
+}
+
+function stageTable({seats}) {
+  const traced = seats.filter((seat) => seat.stages_ms);
+  if (traced.length === 0) return [html('tr', '', html('th', '', 'No request has been sampled lately.'))];
+  const names = ['', ...Object.keys(traced[0].stages_ms), 'all'];
+  return [
+    html('tr', '', ...names.map((name) => html('th', '', name.replace('_', ' ')))),
+    ...traced.map((seat) => stageRow(`Seat ${seat.seat}`, seat.stages_ms)),
+    ...traced.filter((seat) => seat.slowest_stages_ms)
+        .map((seat) => stageRow(`Seat ${seat.seat}, slowest of each 100`, seat.slowest_stages_ms)),
+  ];
+}
+
 function troubles({ seats, evidence }) {
   const alarms = seats.flatMap(({ seat, alarms }) => alarms.map(({ name, detail }) =>
     html("li", "", badge("alarm", `Seat ${seat}`), html("span", "", html("b", "", name), ` ${detail}`))));
@@ -223,6 +246,7 @@ function draw(state) {
   show("seats", state.seats.map((seat) => seatCard(seat, state)));
   drawChart("rate", "rate", recent(state), { hasSymbols: true });
   drawChart("p99", "p99_ms", recent(state), { hasTimes: true });
+  show('stages', stageTable(state));
   show("alarms", troubles(state));
   show("events", happenings(state));
 }

@@ -1,7 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "bench/answers.hpp"
+#include "bench/assignment.hpp"
 #include "bench/board.hpp"
+#include "bench/row_queue.hpp"
 #include "bench/sent_log.hpp"
 #include "bench/workload.hpp"
 
@@ -63,6 +67,57 @@ TEST(Board, AGapCountsOnlyWhileSomeDriversRowWaits) {
   board->tallies()[1].oldest_waiting_us = 4000;
   board->on_answer(6000);
   EXPECT_EQ(board->longest_gap_us, 990U);
+}
+
+TEST(Assignment, NoDriverServesTwoMembers) {
+  constexpr Opening members{.accounts = 1000, .gateways = 6000, .institutions = 40};
+  for (const Part part : {Part{0, 1}, Part{1, 3}, Part{3, 4}}) {
+    const Assignment assignment(members, part, {16, 2, 4, 1000});
+    std::vector<std::size_t> files(assignment.processes);
+    for (GatewayId gateway = 0; gateway < members.gateways; ++gateway) {
+      const auto& place = assignment.places[gateway];
+      ASSERT_EQ(place.has_value(), part.has(gateway));
+      if (!place) continue;
+      EXPECT_EQ(assignment.gateways[place->driver][place->index], gateway);
+      EXPECT_EQ(assignment.members[place->driver], gateway % members.institutions);
+      files[assignment.process_of(place->driver)] += 4;
+    }
+    EXPECT_LE(std::ranges::max(files), 1000U);
+  }
+}
+
+TEST(RowQueue, TakesAnyNumberOfRowsWhileNobodyReads) {
+  auto [writer, reader] = make_row_queue().value();
+  constexpr u64 count = 100'000;
+  for (u64 at_us = 0; at_us < count; ++at_us) ASSERT_TRUE(writer.write(std::array{Row{at_us}}));
+  writer = {{}, {}};
+  std::deque<Row> rows;
+  while (!reader.is_closed()) ASSERT_TRUE(reader.on_readable());
+  while (!reader.has_ended()) ASSERT_TRUE(reader.read(rows));
+  EXPECT_TRUE(std::ranges::equal(rows, std::views::iota(u64{0}, count), {}, &Row::at_us));
+}
+
+TEST(StageTable, TheSlowestTransfersShowWhereTheyWaited) {
+  const auto table = std::make_unique<StageTable>();
+  const auto add = [&](Duration propose, Duration lock_sync, u64 transfers) {
+    Trace trace;
+    trace[Stage::propose] = propose;
+    trace[Stage::lock_sync] = lock_sync;
+    table->add(10, trace, transfers);
+  };
+  add(2ms, 1ms, 980);
+  add(9ms, 1ms, 15);
+  add(1ms, 41ms, 5);
+  const std::vector<StageSummary> stages = table->summarise();
+  const auto of = [&](std::string_view name) {
+    return *std::ranges::find(stages, name, &StageSummary::name);
+  };
+  EXPECT_DOUBLE_EQ(of("bench_lag").slowest_mean_us, 10);
+  EXPECT_DOUBLE_EQ(of("propose").slowest_mean_us, 5000);
+  EXPECT_DOUBLE_EQ(of("lock_sync").slowest_mean_us, 21'000);
+  EXPECT_DOUBLE_EQ(of("lock_sync").mean_us, 1200);
+  EXPECT_NEAR(of("lock_sync").p99_us, 1000, 16);
+  EXPECT_NEAR(of("propose").p50_us, 2000, 32);
 }
 
 TEST(Answers, WhatCannotBeRightIsCaught) {

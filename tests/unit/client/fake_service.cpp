@@ -160,7 +160,7 @@ void FakeService::make_block() {
   }
   newest = std::make_shared<AttestedHeader>(std::move(attested));
   for (u32 index = 0; index < results.size(); ++index) {
-    const Answer answer{results[index], index, tree.path(index), newest};
+    const Answer answer{results[index], index, tree.path(index), {}, newest};
     if (overheard_.contains(answer.result.request)) {
       while (const auto overheard = overheard_.extract(answer.result.request)) overheard.mapped()(answer);
       scheduler.after(1ms, std::bind_front(pending_[index].second, answer));

@@ -33,6 +33,7 @@ Lie forged_block(const char* name, std::vector<Endorsement> (*endorse)(FakeServi
     answer = {answer.result,
               0,
               {},
+              {},
               std::make_shared<AttestedHeader>(AttestedHeader{header, endorse(service, digest_of(header))})};
   });
 }

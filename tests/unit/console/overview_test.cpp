@@ -59,6 +59,25 @@ class Overviews : public testing::Test {
   WaitHistogram waits;
 };
 
+TEST_F(Overviews, ShowsEachSeatsRecentStagesAsItsOwnWord) {
+  StageCounter counter;
+  const auto lock_takes = [&](Duration took) {
+    Trace trace;
+    trace[Stage::lock] = took;
+    counter.add(trace);
+    pass_a_second([&](Survey& survey) {
+      survey.seats[0].status.incumbent.replica->door.stages = counter.all();
+      survey.seats[liar].status.incumbent.replica->door.stages = {journal_size, {~journal_size}};
+    });
+  };
+  for (int second = 0; second < 20; ++second) lock_takes(second < 10 ? 50ms : 2ms);
+  const auto seats = nlohmann::json::parse(state_page(overview).body)["seats"];
+  EXPECT_EQ(seats[0]["stages_ms"]["lock"], 2);
+  EXPECT_EQ(seats[liar]["stages_ms"]["lock"], 0);
+  EXPECT_TRUE(seats[2]["stages_ms"].is_null());
+  EXPECT_THAT(metrics_page(overview).body, testing::HasSubstr(R"(requests="all",stage="lock"} 0.52)"));
+}
+
 // The seat's warden and its replica both give every figure as `extreme`.
 void lie(Survey& survey, u64 extreme, Duration wait) {
   WardenStatus& status = survey.seats[liar].status;

@@ -61,6 +61,28 @@ TEST_F(OpenDoor, PassesOnNoFalseResultThatComesWithATrueHeader) {
   EXPECT_EQ(answers(), 1U);
 }
 
+TEST_F(OpenDoor, TracesSomeRequestsWithNoMoreTimeThanItHasSeenPass) {
+  constexpr std::size_t payments = 26;
+  const Time began = runtime.now();
+  for (std::size_t paid = 0; paid < payments; ++paid) {
+    const SharedBatch batch = pay();
+    const Executed executed = execute(batch);
+    tell({0, 1}, executed);
+    BlockResults last = signed_by(member(2), executed);
+    last.times = {{batch->number + 1}, {batch->number, StageTimes(1000, ~u32{0})}};
+    deliver(member(2), last);
+  }
+  ASSERT_EQ(answers(), payments);
+  const StageTotals totals = door.report().stages;
+  EXPECT_EQ(totals.traces, 2U);
+  EXPECT_EQ(
+      std::ranges::count_if(told_callers<Answer>(), [](const Answer& one) { return !one.stages.empty(); }),
+      2);
+  const Duration claimed(totals.microseconds[index_of(Stage::batch_sync)]);
+  EXPECT_GT(claimed, 0s);
+  EXPECT_LE(claimed, (runtime.now() - began) * totals.traces / payments);
+}
+
 TEST_F(OpenDoor, PassesOnNoFalseSignature) {
   const Executed executed = execute(pay());
   for (const Seat liar : {0, 6}) deliver(member(liar), signed_by(member(3), executed));

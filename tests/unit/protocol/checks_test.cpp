@@ -178,7 +178,7 @@ TEST_F(Checks, AnAnswerIsIncludedOnlyAsItWasExecuted) {
   for (const Digest& leaf : {digest_of(result), Digest{2}, Digest{3}}) tree.append(leaf);
   const auto attested =
       std::make_shared<const AttestedHeader>(keys.attest({.result_count = 3, .results_root = tree.root()}));
-  Answer answer{result, 0, MerklePaths(tree).of(0), attested};
+  Answer answer{result, 0, MerklePaths(tree).of(0), {}, attested};
   EXPECT_TRUE(is_included(answer));
   answer.result.operations[0].outcome = Outcome::ok;
   EXPECT_FALSE(is_included(answer));
