@@ -82,6 +82,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 ## Checking and measuring
 - [The baseline](baseline.md)
+- [Where a transfer's time goes, and keeping members apart in `bench`](where-the-time-goes.md)
 - [The simulator, and what it found](simulator.md)
 - [A test and a mutant for every check that safety rests on](mutants.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)

@@ -196,7 +196,7 @@ Action bench_command(CLI::App& command) {
       .add_option("--threads", options->run.threads,
                   "The least number of threads that send (default: by the rate and the cores). Each member "
                   "has its own")
-      ->check(CLI::Range(1, 128));
+      ->check(CLI::Range(1, 256));
   auto* start = command.add_option_function<u32>(
       "--start-at", [=](u32 second) { options->run.start = Time(std::chrono::seconds(second)); },
       "Connect now, and begin at this Unix time");
