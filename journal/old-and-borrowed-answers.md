@@ -59,4 +59,4 @@ while the warden acts. Pauses and crashes stop a replica before it attests, or a
 | And one sync in three, at the end of an epoch, takes 50 ms to 1 s | 5 |
 
 ## What is left
-`replace-warden` must work without a quorum, so it cannot order a read. It asks 2f+1 seats, and makes do with fewer. An admission's entry has room for half of the key in its reference, and we did not spread the rest over other fields.
+`replace-warden` must work without a quorum, so it cannot order a read. It asks 2f+1 seats, and makes do with fewer. When doors became processes, replicas began to refuse its throwaway key, and one door decided again; the simulator, which has no such filter, did not notice. It now uses the clerk's key if it has that, and asks every door as well. An admission's entry has room for half of the key in its reference, and we did not spread the rest over other fields.

@@ -20,5 +20,8 @@ restored backup. Both requests are signed, and the recovery paid both. A funding
 **What is listed.** Every signed transfer from a batch beyond the last certain block, unless the journal has that very transfer. A request carries its own key,
 so the key must be the gateway's, or be named by a signed admission that is also outside any block. Otherwise anybody could fill the list.
 
+**The list is signed.** At first the founding motion did not cover it, so whoever ran `recover` could drop a row, or change a payee, and `--examine --motion` still passed.
+The motion now names its digest, and through the salt so does the cluster's id. It is not in the genesis file itself, since no running process needs it.
+
 **What remains.** A block that survivors had only locked is still executed, and called NOT proved. If a lost block was decided in its place, its verdicts may differ from those
 that gateways were told.

@@ -8,9 +8,10 @@
 
 namespace keelhold {
 
-// Asks every door in the genesis file for its newest attested header. It is for tools that cannot have a read
-// ordered, since they have no key or must work without a quorum. A seat counts only if it answers over a
-// connection that proved the key of its live lease, so no door can answer for another.
+// Asks every replica and door in the genesis file for its newest attested header. It is for tools that cannot
+// have a read ordered, since they have no key or must work without a quorum. A seat counts only if its
+// replica answers, over a connection that proved the key of its live lease: any number of doors may be
+// hostile. A replica with doors lets only staff in, so any other key relies on one honest door.
 class RosterPoll final : public DoorLogic {
  public:
   RosterPoll(Trust& trust, ToolShell& shell, const SigningKey& key);
@@ -27,7 +28,7 @@ class RosterPoll final : public DoorLogic {
  private:
   struct Door {
     PublicKey key{};
-    std::optional<Seat> seat;  // once it has greeted
+    std::optional<LeaseTerms> terms;  // once it has greeted
   };
 
   Trust& trust_;

@@ -151,7 +151,8 @@ void describe_revocation(CLI::App& command, RevokeGateway& revoke) {
 // A warden that got a term for the second time could reuse its incarnations, so the cluster itself is asked.
 Expected<WardenList> present_wardens(const Cluster& cluster, const Options& options) {
   SocketShell shell;
-  OperatorDesk desk(cluster, shell, fresh_key(), std::chrono::seconds(options.timeout_s));
+  OperatorDesk desk(cluster, shell, key_to_ask_for_roster(cluster, options),
+                    std::chrono::seconds(options.timeout_s));
   const auto roster = desk.roster();
   if (!roster) {
     return failure(

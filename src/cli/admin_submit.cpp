@@ -148,9 +148,10 @@ Expected<> submit_images(const Cluster& cluster, const Approval& approval, const
 
 // A lease carries one list, so a list that forgot a replacement would let that seat's old key count again.
 // A silent cluster must not keep a thief in office, so then the directory's own list decides.
-Expected<> check_forgets_nothing(const Cluster& cluster, const WardenList& list) {
+Expected<> check_forgets_nothing(const Cluster& cluster, const WardenList& list,
+                                 const AdminOptions& options) {
   SocketShell shell;
-  OperatorDesk desk(cluster, shell, fresh_key(), longest_wait_for_roster);
+  OperatorDesk desk(cluster, shell, key_to_ask_for_roster(cluster, options), longest_wait_for_roster);
   const Roster roster = desk.roster().value_or(Roster(cluster.seats()));
   const WardenList heard = desk.wardens();
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
@@ -162,13 +163,14 @@ Expected<> check_forgets_nothing(const Cluster& cluster, const WardenList& list)
   return {};
 }
 
-Expected<> submit_wardens(const Cluster& cluster, SignedWardenList wardens, const ClusterDirectory& directory,
+Expected<> submit_wardens(const Cluster& cluster, SignedWardenList wardens, const AdminOptions& options,
                           Output& output) {
+  const ClusterDirectory directory(options.directory);
   // Every lease will carry these.
   wardens.signatures.resize(cluster.genesis().operator_threshold);
   if (!is_authentic(cluster, wardens))
     return failure("this list of wardens is malformed: propose the replacement again");
-  KEELHOLD_TRY(check_forgets_nothing(cluster, wardens.list));
+  KEELHOLD_TRY(check_forgets_nothing(cluster, wardens.list, options));
   KEELHOLD_TRY(store_file(directory.warden_list(), encode(wardens), Readers::everyone));
   for (const Appointment& one : wardens.list.appointments) {
     output.json["wardens"].push_back({{"seat", one.seat}, {"term", one.term}, {"key", to_hex(one.key)}});
@@ -193,6 +195,11 @@ Expected<> submit_withdrawal(const Motion& motion, const ClusterDirectory& direc
 }
 
 }  // namespace
+
+SigningKey key_to_ask_for_roster(const Cluster& cluster, const AdminOptions& options) {
+  return load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files)
+      .value_or(fresh_key());
+}
 
 Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again,
                   Output& output) {
@@ -222,7 +229,7 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
                    });
                  },
                  [&](const WardenList& list) {
-                   return submit_wardens(*cluster, {list, motion.signatures}, directory, output);
+                   return submit_wardens(*cluster, {list, motion.signatures}, options, output);
                  },
                  [&](const FoundingWithdrawal& /*withdrawal*/) {
                    return submit_withdrawal(motion, directory, output);

@@ -12,6 +12,9 @@ struct AdminOptions {
   u32 timeout_s = 30;
 };
 
+// The clerk's or an operator's if there is one here, since replicas then answer too. Or else a stranger's.
+SigningKey key_to_ask_for_roster(const Cluster& cluster, const AdminOptions& options);
+
 // Carries out a motion that enough operators have signed. To do so twice is harmless. `to_ask_again`
 // completes "ask again by ...", for when the outcome of an order is unknown.
 Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again,

@@ -162,7 +162,7 @@ Expected<> recover(const Options& options, Output& output) {
   const auto motion = load_motion(options.motion);
   KEELHOLD_TRY(motion);
   KEELHOLD_TRY(check_concerns(*motion, *cluster, lost.root()));
-  if (!motion->is_founding() || motion->genesis.descent != found->descent)
+  if (!found->is_stated_in(*motion))
     return failure("{} does not found a cluster on these findings: do not sign it", options.motion.string());
   output.say("{} has exactly these findings.", options.motion.string());
   return {};

@@ -305,7 +305,8 @@ Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterD
 
   const auto list = file_images(*draft, images, directory.images());
   KEELHOLD_TRY(list);
-  const Founding matter{{to_toml(plan), keys->console}, *list};
+  Founding matter{{to_toml(plan), keys->console}, *list};
+  if (ancestor != nullptr) matter.settings.left_out = ancestor->left_out;
   genesis.salt = matter.salt();
   for (const auto& [file, seeds] : secrets) KEELHOLD_TRY(store_key_seeds(file, seeds));
   if (ancestor == nullptr)

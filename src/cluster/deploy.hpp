@@ -10,6 +10,7 @@ struct Ancestor {
   const Cluster& cluster;
   const ClusterDirectory& directory;
   Descent descent;
+  Digest left_out{};  // as in FoundingSettings
 };
 
 // Writes the founding motion, which it also returns, and the public files that the motion names by their

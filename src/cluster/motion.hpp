@@ -9,12 +9,14 @@
 
 namespace keelhold {
 
-// What every warden's and agent's configuration is made from, besides the genesis file.
+// What a founding settles besides the genesis file. Every warden's and agent's configuration is made from it.
 struct FoundingSettings {
   static constexpr std::string_view domain = "keelhold/founding-settings";
 
   std::string plan;     // as to_toml() writes it
   PublicKey console{};  // may ask wardens for their status, and for rebuilds
+  // Of a recovery's ClusterDirectory::left_out(), from which members learn what they must pay again.
+  std::optional<Digest> left_out;
 };
 
 // Brings the motion's own genesis file to life: a machine joins a cluster only on the strength of this.

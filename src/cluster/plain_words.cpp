@@ -104,7 +104,7 @@ Lines describe(const ImageList& list) {
 // The plan is shown as it is. A machine refuses one that has anything but its settings, each in one form.
 Lines describe(const Founding& founding) {
   const auto& [settings, images] = founding;
-  const auto& [plan, console] = settings;
+  const auto& [plan, console, left_out] = settings;
   Lines lines{"Every warden and host takes its settings from this plan:", "  | "};
   for (const char letter : plan) {
     if (letter == '\n') {
@@ -118,6 +118,10 @@ Lines describe(const Founding& founding) {
   if (plan.find("allow_no_sandbox = true") != std::string::npos)
     add(lines, "FOR TRIALS ONLY: hosts may run replicas with NO SANDBOX.");
   add(lines, "The holder of key {} may ask wardens for their status, and for rebuilds.", to_hex(console));
+  if (left_out) {
+    add(lines, "The requests that are LEFT OUT are in the left-out.csv with sha256sum {}. Use no other.",
+        to_hex(*left_out));
+  }
   append(lines, describe(images));
   return lines;
 }

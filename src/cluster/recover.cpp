@@ -90,8 +90,8 @@ Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {
   return {};
 }
 
-Expected<Descent> write_ledger(const Cluster& cluster, const ClusterDirectory& lost,
-                               const Survivors& survivors, const ClusterDirectory& directory) {
+Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirectory& lost,
+                                   const Survivors& survivors, const ClusterDirectory& directory) {
   const auto files = open_disk_files(directory.recovered());
   KEELHOLD_TRY(files);
   auto salvaged = salvage(cluster, lost, survivors, [&](const SealedSegment& segment) {
@@ -100,17 +100,18 @@ Expected<Descent> write_ledger(const Cluster& cluster, const ClusterDirectory& l
   KEELHOLD_TRY(salvaged);
   const auto written = CheckpointFile::write(**files, Height{}, salvaged->ledger.snapshot());
   KEELHOLD_TRY(written);
-  KEELHOLD_TRY(store_file(directory.left_out(), bytes_of(to_csv(salvaged->left_out)), Readers::owner));
   salvaged->descent.ledger = written->name().manifest;
-  return salvaged->descent;
+  Examination findings{salvaged->descent, to_csv(salvaged->left_out)};
+  KEELHOLD_TRY(store_file(directory.left_out(), bytes_of(findings.left_out), Readers::owner));
+  return findings;
 }
 
 Expected<Motion> found(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
                        const ClusterPlan& plan, const fs::path& images, const ClusterDirectory& directory) {
-  const auto descent = write_ledger(cluster, lost, survivors, directory);
-  KEELHOLD_TRY(descent);
+  const auto findings = write_ledger(cluster, lost, survivors, directory);
+  KEELHOLD_TRY(findings);
   fs::copy(lost.gateway_public_keys(), directory.gateway_public_keys());
-  const Ancestor ancestor{cluster, lost, *descent};
+  const Ancestor ancestor{cluster, lost, findings->descent, findings->left_out_digest()};
   auto founding = deploy(plan, images, directory, &ancestor);
   if (!founding || plan.keys) return founding;
   fs::copy(lost.keys(), directory.keys(), fs::copy_options::recursive);
@@ -148,6 +149,12 @@ Expected<> prepare(const ClusterDirectory& directory, const Survivors& survivors
 }
 
 }  // namespace
+
+bool Examination::is_stated_in(const Motion& motion) const {
+  const auto* founding = std::get_if<Founding>(&motion.matter);
+  return founding != nullptr && motion.genesis.descent == descent &&
+         founding->settings.left_out == left_out_digest();
+}
 
 Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   const auto cluster = load_cluster(directory.genesis());

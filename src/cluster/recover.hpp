@@ -25,6 +25,10 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory);
 struct Examination {
   Descent descent;
   std::string left_out;  // as a recovery would write it to ClusterDirectory::left_out()
+
+  Digest left_out_digest() const { return sha256({bytes_of(left_out)}); }
+  // Whether the motion founds a cluster on exactly these findings.
+  bool is_stated_in(const Motion& motion) const;
 };
 
 // Writes nothing.

@@ -1,5 +1,6 @@
 """More than f seats lose their disks for good, under load."""
 
+import hashlib
 import json
 import os
 import shutil
@@ -86,6 +87,7 @@ def test_a_damaged_log_is_reported_and_the_operators_sign_for_it(cluster):
     assert cluster.json("recover", *accept, "--into", rival, "--plan", cluster.dir / "cluster.toml")["intact_logs"] == [3]
     words = "".join(admin("show", rival / "founding.motion")["text"])
     assert "a log of seat 2 is damaged" in words and "NOT known" in words
+    assert hashlib.sha256((rival / "left-out.csv").read_bytes()).hexdigest() in words
     compare = ["recover", "--examine", "--trust-seat", 3, "--motion", rival / "founding.motion"]
     cluster.run(*compare)
     assert "do not sign it" in cluster.run(*compare, "--ignore-seat", 2, check=False).stderr

@@ -220,6 +220,51 @@ TEST_F(BorrowedAnswers, OneDoorCannotHideAReplacedWardenFromWhoeverProposesTheNe
   EXPECT_EQ(term_of(roster.value().at(1)), 1U);
 }
 
+// A new warden's machine has no key that a replica with doors would let in.
+TEST_F(BorrowedAnswers, OneHonestDoorTellsAToolWithNoKeyOfAReplacedWarden) {
+  begin_with_doors();
+  drop([](Seat from, Seat, const PeerMessage& message) { return from == 1 && is<Attestation>(message); });
+  pay();
+  const Seat honest = 1;  // its replica and its door are the new warden's
+  std::optional<DoorStanding> old;
+  Time honest_from = never;
+  stage().network.tamper = [&](const FakeNode& door, const FakeNode& caller, FromDoor& message) {
+    auto* standing = std::get_if<DoorStanding>(&message);
+    const auto is_replaced = [](const Endorsement& one) { return one.seat() == 1; };
+    if (!old && standing != nullptr && standing->attested &&
+        std::ranges::none_of(standing->attested->endorsements, is_replaced))
+      old = *standing;
+    if (caller.site() != tool_site) return true;
+    if (door.lease().terms.role == Role::replica) return false;
+    // The hostile doors are the quickest.
+    if (door.lease().terms.seat == honest) return stage().scheduler.now() > honest_from;
+    if (auto* greeting = std::get_if<Greeting>(&message)) *greeting = {greeting->lease, greeting->state};
+    if (standing != nullptr) {
+      old->query = standing->query;
+      *standing = *old;
+      honest_from = std::min(honest_from, stage().scheduler.now());
+    }
+    return true;
+  };
+  ASSERT_TRUE(eventually([&] { return old.has_value(); }));
+  heal();
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
+  ASSERT_TRUE(eventually([&] { return term_of(seated(1)) == 1; }));
+  stage().run_for(5s);
+
+  Expected<Roster> roster = failure("it has not ended");
+  WardenList wardens;
+  const Tool tool(stage(), 0s, [&](Tool& shell) {
+    OperatorDesk desk(stage().cluster(), shell, test_key("stranger"), 30s);
+    roster = desk.roster();
+    wardens = desk.wardens();
+  });
+  ASSERT_TRUE(eventually([&] { return tool.has_ended(); }));
+  stage().network.tamper = nullptr;
+  EXPECT_EQ(term_of(roster.value().at(1)), 1U);
+  EXPECT_EQ(warden_of(stage().cluster(), wardens, 1).term, 1U);
+}
+
 // Two replacements were signed at once. The operators' directory has one list, and the leases the other.
 TEST_F(BorrowedAnswers, ReplacingAThirdSeatsWardenMergesTwoListsThatDiffer) {
   begin();

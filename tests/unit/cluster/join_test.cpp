@@ -179,6 +179,12 @@ TEST_F(Joining, RefusesAMachineThatHoldsMoreThanItsKeys) {
   EXPECT_THAT(refusal(), HasSubstr("joins once"));
 }
 
+TEST_F(Joining, DoesNotTakeAnUnreadableListOfWardensForNone) {
+  // A link to itself cannot be examined, even by root.
+  fs::create_symlink(handout.warden_list(), handout.warden_list());
+  EXPECT_THAT(refusal_on_a_new_machine(), HasSubstr(warden_list_name));
+}
+
 TEST_F(Joining, NeedsTheOperatorsSignaturesOnTheFoundingThatTheyNamed) {
   founding.sign({{0, operators[0]}});
   ASSERT_TRUE(store_motion(founding, handout.founding_motion()));

@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "cluster/plain_words.hpp"
+#include "cluster/recover.hpp"
 #include "fakes/test_cluster.hpp"
 #include "fuzz/specimens.hpp"
 #include "io/cluster_files.hpp"
@@ -158,6 +159,18 @@ TEST_F(Foundings, OfARecoveryCannotChangeHowTheLedgerBegan) {
   EXPECT_TRUE(check_concerns(founding(next), lost, "/nonexistent"));
   ++next.opening.balance;
   EXPECT_FALSE(check_concerns(founding(next), lost, "/nonexistent"));
+}
+
+// Members pay again from that list, and whoever ran the recovery hands it out.
+TEST_F(Foundings, OfARecoveryNameTheListOfWhatIsLeftOut) {
+  const Examination own{*recovery().descent, "transfer,1,6,1,3,100,00\n"};
+  const auto naming = [&](const std::string& list) {
+    return Motion{recovery(), Founding{{.left_out = sha256({bytes_of(list)})}}};
+  };
+  EXPECT_TRUE(own.is_stated_in(naming(own.left_out)));
+  EXPECT_THAT(words_of(naming(own.left_out)), HasSubstr(to_hex(own.left_out_digest())));
+  EXPECT_FALSE(own.is_stated_in(naming("transfer,1,6,1,4,100,00\n")));
+  EXPECT_FALSE(own.is_stated_in(founding(recovery())));
 }
 
 TEST_F(Foundings, VouchForSavedTransfersOnlyWithEnoughIntactLogs) {
