@@ -18,10 +18,14 @@ restored backup. Both requests are signed, and the recovery paid both. A funding
 **The wrong guess** was that keeping more is always safer. "Complete" never rested on these requests: it is a claim about decided blocks.
 
 **What is listed.** Every signed transfer from a batch beyond the last certain block, unless the journal has that very transfer. A request carries its own key,
-so the key must be the gateway's, or be named by a signed admission that is also outside any block. Otherwise anybody could fill the list.
+so the key must be the gateway's, or be named by a signed admission whose serial is unspent. Otherwise anybody could fill the list. At first a spent admission counted too, so the thief of a replaced key could.
+
+**Locks could still pay twice.** A seat locks a block that pays id 1. The next view decides another at that height, which makes the id void, and the gateway pays by id 2 in the block after.
+Trusting that honest seat joined its stale lock to the later block, and paid both. A replacement is sent only after the rival is decided, so it is never in a lock of the stale one's view.
+So with a trusted seat, the trail ends where the view rises after a block that no survivor executed, and the rest is listed. Among f+1 honest logs one shows the rival, so they need no such rule.
 
 **The list is signed.** At first the founding motion did not cover it, so whoever ran `recover` could drop a row, or change a payee, and `--examine --motion` still passed.
 The motion now names its digest, and through the salt so does the cluster's id. It is not in the genesis file itself, since no running process needs it.
 
 **What remains.** A block that survivors had only locked is still executed, and called NOT proved. If a lost block was decided in its place, its verdicts may differ from those
-that gateways were told.
+that gateways were told. A hostile survivor can hide the rival, or forge a lock that holds both payments. Only refusing every lone lock would end that, and it would drop saved transfers from two honest logs.

@@ -84,10 +84,10 @@ void report_left_out(std::istream& csv, const std::string& where, Output& output
   output.say("LEFT OUT: {} transfers and {} operators' orders that were in no surviving block. {}", transfers,
              orders, where);
   output.say(
-      "  Unless the ledger is Complete, they may have been confirmed, or else declined and replaced. Each "
-      "member "
-      "must check its transfers against its own records, and pay again those that are still owed. The "
-      "operators must do the same with their orders.");
+      "  Unless the ledger is Complete, they may have been confirmed, or else declined and replaced. "
+      "Gateways retry by themselves what they were never answered. After that, each member must check these "
+      "against its statements and its own records, and pay again only those that are still owed. The "
+      "operators must check their orders too.");
 }
 
 Expected<> report_left_out(const ClusterDirectory& directory, Output& output) {

@@ -210,13 +210,13 @@ class Salvager {
   // Only a revocation is executed, if its serial is due: it pays nobody, and without it a stolen key could
   // spend. Any other order may have been withdrawn in a lost block, and given again under a later serial.
   void take_stragglers() {
+    stragglers_.drop_spent(reenactment_.next_serial());
     left_out_.transfers = stragglers_.transfers(reenactment_.ledger());
-    const u64 first_unspent = reenactment_.next_serial();
     for (const OperatorOrder& order : stragglers_.orders()) {
       const bool is_due = order.serial == reenactment_.next_serial();
       if (is_due && std::holds_alternative<RevokeGateway>(order.action)) {
         reenactment_.execute(order);
-      } else if (order.serial >= first_unspent) {
+      } else {
         left_out_.orders.push_back(order);
       }
     }

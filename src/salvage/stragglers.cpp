@@ -74,6 +74,10 @@ void Stragglers::drop_recorded(ByteView entries) {
   }
 }
 
+void Stragglers::drop_spent(u64 next_serial) {
+  std::erase_if(orders_, [&](const auto& held) { return held.second.serial < next_serial; });
+}
+
 // A request carries its own key, so anybody can sign one. The journal has only the first part of a key.
 bool Stragglers::may_be_admitted(const Ledger& ledger, GatewayId gateway, const PublicKey& key) const {
   const auto admitted = ledger.gateway(gateway);

@@ -26,6 +26,8 @@ class Stragglers {
 
   // Forgets the transfers that these journal entries record.
   void drop_recorded(ByteView entries);
+  // Forgets the orders whose serials are below this one.
+  void drop_spent(u64 next_serial);
 
   // Those whose key is their gateway's in `ledger`, or would be after one of the orders.
   std::multimap<GatewayId, Transfer> transfers(const Ledger& ledger) const;

@@ -35,6 +35,10 @@ std::set<Seat> holders_since(const std::map<Seat, const Lock*>& locks, const Blo
   return seats;
 }
 
+std::pair<Epoch, View> view_of(const Lock& lock) {
+  return {lock.block.epoch, lock.view};
+}
+
 class Tracker {
  public:
   Tracker(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted)
@@ -120,8 +124,8 @@ class Tracker {
     if (locks.empty()) return false;
     const auto latest =
         std::ranges::max_element(locks, {}, [](const auto& held) { return held.second->view; });
-    const Block& block =
-        (trusted_ && locks.contains(*trusted_) ? locks.at(*trusted_) : latest->second)->block;
+    const Lock& chosen = *(trusted_ && locks.contains(*trusted_) ? locks.at(*trusted_) : latest->second);
+    const Block& block = chosen.block;
     std::set<Seat> holders;
     std::set<Seat> rivals;
     for (const auto& [seat, lock] : locks) {
@@ -138,16 +142,24 @@ class Tracker {
     if (!is_trusted(holders) && !rivals.empty()) {
       trail_.dispute = fmt::format("seats {} hold another block {} than the one that seats {} locked", rivals,
                                    block.height, holders);
-    } else if (!batches) {
+    } else if (!batches || may_follow_a_rival(chosen)) {
       trail_.unfollowed.merge(holders);
     } else if (!is_trusted(holders) && !is_proof(holders) && !are_signed(*batches)) {
       trail_.dispute = fmt::format("block {}, which only seats {} locked, has a request that nobody signed",
                                    block.height, holders);
     } else {
       note_unheard(block.height, claims);
+      const auto is_for_it = [&](const Claim* claim) { return claim->block == block; };
+      if (std::ranges::none_of(claims, is_for_it)) unconfirmed_view_ = view_of(chosen);
       return execute(block, {});
     }
     return false;
+  }
+
+  // Without f + 1 seats to ask, a block that was only locked may have lost its height in a later view. The
+  // blocks of that view may hold what was sent in place of its requests, so to follow both could pay twice.
+  bool may_follow_a_rival(const Lock& lock) const {
+    return trusted_ && unconfirmed_view_ && view_of(lock) > *unconfirmed_view_;
   }
 
   // A seat that is past this height, and no longer has its block, cannot object to a false one.
@@ -202,6 +214,7 @@ class Tracker {
     for (const SealedSegment& segment : trail_.state->ledger().journal().take_sealed())
       trail_.sealed[segment.number] = segment.entries;
     note_backing(backers);
+    if (!backers.empty()) unconfirmed_view_.reset();
     return true;
   }
 
@@ -242,6 +255,8 @@ class Tracker {
   Trail trail_;
   bool is_proved_ = true;
   bool is_certain_ = true;
+  // Of the last lock that was followed though no seat says that it executed the block.
+  std::optional<std::pair<Epoch, View>> unconfirmed_view_;
 };
 
 }  // namespace

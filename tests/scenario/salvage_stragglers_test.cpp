@@ -1,7 +1,10 @@
 // What `recover` does with requests that survivors hold outside any block.
 
+#include "audit/replay.hpp"
+#include "ordering/cut.hpp"
 #include "salvage/findings.hpp"
 #include "salvage/reenactment.hpp"
+#include "salvage/trail.hpp"
 #include "scenario/salvages.hpp"
 
 namespace keelhold::sim {
@@ -173,6 +176,58 @@ TEST_F(ReplacedStragglers, ATransferIsListedOnlyUnderAKeyThatTheOperatorsAdmitte
   EXPECT_THAT(ids_left_out(salvage_from(disks_of({3}), 3).value()), ElementsAre(1));
 }
 
+// Seat 3 locked a block that pays id 1. The next view put another in its place, which made that id void, so
+// the gateway paid by id 2 in the block after. Every seat is honest.
+class StaleLocks : public Salvages {
+ protected:
+  void SetUp() override {
+    begin();
+    ASSERT_EQ(settle_at_seat_0(stage().keys.request(1, {ReadNextId{}})), Outcome::ok);
+    stage().run_for(50ms);
+    cut_all_power();
+    const Remains remains = read_remains(stage().cluster(), disks_of({2, 3})).value();
+    chain = follow_trail(stage().cluster(), remains, {}).state->chain();
+    first = batch_after(tip_in(chain.tips, {0}), order(1, 500));
+    voiding = batch_after(tip_in(chain.tips, {1}), stage().keys.request(1, {ReadNextId{}}, 2));
+    second = batch_after(voiding->tip(), order(2, 500));
+  }
+
+  SharedBatch batch_after(const Tip& tip, const GatewayRequest& request) const {
+    return make_batch(header_after(chain.terms.epoch, tip), {request});
+  }
+
+  OrderingRecord lock_on(const SharedBatch& batch, u64 blocks_ahead, View view) {
+    Block block{.epoch = chain.terms.epoch, .height = chain.header.height + blocks_ahead, .tips = chain.tips};
+    raise_tips(block.tips, {batch->tip()});
+    return forged_lock(block, view, chain.terms.roster);
+  }
+
+  void expect_one_paid_and_one_listed(const Salvaged& salvaged) {
+    EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1500U);
+    EXPECT_THAT(ids_left_out(salvaged), ElementsAre(2));
+  }
+
+  Chain chain;
+  SharedBatch first, voiding, second;
+};
+
+TEST_F(StaleLocks, AreNotJoinedToTheSameSeatsLockOfALaterView) {
+  forge_log(3, {OrderingRecord{first}, lock_on(first, 1, View{1}), OrderingRecord{voiding},
+                OrderingRecord{second}, lock_on(second, 2, View{2})});
+  expect_one_paid_and_one_listed(salvage_from(disks_of({3}), 3).value());
+}
+
+TEST_F(StaleLocks, AreNotJoinedToTheBlocksOfTheSeatThatTheyOverrule) {
+  forge_log(3, {OrderingRecord{first}, lock_on(first, 1, View{1})});
+  forge_log(2, {OrderingRecord{voiding}, lock_on(voiding, 1, View{2}), OrderingRecord{second},
+                lock_on(second, 2, View{2})});
+  ASSERT_FALSE(salvage_from(disks_of({2, 3})));
+  expect_one_paid_and_one_listed(salvage_from(disks_of({2, 3}), 3).value());
+  const Salvaged decided = salvage_from(disks_of({2, 3}), 2).value();
+  EXPECT_EQ(decided.ledger.accounts()[3].balance, 1500U);
+  EXPECT_THAT(ids_left_out(decided), ElementsAre(1));
+}
+
 // Every seat's log is intact, and holds requests that no block took in.
 class SalvagedStragglers : public Salvages {
  protected:
@@ -243,6 +298,38 @@ TEST_F(SalvagedStragglers, ARevocationIsExecutedAndAnAdmissionIsOnlyListed) {
   EXPECT_THAT(salvaged.left_out.orders, ElementsAre(testing::Field(&OperatorOrder::serial, 2)));
   EXPECT_THAT(ids_left_out(salvaged), ElementsAre(2));
   EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1001U);
+  Replay replay(stage().cluster().genesis().opening);
+  for (codec::Reader reader(entries); !reader.at_end();) {
+    JournalEntry entry;
+    ASSERT_TRUE(reader.read(entry));
+    const auto applied = replay.apply(entry);
+    ASSERT_TRUE(applied) << applied.error().message;
+  }
+}
+
+TEST_F(SalvagedStragglers, ARevocationThatIsNotDueIsListed) {
+  stop_ordering();
+  submit(0, TestCluster::operator_key(0), stage().keys.request(OperatorOrder{2, RevokeGateway{1}}));
+  const Salvaged salvaged = lose_cluster();
+  EXPECT_TRUE(salvaged.ledger.gateway(1));
+  EXPECT_THAT(to_csv(salvaged.left_out), HasSubstr("\nrevocation,1,2,"));
+}
+
+// The thief of a key that has been replaced also holds a seat, and has kept the order that admitted that key.
+TEST_F(SalvagedStragglers, ASpentAdmissionListsNoTransfer) {
+  const SigningKey stolen = test_key("stolen");
+  const Request admission = stage().keys.request(OperatorOrder{1, AdmitGateway{1, 1, stolen.public_key()}});
+  const Request replacement =
+      stage().keys.request(OperatorOrder{2, AdmitGateway{1, 1, test_key("later").public_key()}});
+  for (const Request& given : {admission, replacement})
+    ASSERT_EQ(settle_at_seat_0(given, TestCluster::operator_key(0)), Outcome::ok);
+  GatewayRequest forged = order(2, 500);
+  forged.order.key = stolen.public_key();
+  forged.signature = stage().cluster().sign(stolen, digest_of(forged.order));
+  stage().run_for(50ms);
+  cut_all_power();
+  forge_log(3, {OrderingRecord{make_batch(header_after(Epoch{9}, tip_in(Tips{}, {})), {admission, forged})}});
+  EXPECT_THAT(ids_left_out(salvage_from(disks_of({0, 1, 2, 3})).value()), IsEmpty());
 }
 
 }  // namespace
