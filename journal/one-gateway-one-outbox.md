@@ -128,6 +128,13 @@ A sixth review looked at recoveries that lose the end of the journal.
 | An admission and a revocation were lost, and the operators repeated both with the same key. The count of admissions was the one that the outbox knew, so what the revoked gateway had taken in was paid | The ledger adds up the admissions' times. A journal position would not do, since the same orders land on the same positions |
 | With vaults ahead of every log, `recover` knew no session, or only old ones. It executed a fenced order beside the one that a restored backup had sent in its place | It then executes no order that has a session |
 
+A seventh review combined such a recovery with `resume`.
+
+| Fault | Cure |
+|---|---|
+| A resumed outbox noted the ledger's record as if it had those ids. A recovery reopened one, the member found its key unpaid, the old machine came back and paid it, and the resumed outbox still passed its check and paid it again | `resume` excuses one record in one cluster. The record alone would not do, since the old machine can bring it back to the same value |
+| An outbox held back the ids below the next free one, but forgot that number unless it paid. After a recovery, or on a machine that had not run `bench`, it gave out lower ids, and every payment stayed `unknown` | Ids start above those that are held back |
+
 ## What is left
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.

@@ -29,7 +29,7 @@ Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, D
       cluster_(trust.cluster()),
       runtime_(runtime),
       outbox_(outbox),
-      session_(id, key_.public_key(), runtime, outbox),
+      session_(cluster_.id(), id, key_.public_key(), runtime, outbox),
       tagger_(cluster_, key_),
       router_(trust, runtime, links, key_, [this] { return sign({ReadNextId{}}); }) {}
 
@@ -41,6 +41,8 @@ void Gateway::start(Time deadline, OnHeader done, OnTransfer late, GatewaySessio
     unsent_.push_back(transfer.id);
   }
   next_id_ = std::max(next_id_, contents.next_id);
+  // The outbox may have skipped ids that neither it nor the ledger has a payment for.
+  next_id_ = std::max(next_id_, contents.state.held_below);
   starting_ = Waiter<std::optional<AttestedHeader>>::make(deadlines_, deadline, {}, std::move(done));
   session_.start(std::move(contents.state), if_behind);
   send_orders();

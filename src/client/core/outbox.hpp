@@ -16,7 +16,17 @@ struct OutboxState {
     bool operator==(const Run&) const = default;
   };
 
+  // The ledger's record when the outbox was last resumed. The outbox lacks those payments, so it is excused
+  // only while none can have been made since. `recover` may reopen their ids, and founds another cluster.
+  struct Waiver {
+    Digest cluster{};
+    Run last_paid;
+
+    bool operator==(const Waiver&) const = default;
+  };
+
   std::vector<Run> runs;  // oldest first
+  Waiver waiver;
   // The admission under which the transfers from `held_below` on were taken in.
   PublicKey key{};
   u64 admissions = 0;

@@ -15,8 +15,10 @@ u64 nonzero_random(Runtime& runtime) {
 
 }  // namespace
 
-GatewaySession::GatewaySession(GatewayId gateway, const PublicKey& key, Runtime& runtime, Outbox& outbox)
-    : gateway_(gateway),
+GatewaySession::GatewaySession(const Digest& cluster, GatewayId gateway, const PublicKey& key,
+                               Runtime& runtime, Outbox& outbox)
+    : cluster_(cluster),
+      gateway_(gateway),
       key_(key),
       runtime_(runtime),
       outbox_(outbox),
@@ -54,7 +56,8 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     return results.last(field_count)[static_cast<u8>(field)].value;
   };
   const OutboxState::Run last_paid{read(GatewayField::last_origin), read(GatewayField::kept_below)};
-  const bool is_behind = !state_.covers(last_paid);
+  const OutboxState::Waiver waiver{cluster_, last_paid};
+  const bool is_behind = !state_.covers(last_paid) && state_.waiver != waiver;
   if (is_behind && if_behind_ == IfBehind::refuse) {
     refuse_as_behind(last_paid.end);
     return done();
@@ -66,12 +69,12 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     return ask_again();
   }
   // Paying an id below the last would not change the ledger's record, so another outbox could do it
-  // unnoticed. Such ids are made void before this outbox passes for one that knows them.
+  // unnoticed. Such ids are made void before this outbox is excused from knowing them.
   if (is_behind && std::exchange(voids_below_, last_paid.end) != last_paid.end) return ask_again();
 
   voids_below_ = 0;
   if_behind_ = IfBehind::refuse;
-  if (is_behind) state_.add(last_paid);
+  if (is_behind) state_.waiver = waiver;
   if (is_behind || state_.key != key_ || state_.admissions != read(GatewayField::admissions)) {
     state_.key = key_;
     state_.admissions = read(GatewayField::admissions);

@@ -17,7 +17,8 @@ class GatewaySession {
     resume,  // the member will reconcile its orders by hand. All that waits in the outbox is held back
   };
 
-  GatewaySession(GatewayId gateway, const PublicKey& key, Runtime& runtime, Outbox& outbox);
+  GatewaySession(const Digest& cluster, GatewayId gateway, const PublicKey& key, Runtime& runtime,
+                 Outbox& outbox);
 
   void start(OutboxState state, IfBehind if_behind);
 
@@ -50,6 +51,7 @@ class GatewaySession {
  private:
   void refuse_as_behind(TransferId kept_below);
 
+  Digest cluster_;
   GatewayId gateway_;
   PublicKey key_;
   Runtime& runtime_;

@@ -502,6 +502,56 @@ TEST_F(OutboxFaults, AnAdmissionThatIsRepeatedAfterARecoveryIsNotTakenForTheLost
   EXPECT_EQ(paid(), 0U);
 }
 
+TEST_F(OutboxFaults, AResumedOutboxNoticesACopyThatPaysAnIdWhichARecoveryReopened) {
+  EXPECT_EQ(machine.post("kept", 1), "settled");
+  withhold_payments();
+  EXPECT_EQ(machine.post("rent"), "unknown");
+  const Machine::Backup copy = machine.back_up();
+  const Snapshot surviving = service.ledger.snapshot();
+  stop_withholding();
+  EXPECT_EQ(machine.post("lost", 2), "settled");
+  machine.stop();
+  twin.resume();
+  twin.stop();
+
+  service.ledger = Ledger::restore(service.cluster(), surviving).value();
+  ASSERT_EQ(paid(), 1U);  // so the member finds the rent unpaid
+  machine.restore(copy);
+  machine.start();
+  machine.stop();
+  twin.start();
+  EXPECT_EQ(twin.post("rent"), "outbox-unsafe");
+  EXPECT_EQ(paid(), 101U);
+  twin.resume();
+  EXPECT_EQ(twin.post("new", 4), "settled");
+}
+
+// The ledger's record may be the same as before, because a copy has made the lost payments again.
+TEST_F(OutboxFaults, ResumingCountsOnlyInTheClusterWhereItWasDone) {
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.stop();
+  twin.resume();
+  twin.stop();
+  {
+    OutboxFile file(twin.path(), service.cluster().ledger_id(), 0);
+    OutboxState state = file.open().value().state;
+    state.waiver.cluster = sha256({bytes_of("the lost cluster")});
+    ASSERT_TRUE(file.commit({.state = state}));
+  }
+  twin.start();
+  EXPECT_EQ(twin.post("rent"), "outbox-unsafe");
+}
+
+TEST_F(OutboxFaults, AnOutboxThatHasSkippedTheIdsOfBenchPaysOnAnotherMachine) {
+  machine.least_id = 1'000'000;
+  admit(old_key);
+  machine.start();
+  machine.stop();
+  twin.restore(machine.back_up());
+  twin.start();
+  EXPECT_EQ(twin.post("rent"), "settled");
+}
+
 TEST_F(OutboxFaults, MoreHeldPaymentsThanTheIdWindowBlockNoLaterOne) {
   operators(RevokeGateway{0});
   const std::vector<Payment> loot(limits::id_window + 1, {0, 1, 1});
