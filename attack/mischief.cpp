@@ -103,6 +103,14 @@ void flood(const Turn& turn) {
   for (std::size_t count = 0; count < probes_per_turn; ++count) send_to_all(turn, Probe{id}, "sent a probe");
 }
 
+// To a door they look like a busy member's. The tags are false, so each replica checks each signature.
+void single_transfers(const Turn& turn) {
+  const TransferId id = turn.gateway.next_id++;
+  GatewayRequest request = signed_request(turn, id, {payment(turn, id, 1)});
+  request.tags.resize(turn.cluster.seats());
+  send_to_all(turn, Submit{request}, "sent a transfer");
+}
+
 // Some prove a key and some never start to.
 void idle_connections(const Turn& turn) {
   for (const Address& door : turn.doors) {
@@ -117,6 +125,7 @@ constexpr Mischief kinds[] = {
     {"two-contents", two_contents, 250},
     {"far-ids", far_ids, 250},
     {"flood", flood, 2000},
+    {"single-transfers", single_transfers, 10'000},
     {"idle-connections", idle_connections, 250},
 };
 

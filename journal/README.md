@@ -28,6 +28,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md) (superseded)
 - [Hedging a late request](hedging.md) (superseded)
 - [What a flooding member may cost](a-flooding-member.md)
+- [One quota for each member](one-quota.md)
 - [A door that answers for others](free-rides.md) (superseded)
 - [Finding a door again after a blackout](finding-a-door-again.md)
 - [One door, or f+1 at once?](one-door-or-several.md)

@@ -1,5 +1,7 @@
 # What a flooding member may cost
 
+The shares that this entry chose have since been replaced by [one quota for each member](one-quota.md).
+
 ## The problem
 With 150 stolen gateways of one institution, `flood` took p99 to 147 ms. The [fair queue and the window](attacks-that-won.md) did their job,
 and it did not help. Processor time by thread showed why. A replica in a typical second at peak, in % of a core:

@@ -11,8 +11,10 @@ Door::Door(const Cluster& cluster, Identity identity, Runtime& runtime, PeerLink
       callers_(callers),
       verifier_(cluster),
       registry_(cluster, identity_.seat(), runtime, peers),
-      ingress_(identity_.lease, verifier_, runtime, peers, callers,
-               [this](GatewayId gateway) { return registry_.find(gateway); }) {
+      ingress_(
+          identity_.lease, verifier_, runtime, peers, callers,
+          [this](GatewayId gateway) { return registry_.find(gateway); },
+          [this](const PublicKey& key) { return registry_.find(key); }) {
   verifier_.learn(identity_.lease.terms.wardens);
 }
 

@@ -25,7 +25,7 @@ class Door final : public PeerLogic, public CallerLogic {
 
   Time poll() override;
 
-  bool is_gateway(const PublicKey& key) const { return registry_.has_key(key); }
+  bool is_gateway(const PublicKey& key) const { return registry_.find(key).has_value(); }
   void drain(const Drain& drain) { ingress_.drain(drain); }
   DoorReport report() const { return ingress_.report(); }
 

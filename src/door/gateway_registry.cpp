@@ -23,6 +23,11 @@ std::optional<AdmittedGateway> GatewayRegistry::find(GatewayId gateway) const {
   return gateway % gateways_per_page < gateways.size() ? gateways[gateway % gateways_per_page] : std::nullopt;
 }
 
+std::optional<GatewayId> GatewayRegistry::find(const PublicKey& key) const {
+  const auto found = keys_.find(key);
+  return found != keys_.end() ? std::optional(found->second.latest) : std::nullopt;
+}
+
 void GatewayRegistry::on_index(PeerId from, Seat seat, RegistryIndex index) {
   if (index.pages.size() > pages_for(limits::gateways)) return;
   indexes_[from] = {std::move(index), seat};
@@ -36,12 +41,14 @@ void GatewayRegistry::on_page(PeerId from, RegistryPage page) {
   Page& own = pages_[page.number];
   if (digest_of(page) != own.agreed) return;
   for (const auto& gateway : own.gateways) {
-    if (gateway && --keys_[gateway->key] == 0) keys_.erase(gateway->key);
+    if (gateway && --keys_[gateway->key].gateways == 0) keys_.erase(gateway->key);
   }
   own.gateways = std::move(page.gateways);
   own.held = own.agreed;
-  for (const auto& gateway : own.gateways) {
-    if (gateway) ++keys_[gateway->key];
+  for (std::size_t index = 0; index < own.gateways.size(); ++index) {
+    if (!own.gateways[index]) continue;
+    KeyUse& use = keys_[own.gateways[index]->key];
+    use = {use.gateways + 1, static_cast<GatewayId>(page.number * gateways_per_page + index)};
   }
   fetches_.erase(asked);
   fetch_at_ = runtime_.now();

@@ -21,7 +21,8 @@ class GatewayRegistry {
 
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> find(GatewayId gateway) const;
-  bool has_key(const PublicKey& key) const { return keys_.contains(key); }
+  // One of the gateways that have had this key, while any has it.
+  std::optional<GatewayId> find(const PublicKey& key) const;
   // It has had every page at some time. It may be a few round trips behind the ledger.
   bool is_loaded() const { return is_loaded_; }
 
@@ -42,6 +43,11 @@ class GatewayRegistry {
     std::vector<std::optional<AdmittedGateway>> gateways;
   };
 
+  struct KeyUse {
+    u32 gateways = 0;
+    GatewayId latest = 0;
+  };
+
   struct Fetch {
     std::vector<PeerId> peers;  // that were asked, and have not replied
     Time deadline;
@@ -57,7 +63,7 @@ class GatewayRegistry {
   PeerLinks& links_;
   std::map<PeerId, Index> indexes_;
   std::vector<Page> pages_;
-  boost::unordered_flat_map<PublicKey, u32, DigestHash> keys_;  // how many gateways have each
+  boost::unordered_flat_map<PublicKey, KeyUse, DigestHash> keys_;
   std::map<u32, Fetch> fetches_;                                // by page
   Seat source_;                                                 // moves on when one does not answer
   bool has_new_index_ = false;

@@ -1,24 +1,13 @@
 #include "door/ingress.hpp"
 
-#include "base/overloaded.hpp"
-
 namespace keelhold {
 namespace {
 
-// Wardens and operators queue as an institution of their own, so that no flood keeps a handover out.
-constexpr InstitutionId staff = ~InstitutionId{0};
-constexpr GatewayId operators = ~GatewayId{0};
+// Callers that are neither gateways, operators nor wardens are charged as one member.
+constexpr u32 strangers = ~u32{0};
 constexpr Duration longest_drain = 5min;
 constexpr Duration greeting_gap = 500us;
 constexpr int greeting_burst = 8;
-// For each key of the clerk, an operator or a warden. Their reads need no signature and cost a block each,
-// and none of them has a use for more than a few a second.
-constexpr Duration staff_request_gap = 20ms;
-constexpr int staff_request_burst = 64;
-// As many as a busy gateway gathers while it is kept waiting. Charged for those, it would wait longer still.
-constexpr std::size_t operations_free_with_a_request = 16;
-// From arrival to answer, besides the round trips and syncs.
-constexpr Duration least_late_wait = 10ms;
 // A result that has not come this long after its execution was lost with a link.
 constexpr Duration sweep_interval = 200ms;
 constexpr Duration lost_request_kept = 30s;
@@ -34,35 +23,53 @@ std::optional<HistoryQuery> history_query_in(const ToDoor& message) {
       message);
 }
 
-std::optional<GatewayId> gateway_named_in(const ToDoor& message) {
-  if (const auto query = history_query_in(message)) return gateway_of(*query);
-  const auto* submit = std::get_if<Submit>(&message);
-  const auto* request = submit != nullptr ? std::get_if<GatewayRequest>(&submit->request) : nullptr;
-  return request != nullptr ? std::optional(request->order.gateway) : std::nullopt;
+u32 prefix_of(const PublicKey& key) {
+  return u32{key[0]} << 24 | u32{key[1]} << 16 | u32{key[2]} << 8 | key[3];
+}
+
+// Each key of the clerk, an operator or a warden is a member of its own, numbered far above the institutions.
+// So no flood keeps a handover out, and a stolen clerk's key takes nothing from an operator's.
+Payer admin_payer(const PublicKey& key) {
+  return {.member = prefix_of(key) | u32{1} << 31, .may_borrow = false};
+}
+
+// Above every id in it, if it holds nothing but transfers.
+std::optional<TransferId> end_of_ids(const GatewayOrder& order) {
+  TransferId end = 0;
+  for (const Operation& operation : order.operations) {
+    const auto* transfer = std::get_if<Transfer>(&operation);
+    if (transfer == nullptr) return std::nullopt;
+    end = std::max(end, transfer->id + 1);
+  }
+  return end;
 }
 
 }  // namespace
 
 Ingress::Ingress(const Lease& own, Verifier& verifier, Runtime& runtime, PeerLinks& peers,
-                 CallerLinks& callers, GatewayLookup find_gateway)
+                 CallerLinks& callers, GatewayLookup find_gateway, KeyLookup find_key)
     : own_(own),
       verifier_(verifier),
       runtime_(runtime),
       peers_(peers),
       links_(callers),
       find_gateway_(std::move(find_gateway)),
+      find_key_(std::move(find_key)),
       lane_(verifier.cluster(), own, runtime),
-      intake_(verifier.cluster(), runtime, [this](const Digest& request) { on_forged(request); }),
+      admission_(verifier.cluster(), runtime, quotas_, [this](const Digest& request) { on_forged(request); }),
       members_(verifier.cluster().seats()),
       greetings_(greeting_burst * greeting_gap) {}
 
 // Callers
 
 void Ingress::on_caller_up(CallerId caller, const PublicKey& key) {
-  // Throttle by key, not by connection: otherwise reconnecting would reset the limit.
-  if (shares_.is_resting(key, runtime_.now())) return links_.close(caller);
   callers_[caller] = Caller{key, draining_};
   greet(caller);
+  // Throttle by key, not by connection: otherwise reconnecting would reset the limit.
+  if (const auto payer = payer_of(caller)) {
+    throttle(caller, *payer);
+    quotas_.charge(*payer, price::handshake);
+  }
 }
 
 void Ingress::greet(CallerId caller) {
@@ -111,90 +118,85 @@ std::optional<Seat> Ingress::seat_of_warden(CallerId caller) const {
   return std::nullopt;
 }
 
-std::optional<Intake::Sender> Ingress::sender_of(CallerId caller, const Request& request) const {
-  using Sender = std::optional<Intake::Sender>;
-  return std::visit(Overloaded{
-                        [&](const GatewayRequest& kind) {
-                          const auto institution = institution_of(caller, kind.order.gateway);
-                          if (!institution || !has_key(caller, kind.order.key)) return Sender();
-                          return Sender({*institution, kind.order.gateway});
-                        },
-                        [&](const OperatorRequest& kind) {
-                          if (is_operator(caller)) return Sender({staff, operators});
-                          const auto warden = kind.order.serial == 0 ? seat_of_warden(caller) : std::nullopt;
-                          return warden ? Sender({staff, *warden}) : Sender();
-                        },
-                        [&](const HandoverRequest& kind) {
-                          const Seat seat = kind.order.seat;
-                          const bool is_warden = seat < verifier_.cluster().seats() &&
-                                                 has_key(caller, verifier_.warden(seat).key);
-                          return is_warden ? Sender({staff, seat}) : Sender();
-                        },
-                    },
-                    request);
+// Looked up each time, so that a revoked key stops costing its member anything.
+std::optional<Payer> Ingress::payer_of(CallerId caller) const {
+  const Caller& known = callers_.at(caller);
+  const auto gateway = known.gateway || !find_key_ ? known.gateway : find_key_(known.key);
+  if (const auto institution = gateway ? institution_of(caller, *gateway) : std::nullopt)
+    return Payer{*institution, *gateway};
+  if (is_operator(caller) || seat_of_warden(caller)) return admin_payer(known.key);
+  // A door that is still joining may know no gateway yet.
+  if (!find_key_ || !is_open()) return std::nullopt;
+  return Payer{strangers, prefix_of(known.key), false};
+}
+
+std::optional<Payer> Ingress::sender_of(CallerId caller, const Request& request) const {
+  if (const auto* from_gateway = std::get_if<GatewayRequest>(&request)) {
+    const GatewayOrder& order = from_gateway->order;
+    const auto institution = institution_of(caller, order.gateway);
+    if (!institution || !has_key(caller, order.key)) return std::nullopt;
+    return Payer{*institution, order.gateway};
+  }
+  const auto* handover = std::get_if<HandoverRequest>(&request);
+  const bool may_send = handover != nullptr
+                            ? handover->order.seat < verifier_.cluster().seats() &&
+                                  has_key(caller, verifier_.warden(handover->order.seat).key)
+                            : is_operator(caller) || (std::get<OperatorRequest>(request).order.serial == 0 &&
+                                                      seat_of_warden(caller));
+  return may_send ? std::optional(admin_payer(callers_.at(caller).key)) : std::nullopt;
 }
 
 void Ingress::on_caller_message(CallerId caller, ToDoor message) {
-  charge(caller, message);
+  if (!callers_.contains(caller)) return;
   if (auto* submit = std::get_if<Submit>(&message)) return on_submit(caller, std::move(submit->request));
   if (const auto query = history_query_in(message)) on_query(caller, *query);
+  charge(caller, price::query);
 }
 
-void Ingress::charge(CallerId caller, const ToDoor& message) {
-  const auto found = callers_.find(caller);
-  if (found == callers_.end()) return;
-  Caller& known = found->second;
-  if (const auto gateway = known.institution ? std::nullopt : gateway_named_in(message))
-    known.institution = institution_of(caller, *gateway);
-  // Their requests have a quota of their own. Their queries share a link with the lane, like any gateway's.
-  const bool is_staff_query =
-      !known.institution && std::holds_alternative<ReadJournal>(message) && is_operator(caller);
-  if (!known.institution && !is_staff_query) return;
-  const InstitutionId institution = known.institution.value_or(staff);
-
-  using Work = InstitutionShares::Work;
-  const Time now = runtime_.now();
-  const auto* submit = std::get_if<Submit>(&message);
-  const Work work = submit != nullptr ? Work::requests : Work::questions;
-  Time until = shares_.charge(institution, known.key, work, 1, now);
-  const std::size_t operations = submit != nullptr ? operation_count(submit->request) : 0;
-  if (operations > operations_free_with_a_request) {
-    until = std::max(until, shares_.charge(institution, known.key, Work::operations,
-                                           operations - operations_free_with_a_request, now));
-  }
-  if (until > now) links_.rest(caller, until);
+void Ingress::charge(CallerId caller, std::size_t cost) {
+  const auto payer = payer_of(caller);
+  if (!payer) return;
+  quotas_.charge(*payer, cost);
+  throttle(caller, *payer);
 }
 
-// By key, so that calling again buys nothing, and a stolen clerk's key takes nothing from an operator's.
-bool Ingress::is_within_staff_quota(CallerId caller) {
-  const Time now = runtime_.now();
-  Allowance& quota =
-      staff_quotas_.try_emplace(callers_.at(caller).key, staff_request_burst * staff_request_gap)
-          .first->second;
-  if (!quota.allows(now)) {
-    links_.rest(caller, quota.free_at());
-    return false;
-  }
-  quota.spend(now, staff_request_gap);
-  return true;
+// What the caller sends meanwhile waits in its own buffers.
+void Ingress::throttle(CallerId caller, const Payer& payer) {
+  if (const Duration pause = quotas_.throttle_for(payer); pause > 0us)
+    links_.rest(caller, runtime_.now() + pause);
 }
 
 void Ingress::on_submit(CallerId caller, Request request) {
   const Digest digest = request_digest(request);
-  const auto refuse = [&](RefusalReason reason) { links_.send(caller, Refusal{digest, reason}); };
+  // Of a request that is not executed. Decoding and hashing are about a quarter of an operation's work.
+  const std::size_t cost_of_reading = price::message + operation_count(request) / 4;
+  const auto refuse = [&](RefusalReason reason, Duration retry_after = 0us) {
+    if (reason == RefusalReason::busy) ++report_.shed;
+    links_.send(caller, Refusal{digest, reason, retry_after});
+    charge(caller, cost_of_reading);
+  };
   if (state_ != DoorState::open) return refuse(RefusalReason::not_open);
   const auto sender = sender_of(caller, request);
   if (!sender) return refuse(RefusalReason::not_admitted);
-  if (sender->institution == staff && !is_within_staff_quota(caller)) return refuse(RefusalReason::busy);
-  // A copy of one that is under way costs nothing more.
-  if (const auto known = pending_.find(digest); known != pending_.end() && !known->second.is_lost) {
-    known->second.caller = caller;
-    return;
+  Caller& known = callers_.at(caller);
+  const auto* from_gateway = std::get_if<GatewayRequest>(&request);
+  if (from_gateway != nullptr) known.gateway = sender->gateway;
+  // A copy of one that is under way is answered with it.
+  if (const auto first = pending_.find(digest); first != pending_.end() && !first->second.is_lost) {
+    first->second.caller = caller;
+    return charge(caller, cost_of_reading);
   }
-  if (!intake_.admit(*sender, std::move(request), digest)) {
-    ++report_.shed;
-    return refuse(RefusalReason::busy);
-  }
+
+  // A gateway gives out ids in order. One that does not only puts its own requests back.
+  const auto ids_end = from_gateway != nullptr ? end_of_ids(from_gateway->order) : std::nullopt;
+  const bool is_resend = ids_end && *ids_end <= std::max(known.next_id, from_gateway->order.floor);
+  if (const auto retry_after = quotas_.retry_after(*sender, is_resend))
+    return refuse(RefusalReason::busy, *retry_after);
+  known.next_id = std::max(known.next_id, ids_end.value_or(0));
+  // An operator's or a warden's read needs no signature, and costs a block: 50 a second are plenty.
+  if (from_gateway == nullptr) quotas_.charge(*sender, price::block);
+  if (!admission_.admit(*sender, std::move(request), digest, is_resend)) return refuse(RefusalReason::busy);
+  throttle(caller, *sender);
   const Time now = runtime_.now();
   if (!pending_.contains(timed_)) {
     timed_ = digest;
@@ -208,7 +210,9 @@ void Ingress::on_submit(CallerId caller, Request request) {
 void Ingress::on_query(CallerId caller, const HistoryQuery& query) {
   const auto gateway = gateway_of(query);
   const bool may_ask = gateway ? institution_of(caller, *gateway).has_value() : is_operator(caller);
-  if (!may_ask || !own_replica_) return links_.send(caller, empty_reply_to(query));
+  if (may_ask && gateway) callers_.at(caller).gateway = gateway;
+  if (!may_ask || !own_replica_ || quotas_.retry_after(*payer_of(caller)))
+    return links_.send(caller, empty_reply_to(query));
   peers_.send_to(*own_replica_, ForwardedQuery{caller, callers_.at(caller).key, query});
 }
 
@@ -223,6 +227,7 @@ void Ingress::on_forged(const Digest& request) {
   const CallerId caller = pending->second.caller;
   pending_.erase(pending);
   links_.send(caller, Refusal{request, RefusalReason::not_admitted});
+  if (callers_.contains(caller)) charge(caller, price::block);
   links_.close(caller);
 }
 
@@ -312,9 +317,6 @@ void Ingress::answer(Answer answer, std::span<const BatchTimes> times, Time now)
   const Duration waited = now - found->second.since;
   if (found->second.is_traced && found->second.packed) answer.stages = trace(found->second, times, now);
   pending_.erase(found);
-  // A file also waits for its own institution's other files, which harms nobody else.
-  if (answer.result.operations.size() <= operations_free_with_a_request)
-    shares_.on_payment(waited > least_late_wait + 3 * quorum_delay_);
   if (answer.result.request == timed_) {
     last_wait_ = waited;
     last_wait_stale_at_ = now + waited;
@@ -324,14 +326,19 @@ void Ingress::answer(Answer answer, std::span<const BatchTimes> times, Time now)
   greet_if_members_changed(caller);
 }
 
+void Ingress::set_quorum_delay(Duration delay) {
+  quorum_delay_ = delay;
+  quotas_.set_quorum_delay(delay);
+}
+
 void Ingress::follow(const BlockHeader& header) {
   if (header.roster.size() != members_.size() || (!roster_.empty() && header.epoch <= lane_.epoch())) return;
   roster_ = header.roster;
   review_replicas();
-  intake_.repack(lane_.begin_epoch(header.epoch));
+  admission_.repack(lane_.begin_epoch(header.epoch));
 }
 
-bool Ingress::note_packing(const Intake::Item& item, LaneWriter::Place place) {
+bool Ingress::note_packing(const Admission::Item& item, LaneWriter::Place place) {
   const auto found = pending_.find(item.digest);
   if (found == pending_.end()) return false;
   // A warden sends its handover to every seat. The copies that it has cut off would cost the new epoch a
@@ -347,9 +354,10 @@ bool Ingress::note_packing(const Intake::Item& item, LaneWriter::Place place) {
 }
 
 Time Ingress::write_lane() {
-  const Time wake = intake_.poll(
-      lane_, [this](const Intake::Item& item, LaneWriter::Place place) { return note_packing(item, place); });
-  for (const SharedBatch& batch : intake_.take_batches()) peers_.send(recipients_, batch);
+  const Time wake = admission_.poll(lane_, [this](const Admission::Item& item, LaneWriter::Place place) {
+    return note_packing(item, place);
+  });
+  for (const SharedBatch& batch : admission_.take_batches()) peers_.send(recipients_, batch);
   if (const auto query = lane_.take_query()) peers_.send(recipients_, *query);
   return std::min(wake, lane_.next_query_at());
 }

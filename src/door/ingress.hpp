@@ -3,8 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/allowance.hpp"
-#include "door/institution_shares.hpp"
-#include "door/intake.hpp"
+#include "door/admission.hpp"
 #include "door/result_collector.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/trace.hpp"
@@ -20,10 +19,12 @@ class Ingress {
  public:
   // Nothing for a gateway that is not to be served here.
   using GatewayLookup = std::function<std::optional<AdmittedGateway>(GatewayId)>;
+  // Without one, a caller is not charged until it has named its gateway.
+  using KeyLookup = std::function<std::optional<GatewayId>(const PublicKey&)>;
 
   // Everything passed by reference outlives it.
   Ingress(const Lease& own, Verifier& verifier, Runtime& runtime, PeerLinks& peers, CallerLinks& callers,
-          GatewayLookup find_gateway);
+          GatewayLookup find_gateway, KeyLookup find_key = {});
   Ingress(const Ingress&) = delete;
   Ingress& operator=(const Ingress&) = delete;
 
@@ -44,7 +45,7 @@ class Ingress {
   // What a replica knows from its own state, before f + 1 seats have said so.
   void on_executed(LaneWriter::Place place) { lane_.on_executed(place); }
   void follow(const BlockHeader& header);
-  void set_quorum_delay(Duration delay) { quorum_delay_ = delay; }
+  void set_quorum_delay(Duration delay);
 
   // Open, joining or closed. Leaving comes from drain().
   void set_state(DoorState state);
@@ -65,7 +66,8 @@ class Ingress {
     PublicKey key{};
     bool told_to_leave = false;
     u64 members_version = 0;
-    std::optional<InstitutionId> institution;  // once it has named its gateway
+    std::optional<GatewayId> gateway;  // once it has named its own
+    TransferId next_id = 0;            // above all that it has sent on this connection
   };
 
   struct Pending {
@@ -77,8 +79,8 @@ class Ingress {
     bool is_lost = false;  // it was executed, and its result never came
   };
 
-  void charge(CallerId caller, const ToDoor& message);
-  bool is_within_staff_quota(CallerId caller);
+  void charge(CallerId caller, std::size_t cost);
+  void throttle(CallerId caller, const Payer& payer);
   void on_submit(CallerId caller, Request request);
   void on_query(CallerId caller, const HistoryQuery& query);
   void on_query_reply(PeerId from, QueryReply reply);
@@ -86,12 +88,14 @@ class Ingress {
   void answer(Answer answer, std::span<const BatchTimes> times, Time now);
   StageTimes trace(const Pending& pending, std::span<const BatchTimes> times, Time results_came);
   // False if the request is no longer worth a place in the lane.
-  bool note_packing(const Intake::Item& item, LaneWriter::Place place);
+  bool note_packing(const Admission::Item& item, LaneWriter::Place place);
   void on_forged(const Digest& request);
   void give_up_on_lost_results();
   void refuse_pending();
 
-  std::optional<Intake::Sender> sender_of(CallerId caller, const Request& request) const;
+  std::optional<Payer> payer_of(CallerId caller) const;
+  // Nothing unless the caller may send this request.
+  std::optional<Payer> sender_of(CallerId caller, const Request& request) const;
   // The institution of `gateway`, if the caller has proved that gateway's key.
   std::optional<InstitutionId> institution_of(CallerId caller, GatewayId gateway) const;
   bool has_key(CallerId caller, const PublicKey& key) const;
@@ -107,10 +111,10 @@ class Ingress {
   PeerLinks& peers_;
   CallerLinks& links_;
   GatewayLookup find_gateway_;
-  InstitutionShares shares_;
-  std::map<PublicKey, Allowance> staff_quotas_;
+  KeyLookup find_key_;
+  Quotas quotas_{runtime_};
   LaneWriter lane_;
-  Intake intake_;
+  Admission admission_;
   ResultCollector collector_{verifier_};
   DoorState state_ = DoorState::joining;
   DoorReport report_;

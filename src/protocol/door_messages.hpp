@@ -135,6 +135,8 @@ constexpr RefusalReason highest(RefusalReason /*reason*/) {
 struct Refusal {
   Digest request{};
   RefusalReason reason = RefusalReason::busy;
+  // With `busy`: sending it to this door any sooner is useless. A door may lie, so callers cap it.
+  Duration retry_after{};
 };
 
 // Answers WalkAccount or FindVerdict. It may stop short; empty means "not from here, not now".

@@ -65,6 +65,7 @@ MISCHIEF = {
     "two-contents": ("two contents", "told: decided_earlier"),
     "far-ids": ("sent a far id", "told: too_early"),
     "flood": ("the largest request", "sent a query", "told: ok"),
+    "single-transfers": ("sent a transfer", "told: ok"),
     "idle-connections": ("left a connection idle", "left a handshake unfinished"),
 }
 

@@ -191,10 +191,12 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
   ++counts_.refusals;
   last_refusal_ = refusal.reason;
   if (refusal.reason == RefusalReason::not_open) return pool_.on_not_open(door);
+  const Seat seat = found->second->route->seat;
   if (window_.on_refusal(in_flight_.size(), pool_.timeout(), pool_.routes().size())) {
-    eject(found->second->route->seat, Evidence::ambiguous);
+    eject(seat, Evidence::ambiguous);
     if (window_.backoff_count() % refusals_per_rotation == 0) pool_.rotate();
   }
+  window_.on_retry_after(seat, refusal.retry_after, trust_.cluster().weak_quorum());
   take_back(found->second);
 }
 

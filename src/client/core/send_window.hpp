@@ -1,5 +1,9 @@
 #pragma once
 
+#include <map>
+
+#include "base/ids.hpp"
+#include "base/rank.hpp"
 #include "client/core/jitter.hpp"
 
 namespace keelhold {
@@ -18,6 +22,7 @@ class SendWindow {
   void on_answer() {
     size_ = std::min(size_ + 1, largest);
     backoff_count_ /= 2;
+    retry_at_.clear();
   }
 
   // False if this refusal belongs to a pause that has already begun. The pause grows only once each of the
@@ -32,6 +37,15 @@ class SendWindow {
     return true;
   }
 
+  // A door may lie, so the gateway waits only as long as f + 1 seats have asked it to.
+  void on_retry_after(Seat seat, Duration retry_after, std::size_t weak_quorum) {
+    retry_at_[seat] = runtime_.now() + std::clamp(retry_after, 0us, pause_max);
+    if (retry_at_.size() < weak_quorum) return;
+    std::vector<Time> times;
+    for (const auto& [asker, time] : retry_at_) times.push_back(time);
+    paused_until_ = std::max(paused_until_, nth_highest(std::move(times), weak_quorum));
+  }
+
  private:
   static constexpr std::size_t largest = 256;
   static constexpr Duration pause_max = 1s;
@@ -40,6 +54,7 @@ class SendWindow {
   std::size_t size_ = 32;
   u32 backoff_count_ = 0;
   Time paused_until_;
+  std::map<Seat, Time> retry_at_;  // since the last answer
 };
 
 }  // namespace keelhold

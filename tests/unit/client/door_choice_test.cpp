@@ -95,6 +95,23 @@ TEST_F(OneGateway, ADoorThatOnlyRefusesIsLeft) {
   EXPECT_LT(time_to_pay(), 50ms);
 }
 
+TEST_F(OneGateway, WaitsAsLongAsFPlusOneDoorsAskButNeverForLong) {
+  const auto time_when_all_ask_for = [&](Duration retry_after) {
+    for (Manners& manners : service.manners)
+      manners = {.refuses = RefusalReason::busy, .retry_after = retry_after};
+    service.scheduler.after(100ms, [&] { std::ranges::fill(service.manners, Manners{}); });
+    return time_to_pay();
+  };
+  EXPECT_GT(time_when_all_ask_for(800ms), 800ms);
+  run_for(10s);
+  EXPECT_LT(time_when_all_ask_for(Duration::max()), 1200ms);
+}
+
+TEST_F(OneGateway, DoesNotWaitOnOneDoorsWord) {
+  service.manners[first_seat()] = {.refuses = RefusalReason::busy, .retry_after = 1h};
+  EXPECT_LT(time_to_pay(), 50ms);
+}
+
 TEST_F(OneGateway, ADoorThatIsOnlySlowerIsLeft) {
   const Seat slow = first_seat();
   service.manners[slow].delay = 12ms;

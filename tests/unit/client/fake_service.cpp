@@ -62,7 +62,7 @@ void FakeDoor::on_submit(CallerId caller, const Request& request) {
   if (state_ == DoorState::joining)
     return send(caller, Refusal{request_digest(request), RefusalReason::not_open});
   if (manners.refuses) {
-    const Refusal refusal{request_digest(request), *manners.refuses};
+    const Refusal refusal{request_digest(request), *manners.refuses, manners.retry_after};
     if (manners.delay == 0us) return send(caller, refusal);
     return runtime_.post(manners.delay, [=, this] { send(caller, refusal); });
   }

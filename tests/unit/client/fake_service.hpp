@@ -18,6 +18,7 @@ struct Manners {
   bool withholds = false;
   bool free_rides = false;  // passes nothing on, but is the first to answer what another door has passed on
   std::optional<RefusalReason> refuses;
+  Duration retry_after{};
   // Sees all that the door sends, and may change it. False drops it.
   std::function<bool(FromDoor&)> tamper;
   std::function<void(ToDoor&)> misread;
