@@ -96,6 +96,12 @@ paths:
       summary: Look up one of this gateway's transfers, of any age
       parameters:
         - $ref: "#/components/parameters/Id"
+        - name: origin
+          in: query
+          description: >
+            As it came with an `unknown` or `held` id. Without it the answer is about whichever payment has the id now,
+            which may be another if the outbox was lost, restored or copied.
+          schema: { $ref: "#/components/schemas/Number" }
         - $ref: "#/components/parameters/Gateway"
       responses:
         "200": { $ref: "#/components/responses/Final" }
@@ -209,7 +215,7 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: New for each payment, and the same for every retry of it. It is remembered for 30 days.
+      description: New for each payment, and the same for every retry of it. It is remembered for 30 days, and for ever if its payment is held back.
       schema: { type: string, pattern: "^[!-~]{1,255}$" }
     Gateway:
       name: Keelhold-Gateway
@@ -342,6 +348,7 @@ components:
       properties:
         id: { $ref: "#/components/schemas/Number" }
         status: { enum: [unknown, held] }
+        origin: { $ref: "#/components/schemas/Number", description: Store it with the id for look-ups. }
         detail: { type: string }
 
     StatementLine:

@@ -135,11 +135,19 @@ A seventh review combined such a recovery with `resume`.
 | A resumed outbox noted the ledger's record as if it had those ids. A recovery reopened one, the member found its key unpaid, the old machine came back and paid it, and the resumed outbox still passed its check and paid it again | `resume` excuses one record in one cluster. The record alone would not do, since the old machine can bring it back to the same value |
 | An outbox held back the ids below the next free one, but forgot that number unless it paid. After a recovery, or on a machine that had not run `bench`, it gave out lower ids, and every payment stayed `unknown` | Ids start above those that are held back |
 
+An eighth review followed two pieces of our own advice.
+
+| Fault | Cure |
+|---|---|
+| A payment was held for over 30 days. Its key expired, the retry that we ask for was paid as new, and the release paid it again | A key stays while its payment waits, and for ever once that was held. Looking for the record of a hold at each expiry would read a bucket for every transfer, so those ids have a table of their own |
+| A restored outbox gave an `unknown` payment's id to an equal payment, and the look-up said `settled`. Our advice was not to ask by id after a restore, but a flip in SQLite's log is a restore that nobody sees | `unknown` and `held` tell the origin, and a look-up takes it. Never giving an id out twice would need a range for each process, which we turned down above |
+
 ## What is left
+- A look-up without an origin, and a receipt, are about whichever payment has the id in the ledger.
 - A discard leaves no trace in the ledger. Until the outbox pays again, a backup from before it still passes the check and shows the payment as held, and a second process that has the same key waiting can still pay it.
 - After `keelhold outbox resume`, a key that the outbox lacks pays again. The member must check its open orders first.
 - Once a held payment is released or discarded, the receipt for its old id is the ledger's entry for that id, which may be another process's payment.
-- A rescue also discards a waiting payment whose key has expired, or that had none and was released. It names each.
+- A rescue also discards a waiting payment that had no key and was released. It names each.
 - A payment that names no gateway pays again through another.
 - A machine that is restored with its memory shares its origin and its session with the original.
 - `recover` cannot know what lost blocks had fenced, made void or declined, so it [only lists](requests-outside-blocks.md) the transfers that it finds outside any block.

@@ -57,16 +57,30 @@ Problem KeyedTransfers::why_refused(const Error& error) const {
                                              error.message, gateway_.trouble())};
 }
 
-void KeyedTransfers::look_up(TransferId id, Time deadline, Gateway::OnTransfer done) {
+void KeyedTransfers::look_up(TransferId id, Origin origin, Time deadline, Gateway::OnTransfer done) {
   outbox_.find(held_key(id), [=, this](const Expected<std::vector<Transfer>>& held) {
     if (!held) return done({{.id = id}});
-    follow(id, held->empty() ? std::nullopt : std::optional(held->front()), deadline, done);
+    const auto is_meant = [origin](const Transfer& transfer) {
+      return origin == 0 || transfer.origin == origin;
+    };
+    if (!held->empty() && is_meant(held->front())) return follow(id, held->front(), deadline, done);
+    follow(id, std::nullopt, deadline, [=, this](const TransferReply& reply) {
+      if (is_meant(reply.transfer)) return done(reply);
+      const bool is_sure = reply.fate != Fate::unknown && !gateway_.refusal();
+      done({{.id = id, .origin = origin}, is_sure ? Fate::discarded : Fate::unknown});
+    });
   });
 }
 
-void KeyedTransfers::ask_again(TransferId id, const Payment& payment, Time deadline,
+void KeyedTransfers::ask_again(TransferId id, Origin origin, const Payment& payment, Time deadline,
                                std::function<void(Expected<TransferReply>)> done) {
-  const Transfer asked{id, payment.debit, payment.credit, payment.amount, payment.reference};
+  const Transfer asked{id, payment.debit, payment.credit, payment.amount, payment.reference, origin};
+  if (origin != 0) {
+    return look_up(id, origin, deadline, [=](const TransferReply& reply) {
+      const bool is_ours = reply.fate == Fate::decided && is_same(payment, reply.transfer);
+      done(is_ours ? reply : reply_to(asked, reply));
+    });
+  }
   outbox_.find(held_key(id), [=, this](const Expected<std::vector<Transfer>>& held) {
     if (!held) return done(TransferReply{asked});
     if (!held->empty() && is_same(payment, held->front())) return follow(id, held->front(), deadline, done);

@@ -26,9 +26,12 @@ class KeyedTransfers {
   void submit(KeyedPayments keyed, Time deadline, Done done);
   // Gateway::look_up(), but for a payment that was once held back it answers about that payment, whoever has
   // its id now.
-  void look_up(TransferId id, Time deadline, Gateway::OnTransfer done);
+  //
+  // An id that never executed is given out again if the outbox goes back in time, and two processes may give
+  // out the same. With its origin it stands for one payment alone. Origin 0 matches any.
+  void look_up(TransferId id, Origin origin, Time deadline, Gateway::OnTransfer done);
   // The same for Gateway::ask_again().
-  void ask_again(TransferId id, const Payment& payment, Time deadline,
+  void ask_again(TransferId id, Origin origin, const Payment& payment, Time deadline,
                  std::function<void(Expected<TransferReply>)> done);
   // As the gateway's, and remembered so that the payment's key and its old id lead to what became of it.
   Expected<> release(TransferId id, Time deadline, Gateway::OnTransfers done);

@@ -29,6 +29,7 @@ void add_contents(Json& json, const auto& transfer, Position position) {
 
 Json to_json(const TransferReply& reply, std::string_view trouble) {
   Json json{{"id", std::to_string(reply.transfer.id)}, {"status", status_of(reply)}};
+  if (!is_final(reply) && reply.transfer.origin != 0) json["origin"] = std::to_string(reply.transfer.origin);
   if (reply.fate == Fate::decided) {
     if (reply.outcome != Outcome::ok) json["reason"] = to_string(reply.outcome);
     add_contents(json, reply.transfer, reply.position);

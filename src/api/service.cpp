@@ -126,12 +126,14 @@ void Service::pay(OrProblem<KeyedPayments> keyed, const Call& call, Render rende
 
 void Service::get_transfer(const Call& call) {
   const TransferId id = call.number;
+  const auto origin = read_origin(call.request);
+  if (!origin) return call.respond(refusal(origin.error()));
   // An outbox that is damaged or behind may lack ids whose signed orders can still execute.
   if (id == 0 || (gateway_.is_started() && !gateway_.refusal() && id >= gateway_.next_id())) {
     return call.respond(
         refusal({problems::not_found, fmt::format("This gateway has not given out id {}.", id)}));
   }
-  transfers_.look_up(id, call.deadline, [this, respond = call.respond](const auto& reply) {
+  transfers_.look_up(id, *origin, call.deadline, [this, respond = call.respond](const auto& reply) {
     respond(transfer_response(reply, trouble()));
   });
 }

@@ -8,6 +8,7 @@ namespace {
 struct TransferOptions : GatewayOptions {
   Payment payment;
   std::optional<TransferId> id;
+  Origin origin = 0;
   std::string reference;
 };
 
@@ -26,8 +27,8 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
         fmt::print(stderr, "The earlier transfer with id {} ended as: {}\n", late.transfer.id,
                    outcome_of(late));
       });
-  const Transfer again{options.id.value_or(0), payment.debit, payment.credit, payment.amount,
-                       payment.reference};
+  const Transfer again{options.id.value_or(0), payment.debit,     payment.credit,
+                       payment.amount,         payment.reference, options.origin};
   if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
     if (options.id) return TransferReply{again};
     return failure("the transfer was not sent, and never will be: {}", gateway.router().trouble());
@@ -35,7 +36,8 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
   std::optional<Expected<TransferReply>> reply;
   KeyedTransfers keyed(gateway, *paying.outbox);
   if (options.id) {
-    keyed.ask_again(*options.id, payment, deadline, [&](Expected<TransferReply> told) { reply = told; });
+    keyed.ask_again(*options.id, options.origin, payment, deadline,
+                    [&](Expected<TransferReply> told) { reply = told; });
   } else {
     KEELHOLD_TRY(gateway.transfer({&payment, 1}, deadline, [&](auto told) { reply = told.front(); }));
   }
@@ -48,8 +50,10 @@ Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_vie
   output.json = {{"gateway", gateway},        {"id", transfer.id},         {"debit", transfer.debit},
                  {"credit", transfer.credit}, {"amount", transfer.amount}, {"outcome", outcome_of(reply)}};
   if (reply.fate == Fate::unknown) {
-    return failure("the outcome is unknown ({}); it may yet settle, so ask again with --gateway {} --id {}",
-                   trouble, gateway, transfer.id);
+    if (transfer.origin != 0) output.json["origin"] = std::to_string(transfer.origin);
+    return failure("the outcome is unknown ({}); it may yet settle, so ask again with --gateway {} --id {}{}",
+                   trouble, gateway, transfer.id,
+                   transfer.origin == 0 ? "" : fmt::format(" --origin {}", transfer.origin));
   }
   output.json["position"] = reply.position;
   if (reply.fate == Fate::id_conflict) {
@@ -106,6 +110,9 @@ Action transfer_command(CLI::App& command) {
                      "Up to 16 ASCII characters, or 32 hexadecimal digits");
   add_number(command, "--id", options->id,
              "Ask again about an earlier transfer, with the same contents; never pays twice");
+  add_number(command, "--origin", options->origin,
+             "As told with that id. Without it, an equal transfer that got the same id may answer")
+      ->needs("--id");
   options->add_to(command);
   return [options](Output& output) { return run(*options, output); };
 }

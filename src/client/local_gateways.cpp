@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/hash.hpp"
 #include "io/cluster_files.hpp"
 
 namespace keelhold {
@@ -13,6 +14,12 @@ constexpr const char* free_id_file = "lowest-free-id";
 // Byte 0 of the lock file stands for that file, and byte g + 1 for gateway g.
 constexpr const char* lock_file = "locks";
 constexpr Duration free_id_patience = 30s;
+
+Bytes with_checksum(TransferId id) {
+  Bytes bytes = encode(id);
+  append_encoded(bytes, sha256({bytes}));
+  return bytes;
+}
 
 }  // namespace
 
@@ -89,10 +96,11 @@ Expected<Descriptor> LocalGateways::claim(GatewayId first, std::size_t count, Du
 Expected<TransferId> LocalGateways::lowest_free_id() const {
   const std::filesystem::path path = state_directory_ / free_id_file;
   if (!std::filesystem::exists(path)) return 1;
-  const auto bytes = load_file(path, sizeof(TransferId));
+  const auto bytes = load_file(path, sizeof(TransferId) + sizeof(Digest));
   KEELHOLD_TRY(bytes);
-  const auto id = decode<TransferId>(*bytes);
-  if (!id) return failure("{} is damaged", path.string());
+  const auto id = decode<TransferId>(ByteView(*bytes).first(std::min(bytes->size(), sizeof(TransferId))));
+  if (!id || *bytes != with_checksum(*id))
+    return failure("{} is damaged: delete it, while no `bench` runs", path.string());
   return *id;
 }
 
@@ -105,7 +113,7 @@ Expected<TransferId> LocalGateways::raise_lowest_free_id(
   KEELHOLD_TRY(before);
   const TransferId after = std::max(*before, raise(*before));
   if (after != *before)
-    KEELHOLD_TRY(store_file(state_directory_ / free_id_file, encode(after), Readers::owner));
+    KEELHOLD_TRY(store_file(state_directory_ / free_id_file, with_checksum(after), Readers::owner));
   return after;
 }
 

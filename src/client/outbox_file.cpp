@@ -23,6 +23,7 @@ constexpr const char* settings = R"(
 constexpr const char* schema = R"(
   CREATE TABLE gateway (one INTEGER PRIMARY KEY, record BLOB NOT NULL);
   CREATE TABLE transfers (id INTEGER PRIMARY KEY, record BLOB NOT NULL);
+  CREATE TABLE pinned (id INTEGER PRIMARY KEY, record BLOB NOT NULL);
   CREATE TABLE buckets (number INTEGER PRIMARY KEY, record BLOB NOT NULL);
   CREATE TABLE keys (bucket INTEGER NOT NULL, record BLOB NOT NULL);
   CREATE INDEX keys_by_bucket ON keys (bucket);
@@ -102,6 +103,12 @@ Expected<OutboxContents> OutboxFile::open() {
     total += checksum;
   }
   std::ranges::sort(contents.transfers, {}, &Transfer::id);
+  const auto pinned = select<TransferId>("SELECT rowid, record FROM pinned");
+  KEELHOLD_TRY(pinned);
+  for (const Row<TransferId>& row : *pinned) {
+    pinned_.insert(row.value);
+    total += row.checksum;
+  }
   const auto buckets = select<Bucket>("SELECT rowid, record FROM buckets");
   KEELHOLD_TRY(buckets);
   for (const auto& [rowid, checksum, bucket] : *buckets) {
@@ -141,7 +148,10 @@ Expected<> OutboxFile::write(const Changes& changes) {
   if (changes.state) record_.state = *changes.state;
   std::set<TransferId> keyed_ids;
   for (const Keyed& keyed : changes.keys) {
-    for (const Transfer& transfer : keyed.transfers) keyed_ids.insert(keyed_ids.end(), transfer.id);
+    for (const Transfer& transfer : keyed.transfers) {
+      keyed_ids.insert(keyed_ids.end(), transfer.id);
+      if (keyed.saved == never) KEELHOLD_TRY(pin(transfer.id));
+    }
   }
   for (const Transfer& transfer : changes.to_save) {
     const Sealed row(Waiting{transfer, keyed_ids.contains(transfer.id)});
@@ -180,15 +190,30 @@ Expected<> OutboxFile::add_to_bucket(u32 bucket, u64 checksum) {
              Sealed(Bucket{bucket, bucket_sums_[bucket]}).bytes);
 }
 
+Expected<> OutboxFile::pin(TransferId id) {
+  if (!pinned_.insert(id).second) return {};
+  const Sealed row(id);
+  record_.total += row.checksum;
+  return run("INSERT INTO pinned VALUES (?1, ?2)", id, row.bytes);
+}
+
+bool OutboxFile::is_needed(const Keyed& keyed) const {
+  return std::ranges::any_of(keyed.transfers, [this](const Transfer& transfer) {
+    return transfer_checksums_.contains(transfer.id) || pinned_.contains(transfer.id);
+  });
+}
+
 // Run for each new key, so that the file stops growing and no commit takes long.
 Expected<> OutboxFile::expire_two_keys(Time oldest_kept) {
   const auto oldest = select<Keyed>("SELECT rowid, record FROM keys ORDER BY rowid LIMIT 2");
   KEELHOLD_TRY(oldest);
   for (const auto& [rowid, checksum, keyed] : *oldest) {
-    // To the end of the queue, or two of these would stop all others from expiring.
-    if (keyed.saved == never)
+    if (keyed.saved != never && keyed.saved >= oldest_kept) continue;
+    if (keyed.saved == never || is_needed(keyed)) {
+      // To the end of the queue, or two of these would stop all others from expiring.
       KEELHOLD_TRY(run("UPDATE keys SET rowid = (SELECT max(rowid) + 1 FROM keys) WHERE rowid = ?1", rowid));
-    if (keyed.saved >= oldest_kept) continue;
+      continue;
+    }
     KEELHOLD_TRY(run("DELETE FROM keys WHERE rowid = ?1", rowid));
     KEELHOLD_TRY(add_to_bucket(bucket_of(keyed.key), -checksum));
   }

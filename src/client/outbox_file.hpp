@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "client/core/outbox.hpp"
 
@@ -14,8 +15,11 @@ namespace keelhold {
 //
 // SQLite checks neither its rows nor its indexes, and a row that it cannot find looks like one that was never
 // written. So every row ends in a checksum, and sums of checksums show that none is missing or stale. Keys
-// are hashed into buckets with a sum each, and one record has the total of those sums and of the transfers.
+// are hashed into buckets with a sum each, and one record has the total of those sums and of the other rows.
 // Opening checks that total; looking for a key checks the key's whole bucket.
+//
+// A key outlives its term while one of its transfers waits, and for ever once a key that never expires has
+// named one. Its caller is told to retry a held payment after the release, however late that comes.
 class OutboxFile {
  public:
   struct Keyed {
@@ -82,6 +86,8 @@ class OutboxFile {
   Expected<> write_record();
   Expected<std::vector<Row<Keyed>>> read_bucket(u32 bucket);
   Expected<> add_to_bucket(u32 bucket, u64 checksum);
+  Expected<> pin(TransferId id);
+  bool is_needed(const Keyed& keyed) const;
   Expected<> expire_two_keys(Time oldest_kept);
 
   Expected<> execute(const char* sql);
@@ -97,6 +103,7 @@ class OutboxFile {
   std::filesystem::path path_;
   Record record_;
   std::map<TransferId, u64> transfer_checksums_;
+  std::set<TransferId> pinned_;  // named by a key that never expires
   std::vector<u64> bucket_sums_;
   sqlite3* handle_ = nullptr;
   std::map<const char*, sqlite3_stmt*> statements_;  // by the literal that each was prepared from

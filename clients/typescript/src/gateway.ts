@@ -20,9 +20,19 @@ export type Outcome =
   /** This outbox will never send it, but another copy may have, or may yet. Ask the gateway's owner before using a new key. */
   | { status: "discarded"; id: bigint; detail: string }
   /** Unpaid, unless by another copy of the outbox. It waits for the gateway's owner to release or discard it; ask again after that. */
-  | { status: "held"; id: bigint; detail: string }
+|{
+  status: 'held';
+  id: bigint;
+  origin?: string;
+  detail: string
+}
   /** No failure: it may have settled, or yet settle. Call again with the same key. */
-  | { status: "unknown"; id?: bigint; detail: string };
+|{
+  status: 'unknown';
+  id?: bigint;
+  origin?: string;
+  detail: string
+};
 
 /** The gateway that a request is meant for. Any other refuses it, since keys and ids are each gateway's own. */
 export interface Via {
@@ -83,8 +93,12 @@ export class Gateway {
     return reply?.body.transfers ?? payments.map(() => ({ status: "unknown", detail: trouble }));
   }
 
-  async lookUp(id: bigint, via: Via): Promise<Outcome> {
-    return this.read(`/v1/transfers/${id}`, gatewayHeader(via));
+  /**
+   * Give the `origin` that came with an `unknown` or `held` id, since another payment may have got that id.
+   */
+  async lookUp(id: bigint, via: Via, origin?: string): Promise<Outcome> {
+    const query = origin === undefined ? '' : `?origin=${encodeURIComponent(origin)}`;
+    return this.read(`/v1/transfers/${id}${query}`, gatewayHeader(via));
   }
 
   /** A fresh proof of the transfer's verdict, for verifyReceipt(). */

@@ -110,6 +110,7 @@ class Machine {
     keyed_->submit({key, {{0, 1, amount}}}, service_.scheduler.now() + 5s, [=, this](const auto& replies) {
       *said = replies ? status_of(replies->transfers.front()) : replies.error().type.name;
       detail = replies ? "" : replies.error().detail;
+      if (replies) told = replies->transfers.front();
     });
     service_.scheduler.run_until([&] { return !said->empty(); }, 6s);
     return *said;
@@ -128,19 +129,30 @@ class Machine {
 
   std::string look_up(TransferId id) {
     std::string said;
-    keyed_->look_up(id, service_.scheduler.now() + 2s, [&](const auto& reply) { said = status_of(reply); });
+    keyed_->look_up(id, /*origin=*/0, service_.scheduler.now() + 2s,
+                    [&](const auto& reply) { said = status_of(reply); });
     service_.scheduler.run_for(3s);
     return said;
   }
 
-  unsigned http_status_of(const std::string& path) {
-    Service http({.timeout = 2s}, process->runtime, **process, *outbox_);
-    unsigned status = 0;
-    http.handle({.method = "GET", .path = path, .headers = {{"host", "localhost"}}},
-                [&](const HttpResponse& response) { status = response.status; });
+  // As `transfer --id --origin`.
+  std::string ask_again(TransferId id, Origin origin, Amount amount = 100) {
+    std::string said;
+    keyed_->ask_again(id, origin, {0, 1, amount}, service_.scheduler.now() + 2s,
+                      [&](const auto& reply) { said = status_of(reply.value()); });
     service_.scheduler.run_for(3s);
-    return status;
+    return said;
   }
+
+  HttpResponse get(const std::string& path, const std::string& query = "") {
+    Service http({.timeout = 2s}, process->runtime, **process, *outbox_);
+    HttpResponse answer{0};
+    http.handle({.method = "GET", .path = path, .query = query, .headers = {{"host", "localhost"}}},
+                [&](const HttpResponse& response) { answer = response; });
+    service_.scheduler.run_for(3s);
+    return answer;
+  }
+  unsigned http_status_of(const std::string& path) { return get(path).status; }
 
   // Of a stopped gateway. Keys expire only as new ones are saved.
   void save_keys_after(Duration time, TransferId first_id) const {
@@ -171,6 +183,7 @@ class Machine {
   TransferId least_id = 1;
   std::optional<TestGateway> process;
   std::string detail;  // of the last problem
+  TransferReply told;  // by the last post that met none
 
  private:
   FakeService& service_;
@@ -431,6 +444,51 @@ TEST_F(OutboxFaults, AReleasedPaymentsOldIdLeadsToItAfterKeysHaveExpired) {
   machine.start();
   EXPECT_EQ(machine.look_up(1), "settled");
   EXPECT_EQ(machine.post("water", 2), "settled") << "the keys behind it still expire";
+}
+
+TEST_F(OutboxFaults, AKeyDoesNotExpireWhileItsPaymentIsHeldNorOnceThatIsReleased) {
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.save_keys_after(SqliteOutbox::key_lifetime + 24h, 100);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "held");
+  EXPECT_TRUE(machine.release(1));
+  machine.stop();
+  machine.save_keys_after(SqliteOutbox::key_lifetime + 25h, 200);
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, AnIdThatIsGivenOutAgainDoesNotSettleTheLostPayment) {
+  const Machine::Backup old = machine.back_up();
+  leave_unsent(machine, "rent");
+  const Origin lost = machine.told.transfer.origin;
+  const std::string rent = fmt::format("origin={}", lost);
+  EXPECT_THAT(transfer_response(machine.told, "").body, HasSubstr(fmt::format(R"("origin":"{}")", lost)));
+  machine.restore(old);
+  machine.start();
+  EXPECT_EQ(machine.post("water"), "settled");
+  ASSERT_EQ(machine.told.transfer.id, 1U);
+  const std::string water = fmt::format("origin={}", machine.told.transfer.origin);
+  EXPECT_THAT(machine.get("/v1/transfers/1", rent).body, HasSubstr(R"("discarded")"));
+  EXPECT_THAT(machine.get("/v1/transfers/1", water).body, HasSubstr(R"("settled")"));
+  EXPECT_EQ(machine.get("/v1/transfers/1", "orign=1").status, 400U);
+  EXPECT_EQ(machine.ask_again(1, lost), "discarded");
+  EXPECT_EQ(machine.ask_again(1, machine.told.transfer.origin), "settled");
+  EXPECT_EQ(machine.ask_again(1, machine.told.transfer.origin, 99), "id_conflict");
+}
+
+TEST_F(OutboxFaults, AnOriginLeadsToTheReleaseOfItsOwnPaymentAlone) {
+  leave_unsent(machine, "rent");
+  const Origin origin = machine.told.transfer.origin;
+  admit(old_key);
+  machine.start();
+  EXPECT_TRUE(machine.release(1));
+  EXPECT_THAT(machine.get("/v1/transfers/1", fmt::format("origin={}", origin)).body,
+              HasSubstr(R"("settled")"));
+  EXPECT_THAT(machine.get("/v1/transfers/1", fmt::format("origin={}", origin + 1)).body,
+              HasSubstr(R"("discarded")"));
 }
 
 TEST_F(OutboxFaults, AnIdThatAnotherProcessVoidedIsNotCalledVoidSinceThatOneMayPayTheKey) {
@@ -934,8 +992,10 @@ class DamagedFile : public OutboxFaults {
       older = read_file(machine.path());
       OutboxFile file(machine.path(), {}, 0);
       ASSERT_TRUE(file.open());
-      ASSERT_TRUE(file.commit(
-          {.to_save = {transfer(id)}, .to_forget = {id - 1}, .keys = {{key(id), {}, {transfer(id)}}}}));
+      ASSERT_TRUE(
+          file.commit({.to_save = {transfer(id)},
+                       .to_forget = {id - 1},
+                       .keys = {{key(id), {}, {transfer(id)}}, {held_key(id), never, {transfer(id)}}}}));
     }
     intact = read_file(machine.path());
   }

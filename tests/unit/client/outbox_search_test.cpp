@@ -306,7 +306,7 @@ class Search {
     // Damage may take all that the outbox knew of an id.
     if (at.disk.ids.empty() || at.disk.was_damaged) return;
     const auto [id, amount] = random_.pick(at.disk.ids);
-    at.keyed->look_up(id, in(500ms), [=, this, &at](const TransferReply& reply) {
+    at.keyed->look_up(id, /*origin=*/0, in(500ms), [=, this, &at](const TransferReply& reply) {
       note(at, fmt::format("says {} of id {}", to_string(reply.fate), id));
       if (reply.fate == Fate::unknown) return;
       EXPECT_EQ(reply.transfer.amount, amount);

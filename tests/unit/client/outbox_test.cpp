@@ -102,6 +102,7 @@ TEST_F(WithDirectory, AKeyOutlivesItsTransfersAndARestartButNotItsLifetime) {
   const std::vector<Transfer> rent{{1, 0, 1, 5}, {2, 2, 3, 6}};
   save("rent", rent);
   outbox->forget(1);
+  outbox->forget(2);
   EXPECT_FALSE(outbox->save_under("refused", ledger_time, [] { return failure("too many"); }));
   outbox->save(std::vector<Transfer>{{3, 0, 1, 7}}, [] {});
   run_for(1s);
@@ -165,6 +166,20 @@ TEST_F(WithDirectory, RunsOfBenchAndTransfersNeverShareIdsOrAGateway) {
   EXPECT_TRUE(held);
   EXPECT_FALSE(local().claim(0, 2, 0s));
   EXPECT_TRUE(local().claim(1, 1, 0s));
+}
+
+TEST_F(WithDirectory, ADamagedLowestFreeIdIsNotBelieved) {
+  ASSERT_TRUE(store_file(directory / "genesis", encode(service.cluster().genesis()), Readers::owner));
+  const auto local = LocalGateways::open(directory, 0, TestCluster::gateway_key(0)).value();
+  ASSERT_TRUE(local.reserve_block());
+  const auto path = local.state_directory() / "lowest-free-id";
+  const Bytes intact = load_file(path, kib).value();
+  for (std::size_t index = 0; index < intact.size(); ++index) {
+    Bytes damaged = intact;
+    damaged[index] ^= 0x80;
+    ASSERT_TRUE(store_file(path, damaged, Readers::owner));
+    EXPECT_FALSE(local.lowest_free_id()) << index;
+  }
 }
 
 }  // namespace
