@@ -62,3 +62,9 @@ A review with native code then found three more ways, all through things that th
 ## What is left
 What the kernel counts by user or by machine has [an entry of its own](what-the-kernel-shares.md).
 A process can talk to whoever connects to it. It can write for a few seconds beyond its limit, and nothing limits its rate of I/O.
+
+## A flood by way of the agent
+An agent reported to its warden whenever a replica changed its phase or a door began or ceased to serve, and each report repeated the process's evidence, which could fill a frame of 64 KiB.
+A process that sent one large report and then changed its mind without pause had a real agent send 2,290 reports, 142 MB, in 2 s, to a warden that the process may not call itself.
+Now only its first 16 changes are reported at once, and evidence is not passed on, since wardens ask replicas for it. We did not choose a least gap between reports, because
+that would delay an honest successor, whose phases follow each other closely.

@@ -13,6 +13,9 @@ constexpr Duration busy_beat = 100ms;
 constexpr Duration idle_beat = 500ms;
 // A longer gap between polls means that the whole host stood still, which says nothing about a process.
 constexpr Duration own_pause = 1s;
+// So many of a process's changes of state are reported at once. Later ones wait for the beat, or a process
+// that kept changing could flood the warden through its agent.
+constexpr u32 prompt_changes = 16;
 
 // Reports are passed on to the warden, in a message of limited size.
 void drop_oversized_counts(DoorReport& report) {
@@ -103,6 +106,11 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
   if (process == nullptr) return;
   process->heard = runtime_.now();
   ProcessReport& known = process->report;
+  const auto note_change = [&] {
+    if (process->changes == prompt_changes) return;
+    ++process->changes;
+    news_ = true;
+  };
   std::visit(Overloaded{[&](const Born& born) {
                           if (known.key) return;
                           known.key = born.key;
@@ -110,15 +118,16 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                           news_ = true;
                         },
                         [&](ReplicaReport& report) {
-                          if (report.evidence.size() > limits::seats) report.evidence.clear();
+                          // It can be of any size, and wardens ask replicas for it themselves.
+                          report.evidence.clear();
                           drop_oversized_counts(report.door);
-                          news_ = news_ || !known.replica || known.replica->phase != report.phase;
+                          if (!known.replica || known.replica->phase != report.phase) note_change();
                           known.replica = std::move(report);
                         },
                         [&](const VaultReport& report) { known.vault = report; },
                         [&](DoorReport& report) {
                           drop_oversized_counts(report);
-                          news_ = news_ || !known.door || known.door->serving != report.serving;
+                          if (!known.door || known.door->serving != report.serving) note_change();
                           known.door = std::move(report);
                         }},
              message);

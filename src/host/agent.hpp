@@ -67,6 +67,7 @@ class Agent {
     Time deadline;  // the end of its lease, or of the wait for one
     Time began;
     bool killed = false;
+    u32 changes = 0;  // of its state, that were reported at once
   };
 
   struct BayState {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fakes/fake_runtime.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
@@ -29,6 +30,7 @@ struct Agents : testing::Test, Machine {
   void save_record(const WardenRecord& record) override { records.push_back(record.generation); }
   void report_to_warden(const AgentReport& report) override {
     if (!report.bays.empty()) bay = report.bays.front();
+    ++reports;
   }
 
   Agents() {
@@ -58,6 +60,7 @@ struct Agents : testing::Test, Machine {
   bool is_linked = true;
   std::vector<u64> records;  // the generations that it was asked to save
   BayReport bay;
+  int reports = 0;
   fakes::Scheduler scheduler;
   fakes::FakeRuntime runtime{scheduler};
   Agent agent{1, runtime, *this};
@@ -106,6 +109,41 @@ TEST_F(Agents, RunNothingUnderALeaseWhoseStartTheirClocksContradict) {
     EXPECT_EQ(after(relay), Acts{"kill"});
     agent.on_exit(0, "killed");
   }
+}
+
+TEST_F(Agents, LetNoProcessFloodTheWarden) {
+  start_process();
+  after();
+  for (const bool is_door : {true, false}) {
+    reports = 0;
+    for (int turn = 0; turn < 1000; ++turn) {
+      const ReplicaReport replica{.phase = turn % 2 == 0 ? ReplicaPhase::ready : ReplicaPhase::voting};
+      agent.on_process_message(0, is_door ? FromProcess{DoorReport{.serving = turn % 2 == 0}} : replica);
+      after(1ms);
+    }
+    EXPECT_LT(reports, 50);
+  }
+  after();
+  EXPECT_EQ(bay.process->replica->phase, ReplicaPhase::voting);
+}
+
+TEST_F(Agents, PassOnAChangeOfPhaseAtOnce) {
+  start_process();
+  for (const ReplicaPhase phase : {ReplicaPhase::catching_up, ReplicaPhase::ready, ReplicaPhase::voting}) {
+    agent.on_process_message(0, ReplicaReport{.phase = phase});
+    after(1ms);
+    EXPECT_EQ(bay.process->replica->phase, phase);
+  }
+}
+
+TEST_F(Agents, PassOnLittleOfALargeReport) {
+  start_process();
+  ReplicaReport large{.evidence = std::vector<Equivocation>(limits::seats)};
+  large.door.waits.counts.resize(1000);
+  large.door.stages.microseconds.resize(1000);
+  agent.on_process_message(0, large);
+  after();
+  EXPECT_LT(encode(bay).size(), 1 * kib);
 }
 
 TEST_F(Agents, KillAProcessThatGetsNoLease) {
