@@ -1,6 +1,6 @@
 # Choosing a door: a score, a hedge, canaries and ejection
 
-A gateway keeps a door open in each of f+1 seats, and one latency score for each. It takes no door's word about anything: a door loses its
+A gateway keeps a door open in two seats, on need in up to f+1, and one latency score for each. It takes no door's word about anything: a door loses its
 place when another seat does the same job better, in a hedge if it is late, or with canaries if it is only slow. The only penalty is ejection,
 which puts the door behind the others, for longer at each repeat.
 
@@ -12,7 +12,8 @@ seats of seven had kept gateways waiting for 8 s, which nobody had traced.
 ## Old against new
 `tests/unit/client/door_attacks_test.cpp` plays each attack for 20 s of simulated time: fake doors, a block every 4 ms, 30 gateways at five payments a
 second, and every seat rebuilt once. The colluders are the f seats that one of the gateways likes best. **Each cell is one run with one seed.**
-The old code is that of e8ee0b9. To repeat it: `unit_client --gtest_filter='*DoorAttacks*' --gtest_also_run_disabled_tests`.
+The old code is that of e8ee0b9, and the new that of 991841a, which always kept f+1 doors ([we took that back](#two-connections-and-more-on-need)).
+To repeat it: `unit_client --gtest_filter='*DoorAttacks*' --gtest_also_run_disabled_tests`.
 
 | The longest wait, ms | 4 seats, old | new | 7 seats, old | new | 13 seats, old | new |
 |---|---|---|---|---|---|---|
@@ -59,11 +60,40 @@ stalls of 10 s. Its longest wait after a stall fell from 580 to 297 ms at four s
 changed seats during a stall, and the new one gives a silent door 250 ms for its backlog. These are waits of the same kind as the 8 s on separate machines, but
 we did not play that run again, so we cannot say that they had the same cause.
 
+## Two connections, and more on need
+The price was too high. On a quiet 32-core machine at 13 seats, with 6,000 gateways and 30,000 transfers a second, 991841a kept 30,000 connections.
+Handshakes took 4.3 cores, the machine saturated, and **p99 was 860 to 1,196 ms, where f2905ea, with two connections a gateway, had 95 to 124.**
+We had counted each seat's share of the connections, and not the handshakes that every rebuild costs.
+
+So a gateway keeps two again. It dials further seats, up to f+1, when neither door answers, when one is ejected for silence or both for anything, or when both
+have become four times slower than it is used to. It closes the extras after 5 to 10 s without need. A slow cluster looks exactly like two colluders, and to all gateways
+at once, so the dials have a budget (`dial_budget.hpp`). The first f-1 are prompt: after six to eight times the usual latency. Then a request must have waited
+270 to 360 ms, and twice that after every four more dials. Keeping the extras through a slowdown is charged too, and exchanges of a warm door slow down to one in 8 to 16 s.
+
+| 13 seats, the same simulated runs | Longest wait, ms: f+1 doors | two | Handshakes: f+1 doors | two |
+|---|---|---|---|---|
+| Nothing | | 4 | 150 | 60 |
+| Withhold every request | 76 | 79 | | 90 |
+| Refuse | 12 | 51 | | 77 |
+| Slow down by half each second | 47 | 44 | | 104 |
+| Withhold after 20 stalls of 150 ms | 275 | 305 | | 108 |
+| Withhold through a pause of 25 s | 268 | 252 | | 133 |
+| Withhold in f+1 seats | 780 | 567 | | 126 |
+| A stall of 250 ms every 2 s | | 256 | 150 | 192 |
+| A stall of up to 50 ms every 100 ms | | 55 | 153 | 151 |
+| Twice the capacity for 3 s | | 2,671 | 293 | 339 |
+
+**The last three rows are no gain.** In these 20 s each gateway spends its prompt dials, and it cannot hold colluders to 100 ms without them. But it spends them once: 50 s of
+recurring stalls cost about three dials a gateway, and a minute in which every door takes 450 ms cost 3.5. Both ended at two connections. This change was not timed on real processes.
+
+Three things failed first. Exchanges that began 3 s apart took 5.5 s to find the one honest door of four. A silent door's grace counted the time that the budget had held the dial back, which made a wait of 578 ms. And the pause after refusals grew
+with every two, not every f+1, so four colluders that refused in turn reached 101 ms.
+
 ## What each part replaced
 | Old | New | Why it is enough |
 |---|---|---|
 | An inquiry with probes, witnesses and scouts | The hedge. A large request is hedged with canaries. | In a stall or an overload a request's own door still answers first. |
-| An RFC 6298 timeout, and races whenever it grew | A timeout from the *best* score | One of f+1 doors is honest, so colluders cannot raise the best score. |
+| An RFC 6298 timeout, and races whenever it grew | A timeout from the *best* score | Two colluders that raise the best score get company from f+1 seats, of which one is honest. |
 | Races, suspicion, dawdles and third opinions | Canaries to any door whose score is clearly better; three wins eject | The primary's usual latency is judged, so hurrying for a canary does not help. |
 | Shun, dismiss, step aside, rotate, demote, doubt, strike, pardon | Ejection; a dead or lying door is also hung up on | The newest offender is always last, so nobody needs pardoning. |
 
@@ -82,9 +112,12 @@ we did not play that run again, so we cannot say that they had the same cause.
 - **Sending to the door with the best score,** as load balancers do, was rejected on paper. A hostile door would attract every gateway by being quick for a while.
 
 ## What is left
-- **The code is 1,460 lines, and we aimed at 800.** Scores, ejection and the hedge's state are 198, and the router, which also carries requests, 541.
+- **The code was 1,460 lines before the dial budget, and we aimed at 800.** Scores, ejection and the hedge's state are 198, and the router, which also carries requests, 541.
   The other 721 keep connections, find doors, ask the history and pace refused requests. They hardly shrank: each rule there answers a failure that a test still plays.
 - A hostile leader that spends the budget first takes the worst gateway's p99 to about 300 ms, over the target of 100.
-- Hostile doors in more than f seats cost up to a second for the first further seat, and 2 to 4 s for each one from the fourth on.
-- If all f+1 doors are equally slow, only the exchange at every 32nd comparison finds a better one.
+- Hostile doors in more than f seats cost up to a second for the first further seat, and 8 to 16 s for each one from about the seventh on.
+- A hostile leader that spends the dial budget with stalls of over 300 ms, and waits until the extras are closed, lets two colluders hold a request for longer: at worst
+  about 4 s. The rescue then refills the budget.
+- A time to come back needs the word of f+1 seats, so from seven seats on it counts only once a gateway has dialled them.
+- If both doors are equally and only a little slow, only the exchange at every 32nd comparison finds a better one.
 - `DoorStanding::wait` is no longer read by gateways.

@@ -1,6 +1,6 @@
 # Hedging a late request
 
-> Superseded by [Choosing a door](choosing-a-door.md). The hedge remains, with another budget and f+1 doors at every size.
+> Superseded by [Choosing a door](choosing-a-door.md). The hedge remains, with another budget and up to f+1 doors at every size.
 
 **Problem.** A gateway left a bad door only after [an inquiry](telling-a-bad-door-from-a-stall.md), which needs advancing blocks and an honest
 witness. On an idle cluster, or with two colluding doors, it fell back on a scout after 300 ms or more. And it came back to the bad seat whenever

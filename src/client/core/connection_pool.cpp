@@ -19,6 +19,9 @@ constexpr Duration stable_age = 5s;
 // After a blackout every door is joining, and going round them would cost a handshake at each step.
 constexpr Duration joining_timeout = 2s;
 constexpr Duration linger = 1s;
+constexpr std::size_t usual_doors = 2;
+// Extras are closed after one to two times this long without need.
+constexpr Duration calm_time = 5s;
 
 }  // namespace
 
@@ -33,7 +36,10 @@ ConnectionPool::ConnectionPool(Trust& trust, Runtime& runtime, DoorLinks& links,
     : trust_(trust),
       runtime_(runtime),
       links_(links),
-      wanted_(trust.cluster().weak_quorum()),
+      widest_(trust.cluster().weak_quorum()),
+      usual_(std::min(usual_doors, widest_)),
+      wanted_(usual_),
+      budget_(runtime, static_cast<u32>(widest_ - usual_)),
       scores_(runtime, trust.cluster().seats()) {
   for (const SeatCharter& charter : trust.cluster().genesis().seats) seats_.push_back({{charter, runtime}});
   std::size_t rank = 0;
@@ -202,12 +208,31 @@ void ConnectionPool::hurry() {
   arrange_at_ = {};
 }
 
+void ConnectionPool::widen() {
+  if (can_widen()) {
+    ++wanted_;
+    budget_.spend();
+    dial_after_ = arrange_at_ = {};
+  }
+  if (wanted_ > usual_) narrow_at_ = runtime_.now() + between(runtime_, calm_time, 2 * calm_time);
+}
+
+void ConnectionPool::narrow(Time now) {
+  wanted_ = usual_;
+  narrow_at_ = never;
+  for (const Route& route : routes_) {
+    if (scores_.ejection(route.seat) == 0 || scores_.term_ends(route.seat) <= now) continue;
+    Time& avoid_until = seats_[route.seat].avoid_until;
+    avoid_until = std::max(avoid_until, scores_.term_ends(route.seat) + avoidance_max);
+  }
+}
+
 void ConnectionPool::poll(WakeTime& wake) {
   const Time now = runtime_.now();
   if (now >= arrange_at_) {
     arrange(now);
     WakeTime next(now);
-    for (const Time time : {dial_after_, leave_joining_after_}) next.offer(time);
+    for (const Time time : {dial_after_, leave_joining_after_, narrow_at_}) next.offer(time);
     for (const SeatState& seat : seats_) {
       for (const Time time : {seat.retry_at, seat.avoid_until}) next.offer(time);
     }
@@ -220,6 +245,7 @@ void ConnectionPool::poll(WakeTime& wake) {
 }
 
 void ConnectionPool::arrange(Time now) {
+  if (now >= narrow_at_) narrow(now);
   for (const Connection& one : std::vector(connections_)) {
     if (now >= one.ends) on_down(one.id);
   }
@@ -276,7 +302,7 @@ bool ConnectionPool::make_room(std::span<const Seat> better, Time now) {
   // Faulty seats may accept a connection and never greet, and f of them must not fill every place.
   const auto is_slow_dial = [&](const Connection& one) { return !one.state && now >= one.promising_until; };
   const auto slow_dials = static_cast<std::size_t>(std::ranges::count_if(connections_, is_slow_dial));
-  if (connections_.size() < std::min(wanted_ + 1 + slow_dials, 2 * wanted_ - 1)) return true;
+  if (connections_.size() < std::min(wanted_ + 1 + slow_dials, 2 * widest_ - 1)) return true;
   for (const Connection& one : connections_ | std::views::reverse) {
     if (!one.serves()) {
       if (!one.state || now < leave_joining_after_) continue;

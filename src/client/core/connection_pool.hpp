@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/core/dial_budget.hpp"
 #include "client/core/door_scores.hpp"
 #include "client/core/endpoint_discovery.hpp"
 #include "client/core/trust.hpp"
@@ -9,8 +10,9 @@ namespace keelhold {
 // The order in which the owner of `key` prefers the seats. It is a hash, so that gateways spread evenly.
 std::vector<Seat> preferred_seats(const Cluster& cluster, const PublicKey& key);
 
-// One gateway's connections: a door in each of f + 1 seats, so that f faulty seats leave it an honest one
-// without a handshake. An ejected door stays connected. It is replaced only if it is dead or has lied.
+// One gateway's connections: a door in each of two seats, since every rebuild of a door costs a handshake for
+// each of its connections. On need the pool widens, up to f + 1 seats, of which one is honest. When it is
+// calm again it closes the extras, and those that are ejected first.
 class ConnectionPool {
  public:
   // One more is for changing over. Up to f - 1 dials that are slow to be greeted come on top.
@@ -39,6 +41,7 @@ class ConnectionPool {
 
   // Call sort_routes() after anything that may eject or readmit a door.
   DoorScores& scores() { return scores_; }
+  const DoorScores& scores() const { return scores_; }
   void sort_routes();
   // For a door that is dead or has lied: ejects it, hangs up, and looks elsewhere.
   void dismiss(DoorId id);
@@ -46,6 +49,11 @@ class ConnectionPool {
   void rotate();
   // A request is waiting for another door, so a lost one is replaced soon.
   void hurry();
+
+  DialBudget& budget() { return budget_; }
+  bool can_widen() const { return wanted_ < widest_; }
+  // Dials one more seat, unless it has f + 1, and keeps the extras for a while. Ask the budget first.
+  void widen();
 
  private:
   struct Connection {
@@ -76,6 +84,7 @@ class ConnectionPool {
   void set_state(Connection& connection, DoorState state);
   void back_off(Seat seat, bool is_alone_at_fault);
   void drop(DoorId id);
+  void narrow(Time now);
   void arrange(Time now);
   bool cover(Seat seat, std::span<const Seat> better, Time now);
   bool make_room(std::span<const Seat> better, Time now);
@@ -84,7 +93,10 @@ class ConnectionPool {
   Trust& trust_;
   Runtime& runtime_;
   DoorLinks& links_;
+  std::size_t widest_;
+  std::size_t usual_;
   std::size_t wanted_;
+  DialBudget budget_;
   DoorScores scores_;
   std::vector<SeatState> seats_;
   std::vector<Connection> connections_;
@@ -93,6 +105,7 @@ class ConnectionPool {
   std::optional<DoorId> asked_for_leases_;
   Time arrange_at_;
   Time dial_after_;
+  Time narrow_at_ = never;
   Time leave_joining_after_;
   bool has_had_door_ = false;
   bool is_doorless_ = false;  // after it has had one

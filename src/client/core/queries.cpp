@@ -9,6 +9,7 @@ constexpr Duration longest_timeout = 4s;
 constexpr Duration first_pause = 2ms;
 constexpr Duration longest_pause = 1s;
 constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
+constexpr u32 failures_to_widen = 4;
 constexpr u32 failures_per_rotation = 8;
 constexpr u32 tries_out_of_turn = 4;
 
@@ -17,7 +18,7 @@ constexpr u32 tries_out_of_turn = 4;
 void Queries::ask(Query query) {
   const u64 number = ++last_number_;
   std::visit([&](auto& question) { question.query = number; }, query.question);
-  asking_.emplace(number, Asking{std::move(query)});
+  asking_.emplace(number, Asking{std::move(query), runtime_.now()});
 }
 
 void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
@@ -55,6 +56,9 @@ void Queries::on_failed(Asking& asking) {
     asking.next_try = last_turn_;
   }
   if (++asking.failures % failures_per_rotation == 0) pool_.rotate();
+  // Each of two doors has failed twice. The pauses between tries are the jitter.
+  const bool has_waited = runtime_.now() - asking.asked >= pool_.budget().required_wait(0);
+  if (asking.failures >= failures_to_widen && has_waited && pool_.can_widen()) pool_.widen();
 }
 
 void Queries::retry_at_once() {

@@ -31,6 +31,7 @@ class Queries {
  private:
   struct Asking {
     Query query;
+    Time asked;
     std::optional<DoorId> door;  // while an answer is due from it
     Time next_try;
     u32 failures = 0;

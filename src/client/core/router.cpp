@@ -24,6 +24,9 @@ constexpr Duration backlog_min = 40ms;
 // If all of a gateway's doors are equally slow, only a new one can show it.
 constexpr u32 comparisons_per_rotation = 32;
 constexpr u32 refusals_per_rotation = 8;
+// Keeping the extra doors through a slowdown costs one dial in this time. In an outage they are free.
+constexpr Duration extras_period = 5s;
+constexpr Duration outage_min = 2s;
 
 }  // namespace
 
@@ -171,6 +174,8 @@ void Router::measure(const PendingRequest& request, DoorId door) {
   last_measured_ = now;
   pool_.scores().on_answer(request.route->seat, std::max(took - request.allowance, quickest_answer_),
                            timeout);
+  pool_.budget().on_answer(std::max(took - request.allowance, quickest_answer_));
+  widen_if_slowing();
 }
 
 void Router::finish(Requests::iterator request, const Answer& answer) {
@@ -192,9 +197,10 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
   last_refusal_ = refusal.reason;
   if (refusal.reason == RefusalReason::not_open) return pool_.on_not_open(door);
   const Seat seat = found->second->route->seat;
-  if (window_.on_refusal(in_flight_.size(), pool_.timeout(), pool_.routes().size())) {
+  if (window_.on_refusal(in_flight_.size(), pool_.timeout(), trust_.cluster().weak_quorum())) {
     eject(seat, Evidence::ambiguous);
-    if (window_.backoff_count() % refusals_per_rotation == 0) pool_.rotate();
+    if (window_.backoff_count() % refusals_per_rotation == 0 && pool_.budget().take_exchange())
+      pool_.rotate();
   }
   window_.on_retry_after(seat, refusal.retry_after, trust_.cluster().weak_quorum());
   take_back(found->second);
@@ -316,11 +322,14 @@ void Router::start_hedge_if_late(WakeTime& wake) {
   hedge_ = Hedge{oldest.digest, runtime_.now(), {{*oldest.route}}};
 }
 
+Duration Router::leg_gap() const {
+  return std::min<Duration>(hedge_timeout(), hedge_timeout_max / std::max<u32>(trust_.cluster().f(), 1)) / 2;
+}
+
 void Router::extend_hedge(WakeTime& wake) {
   if (!hedge_ || hedge_->verdict_at != never) return;
   const Time now = runtime_.now();
-  const Duration gap =
-      std::min<Duration>(hedge_timeout(), hedge_timeout_max / std::max<u32>(trust_.cluster().f(), 1)) / 2;
+  const Duration gap = leg_gap();
   if (now < hedge_->last_leg_at + gap) return wake.offer(hedge_->last_leg_at + gap);
   const PendingRequest& request = *requests_.at(hedge_->request);
   for (const Route& route : pool_.routes()) {
@@ -341,7 +350,7 @@ void Router::extend_hedge(WakeTime& wake) {
   if (hedge_->retry_at != never && now < hedge_->retry_at) return wake.offer(hedge_->retry_at);
   pool_.hurry();
   if (hedge_->retry_at != never) {
-    pool_.rotate();
+    if (!pool_.can_widen() && pool_.budget().take_exchange()) pool_.rotate();
     hedge_->is_copied = true;
     send(request, hedge_->legs[++hedge_->retries % hedge_->legs.size()].route.door);
   }
@@ -358,7 +367,7 @@ void Router::on_hedge_answer(DoorId door, const Digest& request) {
   }
   if (hedge_->verdict_at != never) return;
   // The longer a stall was, the longer an honest door may need for its backlog.
-  const Duration waited = std::max(now - hedge_->started, hedge_timeout());
+  const Duration waited = std::max(now - hedge_->started - hedge_->held_back, hedge_timeout());
   hedge_->verdict_at = now + std::min(waited / 2, hedge_timeout_max);
   const bool follows_copy = hedge_->is_copied && now < hedge_->last_leg_at + hedge_timeout();
   if (request != hedge_->request || !follows_copy || !make_canary_) return;
@@ -384,6 +393,8 @@ void Router::end_hedge() {
   // A copy rescued the request from a silent door, so the hedge was no waste.
   if (unanswered == requests_.end() && !hedge.legs.front().has_answered)
     hedge_debt_ -= std::min(hedge_debt_, hedge_price_);
+  if (winner - hedge.legs.begin() >= 2 && !hedge.legs[0].has_answered && !hedge.legs[1].has_answered)
+    pool_.budget().refund();
   const bool has_been_round =
       unanswered != requests_.end() && unanswered->second->moves >= pool_.routes().size();
   for (const Hedge::Leg& loser : std::span(hedge.legs.begin(), winner)) {
@@ -394,7 +405,61 @@ void Router::end_hedge() {
     }
     take_back_all(loser.route.door);
   }
-  if (++comparisons_ % comparisons_per_rotation == 0 || has_been_round) pool_.rotate();
+  if (++comparisons_ % comparisons_per_rotation == 0 || (has_been_round && pool_.budget().take_exchange()))
+    pool_.rotate();
+  // The silent door is no reserve any more.
+  if (!hedge.legs.front().has_answered && pool_.budget().has_prompt_dials()) pool_.widen();
+}
+
+// Further seats
+
+// From when no open door is likely to help the request. The last gets half a gap, so that a dial fits in the
+// rest.
+Time Router::out_of_doors_at(const PendingRequest& request) const {
+  const auto routes = pool_.routes();
+  if (routes.empty()) return never;
+  const bool is_resent = !request.route || request.last_sent != request.first_sent;
+  if (is_resent && pool_.scores().ejection(routes.front().seat) > 0) return {};
+  if (!hedge_ || hedge_->verdict_at != never || hedge_->legs.size() < routes.size()) return never;
+  return hedge_->last_leg_at + leg_gap() / 2;
+}
+
+void Router::widen_if_stuck(WakeTime& wake) {
+  if (trust_.cluster().f() < 2) return;
+  PendingRequest* oldest = in_flight_.empty() ? nullptr : &in_flight_.front();
+  if (!waiting_.empty() && waiting_.front().first_sent &&
+      (oldest == nullptr || waiting_.front().first_sent < oldest->first_sent)) {
+    oldest = &waiting_.front();
+  }
+  const Time stuck_at = oldest != nullptr ? out_of_doors_at(*oldest) : never;
+  if (stuck_at == never) return;
+  if (!oldest->dial_jitter) oldest->dial_jitter = static_cast<double>(runtime_.random() % 1024) / 1024;
+  const Time now = runtime_.now();
+  const Time since = *oldest->first_sent + oldest->allowance;
+  const Time due =
+      std::max({stuck_at, since + pool_.budget().required_wait(*oldest->dial_jitter), next_widening_});
+  if (now < due) return wake.offer(due);
+  if (pool_.can_widen()) {
+    if (hedge_ && hedge_->legs.size() > 1)
+      hedge_->held_back = std::max(hedge_->held_back, now - hedge_->last_leg_at);
+    next_widening_ = now + leg_gap() / 2;
+    extras_paid_until_ = now + extras_period;
+  } else {
+    next_widening_ = now + extras_period / 2;
+    if (now >= extras_paid_until_ && now - since < outage_min) {
+      pool_.budget().spend();
+      extras_paid_until_ = now + extras_period;
+    }
+  }
+  pool_.widen();
+  wake.offer(next_widening_);
+}
+
+// Two colluders can stretch the timeout by slowing down together, and only other seats can show that.
+void Router::widen_if_slowing() {
+  const Duration bar = std::max(2 * DoorScores::timeout_min, 12 * pool_.budget().usual_latency());
+  if (!pool_.can_widen() || pool_.timeout() < bar) return;
+  while (pool_.can_widen() && pool_.budget().has_prompt_dials()) pool_.widen();
 }
 
 Time Router::poll() {
@@ -406,6 +471,7 @@ Time Router::poll() {
     send_waiting();
     start_hedge_if_late(wake);
     extend_hedge(wake);
+    widen_if_stuck(wake);
     queries_.poll(wake);
   } while (pool_.has_work());
   if (canary_) wake.offer(canary_->deadline);

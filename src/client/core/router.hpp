@@ -72,6 +72,7 @@ class Router final : public DoorLogic {
     Time last_sent;
     Duration allowance{};  // what it may take beyond a small request, for itself and those ahead of it
     u32 moves = 0;         // away from doors that lost a hedge
+    std::optional<double> dial_jitter;  // drawn once it is stuck
   };
   using Requests = std::list<PendingRequest>;
 
@@ -107,6 +108,11 @@ class Router final : public DoorLogic {
   void on_hedge_answer(DoorId door, const Digest& request);
   void end_hedge();
 
+  Duration leg_gap() const;
+  Time out_of_doors_at(const PendingRequest& request) const;
+  void widen_if_stuck(WakeTime& wake);
+  void widen_if_slowing();
+
   Trust& trust_;
   Runtime& runtime_;
   const SigningKey& own_key_;
@@ -126,6 +132,8 @@ class Router final : public DoorLogic {
   u32 hedge_debt_ = 0;
   Time last_needless_hedge_;
   Time last_measured_;
+  Time next_widening_;
+  Time extras_paid_until_;
   Time answer_asked_at_;
   Duration quickest_answer_ = 5s;
   Duration last_large_answer_{};

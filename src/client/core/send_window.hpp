@@ -25,8 +25,8 @@ class SendWindow {
     retry_at_.clear();
   }
 
-  // False if this refusal belongs to a pause that has already begun. The pause grows only once each of the
-  // gateway's `doors` has refused, or hostile ones could idle it beside an honest one.
+  // False if this refusal belongs to a pause that has already begun. The pause grows only once as many
+  // `doors` as include an honest one have refused, or hostile ones could idle it beside an honest one.
   bool on_refusal(std::size_t in_flight, Duration timeout, std::size_t doors) {
     const Time now = runtime_.now();
     if (now < paused_until_) return false;

@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "unit/client/gateway_fixture.hpp"
 
@@ -64,6 +65,16 @@ class Fleet {
     seen.sends_per_request =
         std::accumulate(service.submits.begin(), service.submits.end(), 0.0) / all.size();
     return seen;
+  }
+
+  std::size_t open_connections() const {
+    std::size_t count = 0;
+    for (const TestGateway& gateway : gateways_) count += gateway.open_connections();
+    return count;
+  }
+
+  std::size_t most_connections_of_one() const {
+    return std::ranges::max(gateways_ | std::views::transform(&TestGateway::most_connections));
   }
 
   FakeService service;
@@ -252,6 +263,43 @@ INSTANTIATE_TEST_SUITE_P(Each, DoorAttacks,
                          testing::Combine(testing::ValuesIn(attacks()), testing::Values(13)), name_of_run);
 INSTANTIATE_TEST_SUITE_P(DISABLED_Each, DoorAttacks,
                          testing::Combine(testing::ValuesIn(attacks()), testing::Values(4, 7)), name_of_run);
+
+TEST(ThirteenSeats, ACalmGatewayKeepsTwoConnectionsAlsoThroughRebuilds) {
+  Fleet fleet(13);
+  EXPECT_EQ(fleet.open_connections(), 2 * gateway_count);
+  EXPECT_LE(fleet.measure().handshakes, 2 * gateway_count * 11 / 10);
+  fleet.service.scheduler.run_for(3s);
+  EXPECT_EQ(fleet.open_connections(), 2 * gateway_count);
+  EXPECT_LE(fleet.most_connections_of_one(), 3U) << "one more while it changes over";
+}
+
+TEST(ThirteenSeats, ExtraConnectionsAreClosedWhenItIsCalmAgain) {
+  Fleet fleet(13);
+  fleet.stall(0s, 1s);
+  fleet.service.scheduler.run_for(1s);
+  EXPECT_GT(fleet.open_connections(), 2 * gateway_count);
+  fleet.service.scheduler.run_for(15s);
+  EXPECT_EQ(fleet.open_connections(), 2 * gateway_count);
+}
+
+TEST(ThirteenSeats, RecurringStallsCostAGatewayThreeDials) {
+  Fleet fleet(13);
+  fleet.service.connections = 0;
+  for (Duration at = 0s; at < 50s; at += 2s) fleet.stall(at, 200ms);
+  fleet.service.scheduler.run_for(50s);
+  EXPECT_LE(fleet.service.connections, 3 * gateway_count * 11 / 10);
+  EXPECT_LE(fleet.open_connections(), 2 * gateway_count * 11 / 10);
+}
+
+TEST(ThirteenSeats, ALongSlowdownOfEveryDoorCausesNoChurn) {
+  Fleet fleet(13);
+  fleet.service.connections = 0;
+  for (Manners& manners : fleet.service.manners) manners.delay = 450ms;
+  fleet.service.scheduler.run_for(60s);
+  std::cout << fmt::format("{} handshakes, {} open\n", fleet.service.connections, fleet.open_connections());
+  EXPECT_LE(fleet.service.connections, 8 * gateway_count);
+  EXPECT_LE(fleet.open_connections(), 2 * gateway_count * 12 / 10);
+}
 
 }  // namespace
 }  // namespace keelhold::fakes

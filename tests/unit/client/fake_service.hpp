@@ -124,6 +124,8 @@ class TestGateway final : public DoorLinks {
 
   Gateway& operator*() { return *operator->(); }
 
+  std::size_t open_connections() const { return connections_.size(); }
+
   FakeRuntime runtime;
   std::vector<TransferReply> late;
   std::size_t most_connections = 0;
