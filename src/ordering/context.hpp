@@ -76,12 +76,12 @@ struct Context : Process {
 // stream. Each costs every replica work that grows with the cluster, so larger clusters group more.
 struct Cadence {
   explicit Cadence(const Cluster& cluster)
-      : batches(1500us * cluster.f()),
-        batches_in_round(1500us * cluster.f()),
+      : batches(500us * cluster.f()),
+        batches_in_round(3ms * cluster.f() + 2ms),
         summaries(250us * cluster.f()),
         summaries_in_sync(1500us * cluster.f()),
-        blocks(1500us * cluster.f()),
-        incomplete_blocks(1500us * cluster.f()) {}
+        blocks(1ms * cluster.f()),
+        incomplete_blocks(3ms * cluster.f() + 1500us) {}
 
   Duration batches;
   Duration batches_in_round;  // when no block has been proposed since the last
