@@ -10,7 +10,8 @@ std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
   // new view has a quorum of votes for each lock of a quorum of seats.
   const std::size_t seats = cluster.seats();
   const std::size_t leases = cluster.quorum() * (cluster.quorum() * limits::pipeline_depth + 1);
-  const std::size_t vote_bytes = 16 * kib + 5 * kib * seats * seats;
+  const std::size_t lock_bytes = limits::pipeline_depth * seats * limits::lanes_per_seat * sizeof(Tip);
+  const std::size_t vote_bytes = 16 * kib + 5 * kib * seats * seats + lock_bytes;
   // The thread that votes has to free each part, even of a reply that nobody asked for.
   const auto up_to = [](std::size_t most_parts, const auto& parts) {
     return parts.size() <= most_parts ? limits::peer_message_bytes : 0;
@@ -25,7 +26,9 @@ std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
       [](const RegistryPage& /*reply*/) { return 64 * kib; },
       [](const ClusterNews& /*news*/) { return limits::from_door_bytes / 2; },
       [](const QueryReply& /*reply*/) { return limits::from_door_bytes; },
-      [&](const NewView& /*view*/) { return vote_bytes + leases * limits::warden_list_bytes; },
+      [&](const NewView& /*view*/) {
+        return vote_bytes + cluster.quorum() * lock_bytes + leases * limits::warden_list_bytes;
+      },
       [&](const auto& /*other*/) { return vote_bytes; },
   };
   return std::visit(Overloaded{

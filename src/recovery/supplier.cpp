@@ -141,10 +141,13 @@ Time Supplier::poll() {
 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchBlocks& fetch) {
   Blocks reply;
-  for (Height height = fetch.first; reply.blocks.size() < CatchUp::blocks_per_reply; ++height) {
+  std::size_t bytes = 0;  // a block grows with the lanes in it
+  for (Height height = fetch.first;
+       reply.blocks.size() < CatchUp::blocks_per_reply && bytes < limits::peer_message_bytes / 2; ++height) {
     const Log::StoredBlock* stored = log_.find(height);
     if (stored == nullptr) break;
     reply.blocks.push_back(stored->block);
+    bytes += encoded_size(stored->block);
   }
   if (reply.blocks.empty()) return;
   charge(customer, encoded_size(reply));

@@ -177,7 +177,7 @@ bool write_disk(ByteView input, MemoryFiles& files) {
 void run_disk(ByteView input) {
   MemoryFiles files;
   if (!write_disk(input, files)) return;
-  Stage stage(1, plan().shape, Verbosity::quiet);
+  sim::Stage stage(1, plan().shape, Verbosity::quiet);
   const Identity identity = keys().identity(1);
   Process replica(stage, identity.key, Grant{identity.lease}, files, {});
   // It votes only once 2f peers have said that they recall no vote of its own.
