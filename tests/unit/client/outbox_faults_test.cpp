@@ -454,7 +454,7 @@ TEST_F(OutboxFaults, AKeyDoesNotExpireWhileItsPaymentIsHeldNorOnceThatIsReleased
   EXPECT_EQ(machine.post("rent"), "held");
   EXPECT_TRUE(machine.release(1));
   machine.stop();
-  machine.save_keys_after(SqliteOutbox::key_lifetime + 25h, 200);
+  machine.save_keys_after(3 * SqliteOutbox::key_lifetime, 200);
   machine.start();
   EXPECT_EQ(machine.post("rent"), "settled");
   EXPECT_EQ(paid(), 100U);
