@@ -218,7 +218,7 @@ void play(World& world, Hostile& foe, ByteView script) {
 
 template <class Hostile>
 void judge(World& world, Hostile& foe) {
-  Stage& stage = world.stage;
+  sim::Stage& stage = world.stage;
   Member& member = *world.members[0];
   stir(world, pay, 0);
   const auto answers = [&] {
