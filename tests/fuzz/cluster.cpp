@@ -225,7 +225,7 @@ void judge(World& world, Hostile& foe) {
     return stage.run_until([&] { return member.is_answered(never); }, answer_limit);
   };
   bool is_answered = answers();
-  // The reader of the journal below, unlike a real audit, does not try another door when it is lied to.
+  // The reader of the journal below excuses a lie only from a door that the attacker is known to hold.
   foe.tamperer.disarm();
   // More than f may delay an answer for as long as they lie, and no longer.
   if (Hostile::is_more_than_f && !is_answered) is_answered = answers();

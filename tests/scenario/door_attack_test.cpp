@@ -2,6 +2,7 @@
 
 #include "protocol/limits.hpp"
 #include "scenario/attacks.hpp"
+#include "sim/audit.hpp"
 #include "sim/mutation.hpp"
 
 namespace keelhold::sim {
@@ -87,6 +88,36 @@ TEST_F(Attacks, ADoorStartsAStatementAtAnOlderEntry) {
     door.node().send(caller, std::move(message));
   };
   EXPECT_TRUE(settles());
+  EXPECT_GT(lies, 0);
+}
+
+void alter_journal_runs(Process& door, int& lies) {
+  door.hooks.send_to_caller = [&door, &lies](CallerId caller, FromDoor message) {
+    if (auto* run = std::get_if<JournalRun>(&message); run != nullptr && !run->entries.empty()) {
+      run->entries.back() ^= 1;
+      ++lies;
+    }
+    door.node().send(caller, std::move(message));
+  };
+}
+
+TEST_F(Attacks, AlteredSlicesOfTheJournalAreRefusedUntilAnHonestDoorIsFound) {
+  begin_with_doors();
+  int lies = 0;
+  for (Seat seat = 0; seat < 3; ++seat) alter_journal_runs(take_over_door(seat), lies);
+  for (int audits = 0; audits < 5; ++audits) EXPECT_TRUE(settles());
+  EXPECT_GT(lies, 0);
+}
+
+TEST_F(Attacks, TheSimulatorExcusesAnAlteredSliceOnlyFromADoorThatWasTaken) {
+  begin_with_doors();
+  ASSERT_TRUE(settles());
+  int lies = 0;
+  alter_journal_runs(door_of(0), lies);
+  for (int audits = 0; audits < 100 && lies == 0; ++audits) {
+    const bool has_passed = read_journal(stage(), 10s).has_value();
+    EXPECT_EQ(has_passed, lies == 0);
+  }
   EXPECT_GT(lies, 0);
 }
 

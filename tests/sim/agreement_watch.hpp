@@ -27,7 +27,8 @@ class AgreementWatch {
 
   // Nothing that is signed with this process's key is held against anyone.
   void note_stolen(const Lease& lease);
-  bool is_stolen(const Lease& lease) const { return stolen_.contains(lease.terms.key); }
+  bool is_stolen(const PublicKey& key) const { return stolen_.contains(key); }
+  bool is_stolen(const Lease& lease) const { return is_stolen(lease.terms.key); }
   // The incarnation may have forgotten votes. What it attests must still be right.
   void note_spoiled(Seat seat, Incarnation incarnation) { forgetful_.insert({seat, incarnation}); }
   // Rule 3: from now on the incarnation must never fill its seat.

@@ -1,5 +1,6 @@
 #include "sim/audit.hpp"
 
+#include "audit/slices.hpp"
 #include "vault/segment_file.hpp"
 
 namespace keelhold::sim {
@@ -8,42 +9,68 @@ namespace {
 constexpr Site auditor_site = 2 * first_outside_site;
 constexpr Duration patience = 200ms;
 
-// Asks one door after another for the run from `start` on. Empty if none gave it.
-Bytes read_run(Stage& stage, Caller& caller, std::optional<JournalRun>& reply, ReadJournal query) {
-  query.signature = stage.cluster().sign(TestCluster::operator_key(0), query_digest(query));
-  const Genesis& genesis = stage.cluster().genesis();
-  for (const HostAddresses& host : stage.random().pick(genesis.seats).entry_hosts())
-    caller.send(host.door, query);
-  const auto answered = [&] { return reply && reply->start == query.start; };
-  return stage.run_until(answered, patience) ? reply->entries : Bytes{};
-}
+// Proves each slice as `audit` does, since the attacker may still hold doors. Unlike `audit`, it knows which.
+class SliceReader {
+ public:
+  SliceReader(Stage& stage, const BlockHeader& header)
+      : stage_(stage),
+        header_(header),
+        runtime_(stage.scheduler),
+        caller_(stage, runtime_, auditor_site, TestCluster::operator_key(0).public_key(),
+                [this](const Address& door, const FromDoor& reply) { on_reply(door, reply); }) {}
+
+  // Asks one seat's doors for the slice from `start` on. Empty if none gave it.
+  Expected<Bytes> read(Position start) {
+    start_ = start;
+    query_ = slice_query(stage_.cluster(), header_, start,
+                         [this](HashedSlice slice) { proved_ = std::move(slice.entries); });
+    ReadJournal question = std::get<ReadJournal>(query_.question);
+    question.query = start;
+    question.signature = stage_.cluster().sign(TestCluster::operator_key(0), query_digest(question));
+    for (const HostAddresses& host : stage_.random().pick(stage_.cluster().genesis().seats).entry_hosts())
+      caller_.send(host.door, question);
+    stage_.run_until([this] { return !proved_.empty() || has_honest_door_erred_; }, patience);
+    if (has_honest_door_erred_) return failure("an honest door gave a wrong slice at entry {}", start);
+    return std::exchange(proved_, {});
+  }
+
+ private:
+  void on_reply(const Address& door, const FromDoor& reply) {
+    const auto* run = std::get_if<JournalRun>(&reply);
+    if (run == nullptr || run->query != start_ || query_.examine(reply) != Query::Finding::lie) return;
+    if (!stage_.watch.is_stolen(caller_.key_at(door))) has_honest_door_erred_ = true;
+  }
+
+  Stage& stage_;
+  BlockHeader header_;
+  FakeRuntime runtime_;
+  Caller caller_;
+  Position start_ = 0;
+  Query query_;
+  Bytes proved_;
+  bool has_honest_door_erred_ = false;
+};
 
 }  // namespace
 
 Expected<std::vector<JournalEntry>> read_journal(Stage& stage, Duration limit) {
   if (stage.watch.newest() == nullptr) return failure("no block was ever attested");
   const BlockHeader header = *stage.watch.newest();
-  FakeRuntime runtime(stage.scheduler);
-  std::optional<JournalRun> reply;
-  Caller caller(stage, runtime, auditor_site, TestCluster::operator_key(0).public_key(),
-                [&](const Address& /*door*/, const FromDoor& message) {
-                  const auto* run = std::get_if<JournalRun>(&message);
-                  if (run != nullptr && !run->entries.empty()) reply = *run;
-                });
+  SliceReader reader(stage, header);
   std::vector<JournalEntry> journal;
   MerkleTree tree;
   for (const Time deadline = stage.now() + limit; journal.size() < header.journal_size;) {
     if (stage.now() > deadline || stage.failure()) return failure("no door gives entry {}", journal.size());
-    const u64 count = std::min(stage.cluster().segment_entries(), header.journal_size - journal.size());
-    const Bytes run =
-        read_run(stage, caller, reply, {journal.size(), journal.size(), static_cast<u32>(count)});
-    for (std::size_t at = 0; at + JournalEntry::encoded_bytes <= run.size();
+    const auto run = reader.read(journal.size());
+    KEELHOLD_TRY(run);
+    for (std::size_t at = 0; at + JournalEntry::encoded_bytes <= run->size();
          at += JournalEntry::encoded_bytes) {
-      const auto entry = decode<JournalEntry>(ByteView(run).subspan(at, JournalEntry::encoded_bytes));
+      const auto entry = decode<JournalEntry>(ByteView(*run).subspan(at, JournalEntry::encoded_bytes));
       KEELHOLD_TRY(entry);
       tree.append(digest_of(journal.emplace_back(*entry)));
     }
   }
+  // Does not rest on the proofs of slices, which are code under test.
   if (tree.root() != header.journal_root) return failure("the doors gave a journal with another root");
   return journal;
 }

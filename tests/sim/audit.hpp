@@ -5,7 +5,7 @@
 namespace keelhold::sim {
 
 // The whole journal of the newest header, read through the doors as an auditor would and checked against
-// that header's root.
+// that header's root. Only a process that the attacker holds may give a slice that fails its proof.
 Expected<std::vector<JournalEntry>> read_journal(Stage& stage, Duration limit);
 
 // Looks at the disks themselves: this seat's vault has every sealed segment of `journal`, synced and intact.
