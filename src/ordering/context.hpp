@@ -77,11 +77,11 @@ struct Context : Process {
 struct Cadence {
   explicit Cadence(const Cluster& cluster)
       : batches(500us * cluster.f()),
-        batches_in_round(3ms * cluster.f() + 2ms),
+        batches_in_round(2ms * cluster.f() + 1ms),
         summaries(250us * cluster.f()),
         summaries_in_sync(1500us * cluster.f()),
         blocks(1ms * cluster.f()),
-        incomplete_blocks(3ms * cluster.f() + 1500us) {}
+        incomplete_blocks(2ms * cluster.f() + 500us) {}
 
   Duration batches;
   Duration batches_in_round;  // when no block has been proposed since the last
