@@ -2,6 +2,7 @@
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
 #include "host/sandbox.hpp"
+#include "io/threads.hpp"
 #include "io/units.hpp"
 #include "protocol/limits.hpp"
 
@@ -38,8 +39,15 @@ Expected<> parse_flag(const char* flag, const std::optional<std::string>& text,
   return {};
 }
 
+// Door processes cost CPU time, and a large cluster on one machine has none to spare.
+u16 doors_for(std::size_t seats) {
+  constexpr std::size_t cores_per_seat = 4;
+  return seats <= 7 || available_cores() >= cores_per_seat * seats ? default_doors : 0;
+}
+
 Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
-  plan.doors = options.doors.value_or(plan.seats.empty() ? default_doors : plan.doors);
+  plan.doors =
+      options.doors.value_or(plan.seats.empty() ? doors_for(options.replicas.value_or(4)) : plan.doors);
   if (plan.doors > limits::lanes_per_seat / 2)
     return failure("--doors: at most {}", limits::lanes_per_seat / 2);
   if (const std::size_t seats = options.replicas.value_or(4);
