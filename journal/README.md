@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [The way back of results](the-way-back-of-results.md)
 - [A prepare vote that waits for no sync](votes-without-syncs.md)
 - [Grouping batches, syncs and summaries](rounds.md)
+- [What door processes cost](what-door-processes-cost.md)
 - [One log, and what a sync costs](log-writes.md)
 - [Finding out an old disk](old-disks.md)
 - [A failed read is not damage, and lost state is not lost votes](doubt-and-damage.md)

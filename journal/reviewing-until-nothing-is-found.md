@@ -1,7 +1,7 @@
 # Reviewing until nothing is found
 
 Each area of the system is reviewed by somebody who did not write it, with the attacker's powers spelled out, and who must reproduce what they report. An area counts as
-sound only when a fresh review after its last fix finds no wrong answer. So far only one area has had such a review.
+sound only when a fresh review after its last fix finds no wrong answer. So far two of five areas have had such a review.
 
 ## The problem
 At f2905ea, 100,000 seeds passed, and reviews still found a double spend. We fixed what they had found, and taught the simulator each class of fault. Then 100,000 seeds
@@ -10,13 +10,14 @@ passed again, at af750f9. The question was whether that now meant more.
 ## What the reviews found
 It did not mean enough. These are wrong answers or lost data, by review. Nearly all were reproduced before they were fixed, and nearly every fix has a planted bug.
 
-| Area | First | Second | Third | Fourth | Fifth |
-|---|---|---|---|---|---|
-| Agreement and leases, against an attacker who moves | 1 | 2 | 2 | 2 | 3 |
-| The gateway and its outbox | 6 | 5 | 1 | 5 | |
-| The ledger, history, `audit` and `recover` | 4 | 3 | 2 | | |
-| Motions, wardens and agents | 3 | 2 | | | |
-| Clocks and disks | 3 | 0 | | | |
+| Area | Finds, review by review |
+|---|---|
+| Agreement and leases, against an attacker who moves | 1, 2, 2, 2, 3, 1, **0** |
+| The gateway and its outbox | 6, 5, 1, 5, 3, 1, 3, 1, 2 |
+| The ledger, history, `audit` and `recover` | 4, 3, 2, 1, 1, 2 |
+| Motions, wardens and agents | 3, 2, 2, 2 |
+| Clocks and disks | 3, **0** |
+| Native code in a sandbox (ways to stay, stall or spread) | 4, 1 |
 
 Two faults were each found by two reviews at once, and are counted twice. The simulator's first 20,000 seeds found two more in the same code: a step of the operator's guide
 that did nothing, and advice to members that could pay a key twice.
@@ -28,7 +29,17 @@ None of the finds was in the rules of ordering, which have a proof and a model. 
   removed the answer: a payment that loses its id is now always held. We should have done that first.
 - **`recover`,** which no random run exercised. [Now they do](what-recover-promises.md).
 - **A dishonest deployer,** who writes every file that a warden and a replica start from. Each fix closed one file, until [machines made those files themselves](joining.md).
+- **One key, paid twice.** The later finds in the gateway need an outbox that was rescued, restored or copied, often beside a `recover` that lost the journal's end. They will go on while only the outbox
+  knows which payment a key stands for. The cure is for the ledger to remember keys.
 
 ## Reproduced, and not fixed
+A look-up by a bare id describes whichever payment has that id. After an outbox is restored, that can be another payment than the one that the caller means. A look-up that names the payment's `origin` is safe.
+
 A stolen gateway key can use up its number's ids with one order, whose floor is 2^64 - 1. No answer is wrong: the gateway refuses payments until it is admitted under a new number.
 A cap on each step of the floor would only slow the thief, and would add a rule to the ledger, the audit and `recover`, so we left it.
+
+## Read, and not reproduced
+- After a disaster, a forged or damaged log can make `recover` execute both a payment and its replacement, and a stale lock can pay a transfer that was reported void. It reports that part of the journal as not proved.
+- `recover --into` asks doors whether the old cluster still answers, so silent doors defeat that check.
+- With about 28 seats or more, blocks in which hostile seats use every lane can make a NewView longer than the limit of a message.
+- A sandboxed process's socket buffers are limited only by its host.
