@@ -33,5 +33,5 @@ certificate is cause for one pause, of two executed blocks.
 A prepare vote grows by 55 bytes for each lane in the block. The model needed no new step: it already lets a replica prepare any block that some valid NewView allows, and adoption prepares only such blocks.
 
 ## What it has not cured
-At peak on one machine, in runs of 12 s, honest leaders were deposed twice in one of 18 runs at four seats, and in none of 12 at seven. At 13 seats, where that machine has no idle time, there were 4 to 6 view changes in a run
+At peak on one machine, in runs of 12 s, honest leaders were deposed twice in one of 21 runs at four seats, and in none of 12 at seven. At 13 seats, where that machine has no idle time, there were 4 to 6 view changes in a run
 with door processes and 1 to 3 without, against 3 or 4 at f2905ea. The target of none is missed. The slow leader has not been timed under this rule.

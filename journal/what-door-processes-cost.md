@@ -16,7 +16,7 @@ Runs this short include the first handshakes of all 6,000 gateways. Figures are 
 | 3819507 | 4 | 18.9 (23.0) | 20.5 (25.3) | 22.0 (23.6) |
 | 3819507 | 13 | 95 (108) | 168 (279) | 352 (365) |
 
-So dropping the door's sync did not show in p99, and door processes cost up to 3 ms and 4 cores at four seats. At 13 seats f2905ea already leaves only 13% of the machine idle, and whatever is added queues.
+So dropping the door's sync did not show in p99, and door processes cost about 3 ms and 4 cores at four seats. At 13 seats f2905ea already leaves only 13% of the machine idle, and whatever is added queues.
 At 43309cd each gateway kept five connections there, which [was a mistake](choosing-a-door.md). **Thirteen seats are still slower than at f2905ea, even without door processes.** We have not separated the
 likely causes: the load generator's threads for each member, prepare votes that carry their block, and results that go to every lane's writer besides the attestations to all.
 

@@ -41,7 +41,8 @@ def alarms(cluster):
 
 
 def junk_lines(cluster):
-    return Counter(re.findall(r'"incarnation":(\d+),"message":"#{400}', cluster.log(SEAT)))
+    """By process. The attack holds the seat's door too, whose incarnations are counted apart from the replica's."""
+    return Counter(re.findall(r'"process":"(\w+)".*"incarnation":(\d+),"message":"#{400}', cluster.log(SEAT)))
 
 
 def tighten_limits(cluster):
@@ -93,7 +94,7 @@ def test_native_code_is_contained(new_cluster):
     for kind, reason in KILLED.items():
         attack_until(cluster, kind, lambda _: reason in cluster.log(SEAT))
     began = time.monotonic()
-    attack_until(cluster, "flood-log", lambda _: junk_lines(cluster).total() > LOG_BURST + LOG_RATE)
+    attack_until(cluster, "flood-log", lambda _: max(junk_lines(cluster).values(), default=0) > LOG_BURST + LOG_RATE)
     cluster.wait_for_progress()
     load.finish()
     cluster.verify()
