@@ -45,6 +45,10 @@ def junk_lines(cluster):
     return Counter(re.findall(r'"process":"(\w+)".*"incarnation":(\d+),"message":"#{400}', cluster.log(SEAT)))
 
 
+def flooders(cluster):
+    return {process for (process, _), lines in junk_lines(cluster).items() if lines > LOG_BURST + LOG_RATE}
+
+
 def tighten_limits(cluster):
     cluster.down()
     for file in (cluster.dir / "hosts").glob(f"seat{SEAT}-replica*/agent.toml"):
@@ -94,7 +98,7 @@ def test_native_code_is_contained(new_cluster):
     for kind, reason in KILLED.items():
         attack_until(cluster, kind, lambda _: reason in cluster.log(SEAT))
     began = time.monotonic()
-    attack_until(cluster, "flood-log", lambda _: max(junk_lines(cluster).values(), default=0) > LOG_BURST + LOG_RATE)
+    attack_until(cluster, "flood-log", lambda _: flooders(cluster) == {"replica", "door"})
     cluster.wait_for_progress()
     load.finish()
     cluster.verify()
