@@ -286,6 +286,13 @@ TEST_F(NewLeaders, WaitForAQuorumOfValidViewChangesFromTheirAuthors) {
   EXPECT_TRUE(leads_after(member(4), sign(member(4), plain)));
 }
 
+TEST_F(NewLeaders, WaitForASeatThatIsHeardRatherThanUseALeaseThatIsEnding) {
+  EXPECT_FALSE(leads_after(expiring(4), sign(expiring(4), plain)));
+  ASSERT_TRUE(leads_after(member(5), sign(member(5), plain)));
+  const NewView sent = outlet.sent<NewView>().front();
+  for (const SignedViewChange& change : sent.changes) EXPECT_NE(change.endorsement.seat(), 4);
+}
+
 TEST_F(NewLeaders, ProposeOnlyAboveWhatIsCarriedOver) {
   const Block locked = proposal().block;
   for (const SharedSummary& summary : proposal().summaries)
