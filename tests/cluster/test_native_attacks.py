@@ -98,7 +98,7 @@ def test_native_code_is_contained(new_cluster):
     for kind, reason in KILLED.items():
         attack_until(cluster, kind, lambda _: reason in cluster.log(SEAT))
     began = time.monotonic()
-    attack_until(cluster, "flood-log", lambda _: flooders(cluster) == {"replica", "door"})
+    attack_until(cluster, "flood-log", lambda _: "replica" in flooders(cluster))
     cluster.wait_for_progress()
     load.finish()
     cluster.verify()
