@@ -61,6 +61,7 @@ soak: all test-programs test-tools
 	@scripts/install-packages debootstrap iproute2 nftables systemd-container
 	/usr/bin/python3 -m pytest tests/cluster -m soak -n $(CLUSTERS) -k "not peak"
 	/usr/bin/python3 -m pytest tests/cluster -m soak -k peak
+	for program in build/bin/scenarios build/bin/unit_*; do $$program --gtest_filter='Soak*:*/Soak*' || exit 1; done
 	$(MAKE) mutants
 	spec/check --deep
 	build/bin/keelhold-sim --day 1

@@ -1,5 +1,8 @@
 find_package(GTest REQUIRED)
 
+# A suite whose name begins with Soak is left to `make soak`.
+set(without_soak --gtest_filter=-Soak*:*/Soak*)
+
 add_subdirectory(checker)
 add_subdirectory(fakes)
 add_subdirectory(sim)
@@ -13,7 +16,7 @@ foreach(folder ${folders})
   add_executable(unit_${layer} ${sources})
   target_include_directories(unit_${layer} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(unit_${layer} PRIVATE keelhold_${layer} keelhold_fakes GTest::gmock_main)
-  add_test(NAME unit_${layer} COMMAND unit_${layer})
+  add_test(NAME unit_${layer} COMMAND unit_${layer} ${without_soak})
 endforeach()
 
 # The audit shares no code with the ledger, but its tests need a ledger to audit.

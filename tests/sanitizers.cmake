@@ -15,11 +15,11 @@ if(KEELHOLD_SANITIZER STREQUAL "address")
 
   foreach(program ${unit_tests})
     # That one reads a log 260,000 times. The fuzzers damage logs instead.
-    sanitized_test(${program} ${program} --gtest_filter=-LogTest.DamageToAnySyncedVote*)
+    sanitized_test(${program} ${program} ${without_soak}:LogTest.DamageToAnySyncedVote*)
   endforeach()
   foreach(shard RANGE 11)
     sanitized_test(scenarios-${shard}
-      ${CMAKE_COMMAND} -E env GTEST_TOTAL_SHARDS=12 GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:scenarios>)
+      ${CMAKE_COMMAND} -E env GTEST_TOTAL_SHARDS=12 GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:scenarios> ${without_soak})
   endforeach()
   sanitized_test(simulator keelhold-sim --seeds 1..15 --jobs 8)
   sanitized_test(fuzzers ${CMAKE_SOURCE_DIR}/scripts/fuzz ${CMAKE_BINARY_DIR}/corpus 5 8)
@@ -27,5 +27,5 @@ if(KEELHOLD_SANITIZER STREQUAL "address")
 elseif(KEELHOLD_SANITIZER STREQUAL "thread")
   # tests/cluster/test_data_races.py runs the image.
   add_custom_target(sanitized DEPENDS unit_io keelhold-replica keelhold-vault keelhold-door)
-  sanitized_test(unit_io unit_io)
+  sanitized_test(unit_io unit_io ${without_soak})
 endif()

@@ -12,6 +12,7 @@ struct Displacements {
   std::mutex mutex;
   Time period_began;
   u64 count = 0;
+  u64 total = 0;
   u32 candidate = 0;
   u64 lead = 0;
   u32 flooder = 0;
@@ -33,11 +34,18 @@ void note_displaced_connection(u32 ip, Time now) {
     all.period_began = now;
     all.count = all.lead = 0;
   }
+  ++all.total;
   if (all.lead == 0) all.candidate = ip;
   all.lead = ip == all.candidate ? all.lead + 1 : all.lead - 1;
   if (++all.count < displaced_in_a_flood) return;
   all.flooder = all.candidate;
   all.flooded_at = now;
+}
+
+DisplacedConnections displaced_connections() {
+  Displacements& all = displacements();
+  const std::scoped_lock lock(all.mutex);
+  return {all.total, all.candidate};
 }
 
 std::optional<u32> flood_source(Time now) {

@@ -15,6 +15,12 @@ namespace keelhold {
 // A listener has dropped a connection from `ip` to make room.
 void note_displaced_connection(u32 ip, Time now);
 
+struct DisplacedConnections {
+  u64 total = 0;        // since the process began
+  u32 main_source = 0;  // of the latest ones
+};
+DisplacedConnections displaced_connections();
+
 // While connections are being displaced by the hundred, and for a few seconds after: the address that lost
 // most of them, if any lost a majority, and otherwise one of those that lost some.
 std::optional<u32> flood_source(Time now);

@@ -17,14 +17,14 @@ class HandshakeThread::Attempt {
         credentials_(std::move(credentials)),
         on_done_(std::move(on_done)),
         deadline_(loop(), [this] { on_deadline(); }) {
-    deadline_.set(loop().now() + Handshaker::deadline);
+    deadline_.set(loop().now() + owner_.time_limit_);
   }
 
   const Address& peer() const { return peer_; }
 
   // In a sandbox, connect() waits for the agent, which may be stopped. This thread must go on accepting.
   void connect() {
-    deadline_.set(loop().now() + Handshaker::deadline);
+    deadline_.set(loop().now() + owner_.time_limit_);
     dialling_ = std::make_shared<Attempt*>(this);
     owner_.connector_.submit([&loop = loop(), peer = peer_, dialling = std::weak_ptr(dialling_)] {
       if (dialling.expired()) return;
@@ -52,7 +52,7 @@ class HandshakeThread::Attempt {
   void on_deadline() {
     // A dial that awaits its turn goes on waiting for as long as others get through.
     const Time patience_ends =
-        socket_ || dialling_ ? Time{} : owner_.destinations_.at(peer_).last_success + Handshaker::deadline;
+        socket_ || dialling_ ? Time{} : owner_.destinations_.at(peer_).last_success + owner_.time_limit_;
     if (loop().now() < patience_ends) return deadline_.set(patience_ends);
     finish(failure("no answer in time"));
   }
@@ -157,7 +157,7 @@ class HandshakeThread::Acceptor {
       Arrival& arrival = *(arrivals_[id] = std::make_unique<Arrival>(stages, peer, std::move(**socket)));
       stages.waiting.insert(peer.ip, id);
       arrival.silence.emplace(loop(), arrival.socket.get(), [this, id] { on_first_bytes(id); });
-      arrival.deadline.emplace(loop(), [this, id] { remove(id); }).set(loop().now() + Handshaker::deadline);
+      arrival.deadline.emplace(loop(), [this, id] { remove(id); }).set(loop().now() + owner_.time_limit_);
     }
   }
 
@@ -230,8 +230,9 @@ class HandshakeThread::Acceptor {
   u64 last_arrival_ = 0;
 };
 
-HandshakeThread::HandshakeThread(std::shared_ptr<const TlsContext> context, Priority priority)
-    : context_(std::move(context)), thread_("handshake", priority) {}
+HandshakeThread::HandshakeThread(std::shared_ptr<const TlsContext> context, Priority priority,
+                                 Duration time_limit)
+    : context_(std::move(context)), time_limit_(time_limit), thread_("handshake", priority) {}
 
 HandshakeThread::~HandshakeThread() {
   thread_.join();

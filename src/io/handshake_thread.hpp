@@ -23,7 +23,7 @@ class HandshakeThread {
     std::size_t places = 0;  // for this thread's connections, in each stage before a key is proved
   };
 
-  HandshakeThread(std::shared_ptr<const TlsContext> context, Priority priority);
+  HandshakeThread(std::shared_ptr<const TlsContext> context, Priority priority, Duration time_limit);
   ~HandshakeThread();
 
   void dial(Id id, Address address, Urgency urgency, std::shared_ptr<const Credentials> credentials,
@@ -52,6 +52,7 @@ class HandshakeThread {
   void end_dial(Id id);
 
   std::shared_ptr<const TlsContext> context_;
+  Duration time_limit_;
   LoopThread thread_;
   WorkerPool connector_{"connect", Priority::normal, 1};  // posts to that thread, so it ends first
   std::map<Id, std::unique_ptr<Attempt>> dials_;

@@ -51,10 +51,11 @@ struct Handshaker::State {
   std::atomic<HandshakeThread::Id> next_id = 0;
 };
 
-Handshaker::Handshaker(std::size_t threads, Priority priority) : state_(std::make_unique<State>()) {
+Handshaker::Handshaker(std::size_t threads, Priority priority, Duration time_limit)
+    : state_(std::make_unique<State>()) {
   const auto context = std::make_shared<const TlsContext>();
   do {
-    state_->threads.push_back(std::make_unique<HandshakeThread>(context, priority));
+    state_->threads.push_back(std::make_unique<HandshakeThread>(context, priority, time_limit));
   } while (state_->threads.size() < threads);
 }
 

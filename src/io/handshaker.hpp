@@ -12,7 +12,8 @@ class Handshaker {
   // For connecting and proving keys together. Among many dials to one address, it runs from a dial's turn.
   static constexpr Duration deadline = 5s;
 
-  explicit Handshaker(std::size_t threads = 1, Priority priority = Priority::lowered);
+  explicit Handshaker(std::size_t threads = 1, Priority priority = Priority::lowered,
+                      Duration time_limit = deadline);
   ~Handshaker();
 
  private:

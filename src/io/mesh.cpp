@@ -241,6 +241,10 @@ void Mesh::start(PeerLogic& logic) {
   state_->tend();
 }
 
+bool Mesh::is_dialling() const {
+  return !state_->dials.empty();
+}
+
 void Mesh::send(std::span<const PeerId> peers, const PeerMessage& message) {
   if (peers.empty()) return;
   const SharedBytes frame = frame_of(message);

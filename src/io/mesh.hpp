@@ -18,6 +18,9 @@ class Mesh final : public PeerLinks {
 
   void send(std::span<const PeerId> peers, const PeerMessage& message) override;
 
+  // While a dial is under way, it may yet replace a link to the same process.
+  bool is_dialling() const;
+
  private:
   struct State;
   explicit Mesh(std::unique_ptr<State> state);

@@ -10,6 +10,10 @@ namespace {
 // Fewer seeds than this may well miss a rare kind of event.
 constexpr u64 seeds_for_coverage = 100;
 
+// A range that has missed one goes on for at most this many blocks of further seeds, which must pass too.
+constexpr u64 further_blocks = 3;
+constexpr u64 seeds_per_block = 300;
+
 void print_counts(const Counts& counts) {
   for (const auto& [what, times] : counts) fmt::print("{:>14} {}\n", times, what);
 }
@@ -20,21 +24,31 @@ int tell(u64 seed, const RunResult& result) {
   return result.failure ? 1 : 0;
 }
 
-int run_many(const Campaign& campaign) {
-  const CampaignResult result = run_campaign(campaign);
-  const u64 seeds = result.seeds;
+int run_many(Campaign campaign) {
+  CampaignResult result = run_campaign(campaign);
+  const u64 asked = result.seeds;
+  const bool needs_coverage = asked >= seeds_for_coverage && !campaign.only_moving && !campaign.only_clocks &&
+                              !campaign.only_drills && !campaign.only_wardens;
+  const auto missing = [&] {
+    return needs_coverage ? never_exercised(result.counts, asked) : std::vector<std::string_view>{};
+  };
+  for (u64 block = 0; block < further_blocks && result.failures.empty() && !missing().empty(); ++block) {
+    fmt::print("no {} yet: going on after seed {}\n", missing().front(), campaign.last_seed);
+    campaign.first_seed = campaign.last_seed + 1;
+    campaign.last_seed += seeds_per_block;
+    const CampaignResult more = run_campaign(campaign);
+    result.seeds += more.seeds;
+    result.failures = more.failures;
+    for (const auto& [what, times] : more.counts) result.counts[what] += times;
+  }
   print_counts(result.counts);
-  fmt::print("{} of {} seeds passed\n", seeds - result.failures.size(), seeds);
+  fmt::print("{} of {} seeds passed\n", result.seeds - result.failures.size(), result.seeds);
   if (!result.failures.empty()) {
     fmt::print("replay the first failure with: keelhold-sim --seed {}\n", result.failures.begin()->first);
     return 1;
   }
-  if (seeds < seeds_for_coverage || campaign.only_moving || campaign.only_clocks || campaign.only_drills ||
-      campaign.only_wardens)
-    return 0;
-  const std::vector<std::string_view> missing = never_exercised(result.counts, seeds);
-  for (const std::string_view what : missing) fmt::print("failed: these seeds brought about no {}\n", what);
-  return missing.empty() ? 0 : 1;
+  for (const std::string_view what : missing()) fmt::print("failed: these seeds brought about no {}\n", what);
+  return missing().empty() ? 0 : 1;
 }
 
 bool parse_number(std::string_view text, u64& number) {

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "io/clock.hpp"
 #include "io/floods.hpp"
 #include "io/handshake.hpp"
 #include "io/handshaker.hpp"
@@ -70,7 +71,8 @@ class FloodedListeners : public testing::TestWithParam<Flood> {
   }
 
   EventLoop loop;
-  Handshaker handshaker;
+  // No connection runs out of time, however slow the machine, so whichever is dropped was displaced.
+  Handshaker handshaker{1, Priority::normal, 1h};
   std::shared_ptr<const TlsContext> context = std::make_shared<const TlsContext>();
   std::unique_ptr<Listener> listener =
       Listener::open(loop, handshaker, any_loopback_port, {fresh_key()}, [](Session /*session*/) {}).value();
@@ -78,8 +80,21 @@ class FloodedListeners : public testing::TestWithParam<Flood> {
 };
 
 TEST_P(FloodedListeners, DropOnlyTheFloodersConnectionsAndNameIt) {
+  const u64 before = displaced_connections().total;
   expect_to_get_through([](u32 /*number*/) { return hostile_ip; });
-  EXPECT_EQ(flood_source(loop.now()), hostile_ip);
+  EXPECT_GT(displaced_connections().total, before + 600);
+  EXPECT_EQ(displaced_connections().main_source, hostile_ip);
+}
+
+// Whether those make a flood depends on their rate, so here the time is made up.
+TEST(Floods, AreNamedFromTwoHundredDisplacedConnectionsInASecond) {
+  static Time now = Clock().now();
+  now += 1h;
+  for (int count = 1; count < 200; ++count) note_displaced_connection(hostile_ip, now += 4ms);
+  EXPECT_EQ(flood_source(now), std::nullopt);
+  note_displaced_connection(honest_ip, now);
+  EXPECT_EQ(flood_source(now), hostile_ip);
+  EXPECT_EQ(flood_source(now + 10s), std::nullopt);
 }
 
 TEST_P(FloodedListeners, AreNotFooledByANewAddressForEachConnection) {

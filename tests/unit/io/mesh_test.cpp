@@ -114,6 +114,24 @@ TEST_F(Meshes, ProcessesThatStartTogetherSettleOnOneLinkForEachPair) {
     return std::ranges::all_of(all,
                                [](auto& one) { return one->peers.size() == 3 && one->pieces.size() > 300; });
   }));
+  // Two dials may have crossed, and the one that both ends prefer may be the last to end. The links have
+  // settled once nobody dials, and each has carried a message both ways since.
+  const auto is_linked = [](auto& one) { return one->peers.size() == 3 && !one->mesh->is_dialling(); };
+  const auto ups = [&] {
+    std::size_t sum = 0;
+    for (auto& one : all) sum += one->ups;
+    return sum;
+  };
+  u32 round = 0;
+  std::size_t ups_before_round = 0;
+  ASSERT_TRUE(run_until(loop, [&] {
+    if (!std::ranges::all_of(all, is_linked)) return false;
+    if (ups() != std::exchange(ups_before_round, ups())) {
+      ++round;
+      for (auto& one : all) one->broadcast(round, 0);
+    }
+    return std::ranges::all_of(all, [&](auto& one) { return std::ranges::count(one->pieces, round) == 3; });
+  }));
   const auto settled = all[0]->peers;
   run_for(loop, 4s);  // longer than a link may be silent
   EXPECT_EQ(all[0]->peers, settled);
