@@ -10,6 +10,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
+from harness.drive import Drive, own_mounts  # noqa: E402
 from harness.gateway import HttpGateway  # noqa: E402
 from storm.network import own_network  # noqa: E402
 
@@ -42,6 +43,21 @@ def network():
         except PermissionError:
             pytest.skip("needs the right to make a network namespace")
         yield
+
+
+@pytest.fixture
+def drive(scratch):
+    """A file system on a loop device, which only this test sees. Ask for it before new_cluster."""
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(own_mounts())
+        except PermissionError:
+            pytest.skip("needs the right to make a mount namespace")
+        drive = Drive(scratch)
+        if not drive.mount():
+            pytest.skip("needs the right to mount a loop device")
+        stack.callback(drive.remove)
+        yield drive
 
 
 @pytest.fixture
