@@ -1,0 +1,62 @@
+"""The runs of tests/faults/faults.py, which docs/promise-list.md describes. FAULTS_SEED=word draws other faults."""
+
+import os
+import shlex
+import subprocess
+import sys
+
+import pytest
+
+from harness.programs import BUILD, ROOT
+
+pytestmark = [pytest.mark.soak, pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for namespaces and loop devices")]
+
+SEVEN = "--replicas 7 --period 30"
+PEAK = "--rate 30000 --gateways 6000 --accounts 2000000 --period 40 --segment-bits 16 --long 0"
+# No more than f seats are hit, and each round lasts longer than a request may wait.
+NARROW = "--hold 12 --long 0"
+RUNS = {
+    "seven": SEVEN,
+    "no_doors": "--doors 0",
+    "long_outages": "--long 0.7",
+    "no_scheduled_rebuilds": "--period 960",
+    "many_shards": "--doors 2 --up '--shard-size 2MB --history 10MB'",
+    "hostile": "--hostile persist",
+    "hostile_seven": f"--hostile persist {SEVEN}",
+    "hostile_leader": f"--hostile persist --leaders --faults rebuild,strangers --seconds 660 {NARROW}",
+    "roaming": "--hostile roam",
+    "roaming_seven": f"--hostile roam {SEVEN}",
+    "hostile_doors": "--hostile doors --up=--kill-first",
+    "strangers": f"--faults strangers,leased_strangers,headers,relay,payroll {NARROW}",
+    "old_disks": "--faults swap,replace_warden,kill,crash",
+    "damaged_wardens": "--faults damage_warden,kill,crash",
+    "old_wardens": "--faults old_warden,kill,crash",
+    "power_cuts": "--power-cuts --faults crash,crash_seat,gateway,spoil,replace_warden,cut_seat",
+    "bad_disks": "--power-cuts --faults fill,stall,fail,crash,kill,gateway",
+    "peak": PEAK,
+    "peak_hostile": f"--hostile persist {PEAK}",
+    "peak_seven": f"--replicas 7 {PEAK}",
+    "peak_seven_hostile": f"--replicas 7 --hostile persist {PEAK}",
+    "peak_power_cuts": f"--doors 0 --power-cuts {PEAK}",
+}
+
+
+def run(script, *arguments):
+    done = subprocess.run([sys.executable, ROOT / "tests" / "faults" / script, *arguments], capture_output=True, text=True,
+                          env=os.environ | {"PATH": f"{BUILD / 'bin'}:{os.environ['PATH']}"})
+    print(done.stdout)
+    assert done.returncode == 0, done.stdout[:3000] + done.stderr[-3000:]
+
+
+def play(scratch, flags):
+    run("faults.py", "--out", scratch / "run", "--seed", os.environ.get("FAULTS_SEED", "1"), *shlex.split(flags))
+
+
+@pytest.mark.parametrize("name", RUNS)
+def test_no_promise_is_broken(scratch, name):
+    play(scratch, RUNS[name])
+
+
+def test_the_judges_pass_a_true_run_and_name_each_lie_planted_in_it(scratch):
+    play(scratch, "--keep")
+    run("plant-lies.py", scratch / "run")

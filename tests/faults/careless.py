@@ -1,0 +1,307 @@
+"""A member that runs its gateway twice, restores backups and damages outboxes, while its programs retry their keys.
+
+A gateway may then refuse to pay for good, so each episode takes a new gateway number. Whatever happens, no key may pay
+twice, no final answer may be false, and no gateway may crash. After kills alone, every key must get its verdict.
+The export has no references, so the payments of one number differ in their amounts.
+"""
+
+import collections
+import http.client
+import itertools
+import json
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from contextlib import suppress
+
+FIRST_PORT = 8600
+MISHAPS = ["twin", "twin", "restore", "restore", "lose", "damage", "damage", "damage_in_use", "mix_files", "readmit", "unnamed", "kill"]
+
+
+def outbox_files(directory):
+    return sorted(file for file in directory.rglob("*.sqlite*") if file.stat().st_size and not file.name.endswith("shm"))
+
+
+class Machine:
+    """A gateway with a directory of its own, as in production."""
+
+    def __init__(self, episode, number, outbox=None):
+        self.episode, self.number, self.child = episode, number, None
+        self.port = next(episode.member.ports)
+        self.home = episode.home / f"machine{self.port}"
+        self.home.mkdir(parents=True)
+        shutil.copy(episode.run.dir / "genesis", self.home)
+        (self.home / "key").touch(0o600)
+        (self.home / "key").write_bytes((episode.run.dir / "keys" / "gateways").read_bytes()[32 * number:][:32])
+        if outbox:
+            shutil.copytree(outbox, self.home / "gateways")
+        self.flags = ["--dir", self.home, "--gateway", str(number), "--key", self.home / "key"]
+        self.start()
+
+    def start(self):
+        with open(self.home / "log", "a") as log:
+            self.child = subprocess.Popen(["keelhold", "gateway", *self.flags, "--timeout", "1", "--listen", f"127.0.0.1:{self.port}"],
+                                          stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def kill(self):
+        self.child.kill()
+        if (code := self.child.wait()) != -signal.SIGKILL:
+            self.episode.broke("gateway ended by itself", f"with {code}: {(self.home / 'log').read_text(errors='replace')[-300:]}")
+
+    def files(self):
+        return outbox_files(self.home / "gateways")
+
+    def ask(self, path, key=None, body=None, named=True):
+        headers = {"Keelhold-Gateway": str(self.number)} if named else {}
+        headers |= {"Idempotency-Key": key, "Content-Type": "application/json"} if key else {}
+        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=3)
+        try:
+            connection.request("POST" if key else "GET", path, body and json.dumps(body), headers)
+            reply = connection.getresponse()
+            return reply.status, reply.read().decode()
+        except (OSError, http.client.HTTPException):
+            return 0, ""
+        finally:
+            connection.close()
+
+
+class Order:
+    def __init__(self, key, payments, sent_us):
+        self.key, self.payments, self.sent_us, self.told, self.is_final = key, payments, sent_us, [], False
+
+
+class Episode:
+    def __init__(self, member, number):
+        self.member, self.run, self.number, self.counts = member, member.driver, number, member.counts
+        self.chance, self.home = random.Random(f"{member.seed}/careless/{number}"), member.driver.out / "careless" / str(number)
+        self.amounts, self.orders, self.finals, self.story, self.backups = itertools.count(1), [], [], [], []
+        self.paying, self.over, self.sibling = True, False, None
+        self.machines = [Machine(self, number)]
+
+    def broke(self, what, detail):
+        self.run.broke(what, f"gateway {self.number} after {self.story}: {detail}")
+
+    # ---- The member's programs
+
+    def new_order(self, chance):
+        debit = self.number % self.member.institutions + self.member.institutions * chance.randrange(4)
+        amounts = [next(self.amounts) for _ in range(chance.choice([1, 1, 1, 3, 12]))]
+        payments = [{"debit": str(debit), "credit": str(debit + 1), "amount": str(amount), "reference": f"r{amount}"} for amount in amounts]
+        self.orders.append(order := Order(f"k{amounts[0]}", payments, self.run.now_us()))
+        return order
+
+    def hear(self, order, payment, said):
+        self.counts[said["status"]] += 1
+        if said["status"] in ("settled", "declined") and any(said.get(field) != payment[field] for field in payment):
+            self.broke("an answer about another payment", f"asked about {payment}, and told {said}")
+        elif said["status"] in ("settled", "declined", "discarded"):
+            self.finals.append((order, payment, said, self.run.now_us()))
+
+    def post(self, machine, order, named=True):
+        batch = len(order.payments) > 1
+        code, text = machine.ask("/v1/batches" if batch else "/v1/transfers", order.key,
+                                 {"transfers": order.payments} if batch else order.payments[0], named)
+        self.counts[f"http {code}"] += 1
+        if code in (200, 202):
+            for payment, said in zip(order.payments, json.loads(text)["transfers"] if batch else [json.loads(text)], strict=True):
+                self.hear(order, payment, said)
+                order.told.append((payment, said))
+            order.is_final |= code == 200
+        elif code not in (0, 503) and named:
+            self.broke("http", f"key {order.key}: {code} {text[:300]}")
+
+    def look_up(self, machine, order, payment, told, receipt):
+        origin = f"?origin={told['origin']}" if "origin" in told else ""
+        code, text = machine.ask(f"/v1/transfers/{told['id']}{'/receipt' * receipt}{origin}")
+        self.counts[f"{'receipt' if receipt else 'look-up'} {code}"] += 1
+        if code == 404 and told["status"] in ("settled", "declined") and not receipt:
+            self.broke("a verdict is denied", f"{told}: {text[:300]}")
+        elif code == 200 and not receipt:
+            self.hear(order, payment, json.loads(text))
+        elif code == 200:
+            (file := self.home / f"receipt-{threading.get_ident()}").write_text(text)
+            done = subprocess.run(["keelhold", "receipt", "verify", "--genesis", self.run.dir / "genesis", "--json", file], capture_output=True, text=True)
+            proved = json.loads(done.stdout) if not done.returncode else {}
+            if "outcome" in proved and "amount" in proved and str(proved["amount"]) not in (payment["amount"], "0"):
+                self.broke("an answer about another payment", f"the receipt for {told} of {payment} proves {proved}")
+
+    def call(self, index):
+        chance = random.Random(f"{self.member.seed}/careless/{self.number}/{index}")
+        while not self.over:
+            machine, draw, waiting = chance.choice(self.machines), chance.random(), [o for o in self.orders if not o.is_final]
+            if not self.orders or draw < 0.35 and self.paying and len(waiting) < 40:
+                self.post(machine, self.new_order(chance))
+            elif waiting and draw < 0.6:
+                self.post(machine, chance.choice(waiting))
+            elif (order := chance.choice(self.orders[-chance.choice([8, 1000]):])).told and draw > 0.85:
+                self.look_up(machine, order, *chance.choice(order.told), receipt=chance.random() < 0.15)
+            else:
+                self.post(machine, order)
+            time.sleep(chance.random() * 0.08)
+
+    # ---- Its mishaps. Each is given a machine that runs.
+
+    def back_up(self, machine):
+        """As a snapshot of its disk would."""
+        machine.child.send_signal(signal.SIGSTOP)
+        time.sleep(0.05)
+        with suppress(OSError):
+            self.backups.append(shutil.copytree(machine.home / "gateways", self.home / f"backup{len(self.backups)}"))
+        machine.child.send_signal(signal.SIGCONT)
+
+    def kill(self, machine, meanwhile=lambda: None):
+        machine.kill()
+        with suppress(OSError, IndexError):  # it may have had no outbox yet
+            meanwhile()
+        machine.start()
+
+    def twin(self, machine):
+        self.back_up(machine)
+        self.machines.append(Machine(self, self.number, self.chance.choice([None, *self.backups[-2:], *self.backups[-1:]])))
+
+    def lose(self, machine):
+        self.kill(machine, lambda: shutil.rmtree(machine.home / "gateways"))
+
+    def restore(self, machine):
+        def put_back():
+            shutil.rmtree(machine.home / "gateways")
+            shutil.copytree(self.chance.choice(self.backups[-2:]), machine.home / "gateways")
+        self.kill(machine, put_back)
+
+    def mix_files(self, machine):
+        def put_one_back():
+            file = self.chance.choice(outbox_files(backup := self.chance.choice(self.backups)))
+            shutil.copy(file, machine.home / "gateways" / file.relative_to(backup))
+        self.kill(machine, put_one_back)
+
+    def damage_in_use(self, machine):
+        with suppress(OSError, IndexError):
+            file = self.chance.choice(machine.files())
+            places = [place for place, byte in enumerate(file.read_bytes()[:self.chance.choice([4096, None, None])]) if byte]
+            with file.open("r+b") as opened:
+                for place in self.chance.choices(places, k=self.chance.choice([1, 1, 20])):
+                    opened.seek(place)
+                    byte = opened.read(1)[0]
+                    opened.seek(place)
+                    opened.write(bytes([byte ^ 1 << self.chance.randrange(8)]))
+
+    def damage(self, machine):
+        self.kill(machine, lambda: self.damage_in_use(machine))
+
+    def readmit(self, machine):
+        key = json.loads(subprocess.check_output(["keelhold", "admin", "show", "--json", machine.home / "key"]))["public_key"]
+        for words in ["revoke-gateway"], ["admit-gateway", "--institution", self.number % self.member.institutions, "--public-key", key]:
+            self.command("admin", *words, "--dir", self.run.dir, "--gateway", self.number)
+            time.sleep(1.5)
+
+    def unnamed(self, machine):
+        """A caller that names no gateway, and reaches the member's other one with its retry."""
+        self.sibling = self.sibling or Machine(self, self.number + self.member.institutions)
+        time.sleep(1)
+        order = self.new_order(self.chance)
+        for one in machine, self.sibling:
+            self.post(one, order, named=False)
+
+    def command(self, *words):
+        done = subprocess.run(["keelhold", *map(str, words), "--timeout", "4"], capture_output=True, text=True)
+        self.counts[f"{words[0]} {words[1]} {'done' if not done.returncode else 'refused'}"] += 1
+        if done.returncode < 0:
+            self.broke("crash", f"{words}: {done.stderr[-300:]}")
+
+    def tidy(self, machine):
+        """Every command that an owner may try on an outbox that does not pay."""
+        verb = self.chance.choice(["release", "release", "discard"])
+        self.story.append(verb)
+        self.kill(machine, lambda: [self.command("outbox", *words, *machine.flags) for words in [["resume"]] * self.member.can_resume + [[verb, "--all"]]])
+
+    def play(self, mishaps):
+        callers = [threading.Thread(target=self.call, args=[index], daemon=True) for index in range(3)]
+        for caller in callers:
+            caller.start()
+        for mishap in mishaps:
+            time.sleep(self.chance.uniform(0.5, 2))
+            self.back_up(machine := self.chance.choice(self.machines))
+            time.sleep(self.chance.choice([0, 0.1, 1]))
+            self.story.append(mishap)
+            self.counts[mishap] += 1
+            getattr(self, mishap)(machine)
+            if mishap == "readmit" or mishap not in ("kill", "unnamed") and self.chance.random() < 0.5:
+                time.sleep(1.5)
+                self.tidy(self.chance.choice(self.machines))
+        time.sleep(2)
+        self.paying = False
+        while set(mishaps) == {"kill"} and (waiting := [order.key for order in self.orders if not order.is_final]):
+            if self.run.abandoned:
+                self.broke("unanswered", waiting[:5])
+                break
+            time.sleep(0.2)
+        self.over = True
+        for caller in callers:
+            caller.join()
+        for machine in self.machines + [self.sibling] * bool(self.sibling):
+            machine.kill()
+
+    # ---- Judging
+
+    def judge(self, entries):
+        """`entries` are the journal's rows for this number and its sibling. Returns the rows for the record."""
+        sent = {payment["amount"]: (order, payment) for order in self.orders for payment in order.payments}
+        of_amount, heard, rows = collections.defaultdict(list), {}, []
+        for entry in entries:
+            of_amount[entry[5]].append(entry)
+        for amount, found in of_amount.items():
+            if amount == "0":  # a discard
+                continue
+            if amount not in sent or any(entry[3:5] != [sent[amount][1]["debit"], sent[amount][1]["credit"]] for entry in found):
+                self.broke("invented transfer", found)
+            elif len(found) > 1:
+                self.broke("a key paid twice", f"{sent[amount][0].key}: {found}")
+        for order, payment, said, done_us in self.finals:
+            found = of_amount.get(payment["amount"], [])
+            if said["status"] == "discarded":
+                if found:
+                    self.broke("a discarded payment was paid", f"{order.key}: {said['id']}, {found}")
+            elif not any([entry[0], entry[2], entry[6]] == [said["position"], said["id"], said.get("reason", "ok")] for entry in found):
+                self.broke("a false verdict", f"{order.key}: {said}, but the journal has {found}")
+            else:
+                heard[said["position"]] = min(done_us, heard.get(said["position"], done_us))
+        for position, gateway, id, debit, credit, amount, outcome in entries:
+            sent_us = sent[amount][0].sent_us if amount in sent else 0
+            answer = (heard[position], outcome, position) if position in heard else (None, "unknown", "")
+            rows.append((sent_us, answer[0], gateway, "transfer", id, debit, credit, amount, *answer[1:], ""))
+        return rows
+
+
+class CarelessMember(threading.Thread):
+    """Plays one episode after another, with the gateway numbers from `first` on. It needs two for each institution."""
+
+    def __init__(self, run, seed, first, institutions):
+        super().__init__(daemon=True)
+        self.driver, self.seed, self.first, self.institutions = run, seed, first, institutions
+        self.episodes, self.counts, self.ports = [], collections.Counter(), itertools.count(FIRST_PORT)
+        self.can_resume = not subprocess.run(["keelhold", "outbox", "resume", "--help"], capture_output=True).returncode
+
+    def run(self):
+        for index in range(self.institutions):
+            if self.driver.ending or not self.driver.playing:
+                break
+            self.episodes.append(episode := Episode(self, self.first + index))
+            mishaps = [self.driver.draw("mishap", MISHAPS, episode.chance) for _ in range(episode.chance.randint(1, 3))]
+            episode.play(["kill"] * 3 if index % 6 == 5 else mishaps)
+            self.driver.say("gateway", episode.number, "went through", episode.story)
+
+    def end(self):
+        for episode in self.episodes:
+            for machine in episode.machines + [episode.sibling] * bool(episode.sibling):
+                machine.child.kill()
+
+    def judge(self, journal):
+        entries = collections.defaultdict(list)
+        with open(journal) as lines:
+            for entry in (line.rstrip().split(",") for line in lines):
+                if int(entry[1]) >= self.first:
+                    entries[(int(entry[1]) - self.first) % self.institutions].append(entry)
+        return [row for index, episode in enumerate(self.episodes) for row in episode.judge(entries[index])]

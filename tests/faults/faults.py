@@ -1,0 +1,1123 @@
+#!/usr/bin/env python3
+"""Plays random faults against real processes under load, and judges every answer and the cluster's recovery.
+Run as root, with keelhold, keelhold-check, nft, node, openssl and cc on the PATH:  faults.py --out DIR [--seed S] [--help for more]
+
+It runs in a network namespace of its own, and starts each warden and agent itself, as systemd would. A preloaded
+shim makes every host dial from its own address, so partitions are tight. Beside `keelhold bench`, threads pay and read
+through HTTP gateways that are killed, paused and cut off too, and a careless member (careless.py) misuses further ones.
+Only f seats at a time lose data or lie; any number may stop.
+DIR keeps the logs, faults.log and result.json. The exit status is 1 if any promise was broken. A seed fixes the draws, not the timing.
+
+    faults.py --out r1                                       # 4 seats, 500 requests a second, 5 minutes
+    faults.py --out r2 --replicas 7 --period 30 --hostile persist      # or roam, or doors; --doors 0; --long 0.7
+    faults.py --out r3 --period 960                          # no scheduled rebuild hides a process that is stuck
+    faults.py --out r4 --power-cuts --faults crash,crash_seat,gateway,fill,stall,fail
+    faults.py --out r5 --faults swap,replace_warden,kill,crash
+    faults.py --out r6 --rate 30000 --gateways 6000 --accounts 2000000 --period 40 --segment-bits 16 --long 0    # 12 cores, 8 GB of disk
+    faults.py --out r7 --faults strangers,headers,relay,payroll --hold 12 --long 0     # none of these excuses a long wait
+    faults.py --out r8 --hostile persist --leaders --kinds censor,equivocate --faults rebuild --hold 15 --long 0
+
+tests/cluster/test_faults.py has the runs of `make soak`, and docs/promise-list.md the promises.
+"""
+import argparse
+import collections
+import fcntl
+import http.client
+import json
+import os
+import random
+import re
+import shlex
+import shutil
+import signal
+import ssl
+import struct
+import subprocess
+import sys
+import threading
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from careless import CarelessMember
+from strangers import listening_addresses, relaying, send_endless_header
+
+SHIM = r"""
+#define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static struct sockaddr_in source = {.sin_family = AF_INET};
+__attribute__((constructor)) static void start(void) {
+  if (getenv("FAULT_SOURCE")) inet_aton(getenv("FAULT_SOURCE"), &source.sin_addr);
+}
+int connect(int fd, const struct sockaddr* to, socklen_t size) {
+  int on = 1;
+  if (source.sin_addr.s_addr && to->sa_family == AF_INET &&
+      !setsockopt(fd, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on))
+    bind(fd, (struct sockaddr*)&source, sizeof source);
+  return syscall(SYS_connect, fd, to, size);
+}
+"""
+TICKS = os.sysconf("SC_CLK_TCK")
+LASTING_ALARMS = {"repeated_crashes", "forbidden_address", "connection_flood"}
+HANDOVER_STEPS = ["starting incarnation \\d+:", "fetches checkpoint", "installed checkpoint", "handing over", "handing over",
+                  "handing over", "begins after block", "fills the seat", "wiping incarnation", "starting a copy",
+                  "wiping the old copy", "of door \\d+: ", "has replaced"]
+# Each needs a whole cluster. All but the first are played only if --faults names them.
+LOSSES = ["spoil", "swap", "replace_warden", "damage_warden", "old_warden"]
+ON_SUSPECTS = [*LOSSES, "relay", "leased_strangers"]
+HITS_NO_SEAT = ["gateway", "rebuild", "strangers", "headers", "payroll"]
+MOST_MEGABYTES = {"replica": 1500, "gateway": 1024, "console": 1024}  # as the runbook and the systemd units have it
+HERE = Path(__file__).resolve().parent
+CLOCK_SLACK_US = 100_000  # between bench's clock and ours, for a judge that takes one record
+
+
+def arguments():
+    p = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    p.add_argument("--out", type=Path, required=True)
+    p.add_argument("--seed", default="1")
+    for name, value in dict(replicas=4, doors=1, period=20, accounts=2000, gateways=200, institutions=40, rate=500,
+                            seconds=300, calm=70, http=3, members=3, patience=150, linger=0, largest_batch=1000,
+                            careless=1, payroll=40, hold=0, longest_wait=10).items():
+        p.add_argument("--" + name.replace("_", "-"), type=int, default=value)
+    p.add_argument("--segment-bits", type=int, default=10)
+    p.add_argument("--up", default="", help="more flags for `keelhold up`")
+    p.add_argument("--hostile", choices=["no", "persist", "roam", "doors"], default="no")
+    p.add_argument("--leaders", action="store_true", help="the hostile seats are the leader's and the next ones")
+    p.add_argument("--kinds", help="the attacks to draw from, joined by commas")
+    p.add_argument("--faults", help="the faults to draw from, joined by commas")
+    p.add_argument("--long", type=float, default=0.06, help="the share of faults that outlast a lease")
+    p.add_argument("--power-cuts", action="store_true", help="give each host a file system of its own, which loses all unsynced writes when the host goes down")
+    p.add_argument("--trace-command", help="prints a trace, in place of bench's own workload")
+    p.add_argument("--judge", default=HERE / "second-judge.py", help="one more checker, called with one merged record and the journal")
+    p.add_argument("--keep", action="store_true", help="keep the records and the cluster after a good run too")
+    return p.parse_args()
+
+
+def read(path):
+    try:
+        return Path(path).read_text(errors="replace")
+    except OSError:
+        return ""
+
+
+def in_parallel(job, items):
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(job, items))
+
+
+class Process(collections.namedtuple("Process", "pid start")):
+    """A pid with its start time, so that no signal reaches a stranger who inherited the number."""
+
+    @staticmethod
+    def of(pid):
+        fields = read(f"/proc/{pid}/stat").rpartition(")")[2].split()
+        return Process(pid, int(fields[19])) if fields and fields[0] not in "ZX" else None
+
+    def family(self):
+        found = [self]
+        with suppress(OSError):
+            for task in os.listdir(f"/proc/{self.pid}/task"):
+                for pid in read(f"/proc/{self.pid}/task/{task}/children").split():
+                    found += child.family() if (child := Process.of(int(pid))) else []
+        return found
+
+    def role(self):
+        return {"keelhold-replic": "replica", "keelhold-vault": "vault", "keelhold-door": "door",
+                "keelhold": "daemon"}.get(read(f"/proc/{self.pid}/comm").strip())
+
+    def age(self):
+        return time.clock_gettime(time.CLOCK_BOOTTIME) - self.start / TICKS
+
+    def signal(self, number):
+        if Process.of(self.pid) == self:
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, number)
+
+
+class Unit:
+    """A warden, an agent, the console or an HTTP gateway. It is started again when it ends, unless it is held down."""
+
+    def __init__(self, name, kind, seat, address, command, log):
+        self.name, self.kind, self.seat, self.address, self.command, self.log = name, kind, seat, address, command, log
+        self.child = self.process = None
+        self.held, self.killed, self.not_before = 0, False, 0
+        self.home = self.image = self.stalled = None
+        self.may_exit_until = 0
+
+    def move_to_own_file_system(self, home):
+        self.home, self.image = home, run.out / f"{self.name}.ext4"
+        subprocess.run(["mkfs.ext4", "-qF", "-J", "size=8", "-N", "20000", "-d", home, self.image, "3G" if args.gateways > 1000 else "512M"], check=True, stdout=subprocess.DEVNULL)
+        self.mount()
+
+    def mount(self):
+        for _ in range(100):  # a sandbox that is being set up may still hold the dead file system
+            if not subprocess.run(["mount", "-o", "loop,discard,commit=300,noauto_da_alloc", self.image, self.home], capture_output=True).returncode:
+                with suppress(OSError):
+                    return (self.home / "lost+found" / "filler").write_text("")
+                subprocess.run(["umount", "-l", self.home])
+            time.sleep(0.1)
+        sys.exit(f"cannot mount {self.image}")
+
+    def cut_power(self):
+        with suppress(OSError):  # it may have failed already
+            directory = os.open(self.home, os.O_RDONLY)
+            fcntl.ioctl(directory, 0x8004587D, struct.pack("I", 2))  # EXT4_IOC_SHUTDOWN, without flushing the log
+            os.close(directory)
+
+    def stall_disk(self):
+        if self.stalled is None:
+            self.stalled = os.open(self.home, os.O_RDONLY)
+            with suppress(OSError):
+                fcntl.ioctl(self.stalled, 0xC0045877, 0)  # FIFREEZE
+
+    def free_disk(self):
+        if (directory := self.stalled) is not None:
+            self.stalled = None
+            with suppress(OSError):
+                fcntl.ioctl(directory, 0xC0045878, 0)  # FITHAW
+            os.close(directory)
+
+    def fill_disk(self):
+        with suppress(OSError), open(self.home / "lost+found" / "filler", "ab") as filler:
+            for size in 1 << 28, 1 << 24, 1 << 20, 1 << 16, 1 << 12:
+                with suppress(OSError):
+                    for _ in range(64):
+                        os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, size)
+
+    def unfill_disk(self):
+        self.free_disk()
+        with suppress(OSError), open(self.home / "lost+found" / "filler", "wb") as filler:
+            os.fsync(filler.fileno())
+        self.may_exit_until = time.monotonic() + 5
+
+    def remount(self):
+        subprocess.run(["umount", "-l", self.home], check=True)
+        self.mount()
+
+    def tend(self):
+        if self.child and self.child.poll() is not None:
+            if not self.killed and (time.monotonic() > self.may_exit_until or self.child.returncode not in (1, -9)):
+                run.note_exit(self)
+            self.child, self.process, self.not_before = None, None, time.monotonic() + 0.3
+        if not self.child and not self.held and time.monotonic() > self.not_before:
+            with open(self.log, "a") as log:
+                self.child = subprocess.Popen(self.command, stdout=log, stderr=log, stdin=subprocess.DEVNULL, start_new_session=True, env={
+                    "PATH": os.environ["PATH"], "LD_PRELOAD": str(run.out / "shim.so"), "FAULT_SOURCE": self.address,
+                    **{k: v for k, v in os.environ.items() if k in ("TMPDIR", "KEELHOLD_DEBUG")}})
+            self.process, self.killed = Process.of(self.child.pid), False
+
+    def family(self):
+        process = self.process
+        return process.family() if process else []
+
+
+class Member(threading.Thread):
+    """Pays and reads through one HTTP gateway, as docs/developer/README.md says, and records it all."""
+
+    def __init__(self, number, port, index):
+        super().__init__(daemon=True)
+        self.number, self.port, self.name = number, port, f"{number}-{index}"
+        self.tls = run.tls_at.get(port)
+        self.chance = random.Random(f"{args.seed}/{self.name}")
+        self.rows, self.lines, self.paid, self.counts = [], [], [], collections.Counter()
+        self.waiting_since = None
+
+    def ask(self, path, key=None, body=None, seen=None):
+        """Repeats until the answer is final. Returns when it was first sent, when it was answered, and the answer."""
+        self.asking = path
+        first = self.waiting_since = run.now_us()
+        headers = {"Keelhold-Gateway": str(self.number)} | ({"Idempotency-Key": key, "Content-Type": "application/json"} if key else {})
+        headers |= {"Authorization": f"Bearer {run.token}"} if self.tls else {}
+        while not run.abandoned:
+            sent = run.now_us()
+            timeout = self.chance.choice([0.01, 5, 5, 5, 5, 5, 5, 5])
+            connection = (http.client.HTTPSConnection("127.0.0.1", self.port, timeout=timeout, context=self.tls) if self.tls
+                          else http.client.HTTPConnection("127.0.0.1", self.port, timeout=timeout))
+            try:
+                connection.request("POST" if key else "GET", path, body and json.dumps(body), headers)
+                reply = connection.getresponse()
+                code, text = reply.status, reply.read().decode()
+            except (OSError, http.client.HTTPException):
+                code, text = 0, ""
+            finally:
+                connection.close()
+            self.counts[f"http {code}"] += 1
+            if code == 200:
+                self.waiting_since = None
+                return first if key else sent, run.now_us(), text if path.endswith("receipt") else json.loads(text)
+            if code not in (0, 202, 503) or '"held"' in text or "outbox-unsafe" in text:
+                run.broke("http", f"gateway {self.number} {path} {key}: {code} {text[:300]}")
+                time.sleep(1)
+                if code not in (202, 503):
+                    break
+            if code == 202 and seen is not None:
+                seen.append(json.loads(text))
+            time.sleep(0.05 + self.chance.random() / 5)
+        raise TimeoutError
+
+    def own(self):
+        return self.number % args.institutions + args.institutions * self.chance.randrange(4)
+
+    def verdict(self, op, sent, done, payment, said):
+        if said["status"] not in ("settled", "declined") or any(said[k] != payment[k] for k in payment):
+            return run.broke("http", f"gateway {self.number} was asked {payment} and said {said}")
+        self.rows.append((sent, done, self.number, op, said["id"], payment["debit"], payment["credit"], payment["amount"],
+                          said.get("reason", "ok"), said["position"], ""))
+
+    def post(self, op, key, payments):
+        seen, batch = [], len(payments) > 1
+        try:
+            sent, done, said = self.ask("/v1/batches" if batch else "/v1/transfers", key, {"transfers": payments} if batch else payments[0], seen)
+        except TimeoutError:  # the run has failed already; these rows keep the checker from calling the payments invented
+            for payment, told in zip(payments, seen[-1].get("transfers", seen[-1:]) if seen and op == "transfer" else []):
+                self.rows.append((0, None, self.number, op, told["id"].partition("-")[0], payment["debit"], payment["credit"], payment["amount"], "unknown", "", ""))
+            raise
+        verdicts = said["transfers"] if batch else [said]
+        for payment, verdict in zip(payments, verdicts, strict=True):
+            self.verdict(op, sent, done, payment, verdict)
+        for earlier in seen:
+            for old, new in zip(earlier["transfers"] if batch else [earlier], verdicts):
+                # Until its verdict, an id is told with its origin.
+                if old["id"].partition("-")[0] != new["id"] or (old["status"] != "unknown" and old != new):
+                    run.broke("http", f"key {key} was told {old} and then {new}")
+        positions = [int(v.get("position", -1)) for v in verdicts]
+        if positions != sorted(positions):
+            run.broke("batch order", f"key {key}: {positions[:20]}")
+        return verdicts
+
+    def pay(self):
+        c, key = self.chance, f"k{self.name}-{len(self.paid)}"
+        payments = [{"debit": str(self.own() + (c.random() < 0.02)), "credit": str(c.randrange(4 * args.institutions)),
+                     "amount": str(c.choice([c.randrange(1, 3000)] * 12 + [400_000, 2**62])), "reference": f"r{c.getrandbits(48):x}"}
+                    for _ in range(c.choice([1] * 60 + [2, 5, 17, 40] * 3 + [args.largest_batch] * (c.random() < 0.2)))]
+        self.paid.append((key, payments, self.post("transfer", key, payments)))
+
+    def earlier(self):
+        return self.chance.choice(self.paid[-3:] if self.chance.random() < 0.3 else self.paid)
+
+    def replay(self):
+        key, payments, verdicts = self.earlier()
+        if self.post("resend", key, payments) != verdicts:
+            run.broke("http", f"key {key} got another answer the second time")
+
+    def look_up(self):
+        payment, verdict = self.chance.choice(list(zip(*self.earlier()[1:])))
+        sent, done, said = self.ask(f"/v1/transfers/{verdict['id']}")
+        self.verdict("resend", sent, done, payment, said)
+        if said != verdict:
+            run.broke("http", f"look-up said {said} of {verdict}")
+
+    def receipt(self):
+        verdict = self.chance.choice(self.earlier()[2])
+        file = run.out / f"receipt-{self.name}"
+        file.write_text(self.ask(f"/v1/transfers/{verdict['id']}/receipt")[2])
+        done = subprocess.run(["keelhold", "receipt", "verify", "--genesis", run.dir / "genesis", "--json", file], capture_output=True, text=True)
+        if done.returncode and "expire" in done.stdout + done.stderr:
+            self.counts["receipts expired on arrival"] += 1
+            return
+        said = json.loads(done.stdout) if not done.returncode else {}
+        wanted = {k: v for k, v in verdict.items() if k not in ("status", "reason")} | {"outcome": verdict.get("reason", "ok"), "gateway": str(self.number)}
+        if any(str(said.get(k)) != v for k, v in wanted.items()):
+            run.broke("receipt", f"{done.stdout} {done.stderr} for {verdict}")
+
+    def balance(self):
+        account = self.own()
+        sent, done, said = self.ask(f"/v1/accounts/{account}/balance")
+        self.rows.append((sent, done, self.number, "balance", 0, account, 0, 0, "ok", said["position"], said["balance"]))
+
+    def statement(self):
+        account, limit = self.own(), self.chance.choice([1, 3, 20, 200])
+        pages, lines, cursor = [], [], ""
+        for _ in range(self.chance.choice([1, 1, 4])):
+            sent, done, said = page = self.ask(f"/v1/accounts/{account}/statement?limit={limit}{cursor}")
+            self.rows.append((sent, done, self.number, "balance", 0, account, 0, 0, "ok", said["position"], said["balance"]))
+            pages.append(page)
+            lines += said["transfers"]
+            if "next_cursor" not in said:
+                break
+            cursor = "&cursor=" + said["next_cursor"]
+        asked = len(lines) + ("next_cursor" not in said)  # the last page says that there is no more
+        self.rows.append((*pages[0][:2], self.number, "statement", 0, account, asked, 0, "ok", pages[0][2]["position"], ";".join(l["position"] for l in lines)))
+        self.lines += [",".join(str(l[k]) for k in ("position", "gateway", "id", "debit", "credit", "amount")) + ",ok" for l in lines[:3] + lines[-3:]]
+
+    def run(self):
+        acts = [self.pay] * 10 + [self.replay, self.look_up, self.balance, self.statement] * 2
+        while not run.ending:
+            act = self.pay if not self.paid else self.receipt if self.chance.random() < 0.01 else self.chance.choice(acts)
+            with suppress(TimeoutError):
+                act()
+                self.counts[act.__name__] += 1
+            time.sleep(self.chance.random() * 0.2)
+
+
+class PayrollFile(Member):
+    """Pays one batch of the largest size, and asks about it again at the same time as the payroll's other files."""
+
+    def __init__(self, number, port, index, turn, all_paid):
+        super().__init__(number, port, index)
+        self.turn, self.all_paid = turn, all_paid
+
+    def run(self):
+        key = f"payroll{self.name}"
+        payments = [{"debit": str(self.own()), "credit": str(self.chance.randrange(4 * args.institutions)), "amount": "1", "reference": f"r{line}"}
+                    for line in range(args.largest_batch)]
+        with suppress(TimeoutError):
+            with self.turn:
+                self.paid.append((key, payments, self.post("transfer", key, payments)))
+            self.all_paid.wait()
+            time.sleep(self.chance.random() * 3)
+            self.replay()
+            self.counts["payroll files retried"] += 1
+
+
+class Run:
+    def __init__(self):
+        self.out, self.dir = args.out.resolve(), args.out.resolve() / "cluster"
+        self.chance = random.Random(args.seed)
+        self.f, self.seats = (args.replicas - 1) // 3, range(args.replicas)
+        self.lease = args.period + min(max(args.period / 4, 15), 1200 - args.period)
+        self.broken, self.counts, self.exits, self.peaks = [], collections.Counter(), [], {}
+        self.units, self.members, self.hostile, self.ever_hostile, self.suspects, self.outages = [], [], [], [], [], []
+        self.ending = self.abandoned = self.over = False
+        self.playing, self.careless, self.tls_at, self.token = True, None, {}, os.urandom(32).hex()
+        self.unwell, self.excuses = set(), []  # the seats hit since the cluster was last whole; when those were more than f
+        # The careless member needs two numbers for each institution. The last ones are left to `audit`.
+        self.gateways = args.gateways + args.http + 3 * args.institutions * bool(args.careless)
+        self.lock, self.decks, self.attackers, self.silences = threading.Lock(), {}, [], []
+        self.zero, self.frozen, self.thawed, self.longest_heal = time.time(), 0, 0, 0
+
+    def now_us(self):
+        return int((time.time() - self.zero) * 1e6)
+
+    def say(self, *words):
+        with open(self.out / "faults.log", "a") as log:
+            print(time.strftime("%T", time.gmtime()) + f"{time.time() % 1:.3f}"[1:], f"{time.time() - self.zero:7.2f}", *words, file=log)
+
+    def broke(self, what, detail):
+        if sum(w == what for w, _ in self.broken) < 5:
+            self.broken.append((what, detail))
+            self.say("BROKEN", what, detail)
+
+    def note_exit(self, unit):
+        self.exits.append(f"{unit.name} {unit.child.returncode}")
+        self.broke("ended by itself", f"{unit.name} with {unit.child.returncode}")
+
+    def keelhold(self, verb, *words, **options):
+        return subprocess.run(["keelhold", verb, "--dir", self.dir, *map(str, words)], capture_output=True, text=True, **options)
+
+    def status(self):
+        with suppress(ValueError, subprocess.TimeoutExpired):
+            return json.loads(self.keelhold("status", "--json", timeout=30).stdout)
+        return {}
+
+    # ---- Starting and watching
+
+    def settings(self, one_machine):
+        file = self.dir / "cluster.toml"
+        file.write_text(re.sub(r"one_machine = \w+", f"one_machine = {one_machine}", file.read_text()))
+
+    def start(self):
+        self.out.mkdir(parents=True)
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-xc", "-o", self.out / "shim.so", "-"], input=SHIM, text=True, check=True)
+        made = self.keelhold("up", "--detach", "--replicas", args.replicas, "--doors", args.doors, "--rebuild-period", f"{args.period}s",
+                             "--accounts", args.accounts, "--gateways", self.gateways, "--institutions", args.institutions,
+                             "--opening-balance", 500_000, "--segment-bits", args.segment_bits, *shlex.split(args.up),
+                             *["--drill"] * (args.hostile != "no"))
+        self.keelhold("down")
+        if made.returncode:
+            sys.exit(made.stderr)
+        self.settings(one_machine="false")  # so that `status` asks the wardens, and looks for no supervisor
+        for file in sorted([*self.dir.glob("wardens/*/warden.toml"), *self.dir.glob("hosts/*/agent.toml")]):
+            seat, kind = re.match(r"seat(\d+)-?([a-z]*)", file.parent.name).groups()
+            self.units.append(Unit(file.parent.name, kind or "warden", int(seat), re.search(r'^listen = "([\d.]+)', read(file), re.M)[1],
+                                   ["keelhold", file.stem, "--config", str(file)], self.out / f"seat{seat}.log"))
+            if args.power_cuts:
+                self.units[-1].move_to_own_file_system(file.parent)
+        for i in range(args.http):
+            number = args.gateways + i
+            (home := self.out / f"gateway{number}").mkdir()
+            for name in "genesis", "cluster.toml", "keys":
+                (home / name).symlink_to(self.dir / name)
+            self.units.append(Unit(f"gateway{number}", "gateway", None, f"127.0.1.{i + 1}", ["keelhold", "gateway", "--dir", str(home),
+                              "--gateway", str(number), "--timeout", "2", "--listen", f"127.0.0.1:{8470 + i}"], self.out / "gateways.log"))
+            if i == 1:
+                self.units[-1].command += self.use_tls(8470 + i)
+            if args.power_cuts:
+                self.units[-1].move_to_own_file_system(home)
+            self.members += [Member(number, 8470 + i, k) for k in range(args.members)]
+        self.units.append(Unit("console", "console", None, "127.0.1.100", ["keelhold", "console", "--dir", str(self.dir), "--listen", "127.0.0.1:8469"],
+                               self.out / "console.log"))
+        for job in self.supervise, self.watch:
+            threading.Thread(target=job, daemon=True).start()
+        time.sleep(3)
+        if not self.wait_until_whole():
+            return False
+        self.zero = int(time.time()) + (20 if args.gateways > 1000 else 4)
+        load = ["--rate", args.rate, "--seconds", args.seconds, "--gateways", args.gateways]
+        self.trace = args.trace_command and subprocess.Popen(shlex.split(args.trace_command), stdout=subprocess.PIPE)
+        self.bench = subprocess.Popen(
+            list(map(str, ["keelhold", "bench", "--dir", self.dir, "--record", self.out / "bench.record", "--json", "--start-at", self.zero,
+                           *(["--trace", "-"] if self.trace else load)])),
+            stdin=self.trace.stdout if self.trace else subprocess.DEVNULL, stdout=open(self.out / "bench.json", "w"), stderr=open(self.out / "bench.log", "w"))
+        time.sleep(self.zero + 2 - time.time())
+        for member in self.members:
+            member.start()
+        if args.careless:
+            self.careless = CarelessMember(self, args.seed, args.gateways + args.http, args.institutions)
+            self.careless.start()
+        return True
+
+    def use_tls(self, port):
+        certificate, key, token = (str(self.out / name) for name in ("tls.pem", "tls.key", "token"))
+        Path(token).write_text(self.token)
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate,
+                        "-subj", "/CN=gateway", "-addext", "subjectAltName=IP:127.0.0.1"], check=True, capture_output=True)
+        self.tls_at[port] = ssl.create_default_context(cafile=certificate)
+        return ["--tls-cert", certificate, "--tls-key", key, "--token-file", token]
+
+    def supervise(self):
+        while not self.over:
+            with self.lock:
+                for unit in self.units:
+                    unit.tend()
+            time.sleep(0.05)
+
+    def watch(self):
+        """Ages, memory and descriptors, by what the kernel says."""
+        while not self.over:
+            largest = {}
+            for unit in self.units:
+                for process in unit.family():
+                    if not (role := process.role()) or (role == "daemon" and process != unit.process):
+                        continue
+                    with suppress(OSError, IndexError):
+                        sizes = int(read(f"/proc/{process.pid}/statm").split()[1]) // 256, len(os.listdir(f"/proc/{process.pid}/fd"))
+                        name = role if role != "daemon" else unit.kind if unit.kind in ("warden", "gateway", "console") else "agent"
+                        if sizes[0] > MOST_MEGABYTES.get(name, sizes[0]) and unit.seat not in self.ever_hostile and args.hostile != "roam":
+                            self.broke("memory", f"{name} on {unit.name}: {sizes[0]} MB")
+                        largest[name] = tuple(map(max, zip(sizes, largest.get(name, sizes))))
+                    # A process gets its lease after it starts. With agent and watchdog both stopped, nothing can kill it.
+                    if role != "daemon" and not self.frozen and time.monotonic() > self.thawed + 3:
+                        self.peaks["oldest " + role] = max(self.peaks.get("oldest " + role, 0), round(process.age(), 1))
+                        if process.age() > self.lease + 33 and Process.of(process.pid) == process:
+                            self.broke("outlived its lease", f"{role} {process.pid} on {unit.name}: {process.age():.0f} s")
+            with open(self.out / "sizes.log", "a") as log:
+                print(int(time.time() - self.zero), json.dumps(largest), file=log)
+            for name, sizes in largest.items():
+                self.peaks[name + " MB, files"] = tuple(map(max, zip(sizes, self.peaks.get(name + " MB, files", sizes))))
+            time.sleep(2)
+
+    def ailments(self, status, before):
+        found = [] if len(status.get("seats", [])) == args.replicas else ["no status"]
+        for seat in status.get("seats", []):
+            n = seat["seat"]
+            if n in self.hostile:
+                continue
+            found += [f"seat {n}: {alarm['name']} ({alarm['detail']})" for alarm in seat.get("alarms", []) if not any(name in str(alarm) for name in LASTING_ALARMS)]
+            if not (seat.get("voting") and seat.get("history_complete") and (seat.get("doors_serving") or 0) >= args.doors):
+                found.append(f"seat {n}: voting {seat.get('voting')}, history {seat.get('history_complete')}, doors {seat.get('doors_serving')}")
+            found += [f"seat {n}: no new {count}" for count, least in before.get(n, {}).items() if (seat.get(count) or 0) < least]
+        now = self.now_us()
+        found += [f"member {m.name} waits for {m.asking}" for m in self.members if (since := m.waiting_since) and now - since > 4e6]
+        return found
+
+    def wait_until_whole(self, renewed=(), times=1):
+        """Every honest seat votes without an alarm, no HTTP request is stuck, and the seats `renewed` are on new disks."""
+        began, before = time.monotonic(), {}
+        counts = ["rebuilds"] + ["shard_rebuilds"] * SHORT + ["door_rebuilds"] * (SHORT and args.doors > 0)
+        while time.monotonic() < began + args.patience:
+            status = self.status()
+            for seat in status.get("seats", []):
+                if seat["seat"] in renewed and seat.get("rebuilds") is not None:
+                    if seat["seat"] not in before and not SHORT:
+                        self.rebuild([seat["seat"]])
+                    before.setdefault(seat["seat"], {count: seat[count] + times for count in counts})
+            if not (ailments := self.ailments(status, before)) and set(before) == set(renewed):
+                self.say(f"whole after {time.monotonic() - began:.1f} s")
+                self.unwell.clear()
+                for excuse in self.excuses:
+                    excuse[1] = min(excuse[1], self.now_us())
+                self.longest_heal = max(self.longest_heal, 0 if renewed else time.monotonic() - began)
+                return True
+            if time.monotonic() > began + min(args.period, 30) + 10 and int(time.monotonic() - began) % 10 == 0:
+                self.say("still", "; ".join(ailments)[:600])
+            time.sleep(1)
+        (self.out / "stuck.json").write_text(json.dumps(status, indent=1))
+        self.broke("not healed", f"{args.patience} s after the faults: {ailments[:12]}")
+        return False
+
+    # ---- Faults. Each takes the seats that it hits, and leaves its undoing on self.undo.
+
+    def draw(self, deck, cards, chance=None):
+        if not self.decks.get(deck):
+            self.decks[deck] = (chance or self.chance).sample(cards, len(cards))
+        return self.decks[deck].pop()
+
+    def hosts(self, seats, part="seat"):
+        units = [u for u in self.units if u.seat in seats]
+        if part in ("replica host", "door host", "vault host"):
+            return [u for u in units if any(p.role() == part.split()[0] for p in u.family())]
+        if part == "some hosts":
+            return [u for u in units if self.chance.random() < 0.4]
+        if part == "spare hosts":
+            return [u for u in units if u.kind != "warden" and not any(p.role() in ("replica", "door", "vault") for p in u.family())]
+        return [u for u in units if {"seat": True, "warden": u.kind == "warden", "agents": u.kind != "warden"}.get(part, u.kind + " hosts" == part)]
+
+    def host_part(self, deck):
+        return self.draw(deck, ["seat", "seat", "warden", "warden", "agents", "replica host", "replica host", "replica hosts", "vault host", "vault hosts",
+                                "some hosts", "spare hosts"] + ["door host", "door hosts"] * (args.doors > 0))
+
+    def inmates(self, seats, deck):
+        part = self.draw(deck, ["oldest replica", "oldest replica", "newest replica", "every replica", "every vault", "oldest vault"]
+                         + ["oldest door", "every door"] * (args.doors > 0))
+        which, role = part.split()
+        found = []
+        for seat in seats:
+            all_ = sorted((p for u in self.hosts([seat]) for p in u.family() if p.role() == role), key=lambda p: p.start)
+            found += {"oldest": all_[:1], "newest": all_[-1:], "every": all_}[which]
+        return part, found
+
+    def kill(self, seats):
+        part, found = self.inmates(seats, "kill")
+        for process in found:
+            process.signal(signal.SIGKILL)
+        return part
+
+    def stop(self, processes):
+        for process in processes:
+            process.signal(signal.SIGSTOP)
+        self.undo.callback(lambda: [process.signal(signal.SIGCONT) for process in processes])
+
+    def pause(self, seats):
+        part, found = self.inmates(seats, "pause")
+        self.stop(found)
+        return part
+
+    def pause_daemons(self, seats):
+        units = self.hosts(seats, part := self.host_part("pause daemons"))
+        self.stop([u.process for u in units if u.process])
+        return part
+
+    def freeze(self, seats):
+        def thaw():
+            self.frozen, self.thawed = self.frozen - 1, time.monotonic()
+        self.frozen += 1
+        self.undo.callback(thaw)
+        units = self.hosts(seats, part := self.host_part("freeze"))
+        self.stop([p for u in units for p in u.family()])
+        return part
+
+    def take_down(self, units):
+        """Freezes all before it kills any, so that none reacts to another's death."""
+        with self.lock:
+            for unit in units:
+                unit.free_disk()
+                unit.held, unit.killed = unit.held + 1, True
+            processes = [p for u in units for p in u.family()]
+            for process in processes:
+                process.signal(signal.SIGSTOP)
+            unpowered = [u for u in units if u.image and u.held == 1 and not self.ending]
+            in_parallel(Unit.cut_power, unpowered)
+            self.counts["power cuts of a host"] += len(unpowered)
+            for process in processes:
+                process.signal(signal.SIGKILL)
+
+        def release():
+            for unit in units:
+                unit.held, unit.not_before = unit.held - 1, time.monotonic() + self.chance.choice([0, 0, self.chance.random() * 2])
+        self.undo.callback(release)
+        for _ in range(200):
+            if not any(Process.of(p.pid) == p for p in processes):
+                break
+            time.sleep(0.02)
+        in_parallel(Unit.remount, unpowered)
+
+    def crash(self, seats):
+        self.take_down(self.hosts(seats, part := self.host_part("crash")))
+        return part
+
+    def expect_silence(self, seats):
+        """Nothing new may be answered from now until the round's faults are undone."""
+        if len(seats) > self.f:
+            began = self.now_us()
+            self.undo.callback(lambda: self.silences.append((began, self.now_us())))
+
+    def crash_seat(self, seats):
+        self.take_down(self.hosts(seats))
+        self.expect_silence(seats)
+
+    def filter(self, *rules):
+        name = f"t{self.chance.getrandbits(40):x}"
+        subprocess.run(["nft", "-f", "-"], text=True, check=True,
+                       input=f"table ip {name} {{ chain c {{ type filter hook input priority 0;\n" + "\n".join(rules) + "\n}\n}\n")
+        self.undo.callback(subprocess.run, ["nft", "delete", "table", "ip", name], check=True)
+
+    def sever(self, inside, outside=None):
+        how = self.draw("cut", ["both ways", "both ways", "both ways", "inbound", "outbound", "dials out", "dials in", "resets", "lossy"])
+        if not inside or outside == []:
+            return "nothing"
+        ours = "{ " + ", ".join(u.address for u in inside) + " }"
+        theirs = "!= " + ours if outside is None else "{ " + ", ".join(u.address for u in outside) + " }"
+        out, in_ = f"ip saddr {ours} ip daddr {theirs}", f"ip saddr {theirs} ip daddr {ours}"
+        syn, reset = "tcp flags & (syn | ack) == syn drop", "tcp flags & rst == 0 reject with tcp reset"
+        self.filter(*{"both ways": [f"{out} drop", f"{in_} drop"], "inbound": [f"{in_} drop"], "outbound": [f"{out} drop"],
+                      "dials out": [f"{out} {syn}"], "dials in": [f"{in_} {syn}"], "resets": [f"{out} {reset}", f"{in_} {reset}"],
+                      "lossy": [f"{way} numgen random mod 100 < 15 drop" for way in (out, in_)]}[how])
+        return how
+
+    def cut(self, seats):
+        part = self.host_part("cut part")
+        return f"{part}, {self.sever(self.hosts(seats, part))}"
+
+    def cut_seat(self, seats):
+        how = self.sever(self.hosts(seats))
+        self.expect_silence(seats if how in ("both ways", "outbound", "resets") else ())
+        return how
+
+    def cut_pair(self, seats):
+        others = self.chance.sample([s for s in self.seats if s not in seats], min(self.chance.randint(1, self.f + 1), args.replicas - len(seats)))
+        return f"from {others}, {self.sever(self.hosts(seats), self.hosts(others))}"
+
+    def rebuild(self, seats):
+        for seat in seats:
+            threading.Thread(target=self.keelhold, args=("rebuild", "--seat", seat), daemon=True).start()
+
+    def gateway(self, _):
+        units = [u for u in self.units if u.kind == "gateway" and self.chance.random() < 0.7]
+        how = self.draw("gateway", ["kill", "kill", "kill", "pause", "cut off"])
+        if how == "kill":
+            self.take_down(units)
+        elif how == "pause":
+            self.stop([u.process for u in units if u.process])
+        else:
+            how = self.sever(units, self.hosts(self.seats))
+        return how
+
+    def disks(self, units):
+        return [disk for u in units for disk in self.dir.glob(f"hosts/{u.name}/disks/*") if disk.is_dir()]
+
+    def spoil(self, seats):
+        """Only for the suspects. Their hosts go down, and come back with empty, old or damaged disks."""
+        harm = self.draw("harm", ["empty", "old", "old", "damage", "truncate", "lose a file", "empty in use", "damage in use"])
+        units = self.hosts(seats, part := self.draw("spoil", ["seat", "agents", "replica hosts", "replica hosts", "vault hosts"]))
+        old = self.out / "old"
+        if harm == "old":
+            for disk in self.disks(units):
+                with suppress(OSError):
+                    shutil.copytree(disk, old / disk.relative_to(self.dir))
+            time.sleep(self.chance.choice([0.3, 2, 5, min(args.period, 30) + 3]))
+        if "in use" not in harm:
+            everything = self.chance.random() < 0.3
+            self.take_down(self.hosts(self.seats) if everything else units)
+            part += ", while all seats are down" * everything
+        for disk in self.disks(units):
+            with suppress(OSError):
+                files = [file for file in disk.iterdir() if file.is_file()]
+                for file in files if harm.split()[0] in ("empty", "old") else self.chance.sample(files, min(len(files), self.chance.choice([1, 3, 30]))):
+                    size = len(file.read_bytes().rstrip(b"\0"))
+                    if harm.startswith("damage") and size:
+                        with file.open("r+b") as opened:
+                            opened.seek(self.chance.randrange(size))
+                            opened.write(self.chance.randbytes(self.chance.choice([1, 512])))
+                    elif harm == "truncate":
+                        os.truncate(file, self.chance.randrange(size + 1))
+                    else:
+                        file.unlink()
+        if old.exists():
+            shutil.copytree(old, self.dir, dirs_exist_ok=True)
+            shutil.rmtree(old)
+        return f"{part}, {harm}"
+
+    def with_disks(self, seats, deck):
+        part = self.host_part(deck)
+        gateways = [u for u in self.units if u.kind == "gateway" and self.chance.random() < 0.15]
+        units = [u for u in self.hosts(seats, part) + gateways if u.image and not u.held and u.stalled is None]
+        return part + "".join(", " + u.name for u in gateways), units
+
+    def fill(self, seats):
+        """Needs --power-cuts, like the next two. A process may end when a write fails."""
+        part, units = self.with_disks(seats, "fill")
+        for unit in units:
+            unit.may_exit_until = float("inf")
+            self.undo.callback(unit.unfill_disk)
+        in_parallel(Unit.fill_disk, units)
+        return part
+
+    def stall(self, seats):
+        """Every write hangs. Do not play it beside `spoil`, whose own writes would."""
+        def thaw():
+            in_parallel(Unit.free_disk, units)
+            self.frozen, self.thawed = self.frozen - 1, time.monotonic()
+        part, units = self.with_disks(seats, "stall")
+        self.frozen += 1
+        self.undo.callback(thaw)
+        in_parallel(Unit.stall_disk, units)
+        return part
+
+    def fail(self, seats):
+        """Every read and write fails for a while, and then the host loses power."""
+        part, units = self.with_disks(seats, "fail")
+        for unit in units:
+            unit.may_exit_until = float("inf")
+        in_parallel(Unit.cut_power, units)
+        time.sleep(self.chance.choice([0.2, 1, 4, 8]))
+        self.take_down(units)
+        for unit in units:
+            unit.may_exit_until = time.monotonic() + 60
+        return part
+
+    def swap(self, _):
+        """More than f seats come back on old replica disks, and later get the real ones back, as the runbook says under votes_lost."""
+        seats = self.chance.sample(self.seats, self.chance.randint(self.f + 1, args.replicas))
+        old, real, outer = self.out / "old", self.out / "real", self.undo
+        in_use = lambda seat: [disk for disk in self.disks(self.hosts([seat], "replica hosts")) if any(disk.iterdir())]
+
+        def save(disks, into):
+            for disk in disks:
+                with suppress(OSError):
+                    shutil.copytree(disk, into / disk.relative_to(self.dir))
+
+        def restore(disks, source):
+            for disk in disks:
+                for file in list(disk.iterdir()):
+                    file.unlink()
+                shutil.copytree(source / disk.relative_to(self.dir), disk, dirs_exist_ok=True)
+            shutil.rmtree(source, ignore_errors=True)
+
+        save(before := [disk for seat in seats for disk in in_use(seat)], old)
+        time.sleep(3)  # a rollback of the last second is beyond the wardens' marks
+        with ExitStack() as self.undo:
+            self.take_down(self.hosts(self.seats))
+            # A seat in the middle of a rebuild is spared: its warden may wipe either bay and use it again.
+            disks = [found[0] for seat in seats if len(found := in_use(seat)) == 1 and found[0] in before]
+            disks = disks if len(disks) > self.f else []
+            save(disks, real)
+            restore(disks, old)
+            began = self.now_us()
+        time.sleep(self.chance.choice([4, 8, 15, 40]))
+        self.undo = outer
+        self.take_down([u for u in self.units if any(disk.parent.parent.name == u.name for disk in disks)])
+        self.silences += [(began, self.now_us())] * bool(disks)
+        restore(disks, real)
+        return f"old disks on {[disk.parent.parent.name for disk in disks]}, while all seats are down"
+
+    def replace_warden(self, seats):
+        units = self.hosts(seats[:1], "warden")
+        self.take_down(units)
+        (self.dir / "wardens" / units[0].name / "state").unlink(missing_ok=True)
+        self.settings(one_machine="true")
+        done = subprocess.run(
+            ["keelhold", "admin", "replace-warden", "--dir", self.dir, "--seat", str(seats[0])], capture_output=True, text=True)
+        self.settings(one_machine="false")
+        return (done.stdout + done.stderr).strip().replace("\n", " ")[:200]
+
+    def damage_warden(self, seats):
+        self.take_down(units := self.hosts(seats, "warden"))
+        name = self.draw("warden's file", ["key", "state", "marks"])
+        for unit in units:
+            with suppress(FileNotFoundError), (self.dir / "wardens" / unit.name / name).open("r+b") as file:
+                contents = file.read()
+                file.seek(place := self.chance.choice([place for place, byte in enumerate(contents) if byte] or [0]))
+                file.write(bytes([(contents or b"0")[place] ^ 1 << self.chance.randrange(8)]))
+        return f"one bit of {name}"
+
+    def old_warden(self, seats):
+        units = self.hosts(seats, "warden")
+        old = {file: file.read_bytes() for unit in units for name in ("state", "marks") if (file := self.dir / "wardens" / unit.name / name).exists()}
+        self.rebuild(seats)
+        time.sleep(6)
+        self.take_down(units)
+        for file, contents in old.items():
+            file.write_bytes(contents)
+
+    def strangers(self, _, lease=()):
+        """Proofs of new keys, and unfinished or strange TLS messages behind them, at every port."""
+        addresses = [f"{host}:{port}" for host, port in listening_addresses() if host != "127.0.0.1"]
+        outcomes = json.loads(subprocess.check_output(["node", HERE / "stranger.cjs", str(self.chance.random()), ",".join(addresses), *lease]))
+        self.counts.update(outcomes)
+        return str(outcomes)
+
+    def leased_strangers(self, seats):
+        """The same under leases, as a hostile door or vault has."""
+        return self.strangers(seats, [self.dir / "genesis", self.dir / "wardens" / f"seat{seats[0]}" / "key", str(seats[0])])
+
+    def headers(self, _):
+        """An endless HTTP header at every port, without the token."""
+        peak = lambda process: int((re.search(r"VmHWM:\s+(\d+)", read(f"/proc/{process.pid}/status")) or "00")[1]) // 1024
+        before = {unit: (process, peak(process)) for unit in self.units if unit.seat is None and (process := unit.process)}
+        # The careless member's gateways are left out, since they come and go.
+        addresses = [address for address in listening_addresses() if address[0] != "127.0.0.1" or address[1] < 8470 + args.http]
+        taken = {}
+        in_parallel(lambda address: taken.update({address: send_endless_header(address, address[0] == "127.0.0.1" and self.tls_at.get(address[1]))}), addresses)
+        for unit, (process, megabytes) in before.items():
+            sent = taken.get(("127.0.0.1", int(unit.command[unit.command.index("--listen") + 1].split(":")[1])), 0)
+            if sent > 1 << 20 and peak(process) > megabytes + 32:
+                self.broke("memory", f"{sent >> 20} MB of header took {peak(process) - megabytes} MB of {unit.name}")
+        return f"at most {max(taken.values())} bytes were taken"
+
+    def relay(self, seats):
+        """The seats' hosts are the attacker's. Whoever calls them is put through to another honest process of its own kind."""
+        status = [seat for seat in self.status().get("seats", []) if seat["seat"] not in seats and seat.get("address")]
+        ours = [address for address in listening_addresses() if address[0] in {unit.address for unit in self.hosts(seats)}]
+        wardens = [address for address in listening_addresses() if address[0] in {unit.address for unit in self.hosts(set(self.seats) - set(seats), "warden")}]
+        replicas = [(seat["address"].split(":")[0], int(seat["address"].split(":")[1])) for seat in status]
+        targets = {one[0]: other for kind in (replicas, wardens) for a, b in zip(kind[::2], kind[1::2]) for one, other in ((a, b), (b, a))}
+        self.take_down(self.hosts(seats))
+        self.undo.enter_context(relaying(ours, targets, self.counts))
+
+    def payroll(self, _):
+        if any(isinstance(member, PayrollFile) and member.is_alive() for member in self.members):
+            return "the last is still under way"
+        i, turn, all_paid = self.chance.randrange(args.http), threading.Semaphore(4), threading.Barrier(args.payroll)
+        for _ in range(args.payroll):
+            self.members.append(member := PayrollFile(args.gateways + i, 8470 + i, len(self.members), turn, all_paid))
+            member.start()
+        return f"{args.payroll} files at gateway {args.gateways + i}"
+
+    def doors(self, seats):
+        kind = self.draw("door attack", ["silent", "censor", "equivocate", "starve", "lie", "mint", "slow-door", "flood", "garbage", "retired-keys"])
+        for seat in seats[:args.replicas - 1]:
+            subprocess.run(["timeout", "5", "keelhold", "attack", "--dir", self.dir, "--seat", str(seat), "--only-doors", kind], capture_output=True)
+        return kind
+
+    def await_step(self, seats):
+        step = self.draw("step", HANDOVER_STEPS[:len(HANDOVER_STEPS) - 2 * (args.doors == 0)])
+        with ExitStack() as files:
+            logs = [files.enter_context(open(self.out / f"seat{seat}.log", errors="replace")) for seat in seats]
+            for log in logs:
+                log.seek(0, 2)
+            self.rebuild(self.chance.sample(seats, self.chance.choice([1, 1, 2])) if not SHORT else ())
+            for _ in range(3000):
+                if any(re.search(step, log.read()) for log in logs):
+                    time.sleep(self.chance.choice([0, 0, 0.005, 0.02, 0.05]))
+                    self.counts["timed at a rebuild's step"] += 1
+                    return self.say("at", step)
+                time.sleep(0.002)
+
+    def play_round(self, time_left):
+        c = self.chance
+        leader = self.status().get("leader") or 0
+        order = sorted(self.seats, key=lambda s: c.random() - (s == leader) * 0.4)
+        cards = ["kill", "kill", "pause", "pause_daemons", "freeze", "crash", "crash", "crash_seat", "cut", "cut", "cut_seat", "cut_pair", "rebuild", "gateway"]
+        cards += ["strangers", "headers"] + ["spoil", "spoil", "relay"] * (args.hostile != "roam")
+        cards += ["doors"] * 4 * (args.hostile == "doors")
+        cards = args.faults.split(",") if args.faults else cards
+        self.suspects = self.hostile or (not SHORT and self.suspects) or order[:self.f]
+        narrow, spoiled, began, hit = c.random() < 0.35, False, self.now_us(), set(self.hostile)
+        if args.hostile == "persist":
+            self.attack()
+        with ExitStack() as self.undo:
+            for i in range(c.choice([1, 2, 2, 3, 4, 6])):
+                fault = self.draw("fault", cards)
+                if fault in LOSSES and (spoiled or not self.is_whole) or fault in LOSSES[1:] and i:
+                    continue
+                seats = self.suspects if narrow or fault in ON_SUSPECTS else c.choice(
+                    [order[:1], order[:self.f + 1], order[:self.f + 1], c.sample(order, self.f + 1), c.sample(order, 1), order])
+                if fault in LOSSES[1:]:
+                    pass
+                elif i == 0 and c.random() < 0.6 or c.random() < 0.15:
+                    self.await_step(self.seats)
+                elif c.random() < 0.3 and not narrow and not args.hold:
+                    self.say("at a leader change", now := self.leader_by_log())
+                    for p in [p for u in self.hosts([now], "replica hosts") for p in u.family() if p.role() == "replica"]:
+                        p.signal(signal.SIGKILL) if c.random() < 0.5 else self.stop([p])
+                    self.counts["timed at a leader change"] += 1
+                    hit.add(now)
+                    time.sleep(c.random() * 0.15)
+                detail = getattr(self, fault)(seats) or ""
+                spoiled |= fault in LOSSES
+                hit |= set() if fault in HITS_NO_SEAT else set(self.seats if "all seats" in detail else seats)
+                self.counts[fault] += 1
+                self.counts[f"on {'all' if len(seats) == args.replicas else 'more than f' if len(seats) > self.f else 'at most f'} seats"] += fault == "rebuild" or fault not in HITS_NO_SEAT
+                self.say(fault, sorted(seats), detail)
+                time.sleep(c.choice([0, 0, 0.05, 0.3, 1, 2.5]))
+            span = self.lease if SHORT else 45
+            outlasts = c.random() < args.long and time_left > span + 25
+            self.counts["outages longer than a lease"] += outlasts
+            time.sleep(span + c.uniform(-12, 8) if outlasts else max(args.hold, c.choice([0, 0.3, 1, 2, 3.5, 6, 11])))
+        self.unwell |= hit
+        # Hostile doors add up from round to round, and a roaming attacker's seat is not known.
+        if len(self.unwell) + (args.hostile == "roam") > self.f or args.hostile == "doors":
+            self.excuses.append([began, float("inf")])
+        self.outages.append((began, self.now_us(), len(hit) > self.f or not self.was_whole or args.hostile == "roam"))
+        self.counts["rounds"] += 1
+        self.say("healed; seats hit:", sorted(hit))
+        self.is_whole = self.was_whole = spoiled or c.random() < 0.6
+        return not self.is_whole or self.wait_until_whole(self.suspects if spoiled and not self.hostile else ())
+
+    def leader_by_log(self):
+        lines = [line for seat in self.seats for line in read(self.out / f"seat{seat}.log")[-20000:].splitlines() if "led by seat" in line]
+        return int(re.search(r"led by seat (\d+)", max(lines))[1]) % args.replicas if lines else 0
+
+    def attack(self, mode="--persist"):
+        self.end_attack()
+        kinds = args.kinds.split(",") if args.kinds else subprocess.check_output(["keelhold", "attack", "--list"], text=True).split()
+        kind = self.draw("attack", kinds)
+        for seat in self.hostile or [self.chance.randrange(args.replicas)]:
+            with open(self.out / "attacks.log", "a") as log:
+                self.attackers.append(subprocess.Popen(["keelhold", "attack", "--dir", self.dir, "--seat", str(seat), mode, kind], stdout=log, stderr=log))
+        self.counts["attacks"] += 1
+        self.say("attack", mode, kind, self.hostile)
+        time.sleep(3)
+
+    def end_attack(self):
+        while self.attackers:
+            attacker = self.attackers.pop()
+            attacker.kill()
+            attacker.wait()
+
+    def play(self):
+        self.is_whole = self.was_whole = True
+        self.hostile = self.chance.sample(self.seats, self.f) if args.hostile == "persist" else []
+        if args.leaders:
+            leader = self.status().get("leader") or 0
+            self.hostile = [(leader + i) % args.replicas for i in range(self.f)]
+        self.ever_hostile, roamed = list(self.hostile), 0
+        while (left := self.zero + args.seconds - args.calm - time.time()) > 0 and self.bench.poll() is None:
+            if args.hostile == "roam":
+                if not self.attackers or self.attackers[0].poll() is not None or time.time() > roamed + 5 * self.lease:
+                    self.end_attack()
+                    if roamed and not self.wait_until_whole(self.seats, 2):
+                        return
+                    self.attack("--roam")
+                    roamed = time.time()
+            if not self.play_round(left):
+                return
+        self.end_attack()
+        self.hostile, self.playing = [], False
+        self.wait_until_whole(self.seats)
+
+    # ---- Judging
+
+    def judge(self):
+        with suppress(subprocess.TimeoutExpired):
+            self.bench.wait(max(0, self.zero + args.seconds - time.time()) + 120)
+        if self.bench.returncode != 0:
+            self.broke("bench", f"{self.bench.returncode}: {read(self.out / 'bench.log')[-300:]}")
+        self.ending = True
+        deadline = time.monotonic() + 60
+        for member in self.members:
+            member.join(max(0, deadline - time.monotonic()))
+            if member.is_alive():
+                self.broke("unanswered", f"member {member.name} has waited since {member.waiting_since}")
+        if self.careless:
+            self.careless.join(max(0, deadline - time.monotonic()))
+        self.abandoned = True
+        if self.careless:
+            self.careless.join(30)
+        result = {"evidence": sorted({e["seat"] for e in self.status().get("evidence", [])})}
+        if args.hostile != "roam" and set(result["evidence"]) - set(self.ever_hostile):
+            self.broke("an honest seat voted twice", str(result["evidence"]))
+        journal, record = self.out / "journal", self.out / "bench.record"
+        if (audit := self.keelhold("audit", "--export", journal)).returncode:
+            self.broke("audit", audit.stderr[-400:])
+        if self.broken and args.linger:
+            self.say("lingers")
+            time.sleep(args.linger)
+        self.end()
+        with suppress(ValueError):
+            report = json.loads(read(self.out / "bench.json"))
+            result["bench"] = {k: report[k] for k in ("offered", "unknown", "p99_ms", "max_ms", "sends", "false_answers_caught", "expired_answers")}
+            if report["unknown"]:
+                self.broke("unanswered", f"{report['unknown']} rows of bench")
+            if report["false_answers_caught"] and args.hostile == "no":
+                self.broke("false answers, with nobody hostile", str(report["false_answers_caught"]))
+        rows = [row for member in self.members for row in member.rows]
+        if self.careless and not audit.returncode:
+            rows += self.careless.judge(journal)
+            result["careless"] = {"episodes": len(self.careless.episodes), **self.careless.counts}
+        if self.counts["strangers"] > 2 and not self.counts["stranger answered"]:
+            self.broke("the driver", "no stranger ever got a session, so stranger.cjs no longer speaks the handshake")
+        header = (f"# keelhold-trace v1 accounts={args.accounts} gateways={self.gateways} "
+                  f"institutions={args.institutions} opening_balance=500000 {open(record).readline().split()[-1]}\n")
+        text = lambda slack: "".join(",".join(map(str, (r[0] - slack, r[0] - slack, "" if r[1] is None else r[1] + slack, *r[2:]))) + "\n" for r in rows)
+        (self.out / "http.record").write_text(header + text(0))
+        checks = [["keelhold-check", *["--whole-journal"] * ("--history" not in args.up), "--journal", journal, record, self.out / "http.record"]]
+        if args.judge and "--history" not in args.up:
+            with open(self.out / "merged.record", "w") as merged, open(record) as source:
+                next(source)
+                merged.write(header + text(CLOCK_SLACK_US))
+                shutil.copyfileobj(source, merged)
+            checks.append([args.judge, self.out / "merged.record", journal])
+        for check in checks if not audit.returncode else []:
+            done = subprocess.run(check, capture_output=True, text=True)
+            result[Path(check[0]).name] = (done.stdout + done.stderr).strip()[-900:]
+            if done.returncode:
+                self.broke("wrong answer", result[Path(check[0]).name])
+        if not audit.returncode:
+            lines = {line for member in self.members for line in member.lines}
+            with open(journal) as entries:
+                lines.difference_update(entry.rstrip() for entry in entries)
+            if lines:
+                self.broke("wrong statement line", str(sorted(lines)[:3]))
+        result |= self.waits(record)
+        for seat in self.seats:
+            for line in read(self.out / f"seat{seat}.log").splitlines() if args.hostile != "roam" and seat not in self.ever_hostile else []:
+                if re.search(r"invariant|killed by signal (?!9\b)|terminate called|Assertion", line):
+                    self.broke("crash", line[:400])
+        return result | {"http rows": len(rows), "http": sum((m.counts for m in self.members), collections.Counter())}
+
+    def waits(self, record):
+        """The longest that a row of bench waited while at most f seats were hit, and after the last fault that hit more."""
+        stops, worst = [(a, b) for a, b, stop in self.outages if stop], []
+        longest_served = 0
+        with open(record) as rows:
+            next(rows)
+            for row in rows:
+                due, sent, done, _, op, _ = row.split(",", 5)
+                if done and op != "resend" and any(a + CLOCK_SLACK_US < int(sent) and int(done) < b - CLOCK_SLACK_US for a, b in self.silences):
+                    self.broke("answered without a quorum", row.strip())
+                if done and (wait := int(done) - int(due)) > longest_served and not any(a < int(done) and int(due) < b for a, b in self.excuses):
+                    longest_served, slowest = wait, row[:90].strip()
+                if done and (done := int(done)) - (due := int(due)) > 3e6:
+                    since = max([due] + [min(b, done) for a, b in stops if a < done])
+                    worst.append((round((done - since) / 1e6, 1), row[:90].strip()))
+                    worst = worst if len(worst) < 10000 else sorted(worst)[-3:]
+        if longest_served > args.longest_wait * 1e6:
+            self.broke("stall", f"{longest_served / 1e6:.1f} s while at most f seats were hit: {slowest}")
+        return {"longest wait with at most f seats hit": round(longest_served / 1e6, 1), "longest waits without excuse": sorted(worst)[-2:], "stretches without a quorum": len(self.silences)}
+
+    def end(self):
+        self.end_attack()
+        for child in getattr(self, "bench", None), getattr(self, "trace", None):
+            child and child.kill()
+        self.ending = True
+        if self.careless:
+            self.careless.end()
+        with ExitStack() as self.undo:
+            self.take_down(self.units)
+            self.over = True
+            time.sleep(0.2)
+
+
+if __name__ == "__main__":
+    args = arguments()
+    SHORT = args.period <= 60  # otherwise rebuilds are ordered by hand, and no scheduled one hides a process that is stuck
+    if "FAULTS_NAMESPACE" not in os.environ:
+        os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"FAULTS_NAMESPACE": "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    run, result = Run(), {}
+    threading.excepthook = lambda failure: run.broke("the driver", "".join(traceback.format_exception(failure.exc_value))[-600:])
+    try:
+        if run.start():
+            run.play()
+            result = run.judge()
+    finally:
+        run.end()
+    result = {"broken": run.broken, **result, "longest heal": round(run.longest_heal, 1), "faults": run.counts, "peaks": run.peaks, "command": sys.argv[1:]}
+    (run.out / "result.json").write_text(json.dumps(result) + "\n")
+    print(json.dumps(result))
+    if not run.broken and not args.keep:
+        for unit in filter(lambda unit: unit.image, run.units):
+            subprocess.run(["umount", "-l", unit.home])
+            unit.image.unlink()
+        shutil.rmtree(run.dir)
+        for file in *run.out.glob("*.record"), run.out / "journal":
+            file.unlink()
+    sys.exit(bool(run.broken))
