@@ -4,20 +4,15 @@
 #include <fstream>
 #include <sstream>
 
-#include "admin/operator_desk.hpp"
 #include "cli/command.hpp"
-#include "client/socket_shell.hpp"
 #include "cluster/local.hpp"
 #include "cluster/plain_words.hpp"
-#include "io/random.hpp"
 #include "salvage/findings.hpp"
 
 namespace keelhold::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Duration listening_time = 2s;
 
 struct Options {
   fs::path directory;
@@ -98,11 +93,20 @@ Expected<> report_left_out(const ClusterDirectory& directory, Output& output) {
   return {};
 }
 
+void warn_of_earlier_run() {
+  std::fputs(
+      "An earlier run made this recovery, and its cluster has never served. These are that run's findings, "
+      "whatever flags are given now.\n",
+      stderr);
+}
+
 Expected<> recover_here(const Options& options, const ClusterDirectory& directory, Output& output) {
   const auto reservation = reserve_local(directory);
   KEELHOLD_TRY(reservation);
   Expected<Survivors> survivors;
-  if (!fs::exists(directory.recovery_mark())) {
+  if (fs::exists(directory.recovery_mark()) || is_recovered_and_unused(directory)) {
+    warn_of_earlier_run();
+  } else {
     const auto plan = load_plan(directory.plan());
     KEELHOLD_TRY(plan);
     if (!plan->one_machine)
@@ -117,6 +121,7 @@ Expected<> recover_here(const Options& options, const ClusterDirectory& director
   KEELHOLD_TRY(cluster);
   report(*cluster->genesis().descent, cluster->seats(), output);
   KEELHOLD_TRY(report_left_out(directory, output));
+  if (!fs::exists(*kept)) return {};
   output.json["kept"] = *kept;
   output.say("The old disks are kept in {}. `keelhold up` starts the new cluster.", kept->string());
   return {};
@@ -126,16 +131,15 @@ Expected<> recover_elsewhere(const Options& options, const Cluster& cluster, con
                              const Survivors& survivors, Output& output) {
   const auto plan = load_plan(options.plan);
   KEELHOLD_TRY(plan);
-  // What it saved after its disks were copied would be lost, and it could pay out beside the new one.
-  if (SocketShell shell; OperatorDesk(cluster, shell, fresh_key(), listening_time).roster()) {
-    return failure("the old cluster still answers: stop its wardens and agents, and copy the disks again");
-  }
   const ClusterDirectory directory(options.into);
   const auto founding =
       recover_into(lost, survivors, *plan, options.images.value_or(built_images(plan->drill)), directory);
   KEELHOLD_TRY(founding);
   report(*founding->genesis.descent, cluster.seats(), output);
   KEELHOLD_TRY(report_left_out(directory, output));
+  output.say(
+      "Nothing listens at the old cluster's addresses, but it may only be out of reach. Make sure that its "
+      "wardens' keys are destroyed.");
   output.json["signatures_missing"] = founding->missing();
   if (founding->missing() == 0) return {};
   output.say("No machine can join until {} operators have signed {}.", founding->missing(),
@@ -148,8 +152,14 @@ Expected<> recover(const Options& options, Output& output) {
   if (!fs::exists(lost.genesis()) && !fs::exists(lost.recovery_mark()))
     return failure("there is no cluster in {}: change --dir", lost.root().string());
   if (!options.only_examine && options.into.empty()) return recover_here(options, lost, output);
+  if (fs::exists(lost.recovery_mark())) return lost.check_vacant();
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
+  if (options.motion.empty() && is_recovered_and_unused(lost) && options.only_examine) {
+    warn_of_earlier_run();
+    report(*cluster->genesis().descent, cluster->seats(), output);
+    return report_left_out(lost, output);
+  }
   const auto survivors = gather(options, lost);
   KEELHOLD_TRY(survivors);
   if (!options.only_examine) return recover_elsewhere(options, *cluster, lost, *survivors, output);

@@ -31,6 +31,8 @@ bool carries_on(const Genesis& genesis, const Cluster& known) {
   const auto lasting = [](const Genesis& one) {
     return std::tie(one.opening, one.gateway_keys, one.invented, one.segment_bits);
   };
+  // The findings are read with the new cluster's f, so that must be the f by which they were made.
+  if (genesis.seats.size() != known.seats()) return false;
   return genesis.descent && genesis.descent->parent == known.id() &&
          genesis.descent->origin == known.ledger_id() && have_same_operators(genesis, known.genesis()) &&
          lasting(genesis) == lasting(known.genesis());

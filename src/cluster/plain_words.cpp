@@ -180,6 +180,11 @@ Lines describe(const Descent& descent, std::size_t seats) {
   add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(parent),
       journal_size, to_hex(journal_root));
   add(lines, "  It began in cluster {}.", to_hex(origin));
+  if (origin != parent) {
+    add(lines,
+        "  The lost cluster was itself recovered, and what follows is about its own life. Whatever its "
+        "founding motion gave up is still missing.");
+  }
   add(lines,
       "  Its time is {}. If that is in the future, every new entry is misdated until `admin set-time`.",
       words_for(time));

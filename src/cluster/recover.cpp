@@ -1,10 +1,16 @@
 #include "cluster/recover.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "cluster/provision.hpp"
+#include "cluster/signs_of_life.hpp"
 #include "io/cluster_files.hpp"
+#include "io/descriptor.hpp"
 #include "io/disk_files.hpp"
 #include "salvage/salvage.hpp"
 #include "vault/segment_file.hpp"
+#include "warden/shell/office.hpp"
 
 namespace keelhold {
 namespace {
@@ -12,17 +18,17 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int deepest_disk = 4;
-constexpr std::size_t most_folders_per_seat = 512;
+constexpr std::size_t most_folders = 512;  // under one directory that the operators name
 
 struct OpenDisks {
   std::vector<std::unique_ptr<Files>> files;
   std::vector<SurvivingDisk> disks;
+  std::size_t limit = 0;
 };
 
 // Links are not followed, so that one seat's disk cannot pass another's off as its own.
 Expected<> open_disks_under(Seat seat, Role role, const fs::path& folder, int depth, OpenDisks& open) {
-  if (std::cmp_greater_equal(std::ranges::count(open.disks, seat, &SurvivingDisk::seat),
-                             most_folders_per_seat)) {
+  if (open.disks.size() >= open.limit) {
     return failure("seat {0} has too many folders: name its disks one by one, or add --ignore-seat {0}",
                    seat);
   }
@@ -68,8 +74,10 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   auto keys = load_gateway_keys(cluster, lost);
   KEELHOLD_TRY(keys);
   OpenDisks open;
-  for (const auto& [seat, directory] : survivors.directories)
+  for (const auto& [seat, directory] : survivors.directories) {
+    open.limit = open.disks.size() + most_folders;
     KEELHOLD_TRY(open_disks_under(seat, directory.role, directory.path, 0, open));
+  }
   return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted, !survivors.accept_damage}, sink);
 }
 
@@ -123,6 +131,19 @@ Expected<> sync_names(const fs::path& folder) {
   return open_disk_files(folder).and_then([](const auto& files) { return files->sync_names(); });
 }
 
+// Whatever wrote it: copies, permissions and empty folders too.
+Expected<> sync_tree(const fs::path& root) {
+  const auto sync = [](const fs::path& path) -> Expected<> {
+    const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file || ::fsync(file.get()) != 0) return system_failure("cannot sync", path.native());
+    return {};
+  };
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(root)) {
+    if (!entry.is_symlink()) KEELHOLD_TRY(sync(entry.path()));
+  }
+  return sync(root);
+}
+
 // Once the genesis file is in `to`, all parts are.
 Expected<> move_parts(const ClusterDirectory& from, const ClusterDirectory& to) {
   for (const fs::path& part : from.parts()) {
@@ -133,19 +154,122 @@ Expected<> move_parts(const ClusterDirectory& from, const ClusterDirectory& to) 
   return sync_names(to.root());
 }
 
-Expected<> prepare(const ClusterDirectory& directory, const Survivors& survivors,
-                   const std::optional<fs::path>& images) {
-  const ClusterDirectory next(directory.next_cluster());
-  const auto plan = load_plan(directory.plan());
+std::string kept_name(const Digest& lost) {
+  return "lost-" + to_hex(lost).substr(0, 8);
+}
+
+// The plan with the lost cluster's ledger.
+Expected<ClusterPlan> adapt(ClusterPlan plan, const Cluster& cluster, const ClusterDirectory& lost) {
+  // Whoever reads the new genesis file judges the findings by its f.
+  if (plan.seats.size() != cluster.seats()) {
+    return failure("the plan has {} seats, and a recovery keeps the lost cluster's {}", plan.seats.size(),
+                   cluster.seats());
+  }
+  if (plan.keys) {
+    KEELHOLD_TRY(check_new_keys(cluster, *plan.keys));
+  } else if (!load_quorum_of_keys(cluster, lost, {})) {
+    return failure(
+        "{} holds too few operators' keys to sign alone: give --into, and a --plan that names every key",
+        lost.keys().string());
+  }
+  const Genesis& genesis = cluster.genesis();
+  plan.opening = genesis.opening;
+  plan.operators = static_cast<u16>(genesis.operators.size());
+  plan.operator_threshold = genesis.operator_threshold;
+  plan.segment_bits = genesis.segment_bits;
+  return plan;
+}
+
+// Makes the whole new cluster aside, and then marks it. The mark names the folder for what it replaces, and
+// is empty if it replaces nothing.
+Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, const ClusterPlan& asked,
+                   const fs::path& images, const ClusterDirectory& directory) {
+  const auto cluster = load_cluster(lost.genesis());
+  KEELHOLD_TRY(cluster);
+  // What it saved after its disks were copied would be lost, and it could pay out beside the new one.
+  KEELHOLD_TRY(check_silent(*cluster, lost));
+  const auto plan = adapt(asked, *cluster, lost);
   KEELHOLD_TRY(plan);
+  const ClusterDirectory next(directory.next_cluster());
   fs::remove_all(next.root());
-  const auto founding =
-      recover_into(directory, survivors, *plan, images.value_or(built_images(plan->drill)), next);
-  KEELHOLD_TRY(founding);
-  KEELHOLD_TRY(provision(next, {}));
-  fs::remove_all(next.recovered());
-  const std::string kept = "lost-" + to_hex(founding->genesis.descent->parent).substr(0, 8);
-  return store_file(directory.recovery_mark(), bytes_of(kept), Readers::everyone);
+  if (const auto founding = found(*cluster, lost, survivors, *plan, images, next); !founding) {
+    fs::remove_all(next.root());
+    return tl::unexpected(founding.error());
+  }
+  std::string kept;
+  if (directory.root() == lost.root()) {
+    KEELHOLD_TRY(provision(next, {}));
+    fs::remove_all(next.recovered());
+    kept = kept_name(cluster->id());
+  }
+  KEELHOLD_TRY(sync_tree(next.root()));
+  KEELHOLD_TRY(sync_names(directory.root()));
+  return store_file(directory.recovery_mark(), bytes_of(kept), Readers::owner);
+}
+
+// Without its wardens' keys the old cluster can never run beside the new.
+Expected<> destroy_wardens_keys(const ClusterDirectory& kept) {
+  if (!fs::exists(kept.wardens())) return {};
+  for (const fs::directory_entry& home : fs::directory_iterator(kept.wardens())) {
+    if (!home.is_directory()) continue;
+    for (const fs::directory_entry& file : fs::directory_iterator(home)) {
+      if (file.path().filename().native().starts_with("key")) fs::remove(file);
+    }
+    KEELHOLD_TRY(sync_names(home));
+  }
+  return {};
+}
+
+// Puts a marked cluster in its place. It may be repeated, wherever it was cut short.
+Expected<> finish(const ClusterDirectory& directory) {
+  if (fs::exists(directory.recovery_mark())) {
+    const auto name = load_file(directory.recovery_mark(), kib);
+    KEELHOLD_TRY(name);
+    KEELHOLD_TRY(sync_names(directory.next_cluster()));
+    if (!name->empty()) {
+      const ClusterDirectory kept(directory.root() / std::string(name->begin(), name->end()));
+      if (!fs::exists(kept.genesis())) KEELHOLD_TRY(move_parts(directory, kept));
+      KEELHOLD_TRY(sync_names(kept.root()));
+      KEELHOLD_TRY(destroy_wardens_keys(kept));
+    }
+    KEELHOLD_TRY(move_parts(ClusterDirectory(directory.next_cluster()), directory));
+  }
+  fs::remove_all(directory.next_cluster());
+  return sync_names(directory.root());
+}
+
+bool has_keys(const Motion& motion, const Founding& founding, const PlanKeys& keys) {
+  const auto is_same = [](const SeatCharter& charter, const SeatKeys& seat) {
+    std::vector<PublicKey> agents = seat.replica_hosts;
+    agents.insert(agents.end(), seat.vault_hosts.begin(), seat.vault_hosts.end());
+    agents.insert(agents.end(), seat.door_hosts.begin(), seat.door_hosts.end());
+    return charter.warden == seat.warden && charter.agents == agents;
+  };
+  return motion.genesis.clerk == keys.clerk && founding.settings.console == keys.console &&
+         std::ranges::equal(motion.genesis.seats, keys.seats, is_same);
+}
+
+// Whether `directory` holds what this very recovery would make.
+Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& survivors, const ClusterPlan& asked,
+                           const ClusterDirectory& directory) {
+  const auto cluster = load_cluster(lost.genesis());
+  KEELHOLD_TRY(cluster);
+  KEELHOLD_TRY(check_silent(*cluster, lost));
+  KEELHOLD_TRY(load_cluster(directory.genesis()));
+  auto plan = adapt(asked, *cluster, lost);
+  KEELHOLD_TRY(plan);
+  const auto findings = examine(lost, survivors);
+  KEELHOLD_TRY(findings);
+  const auto motion = load_motion(directory.founding_motion());
+  const auto made = load_plan(directory.plan());
+  if (motion && made && findings->is_stated_in(*motion)) {
+    const auto& founding = std::get<Founding>(motion->matter);
+    plan->created = made->created;
+    if (to_toml(*plan) == founding.settings.plan && (!plan->keys || has_keys(*motion, founding, *plan->keys)))
+      return {};
+  }
+  return failure("{} holds a cluster with other findings or another plan: change --into",
+                 directory.root().string());
 }
 
 }  // namespace
@@ -184,44 +308,45 @@ Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& sur
   });
 }
 
-Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& survivors, ClusterPlan plan,
-                              const fs::path& images, const ClusterDirectory& directory) {
-  const auto cluster = load_cluster(lost.genesis());
-  KEELHOLD_TRY(cluster);
-  KEELHOLD_TRY(directory.check_vacant());
-  if (plan.keys) {
-    KEELHOLD_TRY(check_new_keys(*cluster, *plan.keys));
-  } else if (!load_quorum_of_keys(*cluster, lost, {})) {
-    return failure(
-        "{} holds too few operators' keys to sign alone: give --into, and a --plan that names every key",
-        lost.keys().string());
+Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& survivors,
+                              const ClusterPlan& plan, const fs::path& images,
+                              const ClusterDirectory& directory) {
+  if (directory.root() == lost.root()) return failure("--into must be another directory than --dir");
+  if (fs::exists(directory.recovery_mark())) KEELHOLD_TRY(finish(directory));
+  if (fs::exists(directory.genesis())) {
+    KEELHOLD_TRY(check_is_repeat(lost, survivors, plan, directory));
+  } else {
+    KEELHOLD_TRY(directory.check_vacant());
+    KEELHOLD_TRY(prepare(lost, survivors, plan, images, directory));
   }
-  const Genesis& genesis = cluster->genesis();
-  plan.opening = genesis.opening;
-  plan.operators = static_cast<u16>(genesis.operators.size());
-  plan.operator_threshold = genesis.operator_threshold;
-  plan.segment_bits = genesis.segment_bits;
-  auto founding = found(*cluster, lost, survivors, plan, images, directory);
-  if (!founding) directory.remove_parts();
-  return founding;
+  KEELHOLD_TRY(finish(directory));
+  return load_motion(directory.founding_motion());
+}
+
+// A warden renames its key before it does anything else, and an agent takes its lock.
+bool is_recovered_and_unused(const ClusterDirectory& directory) {
+  const auto cluster = load_cluster(directory.genesis());
+  if (!cluster || !cluster->genesis().descent) return false;
+  for (Seat seat = 0; seat < cluster->seats(); ++seat) {
+    const auto key = load_key(directory.warden_home(seat) / unused_key_name);
+    if (!key || key->public_key() != cluster->genesis().seats[seat].warden) return false;
+  }
+  std::error_code none;
+  return std::ranges::none_of(fs::directory_iterator(directory.hosts(), none),
+                              [](const fs::path& home) { return fs::exists(home / "lock"); });
 }
 
 Expected<fs::path> recover_in_place(const ClusterDirectory& directory, const Survivors& survivors,
                                     const std::optional<fs::path>& images) {
-  if (!fs::exists(directory.recovery_mark())) KEELHOLD_TRY(prepare(directory, survivors, images));
-  const auto name = load_file(directory.recovery_mark(), kib);
-  KEELHOLD_TRY(name);
-  const ClusterDirectory kept(directory.root() / std::string(name->begin(), name->end()));
-  if (!fs::exists(kept.genesis())) KEELHOLD_TRY(move_parts(directory, kept));
-  KEELHOLD_TRY(move_parts(ClusterDirectory(directory.next_cluster()), directory));
-  // Without its wardens' keys the old cluster can never run beside the new.
-  std::error_code none;
-  for (const fs::directory_entry& home : fs::directory_iterator(kept.wardens(), none))
-    fs::remove(home.path() / "key");
-  fs::remove(directory.recovery_mark());
-  fs::remove_all(directory.next_cluster());
-  KEELHOLD_TRY(sync_names(directory.root()));
-  return kept.root();
+  if (!fs::exists(directory.recovery_mark()) && !is_recovered_and_unused(directory)) {
+    const auto plan = load_plan(directory.plan());
+    KEELHOLD_TRY(plan);
+    KEELHOLD_TRY(prepare(directory, survivors, *plan, images.value_or(built_images(plan->drill)), directory));
+  }
+  KEELHOLD_TRY(finish(directory));
+  return load_cluster(directory.genesis()).map([&](const Cluster& cluster) {
+    return directory.root() / kept_name(cluster.genesis().descent->parent);
+  });
 }
 
 }  // namespace keelhold

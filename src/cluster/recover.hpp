@@ -35,12 +35,17 @@ struct Examination {
 Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& survivors);
 
 // As deploy() does, but the ledger and the operators are those of `lost`. If the plan names no keys, those in
-// `lost` are copied, and sign the founding motion.
-Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& survivors, ClusterPlan plan,
-                              const std::filesystem::path& images, const ClusterDirectory& directory);
+// `lost` are copied, and sign the founding motion. If `directory` has this recovery already, it is only
+// checked.
+Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& survivors,
+                              const ClusterPlan& plan, const std::filesystem::path& images,
+                              const ClusterDirectory& directory);
+
+// Then there is nothing to recover, and a second recovery would only hide what the first one gave up.
+bool is_recovered_and_unused(const ClusterDirectory& directory);
 
 // For a cluster on one machine, which is stopped. What was there is kept in a folder, which it returns. A
-// recovery that was cut short is begun again, or finished.
+// recovery that was cut short is begun again, or finished. One that is finished and unused stays as it is.
 Expected<std::filesystem::path> recover_in_place(const ClusterDirectory& directory,
                                                  const Survivors& survivors,
                                                  const std::optional<std::filesystem::path>& images);

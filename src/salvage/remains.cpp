@@ -15,7 +15,8 @@ namespace {
 constexpr std::size_t checkpoints_per_seat = 256;
 constexpr u64 log_bytes_per_seat = u64{4096} * mib;
 constexpr u64 log_file_bytes_per_seat = 16 * log_bytes_per_seat;
-constexpr std::size_t segments_per_seat = 4'000'000;
+// An honest disk has one run of consecutive segments, however long the history is, or a few after damage.
+constexpr std::size_t segment_runs_per_seat = 250'000;
 
 // Unlike list_numbered(), this removes nothing.
 std::vector<u64> numbers_among(const std::vector<std::string>& names, std::string_view prefix) {
@@ -24,6 +25,20 @@ std::vector<u64> numbers_among(const std::vector<std::string>& names, std::strin
     if (const auto number = number_in(name, prefix)) numbers.push_back(*number);
   }
   return numbers;
+}
+
+std::vector<SegmentRange> segment_runs_among(const std::vector<std::string>& names) {
+  std::vector<SegmentNumber> numbers;
+  for (const std::string& name : names) {
+    if (const auto number = segment_number(name)) numbers.push_back(*number);
+  }
+  std::ranges::sort(numbers);
+  std::vector<SegmentRange> runs;
+  for (const SegmentNumber number : numbers) {
+    if (runs.empty() || runs.back().end != number) runs.push_back({number, number});
+    ++runs.back().end;
+  }
+  return runs;
 }
 
 std::optional<Roster> roster_in(const CheckpointFile& file) {
@@ -44,12 +59,11 @@ class Reader {
     KEELHOLD_TRY(names);
     if (disk.role == Role::replica && !read_replica(disk, *names)) return {};
     Load& load = loads_[disk.seat];
-    for (const std::string& name : *names) {
-      const auto number = segment_number(name);
-      if (number && ++load.segments <= segments_per_seat) remains_.segments[*number].push_back(disk);
+    for (const SegmentRange& run : segment_runs_among(*names)) {
+      if (++load.segment_runs <= segment_runs_per_seat) remains_.segments.push_back({run, disk});
     }
     if (load.log_bytes <= log_bytes_per_seat && load.log_file_bytes <= log_file_bytes_per_seat &&
-        load.checkpoints <= checkpoints_per_seat && load.segments <= segments_per_seat)
+        load.checkpoints <= checkpoints_per_seat && load.segment_runs <= segment_runs_per_seat)
       return {};
     return failure(
         "seat {0}'s disks hold far more than an honest seat's: leave them out with --ignore-seat {0}",
@@ -63,7 +77,7 @@ class Reader {
     u64 log_bytes = 0;       // that are kept
     u64 log_file_bytes = 0;  // that are read, holes too
     std::size_t checkpoints = 0;
-    std::size_t segments = 0;
+    std::size_t segment_runs = 0;
   };
 
   // Its logs and checkpoints. False if the disk is another seat's or cluster's.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/files.hpp"
+#include "protocol/history_messages.hpp"
 #include "recovery/checkpoint_file.hpp"
 
 namespace keelhold {
@@ -39,6 +40,11 @@ struct Remains {
     Author author;
   };
 
+  struct HeldSegments {
+    SegmentRange range;
+    SurvivingDisk disk;
+  };
+
   std::set<Seat> survivors;  // have a log of this cluster
   std::set<Author> logs;     // those that are by the replica whose lease is on the disk
   std::set<LogFlaw> flaws;
@@ -50,7 +56,7 @@ struct Remains {
   std::map<Height, std::map<Digest, Claim>> executed;
   std::multimap<Height, HeldLock> locks;
   std::map<Digest, SharedBatch> batches;
-  std::map<SegmentNumber, std::vector<SurvivingDisk>> segments;
+  std::vector<HeldSegments> segments;
 };
 
 // Changes no disk, and notes every log that is not intact. The disks outlive what it returns.

@@ -14,8 +14,9 @@ constexpr std::size_t entry_bytes = JournalEntry::encoded_bytes;
 
 tl::unexpected<Error> disputed(std::string_view what) {
   return failure(
-      "{}: add --trust-seat N for a seat that you know was not broken into, or --ignore-seat N for one that "
-      "was",
+      "{}: add --trust-seat N for the seat that is furthest ahead of those that you know were not broken "
+      "into, "
+      "or --ignore-seat N for one that was",
       what);
 }
 
@@ -66,7 +67,7 @@ class Salvager {
 
   Expected<> run() {
     if (trail_.state) KEELHOLD_TRY(take_journal(trail_.state->ledger().journal()));
-    while (remains_.segments.lower_bound(sealed()) != remains_.segments.end()) {
+    while (segments_end() > sealed()) {
       const auto taken = take_later_segment();
       KEELHOLD_TRY(taken);
       if (!*taken) break;
@@ -106,8 +107,17 @@ class Salvager {
   }
 
   std::vector<SurvivingDisk> holders_of(SegmentNumber number) const {
-    const auto found = remains_.segments.find(number);
-    return found != remains_.segments.end() ? found->second : std::vector<SurvivingDisk>{};
+    std::vector<SurvivingDisk> disks;
+    for (const auto& [range, disk] : remains_.segments) {
+      if (range.contains(number)) disks.push_back(disk);
+    }
+    return disks;
+  }
+
+  SegmentNumber segments_end() const {
+    SegmentNumber end = 0;
+    for (const auto& [range, disk] : remains_.segments) end = std::max(end, range.end);
+    return end;
   }
 
   std::optional<DamagedCopy> read_copy(const SurvivingDisk& disk, SegmentNumber number) const {
@@ -151,13 +161,12 @@ class Salvager {
   // the trusted seat's word counts.
   Expected<bool> take_later_segment() {
     std::set<Seat> ahead;
-    for (auto later = remains_.segments.lower_bound(sealed()); later != remains_.segments.end(); ++later) {
-      for (const SurvivingDisk& disk : later->second) ahead.insert(disk.seat);
+    for (const auto& [range, disk] : remains_.segments) {
+      if (range.end > sealed()) ahead.insert(disk.seat);
     }
     if (!orders_.trusted) {
       return disputed(fmt::format("nothing confirms {}, and seats {} claim segments up to {}",
-                                  segment_name(sealed()), ahead,
-                                  segment_name(remains_.segments.rbegin()->first)));
+                                  segment_name(sealed()), ahead, segment_name(segments_end() - 1)));
     }
     used_trust_ = true;
     if (!ahead.contains(*orders_.trusted)) {
@@ -252,6 +261,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
     return disputed(findings + *checked.dispute);
   }
   const Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted) : Trail{};
+  if (believed.dispute) return failure("{}", *believed.dispute);
   if (checked.dispute && !believed.state && remains->survivors.contains(*orders.trusted)) {
     return failure(
         "seat {} has no intact checkpoint: trust another, or remove the replicas' disks to recover from "

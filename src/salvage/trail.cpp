@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "ordering/view_change.hpp"
+#include "salvage/findings.hpp"
+#include "salvage/unconfirmed.hpp"
 
 namespace keelhold {
 namespace {
@@ -35,10 +37,6 @@ std::set<Seat> holders_since(const std::map<Seat, const Lock*>& locks, const Blo
   return seats;
 }
 
-std::pair<Epoch, View> view_of(const Lock& lock) {
-  return {lock.block.epoch, lock.view};
-}
-
 class Tracker {
  public:
   Tracker(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted)
@@ -50,7 +48,10 @@ class Tracker {
     }
     look_further();
     find_witnesses();
-    if (trusted_) trail_.dispute.reset();
+    if (doubt_ && !trail_.dispute && !is_complete())
+      trail_.dispute =
+          fmt::format("{} (the last block that each seat executed: {})", *doubt_, remains_.reach);
+    if (trusted_) trail_.dispute = stale_trust_;
     return std::move(trail_);
   }
 
@@ -139,27 +140,61 @@ class Tracker {
       if (claim->block != block) rivals.merge(backers_of(*claim));
     }
     const auto batches = gather(block);
+    if (is_trusted(holders) && is_superseded(chosen, locks, claims)) return false;
     if (!is_trusted(holders) && !rivals.empty()) {
       trail_.dispute = fmt::format("seats {} hold another block {} than the one that seats {} locked", rivals,
                                    block.height, holders);
-    } else if (!batches || may_follow_a_rival(chosen)) {
+    } else if (!batches) {
       trail_.unfollowed.merge(holders);
     } else if (!is_trusted(holders) && !is_proof(holders) && !are_signed(*batches)) {
       trail_.dispute = fmt::format("block {}, which only seats {} locked, has a request that nobody signed",
                                    block.height, holders);
     } else {
       note_unheard(block.height, claims);
-      const auto is_for_it = [&](const Claim* claim) { return claim->block == block; };
-      if (std::ranges::none_of(claims, is_for_it)) unconfirmed_view_ = view_of(chosen);
-      return execute(block, {});
+      if (execute(block, {})) return true;
+      trail_.unfollowed.merge(holders);
     }
     return false;
   }
 
-  // Without f + 1 seats to ask, a block that was only locked may have lost its height in a later view. The
-  // blocks of that view may hold what was sent in place of its requests, so to follow both could pay twice.
-  bool may_follow_a_rival(const Lock& lock) const {
-    return trusted_ && unconfirmed_view_ && view_of(lock) > *unconfirmed_view_;
+  // A trusted seat's lock is genuine, but not therefore decided. If another seat is honest too, it knows
+  // better.
+  bool is_superseded(const Lock& own, const std::map<Seat, const Lock*>& locks,
+                     const std::vector<const Claim*>& claims) {
+    std::set<Seat> later;
+    for (const auto& [seat, lock] : locks) {
+      if (lock->block != own.block && lock->view > own.view) later.insert(seat);
+    }
+    for (const Claim* claim : claims) {
+      if (claim->block != own.block) later.merge(backers_of(*claim));
+    }
+    if (later.empty()) return false;
+    stale_trust_ = fmt::format(
+        "seat {} has only locked its block {}, and seats {} have executed another, or locked it in a later "
+        "view. "
+        "An honest seat's lock can be stale, so trust one of those instead, or add --ignore-seat for each "
+        "that "
+        "was broken into",
+        *trusted_, own.block.height, later);
+    return true;
+  }
+
+  Unconfirmed::Evidence evidence_for(const Block& block, bool is_decided) {
+    Unconfirmed::Evidence evidence{.is_decided = is_decided};
+    if (is_decided && is_certain_) return evidence;
+    for (const auto& [seat, lock] : latest_locks()) {
+      if (lock->block != block) continue;
+      if (seat == trusted_) return {is_decided, {lock->view}, true};
+      evidence.views.insert(lock->view);
+    }
+    return evidence;
+  }
+
+  // Then f + 1 honest seats have been heard, and one of them would have shown any rival that was decided.
+  bool is_complete() const {
+    const std::vector<Seat> intact = intact_logs({trail_.witnesses.begin(), trail_.witnesses.end()},
+                                                 {remains_.flaws.begin(), remains_.flaws.end()});
+    return intact.size() >= cluster_.quorum();
   }
 
   // A seat that is past this height, and no longer has its block, cannot object to a false one.
@@ -210,11 +245,13 @@ class Tracker {
   bool execute(const Block& block, const std::set<Seat>& backers) {
     const auto batches = gather(block);
     if (!batches) return false;
+    if (!doubt_) doubt_ = unconfirmed_.add(block, *batches, evidence_for(block, !backers.empty()));
+    // The operators have chosen, so the rest is given up, and listed. Otherwise it is theirs to choose.
+    if (doubt_ && trusted_) return false;
     trail_.state->execute(block, *batches);
     for (const SealedSegment& segment : trail_.state->ledger().journal().take_sealed())
       trail_.sealed[segment.number] = segment.entries;
     note_backing(backers);
-    if (!backers.empty()) unconfirmed_view_.reset();
     return true;
   }
 
@@ -255,8 +292,9 @@ class Tracker {
   Trail trail_;
   bool is_proved_ = true;
   bool is_certain_ = true;
-  // Of the last lock that was followed though no seat says that it executed the block.
-  std::optional<std::pair<Epoch, View>> unconfirmed_view_;
+  Unconfirmed unconfirmed_;
+  std::optional<std::string> doubt_;  // why the trail may hold both a payment and its replacement
+  std::optional<std::string> stale_trust_;
 };
 
 }  // namespace

@@ -34,7 +34,7 @@ struct Trail {
   std::optional<std::string> dispute;
 };
 
-// The `trusted` seat's word counts as that of f + 1, and no dispute is left.
+// The `trusted` seat's word counts as that of f + 1, and no dispute is left, unless its lock may be stale.
 Trail follow_trail(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted);
 
 }  // namespace keelhold

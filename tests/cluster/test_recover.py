@@ -61,6 +61,14 @@ def test_a_survivor_whose_log_is_a_terabyte_of_holes_is_named(new_cluster):
     assert cluster.json("recover", "--examine", "--ignore-seat", 1)["entries"] > 0
 
 
+def test_a_seat_may_have_more_disks_than_one_directory_holds(cluster):
+    cluster.kill_everything()
+    for host in cluster.dir.glob("hosts/seat0-vault*"):
+        for bay in range(1000, 1300):
+            (host / "disks" / str(bay)).mkdir(parents=True)
+    cluster.run("recover", "--examine")
+
+
 def test_a_vaults_disk_inside_a_survivors_directory_does_not_pass_for_a_replicas(cluster):
     cluster.transfer(0, 1, 5)
     cluster.kill_everything()

@@ -107,7 +107,12 @@ class RivalLocks : public HostileSalvages {
     const auto refused = balance();
     ASSERT_FALSE(refused) << "account 3 has " << *refused;
     EXPECT_THAT(refused.error().message, HasSubstr("hold another block"));
-    EXPECT_EQ(balance(honest).value(), 1900U);
+    // If the liar were honest, its later lock would be the right one. So the operators must say that it is
+    // not.
+    const auto stale = balance(honest);
+    ASSERT_FALSE(stale);
+    EXPECT_THAT(stale.error().message, HasSubstr("--ignore-seat"));
+    EXPECT_EQ(salvage_from(disks_of({honest, 3}), honest).value().ledger.accounts()[3].balance, 1900U);
   }
 
   Chain chain;

@@ -113,5 +113,25 @@ TEST_F(Salvages, ASegmentDamagedAtADifferentEntryInEachSeatIsPiecedTogether) {
   EXPECT_TRUE(keeps_everything(salvage_from(disks_of({1, 2}))));
 }
 
+// Over 100 days at peak. Only the names matter here.
+TEST_F(Salvages, ASeatMayHoldAnyNumberOfSegments) {
+  struct LongHistory : Files {
+    Expected<std::vector<std::string>> list() override {
+      std::vector<std::string> names;
+      for (SegmentNumber number = 0; number <= 4'000'000; ++number) names.push_back(segment_name(number));
+      return names;
+    }
+    Expected<std::shared_ptr<File>> create(const std::string& /*name*/) override { return failure("unused"); }
+    Expected<std::shared_ptr<File>> open(const std::string& /*name*/) override { return failure("unused"); }
+    Expected<> rename(const std::string& /*from*/, const std::string& /*to*/) override { return {}; }
+    Expected<> remove(const std::string& /*name*/) override { return {}; }
+    Expected<> sync_names() override { return {}; }
+  } disk;
+  begin();
+  const auto remains = read_remains(stage().cluster(), {{0, &disk, Role::vault}});
+  ASSERT_TRUE(remains) << remains.error().message;
+  EXPECT_EQ(remains->segments.size(), 1U);
+}
+
 }  // namespace
 }  // namespace keelhold::sim

@@ -1,6 +1,7 @@
 // What `recover` does with requests that survivors hold outside any block.
 
 #include "audit/replay.hpp"
+#include "fakes/known_bug.hpp"
 #include "ordering/cut.hpp"
 #include "salvage/findings.hpp"
 #include "salvage/reenactment.hpp"
@@ -222,10 +223,58 @@ TEST_F(StaleLocks, AreNotJoinedToTheBlocksOfTheSeatThatTheyOverrule) {
   forge_log(2, {OrderingRecord{voiding}, lock_on(voiding, 1, View{2}), OrderingRecord{second},
                 lock_on(second, 2, View{2})});
   ASSERT_FALSE(salvage_from(disks_of({2, 3})));
-  expect_one_paid_and_one_listed(salvage_from(disks_of({2, 3}), 3).value());
+  EXPECT_FALSE(salvage_from(disks_of({2, 3}), 3)) << "it would pay a void id, and drop a saved transfer";
   const Salvaged decided = salvage_from(disks_of({2, 3}), 2).value();
   EXPECT_EQ(decided.ledger.accounts()[3].balance, 1500U);
   EXPECT_THAT(ids_left_out(decided), ElementsAre(1));
+}
+
+// The replacement need not be the same payment: this one is for another amount.
+TEST_F(StaleLocks, AreNotConfirmedByOneSeatsWordThatItExecutedThem) {
+  const SharedBatch other = batch_after(voiding->tip(), order(2, 400));
+  const OrderingRecord stale = lock_on(first, 1, View{1});
+  forge_log(3, {OrderingRecord{first}, stale});
+  forge_log(2, {LoggedBlock{std::get<Lock>(stale).block}, OrderingRecord{voiding}, OrderingRecord{other},
+                lock_on(other, 2, View{2})});
+  const auto refused = salvage_from(disks_of({2, 3}));
+  ASSERT_FALSE(refused) << "account 3 has " << refused->ledger.accounts()[3].balance;
+  EXPECT_THAT(refused.error().message, HasSubstr("in a view change"));
+  expect_one_paid_and_one_listed(salvage_from(disks_of({2, 3}), 3).value());
+}
+
+TEST_F(StaleLocks, AreNotJoinedToALockThatIsForgedForTheirView) {
+  forge_log(3, {OrderingRecord{first}, lock_on(first, 1, View{1})});
+  forge_log(2, {OrderingRecord{voiding}, OrderingRecord{second}, lock_on(second, 2, View{1})});
+  ASSERT_FALSE(salvage_from(disks_of({2, 3})));
+  expect_one_paid_and_one_listed(salvage_from(disks_of({2, 3}), 3).value());
+}
+
+TEST_F(StaleLocks, AreNotJoinedToAForgedLockOnAReplacementOfAnotherAmount) {
+  const SharedBatch other = batch_after(voiding->tip(), order(2, 400));
+  forge_log(3, {OrderingRecord{first}, lock_on(first, 1, View{1})});
+  forge_log(2, {OrderingRecord{voiding}, OrderingRecord{other}, lock_on(other, 2, View{1})});
+  const auto salvaged = salvage_from(disks_of({2, 3}));
+  const KnownBug known("W20");
+  EXPECT_LE(salvaged ? salvaged->ledger.accounts()[3].balance : 0, 1500U);
+}
+
+TEST_F(StaleLocks, AForgedOneDoesNotMakeAWithdrawnFundingAndItsRepeat) {
+  const auto funding = [&](u64 serial) {
+    return stage().keys.request(OperatorOrder{serial, FundAccount{3, 500}});
+  };
+  const SharedBatch both =
+      make_batch(header_after(chain.terms.epoch, tip_in(chain.tips, {0})), {funding(1), funding(2)});
+  forge_log(2, {OrderingRecord{both}, lock_on(both, 1, View{1})});
+  ASSERT_FALSE(salvage_from(disks_of({2, 3})));
+  EXPECT_EQ(salvage_from(disks_of({2, 3}), 3).value().ledger.accounts()[3].balance, 1000U);
+}
+
+// With 2f + 1 intact logs, one would show a rival.
+TEST_F(StaleLocks, AreNoDisputeInACompleteRecovery) {
+  forge_log(3, {OrderingRecord{first}, lock_on(first, 1, View{1}), OrderingRecord{voiding},
+                lock_on(voiding, 2, View{2})});
+  EXPECT_FALSE(salvage_from(disks_of({2, 3})));
+  EXPECT_TRUE(keeps_everything(salvage_from(disks_of({1, 2, 3}))));
 }
 
 // Every seat's log is intact, and holds requests that no block took in.

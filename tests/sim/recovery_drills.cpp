@@ -5,6 +5,7 @@
 #include "audit/replay.hpp"
 #include "salvage/findings.hpp"
 #include "salvage/salvage.hpp"
+#include "sim/replacement_drill.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -22,7 +23,7 @@ bool has_recovery_drills(u64 seed) {
 }
 
 RecoveryDrills::RecoveryDrills(World& world, u64 seed)
-    : world_(world), stage_(world.stage), random_(seed ^ 0x5a17a6e) {
+    : world_(world), stage_(world.stage), random_(seed ^ 0x5a17a6e), ending_random_(seed ^ 0x57a1e) {
   if (!has_recovery_drills(seed)) return;
   for (u64 count = 0; count < drills_per_run; ++count)
     stage_.scheduler.after(random_.between(Duration(100ms), world.plan.storm),
@@ -48,6 +49,8 @@ void RecoveryDrills::drill() {
     const Seat trusted = random_.pick(wreck.disks).lease.seat;
     if (!wreck.tainted.contains(trusted)) recover(wreck, trusted);
   }
+  if (const auto kept = drill_replacements(stage_, ending_random_, present); !kept)
+    stage_.fail("{}", kept.error().message);
   copies_.push_back(std::move(present));
 }
 

@@ -13,6 +13,8 @@ inline constexpr std::array recovery_drill_events{
     "recoveries refused",
     "histories forged for a recovery",
     "old disks forged for a recovery",
+    "recoveries refused after a stale lock",
+    "recoveries that paid a void id or its replacement",
 };
 
 bool has_recovery_drills(u64 seed);
@@ -44,6 +46,7 @@ class RecoveryDrills {
   World& world_;
   Stage& stage_;
   Random random_;
+  Random ending_random_;
   std::vector<DiskCopies> copies_;  // of each drill so far
   std::vector<Recovery> recoveries_;
 };

@@ -1,5 +1,6 @@
 """Looking at disks, and harming them."""
 
+import hashlib
 import os
 import shutil
 from contextlib import suppress
@@ -15,6 +16,12 @@ def names_in(directory):
 
 def is_empty(directory):
     return not names_in(directory)
+
+
+def contents_under(directory):
+    """The mode of everything in it, and each file's digest."""
+    return {str(path.relative_to(directory)): (path.stat().st_mode, path.is_file() and hashlib.sha256(path.read_bytes()).hexdigest())
+            for path in Path(directory).rglob("*")}
 
 
 def holds_nothing_from_before(directory, moment):

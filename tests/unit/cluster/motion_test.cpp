@@ -161,6 +161,20 @@ TEST_F(Foundings, OfARecoveryCannotChangeHowTheLedgerBegan) {
   EXPECT_FALSE(check_concerns(founding(next), lost, "/nonexistent"));
 }
 
+// Its findings would be read with another f: three logs of seven would be "Complete".
+TEST_F(Foundings, OfARecoveryCannotChangeTheNumberOfSeats) {
+  Genesis next = recovery();
+  next.seats.resize(7, next.seats.front());
+  EXPECT_FALSE(check_concerns(founding(next), lost, "/nonexistent"));
+}
+
+TEST_F(Foundings, OfASecondRecoveryDoNotVouchForTheFirst) {
+  Genesis next = recovery();
+  EXPECT_THAT(words_of(founding(next)), Not(HasSubstr("itself recovered")));
+  next.descent->origin[0] ^= 1;
+  EXPECT_THAT(words_of(founding(next)), HasSubstr("itself recovered"));
+}
+
 // Members pay again from that list, and whoever ran the recovery hands it out.
 TEST_F(Foundings, OfARecoveryNameTheListOfWhatIsLeftOut) {
   const Examination own{*recovery().descent, "transfer,1,6,1,3,100,00\n"};

@@ -1,0 +1,12 @@
+# W10: `recover` advises trusting a seat whose lock is stale
+
+**How it showed.** Two honest survivors disagreed after a view change. `recover` asked for a seat that "was not broken into". Trusting the one with the stale lock paid a void id, and dropped
+the blocks that the other had executed.
+
+**Cause.** A trusted seat's lock overruled everything, although that seat only says that it locked the block, not that it was decided.
+
+**Fix.** If another seat has executed a rival, or locked one in a later view, `recover` refuses until that seat is trusted or left out. The advice now asks for the honest seat that is furthest ahead.
+
+**Tests.** `VoidAndReplaced.TrustingTheHonestSeatWithTheOlderLock*`, and the simulator's `replacement_drill.cpp`. Two older tests had expected the trusted lock to win, and now expect the refusal.
+
+**Cost.** Against a liar with a forged later lock, `--trust-seat` is no longer enough: the operators must name it with `--ignore-seat`.

@@ -1,0 +1,13 @@
+# W12: `recover`, run again, hides the loss
+
+**How it showed.** A run was cut short as it printed "NOT known". The next run recovered the new cluster, said "Complete", and emptied `left-out.csv`.
+
+**Cause.** The mark of a recovery under way went before the report. No order would do, since nothing shows that a report was read.
+
+**Fix.** A recovered cluster that has never run is not recovered again: `recover` and `--examine` repeat the findings in its genesis file. `--into` now also builds aside and then moves,
+so it can be run again. If it finds a cluster there, it checks that the findings and the plan are the same, and repeats its report. A later, real recovery says that
+it vouches only for the lost cluster's own life.
+
+**Tests.** `test_recover_run_again_hides_the_loss.py`; `test_recover_is_killed.py`, which under `make soak` kills it at every system call that writes.
+
+**Cost.** A second run in place ignores its flags, and says so. `--into` examines the disks again.
