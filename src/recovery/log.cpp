@@ -78,6 +78,17 @@ Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
   return {};
 }
 
+// What can be read need not be on disk: the last process may have died before its sync, or of it. Linux keeps
+// the pages of a failed sync readable and marks them clean, so no later sync writes them unless they are
+// written again. They may also leave the cache at any time, so these are the bytes that were checked. No
+// earlier frame needs this, since none is begun until the one before it is synced.
+Expected<> make_durable(Files& files, File& file, const GoodFrame& last) {
+  KEELHOLD_TRY(file.write(last.offset, last.header));
+  KEELHOLD_TRY(file.write(last.offset + last.header.size(), last.records));
+  KEELHOLD_TRY(file.sync());
+  return files.sync_names();
+}
+
 }  // namespace
 
 std::size_t Log::StoredBlock::batch_bytes() const {
@@ -108,31 +119,33 @@ Expected<Log::Votes> Log::read() {
   KEELHOLD_TRY(numbers);
   if (numbers->empty()) return failure("there is no log");
   Votes votes;
+  GoodFrame last;
+  Expected<> read;
   for (const u64 number : *numbers) {
-    const bool is_newest = number == numbers->back();
     handles_.push_back(std::make_shared<Handle>(Handle{number}));
-    const Expected<> read = read_file(handles_.back(), is_newest ? &votes : nullptr);
-    if (read) continue;
-    bad_files_.add(numbered_name(log_prefix, number), read.error());
-    if (is_newest)
-      return in_context(is_unreadable(read) ? "cannot read the log" : "the log is damaged", read.error());
+    last = {};
+    read = read_file(handles_.back(), number == numbers->back() ? &votes : nullptr, last);
+    if (!read) bad_files_.add(numbered_name(log_prefix, number), read.error());
   }
-  // After a kill, what was just read may still be only in the page cache.
-  const Expected<> synced = handles_.back()->file->sync().and_then([&] { return files_.sync_names(); });
+  if (is_unreadable(read)) return in_context("cannot read the log", read.error());
+  // Of a damaged file too, since its blocks are replayed and attested as being on disk.
+  const Expected<> synced =
+      last.header.empty() ? Expected<>{} : make_durable(files_, *handles_.back()->file, last);
   // No vote is known to be lost, so the next start may do better. Were the replica found unfit instead, a
   // passing fault at more than f seats would leave nobody to commit their handovers.
   if (!synced) runtime_.halt({"cannot sync the log: " + synced.error().message});
   KEELHOLD_TRY(synced);
+  if (!read) return in_context("the log is damaged", read.error());
   appended_votes_ = synced_votes_ = votes.start.mark;
   return votes;
 }
 
-Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
+Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, GoodFrame& last) {
   auto file = files_.open(numbered_name(log_prefix, handle->number));
   KEELHOLD_TRY(file);
   handle->file = std::move(*file);
   std::map<Epoch, Tips> executed;
-  const LogEnd end = read_frames(*handle->file, [&](ByteView bytes) {
+  const auto take_record = [&](ByteView bytes) {
     if (votes == nullptr && bytes.front() != logged_block_tag) return true;
     auto record = decode<LogRecord>(bytes);
     if (!record) return false;
@@ -147,7 +160,8 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes) {
                },
                *record);
     return true;
-  });
+  };
+  const LogEnd end = read_frames(*handle->file, take_record, &last);
   if (end == LogEnd::unreadable) return unreadable(failure("a read failed"));
   if (end == LogEnd::damaged) return failure("a frame does not match its checksum");
   if (votes == nullptr) return {};

@@ -42,7 +42,7 @@ class Log {
   Log(Runtime& runtime, Files& files) : runtime_(runtime), files_(files) {}
 
   // Once, at start-up. Finds the blocks in all files, and fails if the newest is missing, damaged or
-  // unreadable.
+  // unreadable. What it finds is durable by the time it returns.
   Expected<Votes> read();
   // Those that read() found. For a log that has lost votes: `keelhold recover` may need what is left of them.
   void keep_old_files();
@@ -83,7 +83,7 @@ class Log {
     VoteMark votes;
   };
 
-  Expected<> read_file(const std::shared_ptr<Handle>& handle, Votes* votes);
+  Expected<> read_file(const std::shared_ptr<Handle>& handle, Votes* votes, GoodFrame& last);
   void remember(StoredBlock stored);
   void add(const OrderingRecord& record);
   Extent take_extent_of(const SharedBatch& batch);

@@ -17,6 +17,7 @@ Digest checksum_of(ByteView header, ByteView records) {
 struct Frame {
   u64 salt = 0;                  // as its header has it, if there is one
   std::optional<Bytes> records;  // nothing if the frame is bad
+  Bytes header;
 };
 
 Expected<Frame> read_frame(File& file, u64 offset, u64 file_size) {
@@ -31,7 +32,7 @@ Expected<Frame> read_frame(File& file, u64 offset, u64 file_size) {
   auto records = file.read(start, header.length);
   KEELHOLD_TRY(records);
   if (checksum_of(*header_bytes, *records) != header.checksum) return Frame{header.salt};
-  return Frame{header.salt, std::move(*records)};
+  return Frame{header.salt, std::move(*records), *header_bytes};
 }
 
 // Where a later frame was begun, which shows that the one at `bad_offset` had been synced. The later one need
@@ -64,19 +65,20 @@ bool visit_records(ByteView records, const std::function<bool(ByteView)>& visit)
   return true;
 }
 
-Expected<LogEnd> scan_frames(File& file, const std::function<bool(ByteView)>& visit) {
+Expected<LogEnd> scan_frames(File& file, const std::function<bool(ByteView)>& visit, GoodFrame& last) {
   const auto size = file.size();
   KEELHOLD_TRY(size);
   u64 salt = 0;
   u64 offset = 0;
   std::size_t bad_frames = 0;
   do {
-    const auto frame = read_frame(file, offset, *size);
+    auto frame = read_frame(file, offset, *size);
     KEELHOLD_TRY(frame);
     if (offset == 0) salt = frame->salt;
     if (frame->records && frame->salt == salt) {
-      if (!visit_records(*frame->records, visit)) return LogEnd::damaged;
-      offset += FrameHeader::encoded_bytes + frame->records->size();
+      last = {offset, std::move(frame->header), std::move(*frame->records)};
+      if (!visit_records(last.records, visit)) return LogEnd::damaged;
+      offset += FrameHeader::encoded_bytes + last.records.size();
       continue;
     }
     // Every salt is odd. One that was zeroed could be guessed, and a request made to look like a frame.
@@ -109,8 +111,9 @@ ByteView FrameBuilder::finish() {
   return bytes_;
 }
 
-LogEnd read_frames(File& file, const std::function<bool(ByteView)>& visit) {
-  const auto end = scan_frames(file, visit);
+LogEnd read_frames(File& file, const std::function<bool(ByteView)>& visit, GoodFrame* last) {
+  GoodFrame unwanted;
+  const auto end = scan_frames(file, visit, last != nullptr ? *last : unwanted);
   return is_unreadable(end) ? LogEnd::unreadable : end.value_or(LogEnd::damaged);
 }
 

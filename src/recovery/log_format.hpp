@@ -81,8 +81,15 @@ enum class LogEnd : u8 {
   unreadable,  // a read failed, so nothing is known of the rest
 };
 
+struct GoodFrame {
+  u64 offset = 0;
+  Bytes header;
+  Bytes records;
+};
+
 // Hands `visit` each record of each good frame, those that follow a damaged one too. It returns false for a
-// record that it cannot use, which counts as damage and ends the reading.
-LogEnd read_frames(File& file, const std::function<bool(ByteView record)>& visit);
+// record that it cannot use, which counts as damage and ends the reading. `last`, if given, receives the
+// last good frame.
+LogEnd read_frames(File& file, const std::function<bool(ByteView record)>& visit, GoodFrame* last = nullptr);
 
 }  // namespace keelhold

@@ -32,6 +32,7 @@ struct MemoryFiles::Inode {
   struct Change {
     u64 offset = 0;
     std::optional<Bytes> written;  // nothing: truncated to `offset`
+    bool is_abandoned = false;     // by a sync that failed
   };
 
   static void apply(const Change& change, Bytes& contents) {
@@ -45,7 +46,13 @@ struct MemoryFiles::Inode {
   }
 
   void sync() {
-    for (const Change& one : std::exchange(unsynced, {})) apply(one, synced);
+    for (const Change& one : std::exchange(unsynced, {})) {
+      if (!one.is_abandoned) apply(one, synced);
+    }
+  }
+
+  void abandon_writes() {
+    for (Change& one : unsynced) one.is_abandoned = one.written.has_value();
   }
 
   void keep_some(Random& random) {
@@ -118,9 +125,9 @@ class MemoryFiles::OpenFile final : public File {
   }
 
   Expected<> sync() override {
-    KEELHOLD_TRY(fuse_->spend());
-    inode_->sync();
-    return {};
+    const Expected<> spent = fuse_->spend();
+    spent ? inode_->sync() : inode_->abandon_writes();
+    return spent;
   }
 
  private:

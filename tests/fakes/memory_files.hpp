@@ -8,7 +8,8 @@
 
 namespace keelhold::fakes {
 
-// A directory in memory that knows what has been synced, and can lose the rest.
+// A directory in memory that knows what has been synced, and can lose the rest. As in Linux, the writes that
+// a failed sync was meant for stay readable, but no later sync makes them durable.
 class MemoryFiles final : public Files {
  public:
   MemoryFiles();

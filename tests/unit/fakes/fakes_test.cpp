@@ -43,6 +43,19 @@ TEST(MemoryFiles, FailsFromTheChosenChangeUntilRepaired) {
   EXPECT_TRUE(write_atomically(files, "file", Bytes{1}));
 }
 
+TEST(MemoryFiles, NoLaterSyncWritesWhatAFailedOneWasMeantFor) {
+  MemoryFiles files;
+  files.put("file", Bytes{0, 0});
+  const auto file = files.open("file").value();
+  ASSERT_TRUE(file->write(0, Bytes{1}));
+  files.fail_after(0);
+  EXPECT_FALSE(file->sync());
+  files.repair();
+  ASSERT_TRUE(file->write(1, Bytes{2}) && file->sync());
+  EXPECT_EQ(*files.peek("file"), (Bytes{1, 2}));
+  EXPECT_EQ(*files.peek_synced("file"), (Bytes{0, 2}));
+}
+
 TEST(FakeRuntime, LogJobsKeepTheirOrderThroughAPause) {
   Scheduler scheduler;
   FakeRuntime runtime(scheduler, {.slow_jobs_per_mille = 300});
