@@ -46,7 +46,7 @@ bool asks_for_bulk(const PeerMessage& message) {
 
 // For each thread.
 constexpr CarrierRules peer_rules(ReadingPace pace) {
-  return {.frames = {.frame_bytes = max_frame_bytes, .send_queue_bytes = 16 * mib},
+  return {.frames = {.frame_bytes = max_frame_bytes, .send_queue_bytes = limits::peer_queue_bytes},
           .when_send_queue_is_full = WhenFull::drop_message,
           .inbox = {.source_cost = 1 * mib, .total_cost = 128 * mib},
           .buffered_bytes = 192 * mib,
@@ -95,7 +95,8 @@ struct Mesh::State {
         },
         [&cluster](const MeshFrame& frame) {
           return std::visit([&](const auto& kind) { return most_bytes(cluster, kind); }, frame) + 1;
-        }};
+        },
+        [this](PeerId peer) { on_overflow(peer); }};
     const auto add_carriers = [&](std::size_t count, const char* name, ReadingPace pace) {
       while (count-- > 0)
         carriers.push_back(std::make_unique<PeerCarrier>(name, loop, peer_rules(pace), handlers));
@@ -178,6 +179,15 @@ struct Mesh::State {
     heard.on_down(peer);
     carrier_of(peer).close(peer);
     logic->on_peer_down(peer);
+  }
+
+  // The link stays up. Closing it would lose the whole queue, and would make a leader seem dead.
+  void on_overflow(PeerId peer) {
+    const auto found = directory.peers().find(peer);
+    if (found == directory.peers().end()) return;
+    const LeaseTerms& terms = found->second.lease.terms;
+    loop.warn("the queue to seat {} at {} is full, so messages are dropped", terms.seat,
+              to_string(terms.addresses.peers));
   }
 
   void on_frame(PeerId peer, MeshFrame frame) {

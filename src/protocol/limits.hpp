@@ -50,6 +50,16 @@ inline constexpr std::size_t page_bytes = 64 * kib;
 inline constexpr std::size_t to_door_bytes = 64 * kib;
 inline constexpr std::size_t from_door_bytes = 1 * mib;
 inline constexpr std::size_t peer_message_bytes = 4 * mib;
+// A link drops what is sent while this much waits. Whatever is lost is asked for again, but a burst that is
+// longer than this would lose its end every time.
+inline constexpr std::size_t peer_queue_bytes = 16 * mib;
+// A reply to FetchContents ends with the batch that makes it this long, even within a block.
+inline constexpr std::size_t contents_reply_bytes = 2 * mib;
+// A supplier reads this many replies at once for one process.
+inline constexpr std::size_t replies_at_once = 2;
+// Those replies, or one lane's batches, leave room in the queue for as much again.
+static_assert(2 * replies_at_once * (contents_reply_bytes + batch_bytes) <= peer_queue_bytes);
+static_assert(2 * (seat_bytes + batch_bytes) <= peer_queue_bytes);
 
 // How far a clock, a gateway's too, may be from true time. A clock that is further behind believes an ended
 // lease for that much longer; one that is further ahead refuses live leases early.

@@ -51,9 +51,14 @@ struct Blocks {
   std::vector<Block> blocks;
 };
 
-// Asks for the batches that executed blocks took in, from `first` on.
+// Asks for the batches that executed blocks took in, from `first` on. Each block's come last to first, so
+// that the block's tips, or a batch that came before, vouch for each. However large a block is, the asker can
+// then keep a part of it, and ask anybody for the rest.
 struct FetchContents {
   Height first;
+  u32 skip = 0;  // how many of that block's last batches the asker has
+
+  auto operator<=>(const FetchContents&) const = default;
 };
 
 // The receiver finds each batch by its digest, so a reply may be cut anywhere.

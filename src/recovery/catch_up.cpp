@@ -38,11 +38,8 @@ void CatchUp::on_claim(const Lease& from, const Block& block) {
 
 void CatchUp::on_contents(PeerId from, const Contents& contents) {
   if (!request_ || request_->source != from || request_->answered_after) return;
-  // The largest block, and the rest of a reply.
-  const std::size_t room =
-      process_.cluster.seats() * limits::seat_bytes_per_block + limits::peer_message_bytes;
   for (const SharedBatch& batch : contents.batches) {
-    if (contents_bytes_ > room) break;
+    if (contents_bytes_ >= limits::contents_reply_bytes) break;
     contents_bytes_ += batch->bytes();
     contents_.try_emplace(batch->digest(), batch);
   }
@@ -61,6 +58,8 @@ void CatchUp::on_executed(Height height, Epoch epoch) {
   decided_through_ = std::max(decided_through_, height);
   while (decided_.contains(decided_through_ + 1)) ++decided_through_;
   behind_since_ = missing_since_ = never;
+  held_.clear();
+  if (!request_) contents_.clear();
 }
 
 const Block* CatchUp::decided(Height height) const {
@@ -73,7 +72,8 @@ SharedBatch CatchUp::find(const Tip& tip) const {
   return found != contents_.end() ? found->second : nullptr;
 }
 
-void CatchUp::on_batches_missing() {
+void CatchUp::on_batches_missing(std::vector<SharedBatch> held) {
+  held_ = std::move(held);
   missing_since_ = std::min(missing_since_, process_.now());
 }
 
@@ -120,16 +120,20 @@ Time CatchUp::fetch_contents(Height peers_executed) {
   if (now < due) return due;
   const auto source = next_source();
   if (!source) return now + least_retry;
-  request_ = ContentsRequest{*source, executed_ + 1, now, std::nullopt};
-  peers_.send(*source, FetchContents{request_->first});
+  request_ = ContentsRequest{*source, next_contents(), now, std::nullopt};
+  peers_.send(*source, request_->asked);
   return now + least_reply_time;
+}
+
+FetchContents CatchUp::next_contents() const {
+  return {executed_ + 1, static_cast<u32>(held_.size())};
 }
 
 // A late reply is dropped, so under a fixed limit nothing would ever come from sources that are all slow. No
 // answer raises the limit, or a faulty source could stretch it, and no useless one lowers it.
 void CatchUp::end_request() {
   const Time now = process_.now();
-  const bool was_useless = executed_ < request_->first;
+  const bool was_useless = next_contents() <= request_->asked;
   if (!request_->answered_after) {
     reply_time_ = std::min(2 * reply_time_, most_reply_time);
   } else if (!was_useless) {
@@ -138,6 +142,7 @@ void CatchUp::end_request() {
   if (!request_->answered_after || was_useless) sources_[last_source_].failed_at = now;
   request_.reset();
   contents_.clear();
+  for (const SharedBatch& batch : held_) contents_.try_emplace(batch->digest(), batch);
   contents_bytes_ = 0;
   if (was_useless && missing_since_ != never) missing_since_ = now;
 }

@@ -29,8 +29,9 @@ class CatchUp {
   const Block* decided(Height height) const;
   // Among the batches fetched with FetchContents.
   SharedBatch find(const Tip& tip) const;
-  // The next block is decided, but a batch of it is missing.
-  void on_batches_missing();
+  // The next block is decided, but a batch of it is missing. `held` are those that follow that one. The
+  // block's tips vouch for them, so they are kept, and only the rest is asked for.
+  void on_batches_missing(std::vector<SharedBatch> held = {});
   // It has them all now. While it is being executed, those of later blocks must be kept.
   void on_batches_found() { missing_since_ = never; }
 
@@ -47,7 +48,7 @@ class CatchUp {
 
   struct ContentsRequest {
     PeerId source = 0;
-    Height first;
+    FetchContents asked;
     Time sent;
     std::optional<Duration> answered_after;
   };
@@ -61,6 +62,7 @@ class CatchUp {
 
   Time fetch_blocks(Height peers_executed);
   Time fetch_contents(Height peers_executed);
+  FetchContents next_contents() const;
   void end_request();
   std::optional<PeerId> next_source();
 
@@ -77,6 +79,7 @@ class CatchUp {
   Time blocks_asked_at_;
 
   Time missing_since_ = never;
+  std::vector<SharedBatch> held_;  // of the next block
   std::optional<ContentsRequest> request_;
   Duration reply_time_ = least_reply_time;
   std::unordered_map<Digest, SharedBatch, DigestHash> contents_;

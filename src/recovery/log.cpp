@@ -97,16 +97,21 @@ std::size_t Log::StoredBlock::batch_bytes() const {
   return bytes;
 }
 
-Expected<ExecutedBlock> Log::StoredBlock::read() const {
+Expected<ExecutedBlock> Log::StoredBlock::read(std::size_t begin, std::size_t end) const {
   if (batch_bytes() > largest_block_bytes) return failure("a logged block is too large");
   ExecutedBlock executed{block};
-  for (const Extent& extent : batches) {
+  for (std::size_t index = begin; index < std::min(end + 1, batches.size()); ++index) {
+    const Extent& extent = batches[index];
     auto batch = handle->file->read(extent.offset, extent.size).and_then(decode<SharedBatch>);
     KEELHOLD_TRY(batch);
     executed.batches.push_back(std::move(*batch));
   }
   std::set<Digest> vouched;
   for (const Tip& tip : block.tips) vouched.insert(tip.digest);
+  if (end < batches.size()) {
+    vouched.insert(executed.batches.back()->parent);
+    executed.batches.pop_back();
+  }
   for (const SharedBatch& batch : executed.batches | std::views::reverse) {
     if (!vouched.contains(batch->digest())) return failure("a batch of block {} has changed", block.height);
     vouched.insert(batch->parent);

@@ -30,7 +30,9 @@ class Log {
 
     std::size_t batch_bytes() const;
     // Blocks. Fails unless the block's tips vouch for every batch.
-    Expected<ExecutedBlock> read() const;
+    Expected<ExecutedBlock> read() const { return read(0, batches.size()); }
+    // Only the batches from `begin` to before `end`. Their last is checked against the one that follows it.
+    Expected<ExecutedBlock> read(std::size_t begin, std::size_t end) const;
   };
 
   // What the newest file says, as the start of a new file would say it.

@@ -151,9 +151,8 @@ std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
   const LaneId first{static_cast<Seat>(block.height.value % cluster_->seats())};
   std::ranges::rotate(tips, std::ranges::lower_bound(tips, first, {}, &Tip::lane));
   std::vector<SharedBatch> batches;
-  for (Tip tip : tips) {
+  for (Tip tip : tips | std::views::reverse) {
     const Tip executed = tip_in(chain_.tips, tip.lane);
-    const auto lane_start = static_cast<std::ptrdiff_t>(batches.size());
     while (tip.number > 0 && tip.id() > executed.id()) {
       const SharedBatch found = find(tip);
       if (found == nullptr) return std::nullopt;
@@ -161,8 +160,8 @@ std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
       --tip.number;
       tip.digest = found->parent;
     }
-    std::reverse(batches.begin() + lane_start, batches.end());
   }
+  std::ranges::reverse(batches);
   return batches;
 }
 

@@ -53,6 +53,7 @@ class StateMachine {
   static Expected<StateMachine> restore(const Cluster& cluster, const Snapshot& pages);
 
   // The batches that the next block takes in, in order of execution. Nothing if one is missing.
+  // `find` is asked for them last to first, and for none after one that it lacks.
   std::optional<std::vector<SharedBatch>> gather(const Block& block, const BatchFinder& find) const;
   Execution execute(const Block& block, const std::vector<SharedBatch>& batches);
 

@@ -4,6 +4,7 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t requests_per_source = 4;
+static_assert(4 * requests_per_source * piece_bytes <= limits::peer_queue_bytes);
 constexpr Duration least_patience = 50ms;
 // An honest source with a damaged disk also sends bad pieces, and may be the only one with the others.
 constexpr Duration rest_after_bad_piece = 500ms;

@@ -1,5 +1,7 @@
 #include "recovery/supplier.hpp"
 
+#include <ranges>
+
 #include "recovery/catch_up.hpp"
 
 namespace keelhold {
@@ -7,7 +9,6 @@ namespace {
 
 constexpr std::ptrdiff_t processes_per_seat = 3;
 constexpr std::size_t most_waiting = 32;
-constexpr std::size_t most_reading = 2;
 constexpr std::size_t bytes_per_microsecond = 200;
 // Pieces come from every seat at once, and share a thread with the votes. Blocks come from one seat at a
 // time. This is multiplied by f: a successor has as many more sources, and a source as many more faulty
@@ -20,24 +21,24 @@ constexpr int rest_for_work = 10;
 // Anything longer is time in which the thread did not run.
 constexpr Duration longest_work = 2ms;
 constexpr Duration kept_after_use = 10s;
-constexpr std::size_t contents_reply_bytes = 2 * mib;
 constexpr std::size_t contents_message_bytes = 256 * kib;
+static_assert(contents_message_bytes + 2 * limits::batch_bytes <= limits::peer_message_bytes);
 
 }  // namespace
 
-Supplier::Reply Supplier::read_contents(const std::vector<Log::StoredBlock>& blocks) {
+Supplier::Reply Supplier::read_contents(const std::vector<BlockPart>& parts) {
   Reply reply;
   Contents contents;
   std::size_t bytes = 0;
-  for (const Log::StoredBlock& stored : blocks) {
-    auto executed = stored.read();
+  for (const BlockPart& part : parts) {
+    auto executed = part.block.read(part.begin, part.end);
     if (!executed) {
-      reply.report_damage = [stored, error = executed.error()](Supplier& self) {
+      reply.report_damage = [stored = part.block, error = executed.error()](Supplier& self) {
         self.log_.on_read_failed(stored, error);
       };
       break;
     }
-    for (SharedBatch& batch : executed->batches) {
+    for (SharedBatch& batch : executed->batches | std::views::reverse) {
       if (bytes >= contents_message_bytes || contents.batches.size() == limits::parts_per_reply) {
         reply.messages.emplace_back(std::exchange(contents, {}));
         bytes = 0;
@@ -124,7 +125,7 @@ Time Supplier::poll() {
   });
   for (auto& entry : customers_) {
     Customer& customer = entry.second;
-    while (!customer.waiting.empty() && customer.reading < most_reading) {
+    while (!customer.waiting.empty() && customer.reading < limits::replies_at_once) {
       if (!may_serve(customer)) {
         wake = std::min(wake, customer.allowance.free_at());
         break;
@@ -155,21 +156,28 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchBlocks& fetch) 
 }
 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchContents& fetch) {
-  std::vector<Log::StoredBlock> blocks;
+  std::vector<BlockPart> parts;
   std::size_t bytes = 0;
   std::size_t cost = 0;
-  for (Height height = fetch.first; bytes < contents_reply_bytes && blocks.size() < CatchUp::blocks_per_reply;
-       ++height) {
-    const Log::StoredBlock* stored = log_.find(height);
-    if (stored == nullptr || !log_.is_readable(*stored)) break;
-    blocks.push_back(*stored);
-    bytes += stored->batch_bytes();
-    cost += stored->batch_bytes() * (height <= customer.has_contents_through ? times_dearer_again : 1);
-    customer.has_contents_through = std::max(customer.has_contents_through, height);
+  for (FetchContents next = fetch;
+       bytes < limits::contents_reply_bytes && parts.size() < CatchUp::blocks_per_reply;
+       next = {next.first + 1}) {
+    const Log::StoredBlock* stored = log_.find(next.first);
+    if (stored == nullptr || !log_.is_readable(*stored) || next.skip > stored->batches.size()) break;
+    const std::size_t end = stored->batches.size() - next.skip;
+    if (next.skip > 0) cost += stored->batches[end].size;  // it is read to check the one before it
+    std::size_t begin = end;
+    for (; begin > 0 && bytes < limits::contents_reply_bytes; ++next.skip) {
+      const std::size_t size = stored->batches[--begin].size;
+      bytes += size;
+      cost += size * (next < customer.has_contents_before ? times_dearer_again : 1);
+    }
+    parts.push_back({*stored, begin, end});
+    customer.has_contents_before = std::max(customer.has_contents_before, next);
   }
-  if (!blocks.empty()) note_use(customer, fetch.first - 1);
+  if (!parts.empty()) note_use(customer, fetch.first - 1);
   charge(customer, cost);
-  read_and_send(peer, customer, [blocks = std::move(blocks)] { return read_contents(blocks); });
+  read_and_send(peer, customer, [parts = std::move(parts)] { return read_contents(parts); });
 }
 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchManifest& fetch) {

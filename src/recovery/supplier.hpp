@@ -38,7 +38,7 @@ class Supplier {
     Allowance allowance{20ms};
     Height works_from;
     Time worked_at;
-    Height has_contents_through;
+    FetchContents has_contents_before;
     Height newest_checkpoint;
     std::vector<bool> has_piece;  // of that one
 
@@ -51,7 +51,14 @@ class Supplier {
     std::function<void(Supplier&)> report_damage;  // if any was met
   };
 
-  static Reply read_contents(const std::vector<Log::StoredBlock>& blocks);
+  // The batches of a block from `begin` to before `end`.
+  struct BlockPart {
+    Log::StoredBlock block;
+    std::size_t begin = 0;
+    std::size_t end = 0;
+  };
+
+  static Reply read_contents(const std::vector<BlockPart>& parts);
   static Reply read_piece(const CheckpointFile& file, const FetchPiece& fetch);
   Customer& customer_of(const Lease& lease);
   bool may_serve(const Customer& customer) const;

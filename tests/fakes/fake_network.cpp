@@ -104,8 +104,18 @@ void FakeNode::send(std::span<const PeerId> peers, const PeerMessage& message) {
   for (const PeerId link : peers) {
     FakeNode* to = reachable(link);
     if (to == nullptr || (network_.lets_through && !network_.lets_through(*this, *to, message))) continue;
-    transmit(link, *to, bytes);
+    if (enqueue(link, bytes->size())) transmit(link, *to, bytes);
   }
+}
+
+// As a real link's send queue, which drops what comes while it is full. This one empties at 10 Gbit/s.
+bool FakeNode::enqueue(LinkId link, std::size_t bytes) {
+  constexpr std::size_t bytes_per_microsecond = 1250;
+  const Time now = network_.scheduler_.now();
+  Time& empty_at = ends_[link].queue_empty_at;
+  if (empty_at - now >= Duration(limits::peer_queue_bytes / bytes_per_microsecond)) return false;
+  empty_at = std::max(empty_at, now) + Duration(bytes / bytes_per_microsecond);
+  return true;
 }
 
 void FakeNode::send(CallerId caller, FromDoor message) {

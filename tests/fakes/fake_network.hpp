@@ -126,6 +126,7 @@ class FakeNode final : public PeerLinks, public CallerLinks {
     FakeNetwork::NodeId other = 0;
     bool up = false;  // the logic has been told
     Time last_arrival;
+    Time queue_empty_at;
     Time rests_until;
     std::deque<ToDoor> unread;
     std::shared_ptr<const DoorHandlers> handlers;
@@ -133,6 +134,7 @@ class FakeNode final : public PeerLinks, public CallerLinks {
 
   void connect(ConnectionId connection, const Address& address, const PublicKey& own_key);
   FakeNode* reachable(LinkId link) const;
+  bool enqueue(LinkId link, std::size_t bytes);
   void transmit(LinkId link, FakeNode& to, const SharedBytes& bytes);
   void receive(LinkId link, ByteView bytes);
   void read_from(CallerId caller);

@@ -71,6 +71,23 @@ TEST_F(Laggards, FindAFetchedBatchOnlyByItsDigest) {
   EXPECT_EQ(catch_up.find(fetched->tip()), fetched);
 }
 
+TEST_F(Laggards, KeepOfAReplyWhatTheBlockVouchesForAndAskAnotherSeatForTheRest) {
+  const PeerId source = connect(member(0), Height{1});
+  runtime.drive([&] { return catch_up.poll(); });
+  catch_up.on_batches_missing();
+  ASSERT_TRUE(scheduler.run_until([&] { return !links.sent<RecoveryMessage, FetchContents>().empty(); }, 1s));
+  connect(member(2), Height{1});
+  const SharedBatch vouched = batch_after({}, opening(0));
+  const SharedBatch junk = batch_after({}, opening(0));
+  catch_up.on_contents(source, {{vouched, junk}, true});
+  catch_up.on_batches_missing({vouched});
+  catch_up.poll();
+  EXPECT_EQ(catch_up.find(vouched->tip()), vouched);
+  EXPECT_EQ(catch_up.find(junk->tip()), nullptr);
+  const auto asked = links.sent<RecoveryMessage, FetchContents>();
+  EXPECT_EQ(asked.back(), (FetchContents{Height{1}, 1}));
+}
+
 TEST_F(Laggards, TakeAHeightOrACheckpointOnTheWordOfFPlusOneDistinctSeats) {
   const CheckpointName name{Height{50}, Digest{1}};
   const auto newest = [&] {

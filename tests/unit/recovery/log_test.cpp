@@ -230,6 +230,27 @@ TEST_F(LogTest, ADamagedFileIsKeptAndItsLaterBlocksAreFound) {
   EXPECT_EQ(files.names().front(), damaged);
 }
 
+TEST_F(LogTest, DamageIsFoundInWhicheverPartOfABlockIsRead) {
+  ExecutedBlock executed{{.height = {1}, .tips = {Tip{}}}};
+  Tip& tip = executed.block.tips.front();
+  for (int count = 0; count < 3; ++count) {
+    executed.batches.push_back(make_batch(header_after({}, tip), {GatewayRequest{}}));
+    tip = executed.batches.back()->tip();
+  }
+  log.append(executed);
+  vote_and_sync(1);
+  const Log::StoredBlock& stored = *log.find(Height{1});
+  for (std::size_t index = 0; index < 3; ++index) {
+    const auto part = stored.read(index, index + 1).value().batches;
+    ASSERT_EQ(part.size(), 1U);
+    EXPECT_EQ(part.front()->digest(), executed.batches[index]->digest());
+    const u64 bit_of_epoch = 8 * stored.batches[index].offset;
+    files.flip_bit(files.names().back(), bit_of_epoch);
+    EXPECT_FALSE(stored.read(index, index + 1)) << index;
+    files.flip_bit(files.names().back(), bit_of_epoch);
+  }
+}
+
 TEST_F(LogTest, OldFilesGoOnceNoBlockInThemIsNeeded) {
   for (u64 height = 1; height <= 4; ++height) {
     log.append(ExecutedBlock{{.height = {height}}});
