@@ -15,6 +15,17 @@
 #include "io/sockets.hpp"
 #include "io/source_queue.hpp"
 
+// A caller can trip assertions in Beast's parser. They end its connection, and not the process.
+void boost::assertion_failed(const char* condition, const char* /*function*/, const char* /*file*/,
+                             long /*line*/) {
+  throw std::logic_error(condition);
+}
+
+void boost::assertion_failed_msg(const char* condition, const char* /*message*/, const char* function,
+                                 const char* file, long line) {
+  assertion_failed(condition, function, file, line);
+}
+
 namespace keelhold {
 namespace {
 
@@ -31,8 +42,7 @@ constexpr Duration accept_pause = 20ms;
 constexpr std::size_t accepts_per_turn = 256;
 constexpr std::size_t starts_per_turn = 4;
 constexpr Duration longest_linger = 2s;
-// A body passes through it. Trailers must fit in it whole, which is their only limit: Beast throws from a
-// handler, and so ends the process, at one of 64 KiB.
+// A body passes through it. Trailers must fit in it whole, which is their only limit.
 constexpr std::size_t buffer_bytes = 2 * HttpServer::most_header_bytes;
 
 constexpr ProblemType bad_http{400, "bad-http", "The request is not HTTP/1.1"};
@@ -61,7 +71,7 @@ std::optional<Problem> explain(const beast::error_code& error) {
                                           HttpServer::most_body_bytes, HttpServer::most_header_bytes)};
   }
   const bool is_from_parser = error.category() == make_error_code(http::error::bad_method).category();
-  if (!is_from_parser || error == http::error::end_of_stream) return std::nullopt;
+  if (!is_from_parser) return std::nullopt;
   return Problem{bad_http, fmt::format("It cannot be parsed: {}.", error.message())};
 }
 
@@ -79,20 +89,54 @@ awaitable<void> send(Stream& stream, HttpResponse response, bool keep_alive, boo
   co_await http::async_write(stream, message, use_awaitable);
 }
 
+// One call of the parser, on what has arrived. Returns how much it took.
+std::size_t parse_some(beast::flat_buffer& buffer, Parser& parser, beast::error_code& error) {
+  try {
+    const std::size_t taken = parser.put(buffer.data(), error);
+    buffer.consume(taken);
+    return taken;
+  } catch (const std::exception&) {
+    error = http::error::bad_value;
+    return 0;
+  }
+}
+
+// Reads until the parser has the header, or if it has that already, the whole request. Beast's own loop would
+// apply the header's limit to each piece, and let what the parser throws end the process.
+template <class Stream>
+awaitable<beast::error_code> read_part(Stream& stream, beast::flat_buffer& buffer, Parser& parser) {
+  const bool is_header = !parser.is_header_done();
+  for (std::size_t taken = 0; is_header ? !parser.is_header_done() : !parser.is_done();) {
+    beast::error_code error = http::error::need_more;
+    if (buffer.size() > 0) taken += parse_some(buffer, parser, error);
+    if (is_header && taken > HttpServer::most_header_bytes) co_return http::error::header_limit;
+    if (!error) continue;
+    if (error != http::error::need_more) co_return error;
+    if (buffer.size() == buffer_bytes) co_return http::error::buffer_overflow;
+    const auto read = co_await stream.async_read_some(buffer.prepare(beast::read_size(buffer, buffer_bytes)),
+                                                      without_throwing);
+    error = std::get<0>(read);
+    if (error == asio::error::eof && parser.got_some()) co_return http::error::partial_message;
+    if (error) co_return error;
+    buffer.commit(std::get<1>(read));
+  }
+  co_return beast::error_code();
+}
+
 template <class Stream>
 awaitable<beast::error_code> receive(Stream& stream, beast::flat_buffer& buffer, Parser& parser,
                                      HttpRequest& request) {
   parser.header_limit(HttpServer::most_header_bytes);
   parser.body_limit(HttpServer::most_body_bytes);
   beast::get_lowest_layer(stream).expires_after(HttpServer::patience);
-  const auto header = co_await http::async_read_header(stream, buffer, parser, without_throwing);
-  if (std::get<0>(header)) co_return std::get<0>(header);
+  const beast::error_code error = co_await read_part(stream, buffer, parser);
+  if (error) co_return error;
   request = head_of(parser.get());  // now, since the parser takes trailers for more headers
   if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
     http::response<http::empty_body> go_on(http::status::continue_, parser.get().version());
     co_await http::async_write(stream, go_on, use_awaitable);
   }
-  co_return std::get<0>(co_await http::async_read(stream, buffer, parser, without_throwing));
+  co_return co_await read_part(stream, buffer, parser);
 }
 
 // Closing a socket with unread input resets it, and the client would never see the last response.

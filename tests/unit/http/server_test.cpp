@@ -1,0 +1,87 @@
+// How a request is cut into pieces must neither lift a limit (C3) nor end the process (C13).
+
+#include "http/server.hpp"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "io/sockets.hpp"
+#include "unit/io/loop_helpers.hpp"
+
+namespace keelhold {
+namespace {
+
+class HttpPieces : public testing::Test {
+ protected:
+  ~HttpPieces() override { answering.join(); }
+
+  // The pauses let the server read each piece by itself. No verdict depends on their being long enough.
+  std::string answer_to(const std::vector<std::string>& pieces) {
+    const Descriptor socket = start_connecting(server->address()).value();
+    pollfd ready{socket.get(), POLLOUT};
+    poll(&ready, 1, -1);
+    for (const std::string& piece : pieces) {
+      std::ignore = send_some(socket, bytes_of(piece));
+      std::this_thread::sleep_for(3ms);
+    }
+    shutdown(socket.get(), SHUT_WR);
+    ready.events = POLLIN;
+    std::string answer;
+    for (std::array<u8, 4 * kib> input{}; poll(&ready, 1, -1) == 1;) {
+      const auto size = receive_some(socket, input);
+      if (!size) break;
+      answer.append(input.begin(), input.begin() + *size);
+    }
+    return answer;
+  }
+
+  // Each piece ends that many bytes into a field, and is as long as the server reads at a time.
+  std::string answer_to_fields(std::size_t count, std::size_t cut) {
+    const std::string field = "name: " + std::string(504, 'v') + "\r\n";
+    const std::string two = field + field;
+    const std::string start = " HTTP/1.1\r\n" + field.substr(0, cut);
+    std::vector<std::string> pieces{"GET /" + std::string(507 - start.size() % 507, 'p') + start};
+    pieces.insert(pieces.end(), count - 1, two.substr(cut, field.size()));
+    pieces.push_back(field.substr(cut) + "\r\n");
+    return answer_to(pieces);
+  }
+
+  LoopThread answering{"answering", Priority::normal};
+  std::unique_ptr<HttpServer> server =
+      HttpServer::open(answering.loop(), any_loopback_port, {},
+                       [](const HttpRequest& request, const Respond& respond) {
+                         respond({200, "text/plain", request.body});
+                       })
+          .value();
+};
+
+TEST_F(HttpPieces, TheHeadersLimitIsForAllOfThemTogether) {
+  for (const std::size_t cut : {0, 1, 2, 3, 4, 5, 6, 510, 511}) {
+    EXPECT_TRUE(answer_to_fields(13, cut).starts_with("HTTP/1.1 200")) << cut;
+    EXPECT_TRUE(answer_to_fields(40, cut).starts_with("HTTP/1.1 413")) << cut;
+  }
+}
+
+TEST_F(HttpPieces, ABodyIsTheSameWhereverItIsCut) {
+  for (const std::string request :
+       {"POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc",
+        "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1;x=y\r\nc\r\n0\r\nA: b\r\n\r\n"}) {
+    for (std::size_t cut = 1; cut + 1 < request.size(); ++cut) {
+      EXPECT_TRUE(answer_to({request.substr(0, cut), request.substr(cut, 1), request.substr(cut + 1)})
+                      .ends_with("\r\n\r\nabc"))
+          << cut;
+      EXPECT_TRUE(answer_to({request.substr(0, cut)}).starts_with("HTTP/1.1 400")) << cut;
+    }
+  }
+}
+
+TEST_F(HttpPieces, AnEmptyChunkedBodyInSingleBytesEndsNoProcess) {
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    EXPECT_TRUE(
+        answer_to({"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n", "0", "\r", "\n", "\r", "\n"})
+            .starts_with("HTTP/1.1 "));
+  }
+}
+
+}  // namespace
+}  // namespace keelhold
