@@ -54,8 +54,9 @@ void call_replicas_as(Foothold& foothold, const Identity& ended, std::span<const
   std::vector<Bytes> frames;
   for (const PeerMessage& message : messages) frames.push_back(mesh_frame(message));
   for (const PeerId peer : foothold.honest_replicas()) {
-    const Address& mesh = foothold.peers().at(peer).terms.addresses.peers;
-    if (foothold.wires.call_as_peer(mesh, ended, frames, held)) foothold.count("called under an ended lease");
+    const LeaseTerms& terms = foothold.peers().at(peer).terms;
+    if (foothold.wires.call_as_peer(terms, ended, frames, held))
+      foothold.count("called under an ended lease");
   }
 }
 

@@ -15,8 +15,8 @@ class Wires {
  public:
   virtual ~Wires() = default;
 
-  // To a mesh, under the identity's lease.
-  virtual bool call_as_peer(const Address& mesh, const Identity& identity, std::vector<Bytes> frames,
+  // To that process's mesh, under the identity's lease.
+  virtual bool call_as_peer(const LeaseTerms& peer, const Identity& identity, std::vector<Bytes> frames,
                             Duration held) = 0;
   // To a door, under a key that nobody knows.
   virtual bool call_as_stranger(const Address& door, std::vector<Bytes> frames, Duration held) = 0;

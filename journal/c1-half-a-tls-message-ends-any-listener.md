@@ -7,6 +7,7 @@ for the rest of such a message, and `Handshake` asserted that its own proof coul
 
 **Fix.** A write that fails ends that handshake, as a read that fails does.
 
-**Tests.** `test_a_strangers_unfinished_tls_message_ends_any_process.py`, against all five programs.
+**Tests.** `test_a_strangers_unfinished_tls_message_ends_any_process.py`, against all five programs. `HostileRecords.*` and the fuzzer `records` seal TLS records
+by hand. The older fuzzer, `handshake`, could not have found it: it had no true proof, and sealed only application data.
 
 **Cost.** None.

@@ -16,7 +16,8 @@ a certificate's names or dates: a lease or the ledger says what a key is worth.
 in particular. Each end then signs its side's name and the exporter (RFC 8446, 7.5). A man in the middle has two sessions
 with two exporters, so he can pass on neither proof; `tests/unit/io/connection_test.cpp` tries. No X.509 from a stranger is
 parsed, and libsodium alone judges signatures. The price: the dialler waits one more round trip, and shows its public key
-to whoever answers.
+to whoever answers. That stops no one from copying the bytes of a whole session to another listener, so each end now also
+[signs whom the call is for](c2-relayed-handshakes-cut-honest-links.md).
 
 **A wave.** Handshakes run on threads of their own, at most 16 at once towards one address, in a line. A listener keeps 512 unproved
 connections and drops the oldest.

@@ -115,7 +115,7 @@ void Raider::dial(const Address& peers, Target& target) {
     target.dial_at = loop_.now() + (is_urgent ? redial_of_held_seat : redial_of_other_seat);
   };
   target.link.emplace(
-      loop_, handshaker_, back_door_of(peers), key_, frame_limits,
+      loop_, handshaker_, back_door_of(peers), Credentials{key_}, frame_limits,
       BackDoorLink::Handlers{
           .on_message = [this, &target](Sighting seen) { on_sighting(target, std::move(seen)); },
           .on_down = on_down,
@@ -160,10 +160,11 @@ void Raider::collect_signature(const Address& peers, Target& target) {
       target.mesh.reset();
     };
     target.mesh_dial_at = loop_.now() + redial_of_other_seat;
-    target.mesh.emplace(loop_, handshaker_, peers, SigningKey(seed), frame_limits,
+    const Credentials credentials{
+        .key = SigningKey(seed), .hello = encode(lease), .callee = PeerAt{resumed.terms.seat, peers}};
+    target.mesh.emplace(loop_, handshaker_, peers, credentials, frame_limits,
                         MeshLink::Handlers{.on_message = on_message,
-                                           .on_down = [&target](const Error&) { target.mesh.reset(); }},
-                        encode(lease));
+                                           .on_down = [&target](const Error&) { target.mesh.reset(); }});
   }
 }
 

@@ -33,9 +33,11 @@ bool SocketWires::call(const Address& address, const Credentials& credentials, s
   return true;
 }
 
-bool SocketWires::call_as_peer(const Address& mesh, const Identity& identity, std::vector<Bytes> frames,
+bool SocketWires::call_as_peer(const LeaseTerms& peer, const Identity& identity, std::vector<Bytes> frames,
                                Duration held) {
-  return call(mesh, {identity.key, encode(identity.lease)}, std::move(frames), held);
+  const Address& mesh = peer.addresses.peers;
+  return call(mesh, {.key = identity.key, .hello = encode(identity.lease), .callee = PeerAt{peer.seat, mesh}},
+              std::move(frames), held);
 }
 
 bool SocketWires::call_as_stranger(const Address& door, std::vector<Bytes> frames, Duration held) {

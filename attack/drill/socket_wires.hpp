@@ -13,7 +13,7 @@ class SocketWires final : public Wires {
   SocketWires(EventLoop& loop, Handshaker& handshaker, std::size_t most_calls)
       : loop_(loop), handshaker_(handshaker), most_calls_(most_calls) {}
 
-  bool call_as_peer(const Address& mesh, const Identity& identity, std::vector<Bytes> frames,
+  bool call_as_peer(const LeaseTerms& peer, const Identity& identity, std::vector<Bytes> frames,
                     Duration held) override;
   bool call_as_stranger(const Address& door, std::vector<Bytes> frames, Duration held) override;
   bool call_bare(const Address& address, Bytes bytes, Duration held) override;

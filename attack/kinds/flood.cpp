@@ -180,10 +180,11 @@ class Flood final : public Attack {
   void connect() {
     const std::vector<PeerId> honest = foothold_.honest_replicas();
     if (honest.empty()) return;
-    const HostAddresses& at = foothold_.peers().at(honest[volleys_ % honest.size()]).terms.addresses;
+    const LeaseTerms& terms = foothold_.peers().at(honest[volleys_ % honest.size()]).terms;
+    const HostAddresses& at = terms.addresses;
     Wires& wires = foothold_.wires;
     u64 calls = wires.call_as_stranger(at.door, {encode(ToDoor{Probe{}})}, connection_held);
-    calls += wires.call_as_peer(at.peers, foothold_.identity, {}, connection_held);
+    calls += wires.call_as_peer(terms, foothold_.identity, {}, connection_held);
     calls += wires.call_bare(at.door, {}, connection_held);
     calls += wires.call_bare(at.peers, {}, connection_held);
     foothold_.count("opened a connection", calls);

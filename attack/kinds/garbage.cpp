@@ -102,8 +102,8 @@ class Garbage final : public Attack {
     if (foothold_.is_hostile(terms.seat)) return;
     Wires& wires = foothold_.wires;
     const HostAddresses& at = terms.addresses;
-    u64 calls = wires.call_as_peer(at.peers, foothold_.identity, {bad_frame(limits::peer_message_bytes)},
-                                   call_period);
+    u64 calls =
+        wires.call_as_peer(terms, foothold_.identity, {bad_frame(limits::peer_message_bytes)}, call_period);
     calls += wires.call_bare(at.peers, specimen_, call_period);
     if (terms.role != Role::vault) {
       calls += wires.call_as_stranger(at.door, {bad_frame(limits::to_door_bytes)}, call_period);

@@ -378,10 +378,11 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   Handshaker handshaker;
   Host host(*config, home, *cluster, std::move(*master), **files, *record, sandbox, *watchdog, loop);
   const Expected<std::unique_ptr<Listener>> listener =
-      Listener::open(loop, handshaker, config->listen, {*key}, [&](Session session) {
-        const u32 source = session.peer_address.ip;
-        if (host.accept(std::move(session))) (*listener)->reserve_room_for(source);
-      });
+      Listener::open(loop, handshaker, config->listen, {.key = *key, .callee = HolderOf{key->public_key()}},
+                     [&](Session session) {
+                       const u32 source = session.peer_address.ip;
+                       if (host.accept(std::move(session))) (*listener)->reserve_room_for(source);
+                     });
   if (!listener)
     return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
                    config_file.string());

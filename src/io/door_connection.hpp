@@ -15,7 +15,7 @@ class DoorConnection : public Link<FromDoor, ToDoor> {
 
   DoorConnection(EventLoop& loop, Handshaker& handshaker, const Address& door, const SigningKey& key,
                  Handlers handlers, Urgency urgency = Urgency::usual, Bytes hello = {})
-      : Link(loop, handshaker, door, key, frame_limits, std::move(handlers), std::move(hello), urgency) {}
+      : Link(loop, handshaker, door, {key, std::move(hello)}, frame_limits, std::move(handlers), urgency) {}
 };
 
 }  // namespace keelhold

@@ -15,6 +15,11 @@ constexpr std::size_t unproved_connections_max = 512;
 // If a loop falls this far behind, sessions are dropped before they use up the process's descriptors.
 constexpr std::size_t max_undelivered_sessions = 512;
 
+std::shared_ptr<const Credentials> for_call_to(const Address& address, Credentials credentials) {
+  if (!credentials.callee) credentials.callee = ListenerAt{address};
+  return std::make_shared<const Credentials>(std::move(credentials));
+}
+
 // Brings results from handshake threads to a loop, for as long as somebody there wants them.
 class Delivery : public std::enable_shared_from_this<Delivery> {
  public:
@@ -74,7 +79,7 @@ Dial::Dial(EventLoop& loop, Handshaker& handshaker, const Address& address, cons
   state_->id = handshaker.state_->next_id++;
   state_->thread = threads[state_->id % threads.size()].get();
   state_->delivery = std::make_shared<Delivery>(loop, std::move(on_done));
-  state_->thread->dial(state_->id, address, urgency, std::make_shared<const Credentials>(credentials),
+  state_->thread->dial(state_->id, address, urgency, for_call_to(address, credentials),
                        [address, delivery = state_->delivery](Expected<Session> result) {
                          if (!result) result.error().message.insert(0, to_string(address) + ": ");
                          delivery->send(std::move(result));
@@ -108,7 +113,7 @@ Expected<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, Handshaker& 
       loop,
       [on_session = std::move(on_session)](Expected<Session> session) { on_session(std::move(*session)); });
   const auto& threads = state->handshaker.threads;
-  const HandshakeThread::Listening listening{state->socket, std::make_shared<const Credentials>(credentials),
+  const HandshakeThread::Listening listening{state->socket, for_call_to(state->address, credentials),
                                              state->known, unproved_connections_max / threads.size() + 1};
   for (const auto& thread : threads) {
     thread->listen(state->id, listening, [delivery = state->delivery](Expected<Session> result) {

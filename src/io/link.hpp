@@ -17,11 +17,11 @@ class Link {
   };
 
   // Dials once.
-  Link(EventLoop& loop, Handshaker& handshaker, const Address& address, const SigningKey& key,
-       FrameLimits limits, Handlers handlers, Bytes hello = {}, Urgency urgency = Urgency::usual)
+  Link(EventLoop& loop, Handshaker& handshaker, const Address& address, const Credentials& credentials,
+       FrameLimits limits, Handlers handlers, Urgency urgency = Urgency::usual)
       : handlers_(std::make_shared<Handlers>(std::move(handlers))) {
     dial_.emplace(
-        loop, handshaker, address, Credentials{key, std::move(hello)},
+        loop, handshaker, address, credentials,
         [this, &loop, limits](Expected<Session> session) {
           if (!session) return go_down(session.error());
           const PublicKey peer_key = session->peer_key;

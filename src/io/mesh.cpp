@@ -74,7 +74,8 @@ Credentials credentials_of(const Cluster& cluster, const Identity& identity, Eve
             const auto lease = decode<Lease>(hello);
             return lease && lease->terms.key == key && may_link(role, lease->terms.role) &&
                    Verifier(cluster).is_live(*lease, loop.now());
-          }};
+          },
+          PeerAt{identity.seat(), identity.lease.terms.addresses.peers}};
 }
 
 }  // namespace
@@ -125,7 +126,9 @@ struct Mesh::State {
     const Time now = loop.now();
     for (const PeerId peer : directory.ending_peers(now)) drop(peer, "its lease ends");
     for (const MeshDirectory::Host& host : directory.take_due_dials(now)) {
-      dials.try_emplace(host, loop, handshaker, host.second, credentials,
+      Credentials for_host = credentials;
+      for_host.callee = PeerAt{host.first, host.second};
+      dials.try_emplace(host, loop, handshaker, host.second, for_host,
                         [this, host](Expected<Session> session) { on_dial_ended(host, std::move(session)); });
     }
     timer.set(directory.next_due());
@@ -134,7 +137,7 @@ struct Mesh::State {
   void on_dial_ended(MeshDirectory::Host host, Expected<Session> session) {
     dials.erase(host);
     directory.on_dial_ended(host, loop.now());
-    // A faulty warden can send this process to any address. That must not displace the link to who is there.
+    // A faulty process may answer to another seat's name.
     if (session && lease_of(*session).terms.seat == host.first) admit(std::move(*session), true);
     timer.set(directory.next_due());
   }

@@ -254,6 +254,10 @@ std::optional<Seat> Warden::other_seat_kept_by(const PublicKey& key) const {
   return std::nullopt;
 }
 
+PublicKey Warden::key_of_warden(Seat seat) const {
+  return parts_->watch.verifier().warden(seat).key;
+}
+
 void Warden::learn(const SignedWardenList& wardens) {
   parts_->watch.verifier().learn(wardens);
 }

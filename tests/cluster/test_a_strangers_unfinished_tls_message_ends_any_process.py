@@ -6,13 +6,14 @@ import time
 import pytest
 
 from harness import Process
+from harness.callees import holder_of, listener_at, peer_at
 
-# node SCRIPT TAIL HOST:PORT [GENESIS WARDEN_KEY SEAT]. TLS and the proof are as in docs/developer/wire-protocol.md. The records
+# node SCRIPT TAIL HOST:PORT CALLEE [GENESIS WARDEN_KEY SEAT]. TLS and the proof are as in docs/developer/wire-protocol.md. The records
 # after the handshake are sealed by hand, since no library sends half a message. With a warden's key it first makes itself
 # a lease, which stands for the one that a hostile door or vault has.
 CALLER = r"""
 const crypto = require("node:crypto"), { readFileSync } = require("node:fs"), { Duplex } = require("node:stream");
-const [tail, address, genesis, wardenKey, seat, role] = process.argv.slice(2);
+const [tail, address, callee, genesis, wardenKey, seat, role] = process.argv.slice(2);
 const join = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
 const u64 = (value) => Buffer.from(BigUint64Array.of(BigInt(value)).buffer);
 const u32 = (value) => u64(value).subarray(0, 4);
@@ -53,7 +54,7 @@ socket.on("keylog", (line) => {
 });
 socket.on("error", () => {}).on("data", () => end("answered"));
 socket.on("secureConnect", () => setTimeout(() => {
-  const subject = join("keelhold/dialler", socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding"));
+  const subject = join("keelhold/dialler", socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding"), Buffer.from(callee, "hex"));
   const proof = record(0, 23, counted(own, crypto.sign(null, subject, privateKey), counted(wardenKey ? lease() : [])));
   // The header of a KeyUpdate, without its one byte of body.
   raw.write(tail === "unfinished" ? join(proof, record(1, 22, Buffer.of(24, 0, 0, 1))) : proof);
@@ -62,15 +63,17 @@ socket.on("secureConnect", () => setTimeout(() => {
 
 
 def listener(cluster, kind):
-    """Seat 0's process of that kind, where it listens, and the role of the lease that a caller needs there, if any."""
+    """Seat 0's process of that kind, where it listens, the name that it answers to, and the role of the lease that a caller needs there, if any."""
     seat = cluster.seat(0)
     if kind == "door":
-        return Process.of(seat["doors"][0]["pid"]), seat["doors"][0]["gateway_address"], None
+        door = seat["doors"][0]
+        return Process.of(door["pid"]), door["gateway_address"], listener_at(door["gateway_address"]), None
     if kind in ("replica", "vault"):
         one = seat if kind == "replica" else seat["shards"][0]
-        return Process.of(one["pid"]), one["address"], "door" if kind == "replica" else "vault"
+        return Process.of(one["pid"]), one["address"], peer_at(0, one["address"]), "door" if kind == "replica" else "vault"
     process = Process.of(seat[f"{kind}_pid"])
-    return process, "{}:{}".format(*min(process.listening_addresses())), None
+    key = cluster.dir / ("wardens/seat0" if kind == "warden" else f"hosts/{seat['host']}") / "key"
+    return process, "{}:{}".format(*min(process.listening_addresses())), holder_of(key), None
 
 
 @pytest.mark.parametrize("tail", ["control", "unfinished"])
@@ -79,9 +82,9 @@ def test_half_a_handshake_message_behind_the_proof_ends_no_process(cluster, scra
     cluster.wait_until_whole()
     script = scratch / "caller.cjs"
     script.write_text(CALLER)
-    process, address, role = listener(cluster, kind)
+    process, address, callee, role = listener(cluster, kind)
     leased = [cluster.dir / "genesis", cluster.dir / "wardens" / "seat3" / "key", "3", role] if role else []
-    said = subprocess.run(["node", script, tail, address, *leased], capture_output=True, text=True, timeout=60, check=True).stdout
+    said = subprocess.run(["node", script, tail, address, callee, *leased], capture_output=True, text=True, timeout=60, check=True).stdout
     assert tail != "control" or said == "answered\n", "the control gets a session"
     time.sleep(3)
     assert process.alive(), [line for line in cluster.log(0).splitlines() if "encrypt" in line]

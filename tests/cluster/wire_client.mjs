@@ -72,7 +72,8 @@ async function receive(kind) {
 }
 
 const binding = socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding");
-send(publicKey, sign(null, join("keelhold/dialler", binding), key), u32(0));
+const callee = join([0], socket.remoteAddress.split(".").map(Number).reverse(), u32(socket.remotePort).subarray(0, 2));
+send(publicKey, sign(null, join("keelhold/dialler", binding, callee), key), u32(0));
 assert.equal((await incoming.next()).value?.length, 32 + 64 + 4, "the other end proved no key");
 
 const transfer = join([0], u64(1), u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"), u64(0));

@@ -12,6 +12,7 @@
 #include "io/handshake.hpp"
 #include "io/sockets.hpp"
 #include "protocol/links.hpp"
+#include "unit/io/record_forger.hpp"
 #include "warden/shell/console.hpp"
 
 namespace keelhold::fuzz {
@@ -84,7 +85,9 @@ Side other_than(Side side) {
 // An honest end, and a stranger who speaks TLS but holds no key.
 struct Meeting {
   explicit Meeting(Side honest_side)
-      : honest(context(), honest_side, std::make_shared<Credentials>(Credentials{fakes::test_key("honest")})),
+      : honest(
+            context(), honest_side,
+            std::make_shared<Credentials>(Credentials{.key = fakes::test_key("honest"), .callee = Callee{}})),
         stranger(context(), other_than(honest_side)) {
     KEELHOLD_ASSERT(honest.advance({}) == false);
   }
@@ -149,23 +152,65 @@ std::vector<Bytes> handshake_examples() {
   return all;
 }
 
+// A stranger with a key of its own seals what records it likes. Each is a type, a length and its contents,
+// and one of type 0 stands for the stranger's proof. The honest end may hang up, and no more.
+void run_records(ByteView input) {
+  const u8 choice = take<u8>(input);
+  RecordForger forger(static_cast<Side>(choice % 2));
+  Bytes stream;
+  while (!input.empty()) {
+    const u8 type = take<u8>(input);
+    const std::size_t size = take<u8>(input);
+    const ByteView contents = input.first(std::min(size, input.size()));
+    input = input.subspan(contents.size());
+    type == 0 ? forger.add_proof(stream) : forger.add_record(stream, type, contents);
+  }
+  static_cast<void>(forger.play(stream, 8U * (choice / 2) + 1));
+}
+
+std::vector<Bytes> record_examples() {
+  std::vector<Bytes> all;
+  for (const u8 choice : {254, 255}) {
+    all.push_back({choice, 0, 0, 23, 5, 1, 0, 0, 0, 7});
+    all.push_back({choice, 0, 0, 22, 5, 24, 0, 0, 1, 1, 21, 2, 1, 0});
+    all.push_back({choice, 0, 0, 22, 4, 24, 0, 0, 1});  // this once ended the process
+  }
+  return all;
+}
+
+std::size_t header_bytes(const HttpRequest& request) {
+  std::size_t bytes = 0;
+  for (const auto& [name, value] : request.headers) bytes += name.size() + value.size();
+  return bytes;
+}
+
 // Bytes on a connection to the real server, which answers every request alike.
+// A zero byte is not sent. It ends a piece, which the server is given a moment to read.
 void run_http(ByteView input) {
   static LoopThread& answering = *new LoopThread("answering", Priority::normal);
   static const HttpServer& server =
       *HttpServer::open(answering.loop(), {0x7f000001, 0}, {},
                         [](const HttpRequest& request, const Respond& respond) {
                           KEELHOLD_ASSERT(request.body.size() <= HttpServer::most_body_bytes);
+                          KEELHOLD_ASSERT(header_bytes(request) <= 2 * HttpServer::most_header_bytes);
                           respond({200, "text/plain"});
                         })
            .value()
            .release();
   const Descriptor socket = start_connecting(server.address()).value();
+  constexpr int most_pauses = 8;
+  int pauses = 0;
   std::array<u8, 4 * kib> ignored{};
   for (bool is_sending = true; receive_some(socket, ignored);) {
     pollfd ready{socket.get(), static_cast<short>(is_sending ? POLLIN | POLLOUT : POLLIN), 0};
     if (::poll(&ready, 1, -1) != 1 || (ready.revents & POLLOUT) == 0) continue;
-    input = input.subspan(send_some(socket, input).value_or(input.size()));
+    const ByteView piece(input.begin(), pauses < most_pauses ? std::ranges::find(input, 0) : input.end());
+    input = input.subspan(send_some(socket, piece).value_or(input.size()));
+    if (pauses < most_pauses && !input.empty() && input.front() == 0) {
+      ++pauses;
+      input = input.subspan(1);
+      std::this_thread::sleep_for(1ms);
+    }
     is_sending = !input.empty();
     if (!is_sending) ::shutdown(socket.get(), SHUT_WR);
   }
@@ -174,12 +219,15 @@ void run_http(ByteView input) {
 std::vector<Bytes> http_examples() {
   const std::string chunked =
       "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2;a=b\r\n{}\r\n0\r\nNote: ";
+  const std::string long_field = ": " + std::string(6 * kib, 'v') + "\r\na" + '\0';
   std::vector<Bytes> all;
   for (const std::string& text :
        {std::string("GET /a?b=c HTTP/1.1\r\nHost: x\r\n\r\nHEAD / HTTP/1.0\r\nA: b\r\n c\r\n\r\n"),
         std::string("POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n{}"),
         chunked + "a\r\n\r\n",
-        // This once ended the process.
+        "GET / HTTP/1.1\r\na" + long_field + long_field + long_field + long_field + ":\r\n\r\n",
+        // These once ended the process.
+        std::string("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n") + '\0' + '\r' + '\0' + '\n',
         chunked + std::string(64 * kib, 'a') + "\r\n\r\n"}) {
     all.emplace_back(text.begin(), text.end());
   }
@@ -216,6 +264,7 @@ std::vector<Target> wire_targets() {
   return {{"messages", Messages::run, Messages::examples},
           {"frames", run_frames, frame_examples},
           {"handshake", run_handshake, handshake_examples},
+          {"records", run_records, record_examples},
           {"http", run_http, http_examples},
           {"status", run_status, status_examples}};
 }

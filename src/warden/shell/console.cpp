@@ -24,7 +24,8 @@ std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenCon
   std::vector<std::optional<WardenLink>> links(wardens.size());
   const auto dial = [&](std::size_t index) {
     links[index].emplace(
-        loop, handshaker, wardens[index].address, console_key, caller_limits,
+        loop, handshaker, wardens[index].address,
+        Credentials{.key = console_key, .callee = HolderOf{wardens[index].key}}, caller_limits,
         WardenLink::Handlers{[&, index](const PublicKey& key) {
                                if (key == wardens[index].key) return void(links[index]->send(question));
                                links[index].reset();

@@ -75,8 +75,10 @@ Time WardenNetwork::poll() {
     WardenLine& line = other.dialled;
     if (now < line.heard + (line.link ? silence_limit : warden_redial_interval)) continue;
     line.heard = now;
-    line.link = std::make_unique<ClockLink>(loop_, handshaker_, other.address, key_, clock_limits,
-                                            handlers_of(seat, line), encode(warden_->wardens()));
+    const Credentials credentials{
+        .key = key_, .hello = encode(warden_->wardens()), .callee = HolderOf{warden_->key_of_warden(seat)}};
+    line.link = std::make_unique<ClockLink>(loop_, handshaker_, other.address, credentials, clock_limits,
+                                            handlers_of(seat, line));
   }
   return next_round_ = now + redial_beat;
 }
@@ -94,8 +96,10 @@ void WardenNetwork::dial_agent(HostId host) {
                                    },
                                .on_down = [&line](const Error& /*reason*/) { line.link.reset(); }};
   line.heard = loop_.now();
-  line.link = std::make_unique<AgentLink>(loop_, handshaker_, contacts_[host].address, key_, agent_limits,
-                                          std::move(handlers), encode(warden_->hello()));
+  const Credentials credentials{
+      .key = key_, .hello = encode(warden_->hello()), .callee = HolderOf{contacts_[host].key}};
+  line.link = std::make_unique<AgentLink>(loop_, handshaker_, contacts_[host].address, credentials,
+                                          agent_limits, std::move(handlers));
 }
 
 void WardenNetwork::dial_door(const Address& door) {

@@ -40,7 +40,8 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(warden);
   network.deliver_to(**warden);
   ConsoleServer console(loop, **warden, config->console, config->watcher);
-  const auto listener = Listener::open(loop, handshaker, config->listen, {*key}, [&](Session session) {
+  const Credentials credentials{.key = *key, .callee = HolderOf{key->public_key()}};
+  const auto listener = Listener::open(loop, handshaker, config->listen, credentials, [&](Session session) {
     if (!network.accept_warden(session)) console.accept(std::move(session));
   });
   if (!listener)

@@ -76,8 +76,10 @@ class Eviction : public testing::Test {
     report.reset();
     return run_until(loop, [&] {
       if (!link) {
-        link.emplace(loop, *handshaker, config.listen, keys.warden_key(config.seat), FrameLimits{mib, mib},
-                     handlers, encode(WardenHello{keys.cluster().id()}));
+        const Credentials warden{.key = keys.warden_key(config.seat),
+                                 .hello = encode(WardenHello{keys.cluster().id()}),
+                                 .callee = HolderOf{SigningKey(KeySeed{}).public_key()}};
+        link.emplace(loop, *handshaker, config.listen, warden, FrameLimits{mib, mib}, handlers);
       }
       return report && condition();
     });

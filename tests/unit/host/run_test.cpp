@@ -53,10 +53,11 @@ struct RunningAgents : testing::Test {
                                              if (was_up) reports = false;
                                              link.reset();
                                            }};
+    const Credentials caller{.key = key,
+                             .hello = encode(WardenHello{cluster.id()}),
+                             .callee = HolderOf{SigningKey(KeySeed{}).public_key()}};
     EXPECT_TRUE(run_until(loop, [&] {
-      if (!link)
-        link.emplace(loop, handshaker, address, key, FrameLimits{mib, mib}, handlers,
-                     encode(WardenHello{cluster.id()}));
+      if (!link) link.emplace(loop, handshaker, address, caller, FrameLimits{mib, mib}, handlers);
       return reports.has_value();
     }));
     return reports == true;

@@ -206,7 +206,7 @@ class Impostor {
   Impostor(Side side, const SigningKey& honest_key)
       : tls_(context_, side),
         honest_(context_, side == Side::dialler ? Side::listener : Side::dialler,
-                std::make_shared<const Credentials>(Credentials{honest_key})) {
+                std::make_shared<const Credentials>(Credentials{.key = honest_key, .callee = Callee{}})) {
     for (int flight = 0; flight < 3; ++flight) {
       EXPECT_EQ(honest_.advance(std::exchange(tls_.output(), {})), false);
       const Bytes received = honest_.take_output();
@@ -239,7 +239,7 @@ TEST(Handshakes, AProofCountsOnlyUnderTheKeyThatMadeIt) {
   const SigningKey own = fresh_key();
   for (const bool claims_own_key : {true, false}) {
     Impostor dialler(Side::dialler, fresh_key());
-    const Signature signature = own.sign(proof_subject(Side::dialler, dialler.binding()));
+    const Signature signature = own.sign(proof_subject(Side::dialler, dialler.binding(), {}));
     const PublicKey claimed = claims_own_key ? own.public_key() : fresh_key().public_key();
     EXPECT_EQ(dialler.is_believed({claimed, signature}), claims_own_key);
   }

@@ -33,7 +33,9 @@ enum class Flood : u8 { silent, stalling };
 class FloodedListeners : public testing::TestWithParam<Flood> {
  protected:
   Handshake new_dialler() {
-    return {context, Side::dialler, std::make_shared<const Credentials>(Credentials{fresh_key()})};
+    return {context, Side::dialler,
+            std::make_shared<const Credentials>(
+                Credentials{.key = fresh_key(), .callee = ListenerAt{listener->address()}})};
   }
 
   // Sends the dialler's next flight, and waits for the listener's.

@@ -85,7 +85,8 @@ class Meshes : public testing::Test {
   // Dials seat 0 by hand.
   Expected<Session> knock(const SigningKey& key, const Lease& lease) {
     std::optional<Expected<Session>> result;
-    const Dial dial(loop, handshaker, {ip, listed_port}, {key, encode(lease)},
+    const Dial dial(loop, handshaker, {ip, listed_port},
+                    {.key = key, .hello = encode(lease), .callee = PeerAt{0, {ip, listed_port}}},
                     [&](Expected<Session> session) { result = std::move(session); });
     EXPECT_TRUE(run_until(loop, [&] { return result.has_value(); }));
     return std::move(result).value();
@@ -291,8 +292,10 @@ TEST_F(Meshes, ASeatsNewsIsCheckedALittleAtATime) {
   while (leases.size() < 300) leases.push_back(identity(3, listed_port + 1).lease);
   leases.push_back(last.lease);
   std::optional<Time> dialled;
-  const auto listener = Listener::open(loop, handshaker, last.lease.terms.addresses.peers, {last.key},
-                                       [&](Session /*session*/) { dialled = dialled.value_or(loop.now()); });
+  const Address& address = last.lease.terms.addresses.peers;
+  const auto listener =
+      Listener::open(loop, handshaker, address, {.key = last.key, .callee = PeerAt{3, address}},
+                     [&](Session /*session*/) { dialled = dialled.value_or(loop.now()); });
   Connection link(loop, knock(faulty.key, faulty.lease).value(), {1 * mib, 1 * mib}, {[](ByteView) {}});
   const Time told = loop.now();
   link.send(encode(std::variant<PeerMessage, std::vector<Lease>>(leases)));
@@ -335,6 +338,25 @@ TEST_F(Meshes, OnlyTheHolderOfAGenuineLiveLeaseGetsIn) {
   EXPECT_FALSE(knock(ended.key, ended.lease));
   EXPECT_EQ(process->ups, 0U);
   EXPECT_TRUE(knock(honest.key, honest.lease));
+}
+
+// A faulty warden can lease an honest process's address, and whoever is dialled can pass the handshake on.
+TEST_F(Meshes, ACallThatIsMeantForAnotherDisplacesNoLink) {
+  const auto process = start(identity(0));
+  const Identity caller = identity(1);
+  const Address own{ip, listed_port};
+  const Address other{ip, listed_port + 1};
+  for (const Callee& meant :
+       std::vector<Callee>{PeerAt{3, own}, PeerAt{0, other}, ListenerAt{own}, HolderOf{}}) {
+    std::optional<bool> is_taken;
+    const Dial dial(loop, handshaker, own,
+                    {.key = caller.key, .hello = encode(caller.lease), .callee = meant},
+                    [&](const Expected<Session>& session) { is_taken = session.has_value(); });
+    ASSERT_TRUE(run_until(loop, [&] { return is_taken.has_value(); }));
+    EXPECT_FALSE(*is_taken);
+  }
+  EXPECT_EQ(process->ups, 0U);
+  EXPECT_TRUE(knock(caller.key, caller.lease));
 }
 
 TEST_F(Meshes, ANewWardensFirstProcessEndsEveryLinkOfTheOldWardens) {

@@ -26,7 +26,8 @@ TEST_F(WardenShells, OrdersGoOnlyToTheAgentsOwnKey) {
     using AgentEnd = Link<ToAgent, AgentReport>;
     bool is_ordered = false;
     std::vector<std::unique_ptr<AgentEnd>> calls;
-    const auto listener = Listener::open(loop, handshaker, any_loopback_port, {key}, [&](Session session) {
+    const Credentials as_agent{.key = key, .callee = HolderOf{test_key("agent").public_key()}};
+    const auto listener = Listener::open(loop, handshaker, any_loopback_port, as_agent, [&](Session session) {
       calls.push_back(std::make_unique<AgentEnd>(
           loop, std::move(session), frame_limits,
           AgentEnd::Handlers{.on_message = [&](const ToAgent& /*order*/) { is_ordered = true; },
@@ -57,7 +58,7 @@ TEST_F(WardenShells, OnlyTheConsolesKeyOrdersARebuildAndAStrangerLearnsNothing) 
   const auto is_answered = [&](const SigningKey& key) {
     std::optional<bool> answered;
     std::optional<Link<WardenStatus, ToWarden>> link;
-    link.emplace(loop, handshaker, (*listener)->address(), key, frame_limits,
+    link.emplace(loop, handshaker, (*listener)->address(), Credentials{key}, frame_limits,
                  Link<WardenStatus, ToWarden>::Handlers{
                      .on_up =
                          [&](const PublicKey& /*key*/) {
