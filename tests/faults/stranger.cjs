@@ -1,8 +1,8 @@
-// node stranger.cjs SEED ADDRESSES [GENESIS WARDEN_KEY SEAT]
+// node stranger.cjs SEED ADDRESSES DIR [GENESIS WARDEN_KEY SEAT]
 // Calls each address once for each tail below: a good proof of a new key, and behind it TLS records that no library would
 // send. With a warden's key it also calls under a door's and a vault's lease of that seat. Prints how the calls ended.
-const crypto = require("node:crypto"), { readFileSync } = require("node:fs"), { Duplex } = require("node:stream");
-const [seed, addresses, genesis, wardenKey, seat] = process.argv.slice(2);
+const crypto = require("node:crypto"), { readFileSync, readdirSync } = require("node:fs"), { Duplex } = require("node:stream");
+const [seed, addresses, dir, genesis, wardenKey, seat] = process.argv.slice(2);
 const join = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
 const u64 = (value) => Buffer.from(BigUint64Array.of(BigInt(value)).buffer);
 const counted = (...parts) => join(u64(join(...parts).length).subarray(0, 4), ...parts);
@@ -27,13 +27,33 @@ const tails = {
   "noise": (proof) => [[DATA, proof], [DATA, counted(noise(1 + noise(1)[0]))]],
 };
 
+const keyIn = (file) => crypto.createPrivateKey({ format: "der", type: "pkcs8",
+  key: join(Buffer.from("302e020100300506032b657004220420", "hex"), readFileSync(file).subarray(0, 32)) });
+
+// Wardens and agents answer to their public keys, which are no secret.
+const holders = {};
+for (const [folder, config] of [["wardens", "warden.toml"], ["hosts", "agent.toml"]]) {
+  for (const home of readdirSync(`${dir}/${folder}`).map((name) => `${dir}/${folder}/${name}`)) {
+    try {
+      holders[readFileSync(`${home}/${config}`, "utf8").match(/^listen = "(.*)"/m)[1]] =
+        crypto.createPublicKey(keyIn(`${home}/key`)).export({ format: "der", type: "spki" }).subarray(-32);
+    } catch { /* a fault has taken its files */ }
+  }
+}
+
+// Whom a call to that address may be for: `Callee` in src/io/session.hpp.
+function callees(address, role) {
+  if (holders[address]) return [join([2], holders[address])];
+  const [host, port] = address.split(":"), at = join(host.split(".").map(Number).reverse(), u64(port).subarray(0, 2));
+  return [join([0], at), ...(role ? readdirSync(`${dir}/wardens`).map((_, number) => join([1, number, 0], at)) : [])];
+}
+
 function lease(role, own) {
-  const key = join(Buffer.from("302e020100300506032b657004220420", "hex"), readFileSync(wardenKey).subarray(0, 32));
   const now = Date.now() * 1000;
   const terms = join(u64(seat).subarray(0, 2), role === "door" ? [2, 9] : [1, 0], u64(1), u64(1), own, Buffer.alloc(32 + 12),
                      u64(now), u64(now + 10e6), u64(0));
   const subject = join(digestOf("keelhold/genesis/1", readFileSync(genesis)), digestOf("keelhold/lease", terms));
-  return join(terms, crypto.sign(null, subject, crypto.createPrivateKey({ key, format: "der", type: "pkcs8" })));
+  return join(terms, crypto.sign(null, subject, keyIn(wardenKey)));
 }
 
 function seal(secret, number, type, contents) {
@@ -45,14 +65,14 @@ function seal(secret, number, type, contents) {
   return join(header, cipher.update(join(contents, [type])), cipher.final(), cipher.getAuthTag());
 }
 
-function proof(socket, host, port, role) {
+function proof(socket, callee, role) {
   const { privateKey, publicKey } = crypto.generateKeyPairSync("ed25519");
   const own = publicKey.export({ format: "der", type: "spki" }).subarray(-32);
-  const subject = join("keelhold/dialler", socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding"));
+  const subject = join("keelhold/dialler", socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding"), callee);
   return counted(own, crypto.sign(null, subject, privateKey), counted(role ? lease(role, own) : []));
 }
 
-const call = (address, tail, role) => new Promise((resolve) => {
+const call = (address, callee, tail, role) => new Promise((resolve) => {
   const [host, port] = address.split(":");
   const raw = require("node:net").connect({ host, port: Number(port), localAddress: "127.0.2.1", noDelay: true });
   const wire = new Duplex({ read() {}, write: (bytes, _, done) => raw.write(bytes, done) });
@@ -68,7 +88,7 @@ const call = (address, tail, role) => new Promise((resolve) => {
   });
   socket.on("error", () => {}).on("data", () => setTimeout(end, 10, "answered"));
   socket.on("secureConnect", () => setTimeout(() => raw.destroyed || raw.write(
-    join(...tails[tail](proof(socket, host, Number(port), role)).map((record, number) => seal(secret, number, ...record)))), 20));
+    join(...tails[tail](proof(socket, callee, role)).map((record, number) => seal(secret, number, ...record)))), 20));
 });
 
 const outcomes = {}, waiting = addresses.split(",");
@@ -76,10 +96,12 @@ Promise.all(Array.from({ length: 12 }, async () => {
   for (let address; (address = waiting.pop());) {
     for (const role of wardenKey ? ["", "door", "vault"] : [""]) {
       // Where a good proof gets no session, the tail is tried all the same, but only in its worst form.
-      const control = await call(address, "nothing", role), name = `${role || "stranger"} ${control}`;
+      let callee, control;
+      for (callee of callees(address, role)) if ((control = await call(address, callee, "nothing", role)) !== "hung up") break;
+      const name = `${role || "stranger"} ${control}`;
       outcomes[name] = (outcomes[name] || 0) + 1;
       if (control === "silence") break;
-      for (const tail of control === "answered" ? Object.keys(tails).slice(1) : ["half a key update"]) await call(address, tail, role);
+      for (const tail of control === "answered" ? Object.keys(tails).slice(1) : ["half a key update"]) await call(address, callee, tail, role);
     }
   }
 })).then(() => { console.log(JSON.stringify(outcomes)); process.exit(0); });
