@@ -8,6 +8,9 @@ namespace {
 
 // After the ledger has turned an order away, as it does a revoked key's.
 constexpr Duration hold_time = 1s;
+// Between the headers against which one entry is sought.
+constexpr Duration renewal_gap_min = 100ms;
+constexpr Duration renewal_gap_max = 4s;
 
 bool always() {
   return true;
@@ -229,15 +232,23 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
     auto if_executed = [found, own = pending->second.transfer](const TransferReply& last_word) {
       if (last_word.fate == Fate::decided && last_word.transfer == own) found(last_word);
     };
-    ask_about(id, std::nullopt, std::move(if_executed), std::move(is_wanted));
+    share_look_up(id, std::nullopt, {std::move(if_executed), std::move(is_wanted)});
   } else if (pending != unsettled_.end()) {
     // Or a caller that retries all through a stall would make them pile up.
     std::erase_if(pending->second.askers, [](const Asker& asker) { return !asker.is_wanted(); });
     pending->second.askers.push_back({std::move(found), std::move(is_wanted)});
   } else {
-    ask_about(id, refusal() ? std::nullopt : contents, std::move(found), std::move(is_wanted));
+    share_look_up(id, refusal() ? std::nullopt : contents, {std::move(found), std::move(is_wanted)});
   }
   return {};
+}
+
+void Gateway::share_look_up(TransferId id, const std::optional<Transfer>& contents, Asker asker) {
+  auto fetch = [this, id, contents] {
+    auto finish = [this, id](const TransferReply& last_word) { look_ups_.finish(id, last_word); };
+    ask_about(id, contents, std::move(finish), [this, id] { return look_ups_.is_wanted(id); });
+  };
+  look_ups_.join(id, std::move(asker), std::move(fetch));
 }
 
 void Gateway::ask_about(TransferId id, const std::optional<Transfer>& contents, OnTransfer found,
@@ -257,23 +268,50 @@ void Gateway::ask_about(TransferId id, const std::optional<Transfer>& contents, 
 
 void Gateway::find_verdict(TransferId id, Attested attested, OnTransfer found,
                            std::function<bool()> is_wanted) {
-  auto tell = [id, found = std::move(found)](const ProvenEntry& proven) { found(last_word_in(proven, id)); };
+  auto tell = [id, found = std::move(found)](const ProvenEntry& proven, const AttestedHeader& /*under*/) {
+    found(last_word_in(proven, id));
+  };
   find_entry(id, std::move(attested), std::move(tell), std::move(is_wanted));
 }
 
-void Gateway::find_entry(TransferId id, Attested attested, std::function<void(const ProvenEntry&)> found,
-                         std::function<bool()> is_wanted) {
-  const FindVerdict question{.gateway = id_, .id = id, .journal_size = attested->header.journal_size};
-  auto examine = [this, id, attested = std::move(attested), found = std::move(found)](const FromDoor& reply) {
+FindVerdict Gateway::question_of(const EntrySearch& search) const {
+  return {.gateway = id_, .id = search.id, .journal_size = search.attested->header.journal_size};
+}
+
+void Gateway::find_entry(TransferId id, Attested attested, OnEntry found, std::function<bool()> is_wanted) {
+  const Time now = runtime_.now();
+  const auto search =
+      std::make_shared<EntrySearch>(EntrySearch{id, std::move(attested), now, now + renewal_gap_min});
+  auto examine = [this, id, search, is_wanted, found = std::move(found)](const FromDoor& reply) {
     const auto* page = std::get_if<Entries>(&reply);
     if (page == nullptr) return Query::Finding::lie;
-    if (page->entries.empty()) return Query::Finding::not_here;
+    if (page->entries.empty()) {
+      if (runtime_.now() >= search->renew_at) renew(search, is_wanted);
+      return Query::Finding::not_here;
+    }
     const ProvenEntry& proven = page->entries.front();
-    if (!proven.entry.decides(id_, id) || !is_included(proven, attested->header)) return Query::Finding::lie;
-    found(proven);
+    if (!proven.entry.decides(id_, id)) return Query::Finding::lie;
+    // After a renewal, it may be an honest reply about the earlier header.
+    if (!is_included(proven, search->attested->header))
+      return search->is_renewed ? Query::Finding::not_here : Query::Finding::lie;
+    found(proven, *search->attested);
     return Query::Finding::answered;
   };
-  router_.ask({question, std::move(examine), std::move(is_wanted)});
+  search->query = router_.ask({question_of(*search), std::move(examine), std::move(is_wanted)});
+}
+
+// A later id may have overtaken this one, whose entry then comes after the header that the search began with.
+void Gateway::renew(const std::shared_ptr<EntrySearch>& search, std::function<bool()> is_wanted) {
+  search->renew_at = never;
+  auto on_result = [this, search](const OperationResult& /*result*/, const Attested& attested) {
+    const Time now = runtime_.now();
+    search->renew_at = now + std::min(now - search->began, renewal_gap_max);
+    if (attested->header.journal_size <= search->attested->header.journal_size) return;
+    search->attested = attested;
+    search->is_renewed = true;
+    router_.amend(search->query, question_of(*search));
+  };
+  ask({ReadNextId{}, std::move(on_result), std::move(is_wanted)});
 }
 
 Expected<> Gateway::receipt(TransferId id, Time deadline, OnReceipt done) {
@@ -284,12 +322,12 @@ Expected<> Gateway::receipt(TransferId id, Time deadline, OnReceipt done) {
     if (result.outcome == Outcome::ok && (id == 0 || id >= result.value)) {
       return waiter->tell(failure("the journal has no entry for id {} of gateway {}", id, id_));
     }
-    auto found = [=, this](const ProvenEntry& proven) {
+    auto found = [=, this](const ProvenEntry& proven, const AttestedHeader& under) {
       const auto pending = unsettled_.find(id);
       if (held_.contains(id) ||
           (pending != unsettled_.end() && pending->second.transfer != proven.entry.transfer()))
         return waiter->tell(failure("the entry for id {} is not about the payment that waits under it", id));
-      waiter->tell(Receipt{cluster_.id(), proven, *attested});
+      waiter->tell(Receipt{cluster_.id(), proven, under});
     };
     find_entry(id, attested, std::move(found), is_wanted);
   };
@@ -349,7 +387,8 @@ std::string Gateway::trouble() const {
 
 Expected<> Gateway::check_room_to_ask() {
   while (!asks_.empty() && !asks_.front().is_wanted()) asks_.pop_front();
-  if (asks_.size() >= most_waiting) return failure("gateway {} has too many reads waiting", id_);
+  if (asks_.size() + look_ups_.in_line() >= most_waiting)
+    return failure("gateway {} has too many reads waiting", id_);
   return {};
 }
 
@@ -447,6 +486,7 @@ Time Gateway::poll() {
   tagger_.address(router_.members());
   deadlines_.expire_until(runtime_.now());
   WakeTime wake(runtime_.now());
+  look_ups_.poll(wake);
   Time router_wake = router_.poll();
   const u64 requests_before = router_.counts().requests;
   send_orders();

@@ -4,6 +4,7 @@
 
 #include "client/core/deadlines.hpp"
 #include "client/core/gateway_tracer.hpp"
+#include "client/core/look_ups.hpp"
 #include "client/core/outbox.hpp"
 #include "client/core/receipt.hpp"
 #include "client/core/replies.hpp"
@@ -51,7 +52,7 @@ class Gateway final : public DoorLogic {
   Expected<> transfer(std::span<const Payment> payments, Time deadline, OnTransfers done, OnSaved saved = {});
   // Sends a transfer again, under an id of any age that this gateway has given out. Origin 0 matches any.
   Expected<> ask_again(const Transfer& transfer, Time deadline, OnTransfer done);
-  // The same, for a caller that has only the id.
+  // The same, for a caller that has only the id. Both go on after the deadline, for the sake of a retry.
   Expected<> look_up(TransferId id, Time deadline, OnTransfer done);
   // Proves the entry that decided the id against today's journal, and needs no start(). `done` gets an error
   // if the cluster has seen no id as high, and nothing if the deadline passed.
@@ -104,9 +105,17 @@ class Gateway final : public DoorLogic {
     Time called;
   };
 
-  struct Asker {
-    OnTransfer found;
-    std::function<bool()> is_wanted;
+  using Asker = LookUps::Asker;
+  using OnEntry = std::function<void(const ProvenEntry&, const AttestedHeader&)>;
+
+  // The search for one id's entry in the journal.
+  struct EntrySearch {
+    TransferId id = 0;
+    Attested attested;
+    Time began;
+    Time renew_at;  // from when an empty reply leads to a newer header
+    u64 query = 0;
+    bool is_renewed = false;
   };
 
   struct Unsettled {
@@ -132,11 +141,13 @@ class Gateway final : public DoorLogic {
   void on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested);
   void settle(TransferId id, const TransferReply& last_word);
   Expected<> inquire(TransferId id, const std::optional<Transfer>& contents, Time deadline, OnTransfer done);
+  void share_look_up(TransferId id, const std::optional<Transfer>& contents, Asker asker);
   void ask_about(TransferId id, const std::optional<Transfer>& contents, OnTransfer found,
                  std::function<bool()> is_wanted);
   void find_verdict(TransferId id, Attested attested, OnTransfer found, std::function<bool()> is_wanted);
-  void find_entry(TransferId id, Attested attested, std::function<void(const ProvenEntry&)> found,
-                  std::function<bool()> is_wanted);
+  void find_entry(TransferId id, Attested attested, OnEntry found, std::function<bool()> is_wanted);
+  void renew(const std::shared_ptr<EntrySearch>& search, std::function<bool()> is_wanted);
+  FindVerdict question_of(const EntrySearch& search) const;
   void continue_walk(AccountId account, std::shared_ptr<StatementWalk> walk,
                      std::shared_ptr<Waiter<std::optional<AccountReply>>> waiter);
 
@@ -160,6 +171,7 @@ class Gateway final : public DoorLogic {
   GatewayTracer tracer_{runtime_};
   Router router_;
   Deadlines deadlines_;
+  LookUps look_ups_{runtime_, deadlines_};
   OnTransfer late_;
   std::shared_ptr<Waiter<std::optional<AttestedHeader>>> starting_;
   bool is_started_ = false;

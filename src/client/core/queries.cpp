@@ -15,10 +15,18 @@ constexpr u32 tries_out_of_turn = 4;
 
 }  // namespace
 
-void Queries::ask(Query query) {
+u64 Queries::ask(Query query) {
   const u64 number = ++last_number_;
   std::visit([&](auto& question) { question.query = number; }, query.question);
   asking_.emplace(number, Asking{std::move(query), runtime_.now()});
+  return number;
+}
+
+void Queries::amend(u64 number, Query::Question question) {
+  const auto found = asking_.find(number);
+  if (found == asking_.end()) return;
+  std::visit([&](auto& one) { one.query = number; }, question);
+  found->second.query.question = std::move(question);
 }
 
 void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {

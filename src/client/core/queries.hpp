@@ -10,8 +10,9 @@ namespace keelhold {
 struct Query {
   // After `in_part`, the rest is asked of another door, or one could hand it out an entry at a time.
   enum class Finding : u8 { answered, in_part, not_here, lie };
+  using Question = std::variant<Probe, WalkAccount, FindVerdict, ReadJournal>;
 
-  std::variant<Probe, WalkAccount, FindVerdict, ReadJournal> question;
+  Question question;
   // Checks a reply, which may be of any kind, and acts on it if it is good.
   std::function<Finding(const FromDoor& reply)> examine;
   // False once nobody waits for the answer.
@@ -23,7 +24,8 @@ class Queries {
  public:
   Queries(Runtime& runtime, ConnectionPool& pool) : runtime_(runtime), pool_(pool) {}
 
-  void ask(Query query);
+  u64 ask(Query query);
+  void amend(u64 number, Query::Question question);
   void on_reply(DoorId door, u64 number, const FromDoor& reply);
   void on_lost(DoorId door);
   void poll(WakeTime& wake);

@@ -52,13 +52,21 @@ void Router::submit(Request request, OnAnswer done) {
   send_waiting();
 }
 
-void Router::ask(Query query) {
-  std::visit(Overloaded{[](Probe& /*anybody may ask*/) {},
-                        [this](auto& question) {
-                          question.signature = trust_.cluster().sign(own_key_, query_digest(question));
-                        }},
-             query.question);
-  queries_.ask(std::move(query));
+void Router::sign(Query::Question& question) const {
+  std::visit(
+      Overloaded{[](Probe& /*anybody may ask*/) {},
+                 [this](auto& one) { one.signature = trust_.cluster().sign(own_key_, query_digest(one)); }},
+      question);
+}
+
+u64 Router::ask(Query query) {
+  sign(query.question);
+  return queries_.ask(std::move(query));
+}
+
+void Router::amend(u64 query, Query::Question question) {
+  sign(question);
+  queries_.amend(query, std::move(question));
 }
 
 void Router::fetch_header(std::function<void(const AttestedHeader&)> done) {

@@ -41,7 +41,10 @@ class Router final : public DoorLogic {
   void submit(Request request, OnAnswer done);
   // The newest attested header that some door will show. Only an ordered request proves that none is newer.
   void fetch_header(std::function<void(const AttestedHeader&)> done);
-  void ask(Query query);
+  // Returns the query's number.
+  u64 ask(Query query);
+  // Its further tries ask this instead. It keeps its age and its place in line.
+  void amend(u64 query, Query::Question question);
 
   // A request submitted now would go out at once.
   bool has_room() const { return waiting_.empty() && can_send(); }
@@ -84,6 +87,7 @@ class Router final : public DoorLogic {
   };
 
   bool can_send() const { return !pool_.routes().empty() && window_.allows(in_flight_.size()); }
+  void sign(Query::Question& question) const;
   void on_answer(DoorId door, Answer answer);
   void on_refusal(DoorId door, const Refusal& refusal);
   bool is_canary(DoorId door, const Digest& request) const;
