@@ -25,6 +25,7 @@ tests:
       - {series: 'keelhold_door_wait_seconds_bucket{seat="0",bay="1",le="1"}', values: 0x70}
       - {series: 'keelhold_door_wait_seconds_bucket{seat="0",bay="1",le="+Inf"}', values: 0+600x70}
       - {series: 'keelhold_door_shed_requests_total{seat="0",bay="1"}', values: 0+600x70}
+      - &lost0 {series: 'keelhold_alarm{seat="0",name="votes_lost"}', values: 1x70}
       - &wanted0 {series: 'keelhold_doors_wanted{seat="0"}', values: 2x70}
       - &closed0 {series: 'keelhold_doors_serving{seat="0"}', values: 0x70}
       - &unsafe0 {series: 'keelhold_replica_unsafe_segments{seat="0"}', values: 99x70}
@@ -101,6 +102,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, seat: "3", name: warden_silent}
             exp_annotations: {summary: Seat 3 raises warden_silent}
+
+  - name: votes_lost pages once more than f seats raise it
+    interval: 1m
+    input_series:
+      - *up
+      - *f
+      - *lost0
+      - {series: 'keelhold_alarm{seat="1",name="votes_lost"}', values: _x10 1x10}
+    alert_rule_test:
+      - alertname: KeelholdUrgentAlarm
+        eval_time: 9m
+        exp_alerts: []
+      - alertname: KeelholdUrgentAlarm
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: page, seat: "0", name: votes_lost}
+            exp_annotations: {summary: Seat 0 raises votes_lost}
+          - exp_labels: {severity: page, seat: "1", name: votes_lost}
+            exp_annotations: {summary: Seat 1 raises votes_lost}
 
   - name: evidence pages at once, and ends an hour after the lease
     interval: 1m

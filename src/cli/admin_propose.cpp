@@ -6,6 +6,7 @@
 #include "cli/options.hpp"
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
+#include "cluster/lists_in_force.hpp"
 #include "cluster/plain_words.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
@@ -35,6 +36,7 @@ std::string to_ask_again(const Matter& matter) {
   if (only_spends_serial(*order)) return "running this again";
   const auto reference = [](const auto& action) -> std::string {
     if constexpr (requires { action.reference; }) return " --reference " + to_hex(action.reference);
+    if constexpr (requires { action.not_before; }) return " --not-before " + format_time(action.not_before);
     return "";
   };
   return fmt::format("adding --serial {}{}", order->serial, std::visit(reference, order->action));
@@ -102,7 +104,14 @@ Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
   auto action = std::make_shared<Kind>();
   describe(command, *action);
   return motion_action(
-      command, [serial, action](const Cluster& cluster, const Options& options) -> Expected<Matter> {
+      command,
+      [serial, action, &command](const Cluster& cluster, const Options& options) -> Expected<Matter> {
+        // Whoever asks again without these asks about another order, and would be told that it did nothing.
+        for (const char* drawn : {"--reference", "--not-before"}) {
+          const CLI::Option* option = command.get_option_no_throw(drawn);
+          if (*serial != 0 && options.motion_file.empty() && option != nullptr && option->empty())
+            return failure("--serial requires {}, unless the order is only proposed", drawn);
+        }
         if (*serial != 0) return OperatorOrder{*serial, *action};
         const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
         KEELHOLD_TRY(key);
@@ -117,9 +126,7 @@ Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
 // It tells this order from an equal one that somebody else proposes under the same serial.
 void add_reference(CLI::App& command, Reference& reference) {
   reference = random_bytes<Reference>();
-  command.get_option("--serial")
-      ->needs(
-          add_hex_option(command, "--reference", reference, "16 bytes for the journal; random by default"));
+  add_hex_option(command, "--reference", reference, "16 bytes for the journal; random by default");
 }
 
 void describe_opening(CLI::App& command, OpenAccounts& open) {
@@ -169,19 +176,28 @@ Expected<WardenList> present_wardens(const Cluster& cluster, const Options& opti
   return known;
 }
 
-Expected<PublicKey> unused_key_here(const ClusterDirectory& directory, Seat seat) {
+Expected<PublicKey> unused_key_here(const ClusterDirectory& directory, Seat seat,
+                                    const WardenList& abandoned) {
   if (!fs::exists(directory.warden_config(seat))) {
     return failure("there is no {}: run `keelhold join` here first, or give --public-key",
                    directory.warden_config(seat).string());
   }
   const fs::path file = directory.warden_home(seat) / unused_key_name;
-  return fs::exists(file) ? load_single_key(file).map(&SigningKey::public_key) : make_key(file);
+  if (!fs::exists(file)) return make_key(file);
+  auto key = load_single_key(file).map(&SigningKey::public_key);
+  if (!key || std::ranges::count(abandoned.appointments, *key, &Appointment::key) == 0) return key;
+  // It was made here for the motion that is being withdrawn.
+  std::error_code error;
+  fs::rename(file, fs::path(file).replace_extension("abandoned"), error);
+  if (error) return failure("cannot set {} aside: {}", file.string(), error.message());
+  return make_key(file);
 }
 
 // `abandoned` is a signed list whose key for the seat must stop counting, or else empty.
 Expected<Matter> appoint(const Cluster& cluster, const Options& options, const WardenList& present, Seat seat,
                          const PublicKey& named, const WardenList& abandoned) {
-  const auto key = named != PublicKey{} ? named : unused_key_here(ClusterDirectory(options.directory), seat);
+  const auto key =
+      named != PublicKey{} ? named : unused_key_here(ClusterDirectory(options.directory), seat, abandoned);
   KEELHOLD_TRY(key);
   if (std::ranges::count(cluster.genesis().seats, *key, &SeatCharter::warden) > 0 ||
       std::ranges::count(present.appointments, *key, &Appointment::key) > 0 ||
@@ -225,10 +241,23 @@ Expected<Matter> outbid(const Cluster& cluster, const Options& options, const Wa
 }
 
 Expected<Matter> outbid(const Cluster& cluster, const Options& options, const ImageList& abandoned) {
-  auto list = list_in_force(cluster, ClusterDirectory(options.directory).images());
+  const ClusterDirectory directory(options.directory);
+  auto list = list_in_force(cluster, directory.images());
   KEELHOLD_TRY(list);
   if (list->version == 0 || encode(*list) == encode(abandoned))
     return failure("this directory has no other list in force to go back to: use approve-images");
+  // An older list than the one in force would bring back the images that were replaced. Where `up` has run,
+  // the store is the hosts' own.
+  const auto hosts = compare_with_hosts(cluster, directory, *list);
+  KEELHOLD_TRY(hosts);
+  if (hosts->answered.size() - hosts->beyond.size() < cluster.quorum() &&
+      !fs::exists(directory.supervisor_lock())) {
+    return failure(
+        "too few wardens confirm that list {} is the one in force: run this where `keelhold status` works, "
+        "or use "
+        "approve-images",
+        list->version);
+  }
   list->version = std::max(list->version, abandoned.version) + 1;
   if (list->version == 0)
     return failure("no list number is left: found a new cluster with `keelhold recover`");
@@ -275,12 +304,10 @@ void describe_time(CLI::App& command, SetTime& set) {
     if (!time) throw CLI::ValidationError("--not-before", "needs a time such as 2030-01-31T12:00:00Z");
     set.not_before = *time;
   };
-  command.get_option("--serial")
-      ->needs(
-          command
-              .add_option_function<std::string>(
-                  "--not-before", parse, "The earliest time that the ledger may be set to; now by default")
-              ->type_name("TIME"));
+  command
+      .add_option_function<std::string>("--not-before", parse,
+                                        "The earliest time that the ledger may be set to; now by default")
+      ->type_name("TIME");
 }
 
 Action set_time_command(CLI::App& command) {
@@ -307,7 +334,12 @@ Action approve_images_command(CLI::App& command) {
   auto images = std::make_shared<fs::path>();
   command.add_option("--images", *images, "A directory with one folder for each compilation")->required();
   return motion_action(command, [images](const Cluster& cluster, const Options& options) -> Expected<Matter> {
-    return file_images(cluster, *images, ClusterDirectory(options.directory).images());
+    const ClusterDirectory directory(options.directory);
+    const auto list = file_images(cluster, *images, directory.images());
+    KEELHOLD_TRY(list);
+    KEELHOLD_TRY(check_runnable(*list, directory.images()));
+    KEELHOLD_TRY(compare_with_hosts(cluster, directory, *list));
+    return *list;
   });
 }
 

@@ -4,6 +4,7 @@
 #include "base/overloaded.hpp"
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
+#include "cluster/lists_in_force.hpp"
 #include "io/cluster_files.hpp"
 #include "io/random.hpp"
 #include "protocol/limits.hpp"
@@ -133,6 +134,8 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
 
 Expected<> submit_images(const Cluster& cluster, const Approval& approval, const ClusterDirectory& directory,
                          Output& output) {
+  const auto hosts = compare_with_hosts(cluster, directory, approval.list);
+  KEELHOLD_TRY(hosts);
   KEELHOLD_TRY(install_approval(cluster, approval, directory.images()));
   output.json["version"] = approval.list.version;
   for (const Compilation& compilation : approval.list.compilations) {
@@ -143,6 +146,12 @@ Expected<> submit_images(const Cluster& cluster, const Approval& approval, const
   }
   output.say("List {} approves {} compilations. Once a host has {}, it starts nothing else.",
              approval.list.version, approval.list.compilations.size(), directory.images().string());
+  if (hosts->answered.size() - hosts->beyond.size() == cluster.seats()) return {};
+  output.say(
+      "Only {} of {} seats confirmed that. A host that has another list {}, or a later one, ignores this one "
+      "and "
+      "raises `images_ignored`.",
+      hosts->answered.size() - hosts->beyond.size(), cluster.seats(), approval.list.version);
   return {};
 }
 

@@ -111,6 +111,7 @@ Expected<> approve(const std::filesystem::path& images, const ClusterDirectory& 
   KEELHOLD_TRY(cluster);
   const auto list = file_images(*cluster, images, directory.images());
   KEELHOLD_TRY(list);
+  KEELHOLD_TRY(check_runnable(*list, directory.images()));
   return approve_alone({cluster->genesis(), *list}, directory);
 }
 

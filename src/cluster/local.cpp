@@ -1,12 +1,17 @@
 #include "cluster/local.hpp"
 
 #include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <thread>
 
 #include "cluster/deploy.hpp"
 #include "cluster/provision.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 #include "io/process_lock.hpp"
+#include "io/sockets.hpp"
 
 namespace keelhold {
 namespace {
@@ -21,6 +26,7 @@ constexpr Duration straggler_limit = 3s;
 constexpr Duration history_limit = 30s;
 constexpr Duration stop_limit = 20s;
 constexpr Duration dying_limit = 300ms;
+constexpr Duration address_limit = 2s;
 
 std::optional<ProcessHandle> holder_of(const fs::path& lock) {
   const std::optional<pid_t> pid = process_lock_holder(lock);
@@ -29,6 +35,46 @@ std::optional<ProcessHandle> holder_of(const fs::path& lock) {
   // Asked again, in case the pid went to another process in between.
   if (!handle || process_lock_holder(lock) != pid) return {};
   return std::move(*handle);
+}
+
+// Nothing only if it is certain that nobody holds the lock.
+Expected<std::optional<ProcessHandle>> holder_to_stop(const fs::path& lock) {
+  if (auto holder = holder_of(lock)) return holder;
+  const auto is_held = is_process_lock_held(lock);
+  KEELHOLD_TRY(is_held);
+  if (!*is_held) return std::nullopt;
+  if (auto holder = holder_of(lock)) return holder;
+  return failure("a process that cannot be reached from here holds {}", lock.string());
+}
+
+// A copy of a directory has the same keys and addresses as the original, so nothing that a warden says tells
+// whose it is. But if the addresses are free now, and no other `up` of this cluster goes on until the claim
+// is closed, then whoever comes to answer there was started from this directory.
+Expected<Descriptor> claim_addresses(const ClusterDirectory& directory) {
+  const auto configs = directory.load_warden_configs();
+  KEELHOLD_TRY(configs);
+  // A name in the abstract namespace reaches exactly as far as loopback addresses do.
+  const std::string name = "keelhold-up-" + to_string(configs->front().listen);
+  sockaddr_un native{.sun_family = AF_UNIX};
+  name.copy(&native.sun_path[1], sizeof native.sun_path - 1);
+  Descriptor claim(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (!claim || ::bind(claim.get(), reinterpret_cast<const sockaddr*>(&native), sizeof native) != 0)
+    return system_failure("another `up` is starting this cluster, or a copy of it: cannot claim", name);
+  // A process that was killed gives up its lock a moment before its sockets.
+  Clock clock;
+  const Time deadline = clock.now() + address_limit;
+  for (const WardenConfig& config : *configs) {
+    std::vector<Address> addresses{config.listen};
+    for (const AgentContact& agent : config.agents) addresses.push_back(agent.address);
+    for (const Address& address : addresses) {
+      while (!listen_on(address) && clock.now() < deadline) std::this_thread::sleep_for(survey_beat);
+      if (const auto free = listen_on(address); !free) {
+        return failure("{}. If this cluster already runs from another directory, never start a copy of it",
+                       free.error().message);
+      }
+    }
+  }
+  return claim;
 }
 
 std::string first_trouble(const Survey& survey) {
@@ -100,7 +146,14 @@ bool holds_cluster(const ClusterDirectory& directory) {
 }
 
 Expected<> create_local(const ClusterPlan& plan, const fs::path& images, const ClusterDirectory& directory) {
-  if (fs::exists(directory.unfinished_mark())) directory.remove_parts();
+  if (fs::exists(directory.unfinished_mark())) {
+    // The mark goes before anything runs, so beside a log it is not the one that this function wrote.
+    if (fs::exists(directory.logs() / "supervisor.log")) {
+      return failure("a cluster has run in {}: remove {} to start it again, or use another --dir",
+                     directory.root().string(), directory.unfinished_mark().string());
+    }
+    directory.remove_parts();
+  }
   KEELHOLD_TRY(directory.check_vacant());
   KEELHOLD_TRY(store_file(directory.unfinished_mark(), {}, Readers::everyone));
   Expected<> made = deploy(plan, images, directory)
@@ -114,6 +167,8 @@ Expected<> create_local(const ClusterPlan& plan, const fs::path& images, const C
 
 Expected<ProcessHandle> start_local(const ClusterPlan& plan, const ClusterDirectory& directory,
                                     StartOptions options, HeldSignals& interruptions) {
+  const auto claim = claim_addresses(directory);
+  KEELHOLD_TRY(claim);
   KEELHOLD_TRY(reschedule(plan, directory));
   fs::create_directories(directory.logs());
   const fs::path log_path = directory.logs() / "supervisor.log";
@@ -129,23 +184,27 @@ Expected<ProcessHandle> start_local(const ClusterPlan& plan, const ClusterDirect
 }
 
 Expected<bool> stop_local(const ClusterDirectory& directory) {
-  const auto configs = directory.load_warden_configs();
-  KEELHOLD_TRY(configs);
-  const auto supervisor = holder_of(directory.supervisor_lock());
-  if (supervisor) KEELHOLD_TRY(stop_supervisor(*supervisor));
-  // Those of a supervisor that was killed are dying already; any others were started by hand.
-  bool ran = supervisor.has_value();
-  for (const WardenConfig& config : *configs) {
-    std::vector<fs::path> homes{directory.warden_home(config.settings.seat)};
-    for (const PoolHost& host : config.settings.hosts) homes.push_back(directory.host_home(host.name));
-    for (const fs::path& home : homes) {
-      const auto process = holder_of(home / "lock");
-      if (!process) continue;
+  const auto supervisor = holder_to_stop(directory.supervisor_lock());
+  KEELHOLD_TRY(supervisor);
+  if (*supervisor) KEELHOLD_TRY(stop_supervisor(**supervisor));
+  // Those of a supervisor that was killed are dying already; any others were started by hand. They are found
+  // by their locks alone, since a cluster whose other files are damaged or withdrawn must stop too.
+  bool ran = supervisor->has_value();
+  for (const fs::path& homes : {directory.wardens(), directory.hosts()}) {
+    std::error_code error;
+    for (const fs::path& home : std::vector<fs::path>(fs::directory_iterator(homes, error), {})) {
+      const auto process = holder_to_stop(home / "lock");
+      KEELHOLD_TRY(process);
+      if (!*process) continue;
       ran = true;
-      process->signal(SIGKILL);
-      if (!process->wait(stop_limit)) return failure("process {} is still dying", process->pid());
+      (*process)->signal(SIGKILL);
+      if (!(*process)->wait(stop_limit)) return failure("process {} is still dying", (*process)->pid());
     }
+    if (error && error != std::errc::no_such_file_or_directory)
+      return failure("cannot list {}: {}", homes.string(), error.message());
   }
+  if (!ran && !fs::exists(directory.genesis()))
+    return failure("there is no cluster in {}", directory.root().string());
   return ran;
 }
 

@@ -1,5 +1,8 @@
 #include "host/images.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <future>
 #include <mutex>
 #include <set>
@@ -117,6 +120,32 @@ std::vector<ImageFile> files_in(const ImageList& list) {
   return files;
 }
 
+Expected<> check_links(const Compilation& compilation, const fs::path& store) {
+  const std::array roles{Role::replica, Role::vault, Role::door};
+  const auto& allocators = compilation.allocators;
+  for (std::size_t turn = 0; !allocators.empty() && turn < std::max(roles.size(), allocators.size());
+       ++turn) {
+    const std::string name = object_name(roles[turn % roles.size()]);
+    const auto file = std::ranges::find(compilation.programs, name, &ImageFile::name);
+    if (file == compilation.programs.end()) return failure("{:?} has no {}", compilation.name, name);
+    const auto object = load_approved(store, *file);
+    KEELHOLD_TRY(object);
+    const auto allocator = load_approved(store, allocators[turn % allocators.size()]);
+    KEELHOLD_TRY(allocator);
+    if (const auto program = link_program(*object, *allocator, {}); !program)
+      return failure("{} of {:?} cannot run: {}", name, compilation.name, program.error().message);
+  }
+  return {};
+}
+
+// Whether the store's file, sound or not, is there and holds anything but `list`.
+bool holds_other_list(const fs::path& store, const ImageList& list) {
+  const auto bytes = load_file(store / approval_name, max_approval_bytes);
+  if (!bytes) return false;
+  const auto approval = decode<Approval>(*bytes);
+  return !approval || digest_of(approval->list) != digest_of(list);
+}
+
 void remove_unlisted(const ImageList& list, const fs::path& store) {
   std::set<fs::path> listed;
   for (const ImageFile& file : files_in(list)) listed.insert(shelf_of(store, file.digest));
@@ -148,12 +177,24 @@ Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, 
   return list;
 }
 
+Expected<> check_runnable(const ImageList& list, const fs::path& store) {
+  std::vector<std::future<Expected<>>> checks;
+  checks.reserve(list.compilations.size());
+  for (const Compilation& compilation : list.compilations)
+    checks.push_back(std::async(std::launch::async, check_links, std::cref(compilation), std::cref(store)));
+  for (auto& check : checks) KEELHOLD_TRY(check.get());
+  return {};
+}
+
 Expected<> install_approval(const Cluster& cluster, const Approval& approval, const fs::path& store) {
   const ImageList& list = approval.list;
   if (!is_signed_by_operators(cluster, approval.subject(), approval.signatures)) {
     return failure("approving images takes the signatures of {} operators",
                    cluster.genesis().operator_threshold);
   }
+  // Of two at once, each would remove the programs that the other lists.
+  const Descriptor lock(::open(store.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) return system_failure("cannot lock", store.string());
   const auto last = list_in_force(cluster, store);
   KEELHOLD_TRY(last);
   if (list.version <= last->version && encode(list) != encode(*last)) {
@@ -217,6 +258,12 @@ Expected<> ApprovedImages::remember() {
 }
 
 Expected<> ApprovedImages::refresh() {
+  Expected<> adopted = adopt();
+  ignores_store_ = holds_other_list(store_, list_);
+  return adopted;
+}
+
+Expected<> ApprovedImages::adopt() {
   if (list_.version == 0) KEELHOLD_TRY(recall());
   const auto approval = load_approval(cluster_, store_ / approval_name, list_.version);
   KEELHOLD_TRY(approval);

@@ -30,6 +30,9 @@ Expected<ImageList> list_in_force(const Cluster& cluster, const std::filesystem:
 Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::path& source,
                                 const std::filesystem::path& store);
 
+// Fails unless every compilation has a program for each role, and each of its files goes through the linker.
+Expected<> check_runnable(const ImageList& list, const std::filesystem::path& store);
+
 // Puts a signed list in force, and removes the programs that it leaves out.
 Expected<> install_approval(const Cluster& cluster, const Approval& approval,
                             const std::filesystem::path& store);
@@ -62,8 +65,11 @@ class ApprovedImages {
   Expected<> refresh();
 
   const ImageList& list() const { return list_; }
+  // At the last refresh(), the store's list was not list().
+  bool ignores_store() const { return ignores_store_; }
 
  private:
+  Expected<> adopt();
   Expected<> recall();
   Expected<> remember();
 
@@ -71,6 +77,7 @@ class ApprovedImages {
   std::filesystem::path store_;
   std::filesystem::path memory_;
   ImageList list_;
+  bool ignores_store_ = false;
   Bytes unsaved_;  // its approval, until that is in `memory_`
 };
 

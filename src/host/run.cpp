@@ -271,7 +271,10 @@ class Host final : public Machine {
                     .free_disk_bytes = space.available,
                     .agent = usage_of(::getpid()),
                     .flooded_from = flood_source(loop_.now()),
-                    .open_network = has_sandbox() && !guards_network_};
+                    .open_network = has_sandbox() && !guards_network_,
+                    .image_list_version = images_.list().version,
+                    .image_list = digest_of(images_.list()),
+                    .ignores_images = images_.ignores_store()};
     for (auto& [bay, process] : processes_) {
       process.usage = usage_of(process.pid);
       log_refusal(bay);

@@ -20,4 +20,13 @@ std::optional<pid_t> process_lock_holder(const std::filesystem::path& file) {
   return whole.l_pid;
 }
 
+Expected<bool> is_process_lock_held(const std::filesystem::path& file) {
+  const Descriptor lock(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock && (errno == ENOENT || errno == ENOTDIR)) return false;
+  struct flock whole = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (!lock || ::fcntl(lock.get(), F_GETLK, &whole) != 0)
+    return system_failure("cannot tell whether a process holds", file.string());
+  return whole.l_type != F_UNLCK;
+}
+
 }  // namespace keelhold

@@ -18,4 +18,8 @@ Expected<Descriptor> take_process_lock(const std::filesystem::path& file);
 // Not for the holder to call: that would release the lock.
 std::optional<pid_t> process_lock_holder(const std::filesystem::path& file);
 
+// Whether any process holds it, also one that has no pid in this namespace. Fails if that cannot be told. Not
+// for the holder to call either.
+Expected<bool> is_process_lock_held(const std::filesystem::path& file);
+
 }  // namespace keelhold

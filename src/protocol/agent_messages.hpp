@@ -63,7 +63,7 @@ struct Usage {
   u64 resident_bytes = 0;
 };
 
-// Nothing acts on this either.
+// No warden acts on this either.
 struct HostReport {
   Time clock;
   u64 disk_bytes = 0;  // of the file system that holds the bays
@@ -72,6 +72,11 @@ struct HostReport {
   std::optional<u32> flooded_from;  // an IPv4 address that floods the agent with connections
   bool open_network = false;        // its sandboxed processes can reach all that the host can
   bool refused_address = false;     // one of them has lately tried to connect or listen where it may not
+  // The list of images that is in force on the host, and whether its store holds another that it cannot
+  // adopt.
+  u64 image_list_version = 0;
+  Digest image_list{};
+  bool ignores_images = false;
 };
 
 // Decides the order of a program's functions and data. Whoever has it and the approved image can make the
@@ -102,7 +107,7 @@ struct BayReport {
   // is.
   std::optional<SegmentNumber> segment;
   std::optional<ProcessReport> process;
-  std::string trouble;  // why the last process ended, or the last order failed
+  std::string trouble;   // why the last process ended, or the last order failed
   bool crashed = false;  // the process that this order started has ended early, and the agent did not kill it
   bool unreadable = false;  // so it may hold segments, although `segment` names none
 };

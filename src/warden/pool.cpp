@@ -317,6 +317,8 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
                     [](HostId /*host*/, const AgentReport& report) { return report.host.open_network; });
   raise_for_reports("forbidden_address", "a process tried to use an address that its role does not need",
                     [](HostId /*host*/, const AgentReport& report) { return report.host.refused_address; });
+  raise_for_reports("images_ignored", "the list of images that the host was given is not the one in force",
+                    [](HostId /*host*/, const AgentReport& report) { return report.host.ignores_images; });
   raise_for_reports("too_few_variants", "fewer than two variants are approved",
                     [](HostId /*host*/, const AgentReport& report) { return report.variants.size() < 2; });
   raise_for_reports(

@@ -3,6 +3,8 @@
 namespace keelhold {
 namespace {
 
+constexpr Duration test_read_beat = 1s;
+constexpr Duration test_read_patience = 2s;
 // For a handover to make up for a lost replica, before that is resumed as well.
 constexpr Duration handover_patience = 2s;
 // After a restart of the whole cluster every seat wants a rebuild. They go this far apart.
@@ -26,6 +28,7 @@ void ReplicaKeeper::decide() {
   }
   if (state_.rebuild) advance_rebuild(*state_.rebuild);
   tend_abandoned();
+  check_claim_of_standstill();
   for (ReplicaDisk& replica : state_.replicas) {
     if (replica.disk.is_ordered_to<Wipe>()) {
       pool_.wipe(replica.disk);
@@ -291,6 +294,21 @@ bool ReplicaKeeper::awaits_roster() const {
          });
 }
 
+u32 ReplicaKeeper::claimed_unfit_seats() const {
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
+  return report != nullptr ? report->disk.unfit_seats : 0;
+}
+
+// The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
+void ReplicaKeeper::check_claim_of_standstill() {
+  const Time now = runtime_.now();
+  if (claimed_unfit_seats() <= faults_) return;
+  if (!watch_.has_read(test_read_) || now < test_read_asked_ + test_read_beat) return;
+  test_read_ = watch_.read_ledger();
+  test_read_asked_ = now;
+}
+
 // Round the pool in turn, so that a host rests as long as it can.
 std::optional<Place> ReplicaKeeper::fresh_place() const {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
@@ -336,7 +354,8 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
       if (disk.bad_files > 0)
         alarm("disk_damaged",
               fmt::format("{} of the replica's files are damaged or unreadable", disk.bad_files));
-      if (disk.unfit_seats > faults_) {
+      if (disk.unfit_seats > faults_ && !watch_.has_read(test_read_) &&
+          now > test_read_asked_ + test_read_patience) {
         alarm("votes_lost", fmt::format("the cluster has stopped: {} seats have lost votes, and it bears {}",
                                         disk.unfit_seats, faults_));
       }

@@ -40,6 +40,8 @@ class ReplicaKeeper : Keeper {
   bool is_abandoned(const ReplicaDisk& replica) const;
   void tend_abandoned();
   bool has_drained(Rebuild& rebuild);
+  u32 claimed_unfit_seats() const;
+  void check_claim_of_standstill();
 
   void retire(ReplicaDisk& passed);
   void offer_segments(ReplicaDisk& passed);
@@ -53,6 +55,10 @@ class ReplicaKeeper : Keeper {
   Time opened_ = runtime_.now();
   std::optional<Time> incumbent_lost_;
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
+
+  // The latest read of the ledger that tests the replica's word that the cluster has stopped.
+  u64 test_read_ = 0;
+  Time test_read_asked_;
 };
 
 }  // namespace keelhold

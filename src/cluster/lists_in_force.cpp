@@ -1,0 +1,35 @@
+#include "cluster/lists_in_force.hpp"
+
+#include "cluster/survey.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration survey_limit = 3s;
+
+}  // namespace
+
+Expected<ListsInForce> compare_with_hosts(const Cluster& cluster, const ClusterDirectory& directory,
+                                          const ImageList& list) {
+  ListsInForce found;
+  const auto surveyor = Surveyor::open(directory);
+  if (!surveyor) return found;
+  const Digest digest = digest_of(list);
+  const auto has_list = [](const auto& host) { return host && host->report.image_list_version > 0; };
+  const auto is_beyond = [&](const auto& host) {
+    return host && host->report.image_list_version >= list.version && host->report.image_list != digest;
+  };
+  for (const SeatSurvey& seat : surveyor->survey(survey_limit).seats) {
+    if (!seat.answered || std::ranges::none_of(seat.status.hosts, has_list)) continue;
+    found.answered.push_back(seat.status.seat);
+    if (std::ranges::any_of(seat.status.hosts, is_beyond)) found.beyond.push_back(seat.status.seat);
+  }
+  if (found.beyond.size() < cluster.weak_quorum()) return found;
+  return failure(
+      "the hosts of {} seats have a list of images that is not behind list {} here: copy `images` into {} "
+      "from "
+      "the machine that submitted the last list, and propose this again",
+      found.beyond.size(), list.version, directory.root().string());
+}
+
+}  // namespace keelhold

@@ -1,0 +1,22 @@
+#pragma once
+
+// A directory knows only the lists of images that it was given. The hosts know which is in force.
+
+#include "cluster/directory.hpp"
+#include "host/image_list.hpp"
+
+namespace keelhold {
+
+struct ListsInForce {
+  // Seats of which some host has said what it runs. Of those, the ones with a host that would ignore the list
+  // in question, since it has another that is numbered no lower.
+  std::vector<Seat> answered;
+  std::vector<Seat> beyond;
+};
+
+// Asks the wardens, if the directory has their addresses and the console's key. Fails if more than f seats
+// are beyond `list`. Fewer may be lying, and must not be able to hold up the upgrade that shuts them out.
+Expected<ListsInForce> compare_with_hosts(const Cluster& cluster, const ClusterDirectory& directory,
+                                          const ImageList& list);
+
+}  // namespace keelhold
