@@ -52,7 +52,8 @@ void Door::on_news(PeerId from, ClusterNews news) {
 }
 
 void Door::on_caller_message(CallerId caller, ToDoor message) {
-  if (const auto* probe = std::get_if<Probe>(&message)) on_probe(caller, *probe);
+  if (const auto* probe = std::get_if<Probe>(&message); probe != nullptr && ingress_.may_answer_probe(caller))
+    on_probe(caller, *probe);
   ingress_.on_caller_message(caller, std::move(message));
 }
 

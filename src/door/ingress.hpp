@@ -32,6 +32,8 @@ class Ingress {
   void on_caller_down(CallerId caller) { callers_.erase(caller); }
   // Every message counts against its caller's quota. Probes and lists of wardens are for the owner to answer.
   void on_caller_message(CallerId caller, ToDoor message);
+  // To be asked once for each probe, before it is answered.
+  bool may_answer_probe(CallerId caller);
   std::optional<Seat> seat_of_warden(CallerId caller) const;
 
   void on_replica_up(PeerId peer, const Lease& lease);
@@ -68,6 +70,7 @@ class Ingress {
     u64 members_version = 0;
     std::optional<GatewayId> gateway;  // once it has named its own
     TransferId next_id = 0;            // above all that it has sent on this connection
+    Time next_probe;
   };
 
   struct Pending {
@@ -93,6 +96,7 @@ class Ingress {
   void give_up_on_lost_results();
   void refuse_pending();
 
+  std::optional<Payer> admin_payer(CallerId caller) const;
   std::optional<Payer> payer_of(CallerId caller) const;
   // Nothing unless the caller may send this request.
   std::optional<Payer> sender_of(CallerId caller, const Request& request) const;

@@ -176,7 +176,8 @@ void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches
 }
 
 void Replica::on_caller_message(CallerId caller, ToDoor message) {
-  if (const auto* probe = std::get_if<Probe>(&message)) on_probe(caller, *probe);
+  if (const auto* probe = std::get_if<Probe>(&message); probe != nullptr && ingress_.may_answer_probe(caller))
+    on_probe(caller, *probe);
   if (auto* shown = std::get_if<ShowWardens>(&message)) warden_news_.on_shown(caller, shown->wardens);
   ingress_.on_caller_message(caller, std::move(message));
 }

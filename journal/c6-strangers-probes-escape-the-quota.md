@@ -1,0 +1,12 @@
+# C6: Strangers' probes escape the quota
+
+**How it showed.** 200 strangers at a door, each writing 5,000 probes a second, took its memory up by hundreds of MB and made every member wait.
+
+**Cause.** The quota works by not reading a caller. One read brings 64 KiB, which is 5,000 probes, and each was answered with several leases before the pause began.
+
+**Fix.** Once a probe is answered, the next on that connection is not until the caller's pause is over (`Ingress::may_answer_probe`). So a caller within its quota loses
+nothing, and one beyond it, even a warden, still gets one answer from each read. It holds at doors and at replicas.
+
+**Tests.** `test_strangers_probes_escape_the_quota.py`.
+
+**Cost.** A throttled caller's other probes get no answer. Callers repeat them anyway.
