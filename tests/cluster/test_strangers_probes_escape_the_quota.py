@@ -15,6 +15,7 @@ const [seconds, connections, probes, address] = process.argv.slice(2);
 const [host, port] = address.split(":");
 const u32 = (value) => Buffer.from(Uint32Array.of(value).buffer);
 const frame = (...parts) => Buffer.concat([u32(Buffer.concat(parts).length), ...parts]);
+const callee = Buffer.concat([Buffer.of(0), Buffer.from(host.split(".").map(Number).reverse()), u32(Number(port)).subarray(0, 2)]);
 const burst = Buffer.concat(Array(Number(probes)).fill(frame(Buffer.of(1), Buffer.alloc(8))));
 const secureContext = createSecureContext({ minVersion: "TLSv1.3", ciphers: "TLS_AES_128_GCM_SHA256" });
 let sent = 0;
@@ -27,7 +28,7 @@ function stranger() {
   socket.on("error", () => {});
   socket.on("close", () => setTimeout(stranger, 10));
   socket.on("secureConnect", () => {
-    const subject = Buffer.concat([Buffer.from("keelhold/dialler"), socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding")]);
+    const subject = Buffer.concat([Buffer.from("keelhold/dialler"), socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding"), callee]);
     socket.write(frame(publicKey.export({ format: "der", type: "spki" }).subarray(-32), sign(null, subject, privateKey), u32(0)));
     socket.once("data", () => { socket.pause(); more(); });
   });
@@ -61,4 +62,5 @@ def test_strangers_probes_cost_a_door_only_their_quota(new_cluster, scratch, req
     print(f"strangers sent {sent / len(doors) / SECONDS / 1e6:.1f} MB a second to each door; the doors' peak memory was {peaks} MB;"
           f" members waited {report['p50_ms']} ms at p50, {report['p99_ms']} at p99, and {report['max_ms']} at most")
     cluster.verify()
+    assert sent > 0, "the strangers got no session"
     assert max(peaks) < 150, "a quota of 2,000 probes a second needs no such memory"
