@@ -72,7 +72,7 @@ struct LeasedProcess::State {
     identity = Identity{key, grant.lease};
     guard.loop().post([this] { watch_lease(); });
 
-    auto opened = Mesh::open(loop, *cluster, *identity);
+    auto opened = Mesh::open(loop, *cluster, *identity, grant.shards);
     KEELHOLD_TRY(opened);
     mesh = std::move(*opened);
     return {};

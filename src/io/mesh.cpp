@@ -81,12 +81,12 @@ Credentials credentials_of(const Cluster& cluster, const Identity& identity, Eve
 }  // namespace
 
 struct Mesh::State {
-  State(LogicLoop& logic_loop, const Cluster& cluster, const Identity& identity)
+  State(LogicLoop& logic_loop, const Cluster& cluster, const Identity& identity, u32 shards)
       : loop(logic_loop),
         verifier(cluster),
         own_role(identity.lease.terms.role),
         credentials(credentials_of(cluster, identity, loop)),
-        directory(cluster, identity.lease) {
+        directory(cluster, identity.lease, shards) {
     verifier.learn(identity.lease.terms.wardens);
     const PeerCarrier::Handlers handlers{
         [this](PeerId peer, MeshFrame frame) { on_frame(peer, std::move(frame)); },
@@ -155,7 +155,7 @@ struct Mesh::State {
     if (displaced) drop(*displaced, "a newer link takes its place");
     const PeerId peer = new_peer_id(lease);
     carrier_of(peer).attach(peer, std::move(session), lease.terms.seat);
-    if (News news{directory.news(lease.terms.role)}; !news.leases.empty()) {
+    if (News news{directory.news(lease.terms)}; !news.leases.empty()) {
       news.leases.resize(std::min(news.leases.size(), MeshNews::most_leases));
       carrier_of(peer).send(peer, std::make_shared<const Bytes>(encode(MeshFrame{std::move(news)})));
     }
@@ -229,9 +229,9 @@ struct Mesh::State {
   Timer news_timer{loop, [this] { check_news(); }};
 };
 
-Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& cluster,
-                                           const Identity& identity) {
-  auto state = std::make_unique<State>(loop, cluster, identity);
+Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& cluster, const Identity& identity,
+                                           u32 shards) {
+  auto state = std::make_unique<State>(loop, cluster, identity, shards);
   auto listener =
       Listener::open(loop, state->handshaker, identity.lease.terms.addresses.peers, state->credentials,
                      [mesh = state.get()](Session session) { mesh->admit(std::move(session), false); });

@@ -10,25 +10,37 @@ Time link_end(const Lease& lease) {
   return lease.terms.expires - MeshDirectory::lease_margin;
 }
 
-// With processes of one seat, role and slot.
-std::size_t links_max(Role role) {
-  if (role == Role::door) return 1;
-  return role == Role::replica ? MeshDirectory::replica_links_per_seat : MeshDirectory::vault_links_per_seat;
+// Each door is counted by itself, and a seat's vaults all together.
+u8 lane_of(const LeaseTerms& terms) {
+  return terms.role == Role::door ? terms.slot : 0;
 }
 
 }  // namespace
 
-MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own) : own_(own) {
+MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own, u32 shards)
+    : own_(own),
+      vault_links_per_seat_(spare_vault_links_per_seat +
+                            links_per_shard *
+                                (own.terms.role == Role::vault ? shards / vault_slots : shards)) {
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     const SeatCharter& charter = cluster.genesis().seats[seat];
     const auto add = [&](Role role, const Address& host) {
       if (may_link(own.terms.role, role)) targets_[{seat, host}].in_genesis = true;
     };
     for (const HostAddresses& host : charter.replica_hosts) add(Role::replica, host.peers);
-    for (const Address& host : charter.vault_hosts) add(Role::vault, host);
+    // The genesis file does not say which shard is where, so a vault waits for the replicas' news.
+    if (own.terms.role != Role::vault) {
+      for (const Address& host : charter.vault_hosts) add(Role::vault, host);
+    }
     for (const HostAddresses& host : charter.door_hosts) add(Role::door, host.peers);
   }
   targets_.erase(host_of(own));
+}
+
+// With processes of one seat, role and lane.
+std::size_t MeshDirectory::links_max(Role role) const {
+  if (role == Role::door) return 1;
+  return role == Role::replica ? replica_links_per_seat : vault_links_per_seat_;
 }
 
 bool MeshDirectory::is_dialled_by_lower_key(const Lease& lease, bool dialled_here) const {
@@ -37,7 +49,12 @@ bool MeshDirectory::is_dialled_by_lower_key(const Lease& lease, bool dialled_her
 
 MeshDirectory::Admission MeshDirectory::consider(const Lease& lease, bool dialled_here, Time now) {
   if (lease.terms.key == own_.terms.key || now >= link_end(lease)) return {};
-  Churn& churn = churn_[{lease.terms.seat, lease.terms.slot}];
+  if (!may_link(own_.terms, lease.terms)) {
+    // Another shard has taken that bay.
+    if (dialled_here) forget(host_of(lease));
+    return {};
+  }
+  Churn& churn = churn_[{lease.terms.seat, lease.terms.role, lane_of(lease.terms)}];
   const bool is_door = lease.terms.role == Role::door;
   if (is_door) {
     // A bay has one door at a time, so an older lease for its slot is a thief's.
@@ -57,7 +74,8 @@ MeshDirectory::Admission MeshDirectory::find_place(const Lease& lease, bool dial
   std::optional<PeerId> oldest;
   for (const auto& [id, peer] : peers_) {
     const LeaseTerms& terms = peer.lease.terms;
-    if (terms.seat != lease.terms.seat || terms.role != lease.terms.role || terms.slot != lease.terms.slot)
+    if (terms.seat != lease.terms.seat || terms.role != lease.terms.role ||
+        lane_of(terms) != lane_of(lease.terms))
       continue;
     if (terms.key == lease.terms.key) {
       const bool keep_old = peer.dialled_by_lower_key && !is_dialled_by_lower_key(lease, dialled_here);
@@ -89,26 +107,34 @@ void MeshDirectory::on_down(PeerId peer, Time now) {
 
 void MeshDirectory::learn(const Lease& lease) {
   const Host host = host_of(lease);
-  if (host == host_of(own_) || !may_link(own_.terms.role, lease.terms.role)) return;
+  if (host == host_of(own_) || !may_link(own_.terms, lease.terms)) return;
   if (!targets_.contains(host)) {
     const auto learned = std::ranges::count_if(targets_, [&](const auto& other) {
       return other.first.first == host.first && !other.second.in_genesis;
     });
-    if (static_cast<std::size_t>(learned) >= learned_hosts_per_seat) return;
+    // A host is remembered until its lease ends, which is after its process has been replaced.
+    if (static_cast<std::size_t>(learned) >= 2 * vault_links_per_seat_) return;
   }
   Target& target = targets_[host];
   if (lease.terms.expires <= target.leased_until) return;
   target.leased_until = lease.terms.expires;
+  target.is_vault = lease.terms.role == Role::vault;
   target.backoff = first_redial;
 }
 
-std::vector<Lease> MeshDirectory::news(Role listener) const {
+void MeshDirectory::forget(const Host& host) {
+  if (const auto target = targets_.find(host); target != targets_.end()) target->second.leased_until = {};
+}
+
+std::vector<Lease> MeshDirectory::news(const LeaseTerms& listener) const {
   std::vector<Lease> leases;
   for (const auto& [id, peer] : peers_) {
-    if (!may_link(listener, peer.lease.terms.role)) continue;
+    if (!may_link(listener, peer.lease.terms)) continue;
     const auto target = targets_.find(host_of(peer.lease));
-    if (target != targets_.end() && !target->second.in_genesis) leases.push_back(peer.lease);
+    const bool are_vaults = listener.role == Role::vault && peer.lease.terms.role == Role::vault;
+    if (are_vaults || (target != targets_.end() && !target->second.in_genesis)) leases.push_back(peer.lease);
   }
+  std::ranges::partition(leases, [](const Lease& lease) { return lease.terms.role != Role::vault; });
   return leases;
 }
 
@@ -132,7 +158,8 @@ void MeshDirectory::on_dial_ended(const Host& host, Time now) {
 }
 
 void MeshDirectory::Target::put_off(Time now) {
-  backoff = std::min(backoff, now < leased_until ? longest_redial : longest_redial_of_empty_host);
+  backoff =
+      std::min(backoff, now < leased_until && !is_vault ? longest_redial : longest_redial_of_empty_host);
   next_dial = now + backoff;
   backoff *= 2;
 }

@@ -20,20 +20,23 @@ class MeshDirectory {
 
   // A predecessor, a successor, a restart of either, and one to spare.
   static constexpr std::size_t replica_links_per_seat = 4;
-  static constexpr std::size_t vault_links_per_seat = 64;
+  // An old copy, a new one, and a restart of either.
+  static constexpr std::size_t links_per_shard = 3;
+  // For the shards that are added while this process lives.
+  static constexpr std::size_t spare_vault_links_per_seat = 64;
   static constexpr std::size_t links_per_seat_per_second = 200;
   // Counted apart, so that a hostile door keeps out neither its seat's replica nor another door.
   static constexpr std::size_t links_per_door_slot_per_second = 8;
-  static constexpr std::size_t learned_hosts_per_seat = 128;
   // A link goes down this long before its lease ends.
   static constexpr Duration lease_margin = 20ms;
   static constexpr Duration first_redial = 5ms;
   static constexpr Duration longest_redial = 250ms;
-  // Where no process is known to be. One that starts there dials first, so this matters only after a
-  // partition.
+  // Where no process is known to be, or only a vault: there are many, and no vote waits for one. A process
+  // that starts there dials first, so this matters only after a partition.
   static constexpr Duration longest_redial_of_empty_host = 2s;
 
-  MeshDirectory(const Cluster& cluster, const Lease& own);
+  // `shards` is how many a seat has, by the word of this process's own warden.
+  MeshDirectory(const Cluster& cluster, const Lease& own, u32 shards = 0);
 
   const std::map<PeerId, Peer>& peers() const { return peers_; }
 
@@ -48,8 +51,9 @@ class MeshDirectory {
 
   // Takes note of where a genuine, live lease says that its process is.
   void learn(const Lease& lease);
-  // Linked peers' leases that a process in that role has a use for, and the genesis file would not lead to.
-  std::vector<Lease> news(Role listener) const;
+  // Linked peers' leases that `listener` has a use for, and the genesis file would not lead it to. Vaults
+  // come last.
+  std::vector<Lease> news(const LeaseTerms& listener) const;
 
   // Each is due again only after on_dial_ended().
   std::vector<Host> take_due_dials(Time now);
@@ -61,6 +65,7 @@ class MeshDirectory {
  private:
   struct Target {
     bool in_genesis = false;
+    bool is_vault = false;
     Time leased_until;
     Time next_dial;
     Duration backoff = first_redial;
@@ -79,12 +84,15 @@ class MeshDirectory {
 
   static Host host_of(const Lease& lease) { return {lease.terms.seat, lease.terms.addresses.peers}; }
   bool is_dialled_by_lower_key(const Lease& lease, bool dialled_here) const;
+  std::size_t links_max(Role role) const;
+  void forget(const Host& host);
   Admission find_place(const Lease& lease, bool dialled_here) const;
 
   Lease own_;
+  std::size_t vault_links_per_seat_;
   std::map<PeerId, Peer> peers_;
   std::map<Host, Target> targets_;
-  std::map<std::pair<Seat, u8>, Churn> churn_;  // by seat and slot
+  std::map<std::tuple<Seat, Role, u8>, Churn> churn_;  // by seat, role and lane
 };
 
 }  // namespace keelhold

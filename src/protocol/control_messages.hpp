@@ -35,6 +35,8 @@ struct Grant {
   u64 copy_bytes_per_second = 0;
   // For a replica: the highest that was ever reported from this disk.
   VoteMark mark;
+  // How many a seat's vault has by now. The process makes room for links to them.
+  u32 shards = 0;
 };
 
 // A handover is near: send the gateways away, a few at a time. Zero calls that off.

@@ -84,7 +84,8 @@ void Archive::on_message(PeerId peer, const HistoryMessage& message) {
   std::visit(Overloaded{
                  [&](const VaultStanding& standing) {
                    neighbours_.on_standing(peer, standing);
-                   count_holders();
+                   // Every shard speaks every second, and each count goes through them all.
+                   if (standing.range.contains(safe_below_)) count_holders();
                  },
                  [&](const ArchiveStanding& standing) {
                    neighbours_.on_standing(peer, standing);

@@ -20,6 +20,11 @@ class Keeper {
         faults_(cluster.f()) {}
 
  protected:
+  // Other seats may have more than this one has found bays for.
+  u32 shards_of_a_seat() const {
+    return std::max(state_.shard_count, static_cast<u32>(watch_.sealed() / settings_.shard_segments + 1));
+  }
+
   const WardenSettings& settings_;
   Runtime& runtime_;
   WardenState& state_;

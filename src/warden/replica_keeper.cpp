@@ -35,7 +35,7 @@ void ReplicaKeeper::decide() {
     } else if (replica.passed_by) {
       retire(replica);
     }
-    pool_.grant(replica.disk, Role::replica);
+    pool_.grant(replica.disk, Role::replica, {.shards = shards_of_a_seat()});
   }
 }
 

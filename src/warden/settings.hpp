@@ -47,7 +47,7 @@ struct WardenSettings {
   Place first_replica_place() const;
   Place first_shard_place(u32 shard) const;
 
-  // For a lease that is granted there. The door hosts' bays are numbered from 1; all others have 0.
+  // For a door's or a replica's lease. The door hosts' bays are numbered from 1; all others have 0.
   u8 slot_of(Place place) const;
 };
 

@@ -23,9 +23,10 @@ void VaultKeeper::decide() {
   for (u32 shard = 0; shard < state_.shard_count; ++shard) tend(shard);
   for (ShardDisk& copy : state_.shards) {
     if (copy.disk.is_ordered_to<Wipe>()) pool_.wipe(copy.disk);
-    pool_.grant(
-        copy.disk, Role::vault,
-        {.range = settings_.range_of(copy.shard), .copy_bytes_per_second = settings_.copy_bytes_per_second});
+    pool_.grant(copy.disk, Role::vault,
+                {.range = settings_.range_of(copy.shard),
+                 .copy_bytes_per_second = settings_.copy_bytes_per_second,
+                 .shards = shards_of_a_seat()});
   }
 }
 
