@@ -85,9 +85,10 @@ bool Agreement::awaits(const Proposal& proposal) const {
   return found == slots_.end() || !found->second.round;
 }
 
-void Agreement::on_proposal(const Proposal& proposal) {
+void Agreement::on_proposal(const Lease& from, const Proposal& proposal) {
   KEELHOLD_ASSERT(awaits(proposal));
   accept(proposal.block, std::nullopt);
+  slots_.at(proposal.block.height).round->proposer = Endorsement{from, proposal.signature};
 }
 
 void Agreement::accept(const Block& block, std::optional<Summaries> certificate) {
@@ -141,24 +142,31 @@ void Agreement::on_commit(const Lease& from, const Commit& commit) {
     known = CommitVote{commit.ballot, from.terms.expires};
 }
 
+// This rests on nothing that the leader can overwrite or crowd out: not on its votes as they are recorded,
+// which are unchecked, nor on the evidence that is kept for its warden.
 void Agreement::on_shown_vote(const SignedBallot& vote) {
   const auto found = slots_.find(vote.ballot.height);
-  if (found == slots_.end() || !context_.terms.has_member(vote.endorsement.lease)) return;
-  const auto& known = found->second.prepares[vote.endorsement.seat()];
-  if (known && known->ballot.view == vote.ballot.view && known->ballot != vote.ballot) {
-    context_.effects.accuse({*known, vote});
-  }
+  if (found == slots_.end() || !found->second.round || has_leader_equivocated()) return;
+  const Round& round = *found->second.round;
+  const Endorsement& signer = vote.endorsement;
+  if (!context_.terms.has_member(signer.lease) || signer.seat() != context_.terms.leader_of(view_)) return;
+  if (vote.ballot.view != view_ || vote.ballot == round.ballot) return;
+  if (!context_.verifier.is_genuine(signer, digest_of(vote.ballot))) return;
+  equivocated_in_ = view_;
+  if (round.proposer) context_.effects.accuse({{round.ballot, *round.proposer}, vote});
 }
 
-// A leader that equivocates shows each replica one block only. The proof appears when two compare notes.
+// A leader that equivocates shows each replica one block only. The proof appears when two compare notes. A
+// seat is shown this one once it has prepared the other, since until then it has nothing to compare.
 void Agreement::show_leader_if_contradicted(Slot& slot) const {
   Round& round = *slot.round;
-  const auto& leaders = slot.prepares[context_.terms.leader_of(view_)];
-  if (round.leader_shown || !leaders || leaders->ballot != round.ballot) return;
-  round.leader_shown = std::ranges::any_of(slot.prepares, [&](const auto& vote) {
-    return vote && vote->ballot.view == view_ && vote->ballot != round.ballot;
-  });
-  if (round.leader_shown) context_.broadcast(SignedBallot(*leaders));
+  if (!round.proposer) return;
+  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
+    const auto& vote = slot.prepares[seat];
+    if (round.shown_to[seat] || !vote || vote->ballot.view != view_ || vote->ballot == round.ballot) continue;
+    round.shown_to.set(seat);
+    context_.send(seat, SignedBallot{round.ballot, *round.proposer});
+  }
 }
 
 void Agreement::poll() {
@@ -194,16 +202,20 @@ void Agreement::try_prepare(Slot& slot, Round& round) {
     return;
   round.prepare_sent = true;
   slot.prepares[context_.seat()] = SignedBallot{round.ballot, context_.endorse(digest_of(round.ballot))};
-  send_prepare(slot, round);
+  if (round.certificate) {
+    context_.broadcast(own_proposal(slot));
+  } else {
+    context_.broadcast(own_prepare(slot));
+  }
 }
 
-void Agreement::send_prepare(const Slot& slot, const Round& round) const {
-  const Signature& signature = slot.prepares[context_.seat()]->endorsement.signature;
-  if (round.certificate) {
-    context_.broadcast(Proposal{view_, round.block, *round.certificate, signature});
-  } else {
-    context_.broadcast(Prepare{round.ballot, signature, round.block});
-  }
+Prepare Agreement::own_prepare(const Slot& slot) const {
+  return {slot.round->ballot, slot.prepares[context_.seat()]->endorsement.signature, slot.round->block};
+}
+
+Proposal Agreement::own_proposal(const Slot& slot) const {
+  const Round& round = *slot.round;
+  return {view_, round.block, *round.certificate, slot.prepares[context_.seat()]->endorsement.signature};
 }
 
 // A lock must convince others, so its signatures are checked: the own vote is free, then as few as will do.
@@ -290,8 +302,15 @@ void Agreement::on_executed(Height height, const Tips& tips) {
 void Agreement::resend_above(Height height) const {
   for (auto next = slots_.upper_bound(height); next != slots_.end(); ++next) {
     const auto& round = next->second.round;
-    if (round && round->prepare_sent) send_prepare(next->second, *round);
+    if (round && round->prepare_sent) context_.broadcast(own_prepare(next->second));
     if (round && round->commit_sent) context_.broadcast(Commit{round->ballot});
+  }
+}
+
+void Agreement::resend_proposals(Seat to, Height above) const {
+  for (auto next = slots_.upper_bound(above); next != slots_.end(); ++next) {
+    const auto& round = next->second.round;
+    if (round && round->prepare_sent && round->certificate) context_.send(to, own_proposal(next->second));
   }
 }
 

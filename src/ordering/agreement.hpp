@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <map>
 
 #include "ordering/context.hpp"
@@ -35,8 +36,8 @@ class Agreement {
 
   // Whether on_proposal() could use it, before paying for the check of its certificate.
   bool awaits(const Proposal& proposal) const;
-  // From the view's leader, with a good certificate. Its vote goes to on_prepare().
-  void on_proposal(const Proposal& proposal);
+  // From the view's leader, with a good certificate and signature. Its vote goes to on_prepare().
+  void on_proposal(const Lease& from, const Proposal& proposal);
   void on_prepare(const Lease& from, const Prepare& prepare);
   void on_commit(const Lease& from, const Commit& commit);
   void on_shown_vote(const SignedBallot& vote);
@@ -46,6 +47,10 @@ class Agreement {
   void poll();
   // Repeats this view's votes for heights above `height`.
   void resend_above(Height height) const;
+  void resend_proposals(Seat to, Height above) const;
+
+  // This view's leader has signed another block than one that this replica has accepted from it.
+  bool has_leader_equivocated() const { return equivocated_in_ == view_; }
 
   // Every block up to here is decided.
   Height decided() const { return decided_; }
@@ -74,11 +79,12 @@ class Agreement {
     Block block;
     Ballot ballot;
     std::optional<Summaries> certificate;  // if this replica proposed it
+    std::optional<Endorsement> proposer;   // if the leader proposed it here; checked
     std::optional<CheckId> check;          // of the first quorum of prepare votes
     LogMark lock_logged = 0;
     bool prepare_sent = false;
     bool commit_sent = false;
-    bool leader_shown = false;
+    std::bitset<limits::seats> shown_to;
   };
 
   struct Slot {
@@ -97,7 +103,8 @@ class Agreement {
   void show_leader_if_contradicted(Slot& slot) const;
   void reserve();
   void try_prepare(Slot& slot, Round& round);
-  void send_prepare(const Slot& slot, const Round& round) const;
+  Prepare own_prepare(const Slot& slot) const;
+  Proposal own_proposal(const Slot& slot) const;
   std::optional<Lock> make_lock(Slot& slot, Round& round);
   void try_lock(Slot& slot, Round& round);
   void keep_lock(const Lock& lock);
@@ -107,6 +114,7 @@ class Agreement {
   const Context& context_;
   View view_;
   bool in_view_ = true;
+  std::optional<View> equivocated_in_;
   Height carried_to_;  // the leader may propose freely only above this
   Height accepted_;
   Height decided_;

@@ -50,9 +50,27 @@ Duration LeaderMonitor::bound() const {
 }
 
 void LeaderMonitor::go_on_from(const LeaderMonitor& earlier) {
-  if (earlier.views_.leader() != views_.leader()) return;
+  graced_ = earlier.graced_;
   grace_used_ = earlier.grace_used_;
   grace_reckoned_at_ = earlier.grace_reckoned_at_;
+  former_leaders_ = earlier.former_leaders_;
+  notice_leader();
+}
+
+// A seat has fresh grace only if f others have led since it last did. So faulty seats gain none by passing
+// the lead among themselves.
+void LeaderMonitor::notice_leader() {
+  const Seat leader = views_.leader();
+  if (leader == graced_) return;
+  former_leaders_.push_front({std::exchange(graced_, leader), grace_used_, grace_reckoned_at_});
+  grace_used_ = {};
+  if (const auto found = std::ranges::find(former_leaders_, leader, &FormerLeader::seat);
+      found != former_leaders_.end()) {
+    grace_used_ = found->grace_used;
+    grace_reckoned_at_ = found->grace_reckoned_at;
+    former_leaders_.erase(found);
+  }
+  if (former_leaders_.size() >= context_.cluster.f()) former_leaders_.pop_back();
 }
 
 Time LeaderMonitor::Awaited::update(Height wanted, Height reached, Time now) {
@@ -82,7 +100,7 @@ void LeaderMonitor::notice_view() {
   paused_until_executed_ = {};
   paused_at_.reset();
   decision_ = {};
-  grace_used_ = {};
+  notice_leader();
 }
 
 Time LeaderMonitor::poll(bool expects_blocks) {
@@ -100,7 +118,8 @@ Time LeaderMonitor::poll(bool expects_blocks) {
       if (owed_later_) owed_later_->since += paused_for;
       grace_reckoned_at_ += paused_for;
     }
-    if (expects_blocks) {
+    // A leader does not time its own proposals: a faulty seat can show it a summary, and take that back.
+    if (expects_blocks && views_.leader() != context_.seat()) {
       // First, for the time until a proposal that has just come.
       add_grace(proposal_deadline());
       const Tips proposed = agreement_.proposed_tips();

@@ -22,12 +22,16 @@ class LeaderMonitor {
   static constexpr int time_to_earn_grace = 200;
 
   LeaderMonitor(const Context& context, SummaryTable& summaries, const Agreement& agreement, Views& views)
-      : context_(context), summaries_(summaries), agreement_(agreement), views_(views) {}
+      : context_(context),
+        summaries_(summaries),
+        agreement_(agreement),
+        views_(views),
+        graced_(views.leader()) {}
 
   // Follows the measured network, and doubles with each view that decides nothing.
   Duration bound() const;
 
-  // A leader that stays on into the next epoch is owed no fresh grace.
+  // A new epoch gives nobody fresh grace.
   void go_on_from(const LeaderMonitor& earlier);
 
   // `expects_blocks` is false once this replica has executed the end of the epoch.
@@ -52,9 +56,16 @@ class LeaderMonitor {
     Time update(Height wanted, Height reached, Time now);
   };
 
+  struct FormerLeader {
+    Seat seat = 0;
+    Duration grace_used;
+    Time grace_reckoned_at;
+  };
+
   Duration doubled(Duration base) const;
   Duration forwarding_wait() const;
   void notice_view();
+  void notice_leader();
   Time notice_certificates(const Tips& proposed);
   bool is_pipeline_full();
   Time forward_oldest(const Tips& proposed);
@@ -79,8 +90,10 @@ class LeaderMonitor {
   Time table_seen_at_;
   Height paused_until_executed_;
   std::optional<Time> paused_at_;
+  Seat graced_;  // whose grace this is
   Duration grace_used_{};
   Time grace_reckoned_at_;
+  std::deque<FormerLeader> former_leaders_;  // the last f - 1, the latest first
   Awaited decision_;
 };
 

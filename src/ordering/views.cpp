@@ -180,7 +180,8 @@ void Views::announce() {
 }
 
 // Votes go again to all while any replica stands still: the one that is stuck may be waiting for a commit
-// vote from another, which lacks a prepare vote from a third.
+// vote from another, which lacks a prepare vote from a third. Proposals are long, and go only to those
+// who stand still, or a faulty seat could have the links between honest ones filled with them.
 void Views::resend() {
   const Time now = context_.now();
   Member& self = members_[context_.seat()];
@@ -193,6 +194,7 @@ void Views::resend() {
     if (member.heard_at + silence < now) continue;
     if (progress.decided == member.decided_a_beat_ago) {
       stuck_at = std::min(stuck_at.value_or(progress.decided), progress.decided);
+      if (seat != context_.seat()) agreement_.resend_proposals(seat, progress.decided);
     }
     member.decided_a_beat_ago = progress.decided;
     const bool lacks_new_view = progress.view < view_ || (progress.view == view_ && !progress.in_view);

@@ -10,7 +10,7 @@ CheckBudget::Account CheckBudget::account_for(const PeerMessage& message, bool f
   if (ordering == nullptr) return Account::none;
   return std::visit(
       Overloaded{
-          [](const SignedBallot& /*vote*/) { return Account::hearsay; },
+          [](const SignedBallot& /*checked by its sender*/) { return Account::own_word; },
           [](const Prepare& /*vote*/) { return Account::own_word; },
           [](const SignedViewChange& /*change*/) { return Account::own_word; },
           [](const NewView& /*new_view*/) { return Account::own_word; },

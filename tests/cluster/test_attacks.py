@@ -41,6 +41,7 @@ KINDS = {
     "slow-lanes": Acts(("feigned a slow network",), ("held back a lane",)),
     "censor": Acts(("dropped a gateway's request", "denied having a batch"), ("left out a lane",)),
     "equivocate": Acts(("sent two batches", "attested two headers"), ("proposed two blocks",)),
+    "two-faced": Acts((), ("proposed two blocks",)),
     "starve": Acts(("withheld a message",), ("withheld a proposal",)),
     "lie": Acts(("false result",), is_caught_by_gateways=True),
     "mint": Acts(("replayed a transfer", "posed as a gateway", "forged a request")),

@@ -1,0 +1,25 @@
+// Two hostile seats of seven pass the lead to each other. One honest clock is ahead, within the permitted
+// skew, so they can date each handover before the last.
+
+#include "scenario/relays.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+class LeadersInRelayByTwoClocks : public Relays {
+ protected:
+  void SetUp() override { begin_relay(1500ms); }
+};
+
+// The control.
+TEST_F(LeadersInRelayByTwoClocks, OneThatCensorsAndKeepsTheLeadIsDeposed) {
+  expect_a_payment(false);
+  EXPECT_GT(report(2).view_changes, 0U);
+}
+
+TEST_F(LeadersInRelayByTwoClocks, TwoThatHandOverInTurnCannotCensor) {
+  EXPECT_LT(in_seconds(expect_a_payment(true)), in_seconds(longest_delay(2)));
+}
+
+}  // namespace
+}  // namespace keelhold::sim

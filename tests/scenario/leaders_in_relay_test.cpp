@@ -1,0 +1,29 @@
+// Two hostile seats of seven pass the lead to each other by handovers, and order nothing else.
+
+#include "scenario/relays.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+class LeadersInRelay : public Relays {
+ protected:
+  void SetUp() override { begin_relay(0s); }
+};
+
+// The control.
+TEST_F(LeadersInRelay, OneThatCensorsAndKeepsTheLeadIsDeposed) {
+  expect_a_payment(false);
+  EXPECT_GT(report(2).view_changes, 0U);
+}
+
+TEST_F(LeadersInRelay, TwoThatHandOverInTurnCannotCensor) {
+  EXPECT_LT(in_seconds(expect_a_payment(true)), in_seconds(longest_delay(2)));
+}
+
+// The backstop alone would leave them seven times 250 ms.
+TEST_F(LeadersInRelay, TheyGainNoFreshGraceByHandingOver) {
+  EXPECT_LT(in_seconds(expect_a_payment(true)), 1.6);
+}
+
+}  // namespace
+}  // namespace keelhold::sim
