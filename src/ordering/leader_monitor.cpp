@@ -151,10 +151,11 @@ Time LeaderMonitor::notice_certificates(const Tips& proposed) {
   const Summaries all = summaries_.all();
   // The leader must be able to pass them on in its turn.
   Summaries lasting = summaries_.lasting(all, 2 * lease_margin);
-  // The lease that is left out may be an honest seat's, and a faulty leader need not make up for it.
+  // The lease that is left out may be an honest seat's, and a faulty leader need not make up for it. A door
+  // may be faulty, and keep its batch from an honest seat, so only this replica's own lane shows that.
   if (lasting.size() < all.size() && !owed_later_) {
     Tips own = certified_tips(context_.cluster, all);
-    std::erase_if(own, [&](const Tip& tip) { return tip.lane.seat != context_.seat(); });
+    std::erase_if(own, [&](const Tip& tip) { return tip.lane != LaneId{context_.seat()}; });
     if (advances(own, proposed)) owed_later_ = Owed{std::move(own), {}, now + ending_lease_allowance};
   }
   Tips tips = certified_tips(context_.cluster, lasting);

@@ -90,6 +90,7 @@ void Proposer::draft(Summaries summaries) {
 }
 
 // Every honest seat lists an honest lane's batch before long, so such a lane needs no faulty seat's lease.
+// Only replicas' own lanes count: any number of doors may be faulty.
 SeatSet Proposer::lanes_held_up_by_margin() const {
   const Summaries all = summaries_.all();
   const Summaries lasting = summaries_.lasting(all, lease_margin);
@@ -98,6 +99,7 @@ SeatSet Proposer::lanes_held_up_by_margin() const {
   Tips reached = certified_tips(context_.cluster, lasting);
   raise_tips(reached, proposed_);
   for (const Tip& certified : certified_tips(context_.cluster, all)) {
+    if (certified.lane != LaneId{certified.lane.seat}) continue;
     const Tip tip = tip_in(reached, certified.lane);
     if (tip.id() < certified.id() && lanes_.held_beyond(tip) > silence) held_up.set(tip.lane.seat);
   }

@@ -1,7 +1,6 @@
 // A hostile seat with a lease that is about to end, and a hostile door in another seat, must not depose an
 // honest leader.
 
-#include "fakes/known_bug.hpp"
 #include "protocol/limits.hpp"
 #include "scenario/scenario.hpp"
 
@@ -85,7 +84,6 @@ class DoorAndEndingLease : public Scenario {
 
 // Seat 1 holds the leader to a certificate that it never forwards.
 TEST_F(DoorAndEndingLease, AFollowerDoesNotBlameTheLeaderForItsOwnDoorsBatch) {
-  const KnownBug known("S10");
   speak_under_leases_of(8s, host, true);
   door_writes_a_batch_for_all_but(0);
   expect_the_leader_to_stay();
@@ -93,7 +91,6 @@ TEST_F(DoorAndEndingLease, AFollowerDoesNotBlameTheLeaderForItsOwnDoorsBatch) {
 
 // The leader takes the door's lane for an honest one, and so quotes a lease that has ended for the others.
 TEST_F(DoorAndEndingLease, ALeaderIsNotTalkedIntoQuotingAnEndingLeaseByAnotherSeatsDoor) {
-  const KnownBug known("S10");
   run_clocks_ahead_of_the_leaders();
   speak_under_leases_of(500ms, 0, false);
   door_writes_a_batch_for_all_but(2);
