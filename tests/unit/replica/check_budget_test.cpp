@@ -23,5 +23,14 @@ TEST(CheckBudget, AFloodOfAccusationsIsCutShortAndSilencesNobodyElse) {
   EXPECT_TRUE(budget.allows(1, CheckBudget::account_for(Prepare{}, false), now - 1s));
 }
 
+// A faulty seat can have an honest one pass on any number of accusations.
+TEST(CheckBudget, AccusationsDoNotCrowdOutTheVotesThatASeatShows) {
+  const fakes::TestCluster keys;
+  CheckBudget budget(keys.cluster());
+  const Time now(1h);
+  budget.charge(1, CheckBudget::account_for(Equivocation{}, false), 10'000, now);
+  EXPECT_TRUE(budget.allows(1, CheckBudget::account_for(SignedBallot{}, false), now));
+}
+
 }  // namespace
 }  // namespace keelhold

@@ -1,0 +1,13 @@
+# S10: A hostile door and an ending lease depose honest leaders
+
+**How it showed.** A hostile door of an honest seat kept its batch from one honest replica, so that it was certified only with a hostile seat's summary, under a lease that was about to end.
+The door's own replica then blamed the leader for not quoting that lease. Or the leader did quote it, and its followers refused the proposal.
+
+**Cause.** Both took a waiting lane of an honest seat for proof that the ending lease was honest too. But any door may be hostile.
+
+**Fix.** Only a replica's own lane counts as that proof. Fetching the batch for the replica that lacks it was rejected on paper: the door can send that one a different batch.
+
+**Tests.** `DoorAndEndingLease.*`. `HonestLeasesThatEnd.*` shows that replicas' lanes still move.
+
+**Cost.** While an honest lease is in its last 5 s and a hostile seat talks but lists nothing, doors' batches wait until a warden sends a request, or the lease ends. The handover that
+mends this goes to every replica's own lane, four times a second, and takes the doors' batches along. A hostile leader is not timed on doors' lanes in that lease's last 10 s.
