@@ -78,7 +78,7 @@ class Episode:
         self.member, self.run, self.number, self.counts = member, member.driver, number, member.counts
         self.chance, self.home = random.Random(f"{member.seed}/careless/{number}"), member.driver.out / "careless" / str(number)
         self.amounts, self.orders, self.finals, self.story, self.backups = itertools.count(1), [], [], [], []
-        self.paying, self.over, self.sibling = True, False, None
+        self.paying, self.over, self.sibling, self.voids = True, False, None, []
         self.machines = [Machine(self, number)]
 
     def broke(self, what, detail):
@@ -125,7 +125,9 @@ class Episode:
             (file := self.home / f"receipt-{threading.get_ident()}").write_text(text)
             done = subprocess.run(["keelhold", "receipt", "verify", "--genesis", self.run.dir / "genesis", "--json", file], capture_output=True, text=True)
             proved = json.loads(done.stdout) if not done.returncode else {}
-            if "outcome" in proved and "amount" in proved and str(proved["amount"]) not in (payment["amount"], "0"):
+            if proved.get("kind") == "void_ids":
+                self.voids.append((payment, told["id"], proved["journal_size"]))
+            elif proved and str(proved["amount"]) not in (payment["amount"], "0"):
                 self.broke("an answer about another payment", f"the receipt for {told} of {payment} proves {proved}")
 
     def call(self, index):
@@ -268,6 +270,9 @@ class Episode:
                 self.broke("a false verdict", f"{order.key}: {said}, but the journal has {found}")
             else:
                 heard[said["position"]] = min(done_us, heard.get(said["position"], done_us))
+        for payment, id, journal_size in self.voids:
+            if any(int(entry[0]) < journal_size for entry in of_amount.get(payment["amount"], [])):
+                self.broke("a receipt denies a payment", f"{id} is proved void, after {of_amount[payment['amount']]}")
         for position, gateway, id, debit, credit, amount, outcome in entries:
             sent_us = sent[amount][0].sent_us if amount in sent else 0
             answer = (heard[position], outcome, position) if position in heard else (None, "unknown", "")
