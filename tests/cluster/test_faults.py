@@ -60,3 +60,7 @@ def test_no_promise_is_broken(scratch, name):
 def test_the_judges_pass_a_true_run_and_name_each_lie_planted_in_it(scratch):
     play(scratch, "--keep")
     run("plant-lies.py", scratch / "run")
+
+
+def test_recover_keeps_what_it_says_and_nothing_is_paid_twice(scratch):
+    run("disaster.py", "--out", scratch / "run", "--seed", os.environ.get("FAULTS_SEED", "1"))

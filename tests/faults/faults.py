@@ -42,7 +42,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from careless import CarelessMember
-from strangers import listening_addresses, relaying, send_endless_header
+from strangers import listening_addresses, relaying, send_endless_header, send_mangled_requests
 
 SHIM = r"""
 #define _GNU_SOURCE
@@ -847,7 +847,7 @@ class Run:
         return self.strangers(seats, [self.dir / "genesis", self.dir / "wardens" / f"seat{seats[0]}" / "key", str(seats[0])])
 
     def headers(self, _):
-        """An endless HTTP header at every port, without the token."""
+        """An endless HTTP header at every port, and mangled requests at those for HTTP, without the token."""
         peak = lambda process: int((re.search(r"VmHWM:\s+(\d+)", read(f"/proc/{process.pid}/status")) or "00")[1]) // 1024
         before = {unit: (process, peak(process)) for unit in self.units if unit.seat is None and (process := unit.process)}
         # The careless member's gateways are left out, since they come and go.
@@ -858,6 +858,8 @@ class Run:
             sent = taken.get(("127.0.0.1", int(unit.command[unit.command.index("--listen") + 1].split(":")[1])), 0)
             if sent > 1 << 20 and peak(process) > megabytes + 32:
                 self.broke("memory", f"{sent >> 20} MB of header took {peak(process) - megabytes} MB of {unit.name}")
+        seed = self.chance.random()
+        in_parallel(lambda port: send_mangled_requests(("127.0.0.1", port), self.tls_at.get(port), random.Random(seed + port)), range(8469, 8470 + args.http))
         return f"at most {max(taken.values())} bytes were taken"
 
     def relay(self, seats):

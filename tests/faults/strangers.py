@@ -1,4 +1,4 @@
-"""What somebody without a key can send: endless HTTP headers, and other processes' handshakes."""
+"""What somebody without a key can send: endless HTTP headers, mangled requests, and other processes' handshakes."""
 
 import queue
 import select
@@ -32,6 +32,27 @@ def send_endless_header(address, tls, megabytes=8, seconds=6):
                 if not tls:
                     time.sleep(0.0001)  # so that pieces are read one by one
     return sent
+
+
+def send_mangled_requests(address, tls, chance, count=150):
+    """None has an idempotency key, so none can pay."""
+    head = b"POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
+    requests = [head + b"Transfer-Encoding: chunked\r\n\r\n2;a=\"b\"\r\n{}\r\n0\r\nA: b\r\n\r\n", head + b"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n{}",
+                b"GET /v1/accounts/0/statement?limit=1&cursor=1-%41 HTTP/1.1\r\nHost: localhost\r\nKeelhold-Gateway: 1\r\n b\r\n\r\n"]
+    for _ in range(count):
+        request = bytearray(chance.choice(requests))
+        for _ in range(chance.randint(1, 3)):
+            place = chance.randrange(chance.choice([0, len(request) * 3 // 4]), len(request))
+            request[place:place + chance.randrange(3)] = chance.choice([b"", b"\r", b"\n", b"\r\n", b";", b"0", b"f" * 17, chance.randbytes(1)])
+        with suppress(OSError), socket.create_connection(address, timeout=1, source_address=("127.0.2.1", 0)) as plain:
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with tls.wrap_socket(plain, server_hostname=address[0]) if tls else plain as stranger:
+                stranger.settimeout(0.005)
+                cut = chance.randrange(len(request))
+                for piece in request[:cut], request[cut:]:
+                    stranger.sendall(piece)
+                    with suppress(TimeoutError):
+                        stranger.recv(4096)
 
 
 @contextmanager
