@@ -20,7 +20,7 @@ false signature displaced its recorded vote, a proof against a later incarnation
 | End a doubling once waits are short | A faulty leader keeps them long |
 | **Keep the charge, and pay it off slowly; let a doubling lapse** | |
 
-**Tests.** `TwoFacedLeaders.*`, of which two drop every proof so that the backstop stands alone; `MuffledWitnesses.*`; `ShownVotes.*`; `Overloads.*`; and on real processes
+**Tests.** `TwoFacedLeaders.*`, of which two drop every proof so that the backstop stands alone; `MuffledWitnesses.*`; `ShownVotes.*`; `Backstops.*`; `Overloads.*`; and on real processes
 `keelhold attack two-faced`, in `test_two_faced_leader.py` and `test_attacks.py`.
 
 **Cost.** An honest leader is replaced if execution is over 250 ms late for 750 ms in all, whatever the cause. With every job taking up to 1.5 s, the simulator changed leaders 18 times in

@@ -22,7 +22,7 @@ TEST_F(LeadersInRelay, TwoThatHandOverInTurnCannotCensor) {
 
 // The backstop alone would leave them seven times 250 ms.
 TEST_F(LeadersInRelay, TheyGainNoFreshGraceByHandingOver) {
-  EXPECT_LT(in_seconds(expect_a_payment(true)), 1.6);
+  EXPECT_LT(in_seconds(expect_a_payment(true)), 0.5);
 }
 
 }  // namespace

@@ -65,13 +65,13 @@ class Relays : public Scenario {
         return leader.summaries.contains(honest) && lists(leader.summaries[honest]->summary, batch->tip());
       });
     };
-    if (!eventually(is_listed, 1s)) return false;
+    if (!before_the_answer(is_listed)) return false;
     const Summaries empty = certificate({});
     const Summaries with_handover = certificate({{lane, batch->run, 1, {batch->digest()}}});
 
     const Height start = report(2).executed;
     for (Height height = start + 1; height <= start + 65; ++height) {
-      if (!eventually([&] { return report(2).executed + limits::pipeline_depth >= height; }, 1s))
+      if (!before_the_answer([&] { return report(2).executed + limits::pipeline_depth >= height; }))
         return false;
       const Summaries& summaries = hands_over && height == start + 65 ? with_handover : empty;
       const Block block{epoch,
@@ -83,7 +83,7 @@ class Relays : public Scenario {
       const Digest subject = digest_of(ballot_of(View{}, block));
       leader.say(Proposal{View{}, block, summaries, stage().cluster().sign(leader.identity.key, subject)});
     }
-    if (!eventually([&] { return report(2).executed >= start + 65; }, 1s) || report(2).view != View{})
+    if (!before_the_answer([&] { return report(2).executed >= start + 65; }) || report(2).view != View{})
       return false;
     if (report(2).epoch == epoch) return true;
     stooges_[seat].pop_front();
@@ -106,6 +106,11 @@ class Relays : public Scenario {
   }
 
  private:
+  // Within a second.
+  bool before_the_answer(const std::function<bool()>& holds) {
+    return eventually([&] { return holds() || member().is_answered(never); }, 1s) && holds();
+  }
+
   Duration skew_{};
   std::array<std::deque<std::unique_ptr<Stooge>>, 2> stooges_;
 };
