@@ -13,7 +13,9 @@ namespace {
 
 // For each thread.
 constexpr CarrierRules caller_rules{
-    .frames = {.frame_bytes = limits::to_door_bytes, .send_queue_bytes = 2 * limits::from_door_bytes},
+    .frames = {.frame_bytes = limits::to_door_bytes,
+               .send_queue_bytes = 2 * limits::from_door_bytes,
+               .read_step_bytes = 4 * kib},
     .when_send_queue_is_full = WhenFull::close,
     .inbox = {.source_cost = 64 * kib, .total_cost = 16 * mib},
     .buffered_bytes = 32 * mib,

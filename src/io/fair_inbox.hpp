@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <list>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -12,7 +14,7 @@ namespace keelhold {
 // An item's cost is the memory that it holds.
 struct InboxLimits {
   std::size_t source_cost = 0;  // a source with this much waiting is held back
-  std::size_t total_cost = 0;   // with this much waiting in all, only a small item of an idle source gets in
+  std::size_t total_cost = 0;   // with this much waiting in all, it is full
 };
 
 // Items that wait for the logic, in one queue for each source. Sources take turns, so one that floods delays
@@ -27,14 +29,21 @@ class FairInbox {
     std::vector<Source> released;  // were held back, and may go on
   };
 
-  static constexpr std::size_t small_cost = 2 * kib;
-
   explicit FairInbox(InboxLimits limits) : limits_(limits) {}
 
   bool empty() const { return turns_.empty(); }
 
-  bool has_room(Source source, std::size_t cost) const {
-    return total_cost_ < limits_.total_cost || (cost <= small_cost && !queues_.contains(source));
+  bool is_full() const { return total_cost_ >= limits_.total_cost; }
+
+  // Makes room in a full inbox: `last` takes the place of all the items of the source that has the most
+  // waiting.
+  Source shed_heaviest(Item last) {
+    auto& [source, queue] =
+        *std::ranges::max_element(queues_, {}, [](const auto& one) { return one.second.cost; });
+    total_cost_ -= std::exchange(queue.cost, 0);
+    queue.items.clear();
+    queue.items.emplace_back(std::move(last), 0);
+    return source;
   }
 
   // False if the source must now be held back until a round releases it.

@@ -14,6 +14,8 @@ namespace keelhold {
 struct FrameLimits {
   std::size_t frame_bytes = 0;       // a longer incoming frame ends the connection
   std::size_t send_queue_bytes = 0;  // no frame is accepted while this much waits
+  // It is read in steps of at most this size, and its turn can end only between two of them.
+  std::size_t read_step_bytes = 64 * kib;
 };
 
 // Never called from a constructor or from send().
@@ -21,6 +23,7 @@ struct FrameHandlers {
   std::function<void(ByteView frame)> on_frame;  // the view ends with the call
   std::function<void(const Error& reason)> on_closed;
   // If given, hears of TLS records that were neither full nor the end of a frame. A Connection sends none.
+  // If nobody is there to charge for them, more than a few end the connection.
   std::function<void(std::size_t count)> on_scraps;
 };
 

@@ -45,14 +45,18 @@ class Link {
  private:
   void attach(EventLoop& loop, Session session, FrameLimits limits) {
     connection_.emplace(loop, std::move(session), limits,
-                        FrameHandlers{[this](ByteView frame) { on_frame(frame); },
+                        FrameHandlers{[this, limits](ByteView frame) { on_frame(frame, limits); },
                                       [this](const Error& reason) { go_down(reason); }});
   }
 
-  void on_frame(ByteView frame) {
-    auto message = decode<Incoming>(frame);
-    if (!message) return go_down(message.error());
-    if (const auto held = handlers_; held->on_message) held->on_message(std::move(*message));
+  // The codec alone would let the longest frame take 64 times its size. No honest one that is long comes
+  // near.
+  void on_frame(ByteView frame, FrameLimits limits) {
+    Incoming message{};
+    codec::Reader reader(frame,
+                         std::min(codec::Reader(frame).memory_left(), 4 * limits.frame_bytes + 1 * mib));
+    if (!reader.read(message) || !reader.at_end()) return go_down({"malformed encoding"});
+    if (const auto held = handlers_; held->on_message) held->on_message(std::move(message));
   }
 
   void go_down(const Error& reason) {

@@ -147,6 +147,7 @@ void Tls::observe(int is_sent, int /*version*/, int type, const void* bytes, std
 void Tls::observe_received(int type, ByteView bytes) {
   if (type == SSL3_RT_HEADER && bytes.size() == SSL3_RT_HEADER_LENGTH) {
     ++records_received_;
+    ++records_;
     const std::size_t length = std::size_t{bytes[3]} << 8U | bytes[4];
     if (length < record_bytes + record_overhead) ++short_records_;
   } else if (type == SSL3_RT_HANDSHAKE) {

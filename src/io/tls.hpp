@@ -47,12 +47,14 @@ class Tls {
   // True once it is complete, false if it needs more input.
   Expected<bool> handshake();
 
-  // The next four are for a complete handshake.
+  // The next five are for a complete handshake.
   const Digest& binding() const { return binding_; }
   // The next record's contents, which lie in `scratch`. Empty if it needs more input.
   Expected<ByteView> decrypt(Bytes& scratch);
   // How many records that were not full, empty ones too, it has opened since the last call.
   std::size_t take_short_records() { return std::exchange(short_records_, 0); }
+  // The same of all records. Padding can make one look full.
+  std::size_t take_records() { return std::exchange(records_, 0); }
   Expected<> encrypt(ByteView plaintext);
 
   // Ciphertext for the other end, which the caller takes from here.
@@ -72,6 +74,7 @@ class Tls {
   Bytes output_;
   bool holds_part_of_record_ = false;
   std::size_t short_records_ = 0;
+  std::size_t records_ = 0;
   u64 key_lifetime_;      // in records
   u64 records_sent_ = 0;  // under the present key, as is the next
   u64 records_received_ = 0;

@@ -23,15 +23,19 @@ std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenCon
   std::vector<std::optional<WardenStatus>> answers(wardens.size());
   std::vector<std::optional<WardenLink>> links(wardens.size());
   const auto dial = [&](std::size_t index) {
-    links[index].emplace(
-        loop, handshaker, wardens[index].address,
-        Credentials{.key = console_key, .callee = HolderOf{wardens[index].key}}, caller_limits,
-        WardenLink::Handlers{[&, index](const PublicKey& key) {
-                               if (key == wardens[index].key) return void(links[index]->send(question));
-                               links[index].reset();
-                             },
-                             [&, index](WardenStatus status) { answers[index] = std::move(status); },
-                             [&, index](const Error& /*reason*/) { links[index].reset(); }});
+    links[index].emplace(loop, handshaker, wardens[index].address,
+                         Credentials{.key = console_key, .callee = HolderOf{wardens[index].key}},
+                         caller_limits,
+                         WardenLink::Handlers{[&, index](const PublicKey& key) {
+                                                if (key == wardens[index].key)
+                                                  return void(links[index]->send(question));
+                                                links[index].reset();
+                                              },
+                                              [&, index](WardenStatus status) {
+                                                answers[index] = std::move(status);
+                                                links[index].reset();
+                                              },
+                                              [&, index](const Error& /*reason*/) { links[index].reset(); }});
   };
   const Time deadline = loop.now() + limit;
   Time next_dial{};

@@ -6,6 +6,7 @@
 
 #include "io/handshake.hpp"
 #include "io/handshaker.hpp"
+#include "io/link.hpp"
 #include "io/sockets.hpp"
 #include "loop_helpers.hpp"
 
@@ -147,6 +148,41 @@ TEST_F(Connections, AKeyThatIsNotAcceptedGetsNoSession) {
   dial(listener->address());
   ASSERT_TRUE(run_until(loop, [&] { return client.closed.has_value(); }));
   EXPECT_FALSE(client.connection || server.connection);
+}
+
+TEST_F(Connections, ATurnEndsSoonIfItsFramesAreTiny) {
+  std::optional<Session> accepted;
+  listener = Listener::open(loop, handshaker, any_loopback_port, server.credentials, [&](Session session) {
+               accepted = std::move(session);
+             }).value();
+  dial(listener->address());
+  ASSERT_TRUE(run_until(loop, [&] { return client.connection && accepted; }));
+  for (int count = 0; count < 10'000; ++count) client.connection->send({});
+  run_for(loop, 50ms);
+  std::size_t frames = 0;
+  const Connection reading(loop, std::move(*accepted), {.frame_bytes = 1, .read_step_bytes = 4 * kib},
+                           {[&](ByteView /*frame*/) { ++frames; }});
+  ASSERT_TRUE(run_until(loop, [&] { return frames > 0; }));
+  EXPECT_LE(frames, 16 * kib / sizeof(u32)) << "one record's";
+  EXPECT_TRUE(run_until(loop, [&] { return frames == 10'000; }));
+}
+
+TEST_F(Connections, ALinksMessageTakesAtMostAFewTimesTheLongestFrame) {
+  using Sparse = std::vector<std::optional<std::array<u8, 31>>>;
+  std::optional<Link<Sparse, Sparse>> link;
+  std::vector<std::size_t> sizes;
+  bool is_down = false;
+  listener = Listener::open(loop, handshaker, any_loopback_port, server.credentials, [&](Session session) {
+               link.emplace(loop, std::move(session), frame_limits,
+                            Link<Sparse, Sparse>::Handlers{
+                                .on_message = [&](const Sparse& message) { sizes.push_back(message.size()); },
+                                .on_down = [&](const Error& /*reason*/) { is_down = true; }});
+             }).value();
+  dial(listener->address());
+  ASSERT_TRUE(run_until(loop, [&] { return client.connection.has_value(); }));
+  for (const std::size_t size : {100'000, 1'000'000}) client.connection->send(encode(Sparse(size)));
+  ASSERT_TRUE(run_until(loop, [&] { return is_down || sizes.size() == 2; }));
+  EXPECT_EQ(sizes, std::vector<std::size_t>{100'000});
 }
 
 TEST_F(Connections, DiallingAnEmptyAddressSaysWhy) {

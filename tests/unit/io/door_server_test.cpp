@@ -189,12 +189,17 @@ TEST(FairInboxes, ASourceIsHeldAtItsLimitAndReleasedOnceAtHalf) {
   EXPECT_TRUE(inbox.take_round(1).released.empty());
 }
 
-TEST(FairInboxes, WhenFullItTakesOnlySmallItemsOfIdleSources) {
+TEST(FairInboxes, WhenFullItShedsTheHeaviestSourceAndNoOther) {
   FairInbox<int> inbox({.source_cost = 1 * mib, .total_cost = 1 * mib});
-  inbox.push(1, 0, 1 * mib);
-  EXPECT_FALSE(inbox.has_room(1, 1));
-  EXPECT_FALSE(inbox.has_room(2, 64 * kib));
-  EXPECT_TRUE(inbox.has_room(2, 200));
+  inbox.push(1, 10, 400 * kib);
+  inbox.push(2, 20, 312 * kib);
+  EXPECT_FALSE(inbox.is_full());
+  inbox.push(2, 21, 312 * kib);
+  EXPECT_TRUE(inbox.is_full());
+  EXPECT_EQ(inbox.shed_heaviest(-1), 2U);
+  EXPECT_FALSE(inbox.is_full());
+  EXPECT_EQ(inbox.take_round(64).items, (std::vector<std::pair<u64, int>>{{1, 10}, {2, -1}}));
+  EXPECT_TRUE(inbox.empty());
 }
 
 }  // namespace

@@ -1,0 +1,78 @@
+// Large frames are decoded on threads that all of a carrier's connections share (C4).
+
+#include "io/carrier.hpp"
+
+#include <atomic>
+
+#include "io/handshaker.hpp"
+#include "loop_helpers.hpp"
+
+namespace keelhold {
+namespace {
+
+// A hostile frame keeps its decoder until the test lets go.
+class Decoders : public testing::Test {
+ protected:
+  using BytesCarrier = Carrier<Bytes, Bytes>;
+  static constexpr u8 hostile = 1;
+  static constexpr u8 honest = 2;
+
+  ~Decoders() override { is_holding = false; }
+
+  // A new connection of that account sends one large frame.
+  void send_from(u8 account) {
+    const Bytes frame = encode(Bytes(100 * kib, account));
+    const u64 id = ++last_id;
+    bool is_attached = false;
+    const auto listener =
+        Listener::open(loop, handshaker, any_loopback_port, {fresh_key()}, [&](Session session) {
+          append_frame(session.early_input, frame);
+          carrier.attach(id, std::move(session), account);
+          is_attached = true;
+        }).value();
+    const Dial dial(loop, handshaker, listener->address(), {fresh_key()},
+                    [&](Expected<Session> session) { senders.push_back(std::move(session).value()); });
+    ASSERT_TRUE(run_until(loop, [&] { return is_attached && senders.size() == id; }));
+  }
+
+  // Once that frame is heard, the carrier has done all that it was told before.
+  [[nodiscard]] bool hears_an_honest_frame() {
+    send_from(honest);
+    return run_until(loop, [&] { return last_heard == last_id; });
+  }
+
+  std::size_t on_decoding(const Bytes& message) {
+    if (message.front() == hostile) ++hostile_frames_decoded;
+    while (message.front() == hostile && is_holding) std::this_thread::sleep_for(1ms);
+    return 1 * mib;
+  }
+
+  std::atomic<bool> is_holding = true;
+  std::atomic<int> hostile_frames_decoded = 0;
+  u64 last_id = 0;
+  u64 last_heard = 0;
+  EventLoop loop;
+  Handshaker handshaker;
+  std::vector<Session> senders;
+  BytesCarrier carrier{
+      "test",
+      loop,
+      {.frames = {1 * mib, 1 * mib}, .inbox = {1 * mib, 100 * mib}, .buffered_bytes = 100 * mib},
+      {[this](u64 id, const Bytes& /*message*/) { last_heard = std::max(last_heard, id); },
+       [](u64 /*id*/, const Error& /*reason*/) {},
+       [this](const Bytes& message) { return on_decoding(message); }}};
+};
+
+TEST_F(Decoders, OneAccountNeitherTakesThemAllNorLeavesThemItsClosedConnectionsFrames) {
+  for (int count = 0; count < 20; ++count) send_from(hostile);
+  ASSERT_TRUE(hears_an_honest_frame());
+  for (u64 id = 1; id <= 20; ++id) carrier.close(id);
+  ASSERT_TRUE(hears_an_honest_frame());
+  is_holding = false;
+  send_from(hostile);
+  ASSERT_TRUE(run_until(loop, [&] { return last_heard == last_id; }));
+  EXPECT_LE(hostile_frames_decoded, 3);
+}
+
+}  // namespace
+}  // namespace keelhold

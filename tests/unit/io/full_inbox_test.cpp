@@ -1,0 +1,80 @@
+// Strangers fill a door's inbox while its logic is busy. That must lose no gateway's request (C8).
+
+#include <list>
+
+#include "io/door_server.hpp"
+#include "io/frames.hpp"
+#include "io/handshaker.hpp"
+#include "io/sockets.hpp"
+#include "io/tls.hpp"
+#include "loop_helpers.hpp"
+
+namespace keelhold {
+namespace {
+
+class FullInboxes : public testing::Test, public CallerLogic {
+ protected:
+  void on_caller_up(CallerId /*caller*/, const PublicKey& /*key*/) override { ++callers; }
+  void on_caller_down(CallerId /*caller*/) override { --callers; }
+  void on_caller_message(CallerId /*caller*/, ToDoor message) override {
+    has_request = has_request || (std::holds_alternative<Submit>(message) &&
+                                  operation_count(std::get<Submit>(message).request) == 40);
+    has_marker = has_marker || std::holds_alternative<FindVerdict>(message);
+  }
+
+  static void send(const Session& session, const ToDoor& message, std::size_t times = 1) {
+    Bytes stream;
+    while (times-- > 0) append_frame(stream, encode(message));
+    ASSERT_TRUE(session.tls->encrypt(stream));
+    const Bytes output = std::exchange(session.tls->output(), {});
+    ASSERT_EQ(send_some(session.socket, output).value(), output.size());
+  }
+
+  // Each stranger sends its message that many times while the logic is busy, and then the gateway its
+  // request.
+  bool is_request_heard_after(std::size_t times, const ToDoor& message = Probe{}) {
+    const auto door = DoorServer::open(loop, any_loopback_port, fresh_key(), {.threads = 1}).value();
+    door->start(*this);
+    std::vector<Session> sessions;
+    std::list<Dial> dials;
+    while (dials.size() < 41) {
+      dials.emplace_back(loop, handshaker, door->address(), Credentials{fresh_key()},
+                         [&](Expected<Session> made) { sessions.push_back(std::move(made).value()); });
+    }
+    EXPECT_TRUE(run_until(loop, [&] { return sessions.size() == 41 && callers == 41; }));
+    for (const Session& stranger : std::span(sessions).subspan(1)) send(stranger, message, times);
+    std::this_thread::sleep_for(1s);
+    send(sessions[0],
+         Submit{GatewayRequest{.order = {.operations = std::vector<Operation>(40, Transfer{})}}});
+    std::this_thread::sleep_for(1s);
+    run_for(loop, 3s);
+    send(sessions[0], FindVerdict{});
+    EXPECT_TRUE(run_until(loop, [&] { return has_marker; })) << "its connection is still read";
+    return has_request;
+  }
+
+  LogicLoop loop{"test"};
+  Handshaker handshaker;
+  std::size_t callers = 0;
+  bool has_request = false;
+  bool has_marker = false;
+};
+
+TEST_F(FullInboxes, ControlAFewProbesLoseNoRequest) {
+  EXPECT_TRUE(is_request_heard_after(10));
+}
+
+TEST_F(FullInboxes, LoseNoRequestOfACallerThatHasNothingWaiting) {
+  EXPECT_TRUE(is_request_heard_after(3000));
+}
+
+// A door reads no more probes from a caller than it may have waiting, but one message can be far larger than
+// that.
+TEST_F(FullInboxes, ShedTheHeaviestCallersInstead) {
+  const std::vector<Operation> reads(7200, ReadAccount{});
+  EXPECT_TRUE(is_request_heard_after(1, Submit{GatewayRequest{.order = {.operations = reads}}}));
+  EXPECT_GT(callers, 1U) << "the strangers' messages are well formed";
+}
+
+}  // namespace
+}  // namespace keelhold
