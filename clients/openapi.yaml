@@ -40,7 +40,7 @@ paths:
     post:
       operationId: batch
       summary: Make many transfers under one key
-      description: They execute in order, unless they are held back and released. Each has its own verdict, so some may settle while others are declined.
+      description: They execute in order, also if they are held back and released together. Each has its own verdict, so some may settle while others are declined.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/Gateway"
@@ -94,14 +94,9 @@ paths:
     get:
       operationId: lookUp
       summary: Look up one of this gateway's transfers, of any age
+      description: It asks the cluster, and in doubt says `unknown`. A 404 means that the ledger has no id as high so far.
       parameters:
         - $ref: "#/components/parameters/Id"
-        - name: origin
-          in: query
-          description: >
-            As it came with an `unknown` or `held` id. Without it the answer is about whichever payment has the id now,
-            which may be another if the outbox was lost, restored or copied.
-          schema: { $ref: "#/components/schemas/Number" }
         - $ref: "#/components/parameters/Gateway"
       responses:
         "200": { $ref: "#/components/responses/Final" }
@@ -112,7 +107,7 @@ paths:
     get:
       operationId: receipt
       summary: Fetch a fresh proof of its verdict
-      description: Anyone with the genesis file can verify it offline, until it expires within 20 minutes.
+      description: Anyone with the genesis file can verify it offline, until it expires within 20 minutes. A 404 means that it has no verdict so far.
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/Gateway"
@@ -220,11 +215,13 @@ components:
     Gateway:
       name: Keelhold-Gateway
       in: header
+      required: true
       description: >
         The number of the gateway that the request is meant for. Any other answers 421 and does nothing, on every
-        path. Store it with the key. Without it, a retry that reaches another gateway pays again.
+        path. Store it with the key, and never change it. Payments, look-ups and receipts without it get a 421 too,
+        except at one gateway of each member in a trial directory that `keelhold up` has made.
       schema: { type: string, pattern: "^(0|[1-9][0-9]{0,9})$" }
-    Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
+    Id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
     Account: { name: account, in: path, required: true, schema: { $ref: "#/components/schemas/Number" } }
 
   headers:
@@ -259,7 +256,7 @@ components:
     Unavailable:
       description: >
         This request did nothing. Send it again later, as it is. `outbox-unsafe` lasts until the gateway's owner has
-        done what `detail` says: the outbox is damaged, or lacks payments that the ledger has.
+        done what `detail` says: the outbox is damaged or lacks payments that the ledger has, or no ids are left.
       headers:
         Retry-After: { $ref: "#/components/headers/RetryAfter" }
       content:
@@ -271,6 +268,12 @@ components:
       description: Below 2^64.
       type: string
       pattern: "^(0|[1-9][0-9]{0,19})$"
+    Id:
+      description: >
+        Until it has a verdict, an id is one word with its origin, as `17-8812`, and stands for that one payment.
+        A bare id is told only with its verdict, and always means the ledger's entry.
+      type: string
+      pattern: "^(0|[1-9][0-9]{0,19})(-[1-9][0-9]{0,19})?$"
     Amount:
       description: In minor units, below 2^63.
       type: string
@@ -328,27 +331,26 @@ components:
         position: { $ref: "#/components/schemas/Number" }
     Discarded:
       description: >
-        This outbox has given it up, or has no payment under this id, and will never send it.
-        Another process with this gateway's number, or a restored backup, may have paid it or may yet.
+        It was held back and given up, by an entry with the amount 0. Nothing has moved under its key, and nothing will.
       type: object
       additionalProperties: false
-      required: [id, status, detail]
+      required: [id, status, position, detail]
       properties:
         id: { $ref: "#/components/schemas/Number" }
         status: { const: discarded }
+        position: { $ref: "#/components/schemas/Number" }
         detail: { type: string }
     Unknown:
       description: >
         `unknown`: it may have settled, or yet settle. `held`: nothing has moved under this id, though another
-        process with this number, or an outbox that was since lost or restored, may have paid it. It was taken in before the gateway
-        was admitted anew or resumed, or another program spent its id. It waits for `keelhold outbox release` or `discard`.
+        copy of the outbox may have paid it. It was taken in before the gateway was admitted anew or the cluster was
+        recovered, or another program spent its id. It waits for `keelhold outbox release` or `discard`.
       type: object
       additionalProperties: false
       required: [id, status, detail]
       properties:
-        id: { $ref: "#/components/schemas/Number" }
+        id: { $ref: "#/components/schemas/Id" }
         status: { enum: [unknown, held] }
-        origin: { $ref: "#/components/schemas/Number", description: Store it with the id for look-ups. }
         detail: { type: string }
 
     StatementLine:

@@ -6,6 +6,7 @@
 #include "client/client_loop.hpp"
 #include "client/core/gateway.hpp"
 #include "client/sqlite_outbox.hpp"
+#include "client/text_forms.hpp"
 #include "io/cluster_files.hpp"
 
 using namespace keelhold;
@@ -17,7 +18,7 @@ constexpr Payment payment{.debit = 0, .credit = 1, .amount = 25};
 
 void show(const TransferReply& reply) {
   // Fate::unknown is no failure. The transfer stays in the outbox, and this run or a later one hears of it.
-  fmt::print("transfer {}: {}\n", reply.transfer.id,
+  fmt::print("transfer {}: {}\n", name_of(reply),
              reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate));
 }
 

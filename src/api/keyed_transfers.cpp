@@ -8,6 +8,10 @@ bool is_same(const Payment& payment, const Transfer& transfer) {
                   payment.amount, payment.reference, transfer.origin} == transfer;
 }
 
+bool has_last_word(const TransferReply& reply) {
+  return reply.fate != Fate::unknown && reply.fate != Fate::unused;
+}
+
 }  // namespace
 
 void KeyedTransfers::submit(KeyedPayments keyed, Time deadline, Done done) {
@@ -37,13 +41,20 @@ void KeyedTransfers::end_turn(const std::string& key) {
 }
 
 void KeyedTransfers::pay(const std::string& key, const Call& call) {
+  // When the key is on disk, or else when the call is answered, as after a commit that met damage.
+  const auto end_once = [this, key, has_ended = std::make_shared<bool>()] {
+    if (!std::exchange(*has_ended, true)) end_turn(key);
+  };
   const auto taken = outbox_.save_under(key, gateway_.ledger_time(), [&]() -> Expected<> {
     if (gateway_.unsettled() >= most_unsettled)
       return failure("{} transfers are waiting", gateway_.unsettled());
     return gateway_.transfer(
         call.payments, call.deadline,
-        [done = call.done](auto replies) { done(Replies{{replies.begin(), replies.end()}}); },
-        [this, key](TransferId /*first*/) { end_turn(key); });
+        [end_once, done = call.done](auto replies) {
+          end_once();
+          done(Replies{{replies.begin(), replies.end()}});
+        },
+        [end_once](TransferId /*first*/) { end_once(); });
   });
   if (taken) return;
   end_turn(key);
@@ -57,75 +68,66 @@ Problem KeyedTransfers::why_refused(const Error& error) const {
                                              error.message, gateway_.trouble())};
 }
 
-void KeyedTransfers::look_up(TransferId id, Origin origin, Time deadline, Gateway::OnTransfer done) {
-  outbox_.find(held_key(id), [=, this](const Expected<std::vector<Transfer>>& held) {
-    if (!held) return done({{.id = id}});
-    const auto is_meant = [origin](const Transfer& transfer) {
-      return origin == 0 || transfer.origin == origin;
-    };
-    if (!held->empty() && is_meant(held->front())) return follow(id, held->front(), deadline, done);
-    follow(id, std::nullopt, deadline, [=, this](const TransferReply& reply) {
-      if (is_meant(reply.transfer)) return done(reply);
-      const bool is_sure = reply.fate != Fate::unknown && !gateway_.refusal();
-      done({{.id = id, .origin = origin}, is_sure ? Fate::discarded : Fate::unknown});
-    });
-  });
+bool KeyedTransfers::is_held(TransferName name) const {
+  const auto held = gateway_.held().find(name.id);
+  return held != gateway_.held().end() && held->second.origin == name.origin;
 }
 
-void KeyedTransfers::ask_again(TransferId id, Origin origin, const Payment& payment, Time deadline,
-                               std::function<void(Expected<TransferReply>)> done) {
-  const Transfer asked{id, payment.debit, payment.credit, payment.amount, payment.reference, origin};
-  if (origin != 0) {
-    return look_up(id, origin, deadline, [=](const TransferReply& reply) {
-      const bool is_ours = reply.fate == Fate::decided && is_same(payment, reply.transfer);
-      done(is_ours ? reply : reply_to(asked, reply));
-    });
-  }
-  outbox_.find(held_key(id), [=, this](const Expected<std::vector<Transfer>>& held) {
-    if (!held) return done(TransferReply{asked});
-    if (!held->empty() && is_same(payment, held->front())) return follow(id, held->front(), deadline, done);
-    const auto taken = gateway_.ask_again(asked, deadline, [=, this](const TransferReply& reply) {
-      const bool may_lack_release = reply.fate != Fate::decided && gateway_.refusal();
-      done(may_lack_release ? TransferReply{asked} : reply);
-    });
-    if (!taken) done(tl::unexpected(taken.error()));
-  });
-}
-
-void KeyedTransfers::follow(TransferId id, const std::optional<Transfer>& asked, Time deadline,
-                            Gateway::OnTransfer done) {
-  const TransferReply unknown{asked.value_or(Transfer{.id = id})};
-  const auto take = [=, this](const TransferReply& last_word) {
-    const TransferReply reply = asked ? reply_to(*asked, last_word) : last_word;
-    if (reply.fate != Fate::void_id && reply.fate != Fate::id_conflict) return done(reply);
-    // An outbox that lacks payments may lack the release too.
-    if (gateway_.refusal()) return done(unknown);
-    outbox_.find(release_key(id), [=, this](const Expected<std::vector<Transfer>>& released) {
-      if (!released) return done(unknown);
-      if (!released->empty()) return follow(released->front().id, released->front(), deadline, done);
-      // Never `void`, which would tell the caller to pay again: another copy of the outbox may pay it, and
-      // the record of a release may have been lost.
-      done({unknown.transfer, Fate::discarded});
+void KeyedTransfers::look_up(TransferName name, Time deadline, Gateway::OnTransfer done) {
+  const TransferReply unknown{{.id = name.id, .origin = name.origin}};
+  const auto take = [=, this](const TransferReply& entry) {
+    if (name.origin == 0 || (entry.fate == Fate::decided && entry.transfer.origin == name.origin))
+      return done(entry);
+    if (!has_last_word(entry)) return done(unknown);
+    if (is_held(name)) return done({gateway_.held().at(name.id), Fate::held});
+    outbox_.find(held_key(name.id), [=, this](const Expected<std::vector<Transfer>>& released) {
+      // Never `void`, which would tell the caller to pay again: another copy of the outbox may release it.
+      if (!released || released->empty() || released->front().origin != name.origin) return done(unknown);
+      follow_release(released->front(), deadline, done);
     });
   };
+  if (!gateway_.look_up(name.id, deadline, take)) done(unknown);
+}
+
+void KeyedTransfers::ask_again(TransferName name, const Payment& payment, Time deadline,
+                               Gateway::OnTransfer done) {
+  const Transfer asked{name.id,        payment.debit,     payment.credit,
+                       payment.amount, payment.reference, name.origin};
+  if (name.origin != 0) {
+    return look_up(name, deadline, [=](const TransferReply& reply) {
+      Payment meant = payment;
+      if (is_discard(reply)) meant.amount = 0;
+      done(reply.fate != Fate::decided || is_same(meant, reply.transfer) ? reply : reply_to(asked, reply));
+    });
+  }
+  const auto take = [=, this](const TransferReply& reply) {
+    if (reply.fate != Fate::void_id && reply.fate != Fate::id_conflict) return done(reply);
+    outbox_.find(held_key(name.id), [=, this](const Expected<std::vector<Transfer>>& released) {
+      if (!released) return done({asked});
+      if (released->empty() || !is_same(payment, released->front())) return done(reply);
+      follow_release(released->front(), deadline, done);
+    });
+  };
+  if (!gateway_.ask_again(asked, deadline, take)) done({asked});
+}
+
+void KeyedTransfers::follow(const Transfer& asked, Time deadline, Gateway::OnTransfer done) {
+  if (is_held({asked.id, asked.origin})) return done({asked, Fate::held});
+  const auto take = [=, this](const TransferReply& entry) {
+    if (!has_last_word(entry)) return done({asked});
+    if (entry.fate == Fate::decided && entry.transfer == asked) return done(entry);
+    follow_release(asked, deadline, done);
+  };
   // An earlier life may have sent it, so whatever stands in the way, the outcome is unknown.
-  if (!gateway_.look_up(id, deadline, take)) done(unknown);
+  if (!gateway_.look_up(asked.id, deadline, take)) done({asked});
 }
 
-Expected<> KeyedTransfers::release(TransferId id, Time deadline, Gateway::OnTransfers done) {
-  note_held(id);
-  return outbox_.save_for_ever_under(release_key(id),
-                                     [&] { return gateway_.release(id, deadline, std::move(done)); });
-}
-
-Expected<> KeyedTransfers::discard(TransferId id) {
-  note_held(id);
-  return gateway_.discard(id);
-}
-
-void KeyedTransfers::note_held(TransferId id) {
-  const auto held = gateway_.held().find(id);
-  if (held != gateway_.held().end()) outbox_.note(held_key(id), held->second);
+void KeyedTransfers::follow_release(const Transfer& asked, Time deadline, Gateway::OnTransfer done) {
+  outbox_.find(release_key(asked.id), [=, this](const Expected<std::vector<Transfer>>& release) {
+    if (!release) return done({asked});
+    if (!release->empty()) return follow(release->front(), deadline, done);
+    gateway_.hold_again(asked, deadline, done);
+  });
 }
 
 void KeyedTransfers::retry(const std::vector<Transfer>& saved, const Call& call) {
@@ -143,7 +145,7 @@ void KeyedTransfers::retry(const std::vector<Transfer>& saved, const Call& call)
   const auto gathered = std::make_shared<Gathered>(
       Gathered{{std::vector<TransferReply>(saved.size()), true}, saved.size(), call.done});
   for (std::size_t index = 0; index < saved.size(); ++index) {
-    follow(saved[index].id, saved[index], call.deadline, [gathered, index](const TransferReply& reply) {
+    follow(saved[index], call.deadline, [gathered, index](const TransferReply& reply) {
       gathered->replies.transfers[index] = reply;
       if (--gathered->missing == 0) gathered->done(std::move(gathered->replies));
     });

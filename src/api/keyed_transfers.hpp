@@ -3,6 +3,7 @@
 #include "api/requests.hpp"
 #include "client/core/gateway.hpp"
 #include "client/sqlite_outbox.hpp"
+#include "client/text_forms.hpp"
 
 namespace keelhold {
 
@@ -24,19 +25,11 @@ class KeyedTransfers {
   KeyedTransfers(Gateway& gateway, SqliteOutbox& outbox) : gateway_(gateway), outbox_(outbox) {}
 
   void submit(KeyedPayments keyed, Time deadline, Done done);
-  // Gateway::look_up(), but for a payment that was once held back it answers about that payment, whoever has
-  // its id now.
-  //
-  // An id that never executed is given out again if the outbox goes back in time, and two processes may give
-  // out the same. With its origin it stands for one payment alone. Origin 0 matches any.
-  void look_up(TransferId id, Origin origin, Time deadline, Gateway::OnTransfer done);
-  // The same for Gateway::ask_again().
-  void ask_again(TransferId id, Origin origin, const Payment& payment, Time deadline,
-                 std::function<void(Expected<TransferReply>)> done);
-  // As the gateway's, and remembered so that the payment's key and its old id lead to what became of it.
-  Expected<> release(TransferId id, Time deadline, Gateway::OnTransfers done);
-  // On disk with the outbox's next save.
-  Expected<> discard(TransferId id);
+  // For a bare id, Gateway::look_up(). With an origin the reply is about that one payment, through its
+  // releases, and is `decided`, `held` or `unknown`.
+  void look_up(TransferName name, Time deadline, Gateway::OnTransfer done);
+  // The same for Gateway::ask_again(). A payment that this outbox has released is never called void.
+  void ask_again(TransferName name, const Payment& payment, Time deadline, Gateway::OnTransfer done);
 
  private:
   struct Call {
@@ -48,9 +41,11 @@ class KeyedTransfers {
   void start_turn(const std::string& key);
   void end_turn(const std::string& key);
   Problem why_refused(const Error& error) const;
-  // With `asked`, the reply is about that very payment. A released one is followed to its new id.
-  void follow(TransferId id, const std::optional<Transfer>& asked, Time deadline, Gateway::OnTransfer done);
-  void note_held(TransferId id);
+  bool is_held(TransferName name) const;
+  // The reply is about that very payment. A released one is followed to its new id.
+  void follow(const Transfer& asked, Time deadline, Gateway::OnTransfer done);
+  // For a payment whose id is void, or another's.
+  void follow_release(const Transfer& asked, Time deadline, Gateway::OnTransfer done);
   void pay(const std::string& key, const Call& call);
   void retry(const std::vector<Transfer>& saved, const Call& call);
 

@@ -188,15 +188,6 @@ OrProblem<KeyedPayments> read_batch(const HttpRequest& request) {
   return read_keyed(request, read_many);
 }
 
-OrProblem<Origin> read_origin(const HttpRequest& request) {
-  if (request.query.empty()) return 0;
-  constexpr std::string_view name = "origin=";
-  const Origin origin =
-      request.query.starts_with(name) ? parse_whole_number(request.query.substr(name.size())).value_or(0) : 0;
-  if (origin != 0) return origin;
-  return problem(problems::bad_parameter, "A look-up takes only `origin`, as it came with the id.");
-}
-
 OrProblem<StatementPage> read_statement_page(const HttpRequest& request) {
   StatementPage page;
   if (request.query.empty()) return page;

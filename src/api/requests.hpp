@@ -20,9 +20,6 @@ struct KeyedPayments {
 OrProblem<KeyedPayments> read_transfer(const HttpRequest& request);
 OrProblem<KeyedPayments> read_batch(const HttpRequest& request);
 
-// Of a look-up. 0 if it names none.
-OrProblem<Origin> read_origin(const HttpRequest& request);
-
 struct StatementPage {
   std::size_t limit = 50;
   std::optional<std::string> cursor;

@@ -10,13 +10,15 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 HttpResponse respond_with(const Json& body, bool is_final = true) {
-  HttpResponse response{is_final ? 200U : 202U, "application/json", body.dump() + '\n'};
+  // A detail may quote a damaged outbox, which need not be UTF-8.
+  const std::string text = body.dump(-1, ' ', false, Json::error_handler_t::replace);
+  HttpResponse response{is_final ? 200U : 202U, "application/json", text + '\n'};
   if (!is_final) response.headers["Retry-After"] = "1";
   return response;
 }
 
 bool is_final(const TransferReply& reply) {
-  return reply.fate != Fate::unknown && reply.fate != Fate::held;
+  return reply.fate == Fate::decided;
 }
 
 void add_contents(Json& json, const auto& transfer, Position position) {
@@ -28,25 +30,22 @@ void add_contents(Json& json, const auto& transfer, Position position) {
 }
 
 Json to_json(const TransferReply& reply, std::string_view trouble) {
-  Json json{{"id", std::to_string(reply.transfer.id)}, {"status", status_of(reply)}};
-  if (!is_final(reply) && reply.transfer.origin != 0) json["origin"] = std::to_string(reply.transfer.origin);
-  if (reply.fate == Fate::decided) {
+  Json json{{"id", name_of(reply)}, {"status", status_of(reply)}};
+  if (is_discard(reply)) {
+    json["position"] = std::to_string(reply.position);
+    json["detail"] = "It was held back and given up. Nothing has moved under its key, and nothing will.";
+  } else if (reply.fate == Fate::decided) {
     if (reply.outcome != Outcome::ok) json["reason"] = to_string(reply.outcome);
     add_contents(json, reply.transfer, reply.position);
   } else if (reply.fate == Fate::unknown) {
     json["detail"] =
         fmt::format("It may have settled, or yet settle ({}). Ask again; never use a new key.", trouble);
-  } else if (reply.fate == Fate::held) {
-    json["detail"] =
-        "Nothing has moved under this id, but if the outbox was ever copied, lost or restored, another may "
-        "have paid it. "
-        "It was taken in before the gateway was admitted anew or resumed, or another program spent its id. "
-        "It waits for `keelhold outbox release` or `discard`. Do not use a new key meanwhile.";
   } else {
     json["detail"] =
-        "This outbox has given it up, and will never send it. Another process with this gateway's number, or "
-        "a restored backup, may have paid it or may yet. Ask whoever runs the gateway before using a new "
-        "key.";
+        "Nothing has moved under this id, but if the outbox was ever copied, another copy may have paid it. "
+        "It was taken in before the gateway was admitted anew or the cluster was recovered, or another "
+        "program spent its id. "
+        "It waits for `keelhold outbox release` or `discard`. Do not use a new key meanwhile.";
   }
   return json;
 }
@@ -60,6 +59,7 @@ Json to_json(AccountId account, const AccountReply& reply) {
 }  // namespace
 
 std::string_view status_of(const TransferReply& reply) {
+  if (is_discard(reply)) return "discarded";
   if (reply.fate == Fate::decided) return reply.outcome == Outcome::ok ? "settled" : "declined";
   return to_string(reply.fate);
 }

@@ -7,7 +7,7 @@
 
 namespace keelhold {
 
-// "settled", "declined", "unknown", "held" or "discarded". KeyedTransfers tells of no other fate.
+// "settled", "declined", "unknown", "held" or "discarded". A caller is told of no other fate.
 std::string_view status_of(const TransferReply& reply);
 
 // 200 if every outcome is final, else 202. `trouble` is a hint at why one is unknown.

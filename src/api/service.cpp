@@ -25,10 +25,14 @@ bool matches(std::string_view pattern, std::string_view path) {
 }
 
 // Of a path that matches. 0 if the pattern has none.
-std::optional<u64> number_in(std::string_view pattern, std::string_view path) {
+std::optional<TransferName> number_in(std::string_view pattern, std::string_view path) {
   const std::size_t start = pattern.find(any_number);
-  if (start == std::string_view::npos) return 0;
-  return parse_whole_number(path.substr(start, path.find('/', start) - start));
+  if (start == std::string_view::npos) return TransferName{};
+  return parse_transfer_name(path.substr(start, path.find('/', start) - start));
+}
+
+HttpResponse no_verdict() {
+  return refusal({problems::not_found, "That id has no verdict so far. If it is under way, ask again."});
 }
 
 Problem why_unreadable(AccountId account, Outcome outcome) {
@@ -44,10 +48,10 @@ Problem why_unreadable(AccountId account, Outcome outcome) {
 }  // namespace
 
 const std::vector<Service::Route>& Service::routes() {
-  static const std::vector<Route> all{{"POST", "/v1/transfers", &Service::post_transfer},
-                                      {"POST", "/v1/batches", &Service::post_batch},
-                                      {"GET", "/v1/transfers/{}", &Service::get_transfer},
-                                      {"GET", "/v1/transfers/{}/receipt", &Service::get_receipt},
+  static const std::vector<Route> all{{"POST", "/v1/transfers", &Service::post_transfer, true},
+                                      {"POST", "/v1/batches", &Service::post_batch, true},
+                                      {"GET", "/v1/transfers/{}", &Service::get_transfer, true},
+                                      {"GET", "/v1/transfers/{}/receipt", &Service::get_receipt, true},
                                       {"GET", "/v1/accounts/{}/balance", &Service::get_balance},
                                       {"GET", "/v1/accounts/{}/statement", &Service::get_statement},
                                       {"GET", "/v1/health", &Service::get_health},
@@ -92,9 +96,31 @@ void Service::serve(const Route& route, const HttpRequest& request, const Respon
     return respond(wrong.response({{"Allow", std::string(route.method)}}));
   }
   const auto number = number_in(route.path, request.path);
-  if (!number)
-    return respond(refusal({problems::bad_parameter, "Write the account or id in decimal digits."}));
-  (this->*route.serve)({request, *number, runtime_.now() + settings_.timeout, respond});
+  if (!number || (number->origin != 0 && !route.is_about_transfers))
+    return respond(
+        refusal({problems::bad_parameter, "Write an account in decimal digits, and an id as it was told."}));
+  if (route.is_about_transfers && route.method == "GET" && !request.query.empty())
+    return respond(refusal({problems::bad_parameter, "Remove the query, and write the id as it was told."}));
+  if (route.is_about_transfers && !request.headers.contains("keelhold-gateway")) {
+    if (const auto served = check_serves_unnamed(); !served) return respond(refusal(served.error()));
+  }
+  (this->*route.serve)({request, number->id, number->origin, runtime_.now() + settings_.timeout, respond});
+}
+
+// If two gateways of one member served such requests, a retry that reached the other would pay again.
+OrProblem<> Service::check_serves_unnamed() {
+  if (!serves_unnamed_) {
+    const auto claimed = settings_.claim_unnamed();
+    if (!claimed)
+      return problem(problems::unavailable, fmt::format("Nothing was sent: {}.", claimed.error().message));
+    serves_unnamed_ = *claimed;
+  }
+  if (*serves_unnamed_) return {};
+  return problem(
+      problems::wrong_gateway,
+      fmt::format("This is gateway {}. Send a Keelhold-Gateway header with the number of the gateway "
+                  "that this key or id was first sent to.",
+                  settings_.gateway));
 }
 
 void Service::post_transfer(const Call& call) {
@@ -125,28 +151,37 @@ void Service::pay(OrProblem<KeyedPayments> keyed, const Call& call, Render rende
 }
 
 void Service::get_transfer(const Call& call) {
-  const TransferId id = call.number;
-  const auto origin = read_origin(call.request);
-  if (!origin) return call.respond(refusal(origin.error()));
-  // An outbox that is damaged or behind may lack ids whose signed orders can still execute.
-  if (id == 0 || (gateway_.is_started() && !gateway_.refusal() && id >= gateway_.next_id())) {
-    return call.respond(
-        refusal({problems::not_found, fmt::format("This gateway has not given out id {}.", id)}));
-  }
-  transfers_.look_up(id, *origin, call.deadline, [this, respond = call.respond](const auto& reply) {
-    respond(transfer_response(reply, trouble()));
-  });
+  const auto done = [this, id = call.number, respond = call.respond](const TransferReply& reply) {
+    // An outbox that is damaged or behind may lack ids whose signed orders can still execute.
+    if (id == 0 || (reply.fate == Fate::unused && !gateway_.refusal() && id >= gateway_.next_id()))
+      return respond(
+          refusal({problems::not_found, fmt::format("The ledger has no id {} of this gateway so far.", id)}));
+    if (reply.fate == Fate::void_id) {
+      return respond(transfer_response(
+          {reply.transfer}, "no transfer has this id, but its payment may have got another: retry its key"));
+    }
+    respond(transfer_response(reply.fate == Fate::unused ? TransferReply{reply.transfer} : reply, trouble()));
+  };
+  transfers_.look_up({call.number, call.origin}, call.deadline, done);
 }
 
 void Service::get_receipt(const Call& call) {
-  const auto done = [this, respond = call.respond](const Expected<std::optional<Receipt>>& receipt) {
-    if (!receipt) {
-      return respond(
-          refusal({problems::not_found, "That id has no verdict so far. If it is under way, ask again."}));
-    }
-    respond(*receipt ? HttpResponse{200, "text/plain", to_text(**receipt) + '\n'} : no_answer());
+  if (call.origin == 0) return send_receipt(call.number, call.deadline, call.respond);
+  const auto done = [this, deadline = call.deadline, respond = call.respond](const TransferReply& reply) {
+    if (reply.fate == Fate::decided) return send_receipt(reply.transfer.id, deadline, respond);
+    respond(reply.fate == Fate::held ? no_verdict() : no_answer());
   };
-  if (!gateway_.receipt(call.number, call.deadline, done)) call.respond(no_answer());
+  transfers_.look_up({call.number, call.origin}, call.deadline, done);
+}
+
+void Service::send_receipt(TransferId id, Time deadline, const Respond& respond) {
+  const auto done = [this, respond](const Expected<std::optional<Receipt>>& receipt) {
+    if (receipt && !*receipt) return respond(no_answer());
+    // That an id is void proves nothing about its payment, which may have been released under another.
+    if (!receipt || (*receipt)->proven.entry.kind != EntryKind::transfer) return respond(no_verdict());
+    respond({200, "text/plain", to_text(**receipt) + '\n'});
+  };
+  if (!gateway_.receipt(id, deadline, done)) respond(no_answer());
 }
 
 void Service::get_balance(const Call& call) {

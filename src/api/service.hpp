@@ -15,17 +15,20 @@ class Service {
     Digest cursor_secret{};  // the same in every life of the gateway
     Duration timeout{};      // for the cluster's answer to one request
     Access access;
+    // Asked when a payment, a look-up or a receipt names no gateway: whether this one serves those, for good.
+    std::function<Expected<bool>()> claim_unnamed = [] { return false; };
   };
 
   Service(Settings settings, Runtime& runtime, Gateway& gateway, SqliteOutbox& outbox)
-      : settings_(settings), runtime_(runtime), gateway_(gateway), transfers_(gateway, outbox) {}
+      : settings_(std::move(settings)), runtime_(runtime), gateway_(gateway), transfers_(gateway, outbox) {}
 
   void handle(const HttpRequest& request, const Respond& respond);
 
  private:
   struct Call {
     const HttpRequest& request;
-    u64 number;  // the account or id in the path, if it has one
+    u64 number;     // the account or id in the path, if it has one
+    Origin origin;  // if that id has one
     Time deadline;
     Respond respond;
   };
@@ -34,6 +37,7 @@ class Service {
     std::string_view method;
     std::string_view path;  // with "{}" for the number
     void (Service::*serve)(const Call&);
+    bool is_about_transfers = false;  // whose keys and ids mean something at one gateway alone
   };
 
   struct Traffic {
@@ -44,6 +48,8 @@ class Service {
   static const std::vector<Route>& routes();
   Respond counted(std::string_view path, Respond respond);
   void serve(const Route& route, const HttpRequest& request, const Respond& respond);
+
+  OrProblem<> check_serves_unnamed();
 
   void post_transfer(const Call& call);
   void post_batch(const Call& call);
@@ -58,6 +64,7 @@ class Service {
   void pay(OrProblem<KeyedPayments> keyed, const Call& call, Render render);
   void read_account(const Call& call, std::size_t lines, Position from,
                     std::function<HttpResponse(const AccountReply&)> render);
+  void send_receipt(TransferId id, Time deadline, const Respond& respond);
   std::string cursor_for(AccountId account, Position position) const;
   std::string trouble() const { return gateway_.trouble(); }
   HttpResponse no_answer() const;
@@ -66,6 +73,7 @@ class Service {
   Runtime& runtime_;
   Gateway& gateway_;
   KeyedTransfers transfers_;
+  std::optional<bool> serves_unnamed_;
   std::map<std::string_view, Traffic> traffic_;    // by a route's path
   std::map<std::string_view, u64> first_answers_;  // about transfers, by status
   StageCounter stages_;

@@ -1,6 +1,6 @@
 // Every command, in the order of --help: KEELHOLD_COMMAND(name, "What it does")
 KEELHOLD_COMMAND(gateway, "Serve transfers, balances and statements to a member's programs, as HTTP and JSON")
-KEELHOLD_COMMAND(outbox, "Release or discard a gateway's held payments, or resume after its outbox was lost")
+KEELHOLD_COMMAND(outbox, "List, release or discard a gateway's held payments")
 KEELHOLD_COMMAND(transfer, "Move money from one account to another")
 KEELHOLD_COMMAND(balance, "Read an account's balance")
 KEELHOLD_COMMAND(statement, "List an account's newest transfers")

@@ -60,7 +60,7 @@ void start(ClientLoop& client, Gateway& gateway, Duration patience) {
   gateway.start(
       never, [](const auto& /*header*/) {},
       [&loop](const TransferReply& late) {
-        loop.info("transfer {}, whose outcome was unknown, is {}", late.transfer.id, status_of(late));
+        loop.info("transfer {}, whose outcome was unknown, is {}", name_of(late), status_of(late));
       });
   if (client.run_until(gateway, [&] { return gateway.is_started(); }, client.now() + patience)) return;
   loop.warn("new payments are refused until the cluster answers: {}", gateway.router().trouble());
@@ -80,8 +80,9 @@ Expected<> serve(const ServeOptions& options, Output& output) {
   ClientLoop& client = (*paying)->client;
   Gateway& gateway = *(*paying)->gateway;
   const Digest cursor_secret = sha256({bytes_of("keelhold/cursor"), cluster.id(), (*paying)->key.seed()});
-  Service service({cluster.id(), id, cursor_secret, options.timeout(), *access}, client.loop(), gateway,
-                  *(*paying)->outbox);
+  Service service({cluster.id(), id, cursor_secret, options.timeout(), *access,
+                   [&] { return local->claim_unnamed_requests(id); }},
+                  client.loop(), gateway, *(*paying)->outbox);
   start(client, gateway, options.timeout());
 
   const auto server = HttpServer::open(

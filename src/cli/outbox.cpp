@@ -1,34 +1,33 @@
-#include "api/keyed_transfers.hpp"
 #include "api/responses.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold::cli {
 namespace {
 
-enum class Verb : u8 { list, release, discard, resume };
+enum class Verb : u8 { list, release, discard };
 
 struct OutboxOptions : GatewayOptions {
-  std::vector<TransferId> ids;
+  std::vector<std::string> ids;
   bool all = false;
 };
 
 std::string describe(const Transfer& transfer) {
-  return fmt::format("{} from account {} to account {}, reference \"{}\"", transfer.amount, transfer.debit,
-                     transfer.credit, format_reference(transfer.reference));
+  return fmt::format("{} from account {} to account {}, reference \"{}\"",
+                     transfer.amount == 0 ? "the discard of a payment" : std::to_string(transfer.amount),
+                     transfer.debit, transfer.credit, format_reference(transfer.reference));
 }
 
 // Until it is known of everything in the outbox whether it has executed.
-Expected<> start(PayingGateway& paying, Verb verb, Time deadline, Output& output) {
+Expected<> start(PayingGateway& paying, Time deadline, Output& output) {
   Gateway& gateway = *paying.gateway;
   const auto tell = [&output](const TransferReply& reply) {
     if (reply.fate == Fate::held) return;
     output.say("Id {} is {}: {}.", reply.transfer.id, status_of(reply), describe(reply.transfer));
     output.json["ended"].push_back({{"id", reply.transfer.id}, {"status", status_of(reply)}});
   };
-  gateway.start(
-      never, [](const auto& /*header*/) {}, tell,
-      verb == Verb::resume ? GatewaySession::IfBehind::resume : GatewaySession::IfBehind::refuse);
+  gateway.start(never, [](const auto& /*header*/) {}, tell);
   const auto is_ready = [&] {
     return gateway.refusal() || (gateway.is_started() && gateway.unsettled() == 0);
   };
@@ -39,10 +38,15 @@ Expected<> start(PayingGateway& paying, Verb verb, Time deadline, Output& output
 }
 
 Expected<std::vector<TransferId>> chosen_ids(const OutboxOptions& options, const Gateway& gateway) {
-  std::set<TransferId> ids(options.ids.begin(), options.ids.end());
-  for (const TransferId id : ids) {
-    if (!gateway.held().contains(id))
-      return failure("no payment with id {} is held back; nothing was done", id);
+  std::set<TransferId> ids;
+  for (const std::string& word : options.ids) {
+    const auto held = gateway.held().find(parse_transfer_name(word).value_or(TransferName{}).id);
+    if (held == gateway.held().end() || name_of(held->second) != word)
+      return failure(
+          "no payment with id {} is held back: give the whole id, as `keelhold outbox list` shows it. "
+          "Nothing was done",
+          word);
+    ids.insert(held->first);
   }
   if (options.all) {
     for (const auto& [id, transfer] : gateway.held()) ids.insert(id);
@@ -50,27 +54,41 @@ Expected<std::vector<TransferId>> chosen_ids(const OutboxOptions& options, const
   return std::vector(ids.begin(), ids.end());
 }
 
-Expected<> release(PayingGateway& paying, std::span<const TransferId> ids, Time deadline, Output& output) {
-  KeyedTransfers keyed(*paying.gateway, *paying.outbox);
-  std::size_t waiting = ids.size();
-  for (const TransferId id : ids) {
-    KEELHOLD_TRY(keyed.release(id, deadline, [&, id](std::span<const TransferReply> replies) {
-      const TransferReply& reply = replies.front();
-      output.say("Id {} is released as id {}, which is {}.", id, reply.transfer.id, status_of(reply));
-      output.json["released"].push_back(
-          {{"id", id}, {"new_id", reply.transfer.id}, {"status", status_of(reply)}});
-      --waiting;
-    }));
+// In the order of their ids, which is that of their batches. So each request waits for the one before.
+Expected<> decide(PayingGateway& paying, Verb verb, std::span<const TransferId> ids, Duration patience,
+                  Output& output) {
+  Gateway& gateway = *paying.gateway;
+  const bool pays = verb == Verb::release;
+  while (!ids.empty()) {
+    const auto part = ids.first(std::min(ids.size(), limits::operations_per_request));
+    ids = ids.subspan(part.size());
+    std::vector<std::string> names;
+    for (const TransferId id : part) names.push_back(name_of(gateway.held().at(id)));
+    std::vector<TransferReply> replies;
+    const auto done = [&](std::span<const TransferReply> told) { replies.assign(told.begin(), told.end()); };
+    const Time deadline = paying.client.now() + patience;
+    KEELHOLD_TRY(pays ? gateway.release(part, deadline, done) : gateway.discard(part, deadline, done));
+    paying.client.run_until(gateway, [&] { return !replies.empty(); });
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      const TransferReply& reply = replies[index];
+      output.say("Id {} is {} as id {}, which is {}.", names[index], pays ? "released" : "given up",
+                 name_of(reply), status_of(reply));
+      output.json[pays ? "released" : "discarded"].push_back(
+          {{"id", names[index]}, {"new_id", name_of(reply)}, {"status", status_of(reply)}});
+    }
+    if (std::ranges::any_of(replies, [](const auto& reply) { return reply.fate != Fate::decided; })) {
+      return failure("some have no verdict yet ({}), and {} were not begun: see `keelhold outbox list`",
+                     gateway.trouble(), ids.size());
+    }
   }
-  paying.client.run_until(*paying.gateway, [&] { return waiting == 0; });
   return {};
 }
 
 void list_held(const Gateway& gateway, Output& output) {
   output.json["held"] = nlohmann::json::array();
   for (const auto& [id, transfer] : gateway.held()) {
-    output.say("Id {} is held back: {}.", id, describe(transfer));
-    output.json["held"].push_back({{"id", id},
+    output.say("Id {} is held back: {}.", name_of(transfer), describe(transfer));
+    output.json["held"].push_back({{"id", name_of(transfer)},
                                    {"debit", transfer.debit},
                                    {"credit", transfer.credit},
                                    {"amount", transfer.amount},
@@ -83,40 +101,15 @@ Expected<> run(const OutboxOptions& options, Verb verb, Output& output) {
   const auto local = options.open();
   KEELHOLD_TRY(local);
   const GatewayId id = options.gateway.value_or(0);
-  if (verb == Verb::resume) {
-    const auto claim = local->claim(id, 1, 0s);
-    KEELHOLD_TRY(claim);
-    const auto tell = [&output](const Transfer& transfer) {
-      output.say(
-          "Id {} has lost its key, and will not be sent again: {}. The statement shows whether it was paid.",
-          transfer.id, describe(transfer));
-      output.json["lost_keys"].push_back(transfer.id);
-    };
-    const auto aside = SqliteOutbox::set_aside_if_damaged(local->outbox_file(id), local->cluster(), id, tell);
-    KEELHOLD_TRY(aside);
-    if (*aside) {
-      output.say("The damaged outbox is now {}. Its intact rows were kept.", (*aside)->string());
-      output.json["set_aside"] = (*aside)->string();
-    }
-  }
   const auto paying = PayingGateway::open(*local, id, 0s);
   KEELHOLD_TRY(paying);
   Gateway& gateway = *(*paying)->gateway;
   const Time deadline = (*paying)->client.now() + options.timeout();
-  KEELHOLD_TRY(start(**paying, verb, deadline, output));
+  KEELHOLD_TRY(start(**paying, deadline, output));
 
   const auto ids = chosen_ids(options, gateway);
   KEELHOLD_TRY(ids);
-  if (verb == Verb::release) KEELHOLD_TRY(release(**paying, *ids, deadline, output));
-  if (verb == Verb::discard) {
-    KeyedTransfers keyed(gateway, *(*paying)->outbox);
-    for (const TransferId held : *ids) KEELHOLD_TRY(keyed.discard(held));
-    // Forgetting is lazy, and this must be on disk before the command says so.
-    bool is_saved = false;
-    (*paying)->outbox->save({}, [&] { is_saved = true; });
-    (*paying)->client.run_until(gateway, [&] { return is_saved; });
-    output.json["discarded"] = *ids;
-  }
+  KEELHOLD_TRY(decide(**paying, verb, *ids, options.timeout(), output));
   list_held(gateway, output);
   return {};
 }
@@ -131,19 +124,15 @@ Action outbox_command(CLI::App& command) {
     CLI::App* sub = command.add_subcommand(name, summary)->callback([=] { *chosen = verb; });
     options->add_to(*sub);
     sub->get_option("--gateway")->description("The gateway, which must be stopped (default: 0)");
-    if (verb != Verb::release && verb != Verb::discard) return;
+    if (verb == Verb::list) return;
     auto* which = sub->add_option_group("Which payments")->require_option(1);
-    which->add_option("--id", options->ids, "As `keelhold outbox list` shows them")
-        ->transform(whole_number());
+    which->add_option("--id", options->ids, "As `keelhold outbox list` shows them");
     which->add_flag("--all", options->all, "Every one that is held back");
   };
-  add(Verb::list, "list", "Show the payments that are held back since the gateway was admitted anew");
+  add(Verb::list, "list", "Show the payments that are held back");
   add(Verb::release, "release", "Pay held payments. A retry of their Idempotency-Key then gets the outcome");
   add(Verb::discard, "discard",
       "Give up held payments for good. A retry of their Idempotency-Key gets `discarded`");
-  add(Verb::resume, "resume",
-      "Take payments again with a lost, old or damaged outbox. A key that it lacks will PAY AGAIN if it is "
-      "retried, so afterwards check open orders against the statement");
   return [=](Output& output) { return run(*options, *chosen, output); };
 }
 

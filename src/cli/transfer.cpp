@@ -7,8 +7,7 @@ namespace {
 
 struct TransferOptions : GatewayOptions {
   Payment payment;
-  std::optional<TransferId> id;
-  Origin origin = 0;
+  std::optional<std::string> id;
   std::string reference;
 };
 
@@ -16,28 +15,27 @@ std::string_view outcome_of(const TransferReply& reply) {
   return reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate);
 }
 
-Expected<TransferReply> send(const TransferOptions& options, const Payment& payment, PayingGateway& paying) {
+Expected<TransferReply> send(const TransferOptions& options, const Payment& payment,
+                             const std::optional<TransferName>& earlier, PayingGateway& paying) {
   ClientLoop& client = paying.client;
   Gateway& gateway = *paying.gateway;
   const Time deadline = client.now() + options.timeout();
   gateway.start(
       never, [](const auto& /*header*/) {},
       [&](const TransferReply& late) {
-        if (late.transfer.id == options.id) return;
-        fmt::print(stderr, "The earlier transfer with id {} ended as: {}\n", late.transfer.id,
-                   outcome_of(late));
+        if (earlier && late.transfer.id == earlier->id) return;
+        fmt::print(stderr, "The earlier transfer with id {} ended as: {}\n", name_of(late), outcome_of(late));
       });
-  const Transfer again{options.id.value_or(0), payment.debit,     payment.credit,
-                       payment.amount,         payment.reference, options.origin};
   if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
-    if (options.id) return TransferReply{again};
-    return failure("the transfer was not sent, and never will be: {}", gateway.router().trouble());
+    if (earlier)
+      return TransferReply{
+          {earlier->id, payment.debit, payment.credit, payment.amount, payment.reference, earlier->origin}};
+    return failure("the transfer was not sent, and never will be: {}", gateway.trouble());
   }
-  std::optional<Expected<TransferReply>> reply;
+  std::optional<TransferReply> reply;
   KeyedTransfers keyed(gateway, *paying.outbox);
-  if (options.id) {
-    keyed.ask_again(*options.id, options.origin, payment, deadline,
-                    [&](Expected<TransferReply> told) { reply = told; });
+  if (earlier) {
+    keyed.ask_again(*earlier, payment, deadline, [&](const TransferReply& told) { reply = told; });
   } else {
     KEELHOLD_TRY(gateway.transfer({&payment, 1}, deadline, [&](auto told) { reply = told.front(); }));
   }
@@ -45,15 +43,18 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
   return *reply;
 }
 
-Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_view trouble, Output& output) {
+Expected<> report(const TransferReply& reply, const Payment& payment, GatewayId gateway,
+                  std::string_view trouble, Output& output) {
   const Transfer& transfer = reply.transfer;
-  output.json = {{"gateway", gateway},        {"id", transfer.id},         {"debit", transfer.debit},
-                 {"credit", transfer.credit}, {"amount", transfer.amount}, {"outcome", outcome_of(reply)}};
+  const std::string name = name_of(reply);
+  if (reply.fate == Fate::unused)
+    return failure("the ledger has no id {} of gateway {} so far", name, gateway);
+  output.json = {{"gateway", gateway},       {"id", transfer.id},        {"debit", payment.debit},
+                 {"credit", payment.credit}, {"amount", payment.amount}, {"outcome", outcome_of(reply)}};
+  if (reply.fate != Fate::decided && transfer.origin != 0) output.json["id"] = name;
   if (reply.fate == Fate::unknown) {
-    if (transfer.origin != 0) output.json["origin"] = std::to_string(transfer.origin);
-    return failure("the outcome is unknown ({}); it may yet settle, so ask again with --gateway {} --id {}{}",
-                   trouble, gateway, transfer.id,
-                   transfer.origin == 0 ? "" : fmt::format(" --origin {}", transfer.origin));
+    return failure("the outcome is unknown ({}); it may yet settle, so ask again with --gateway {} --id {}",
+                   trouble, gateway, name);
   }
   output.json["position"] = reply.position;
   if (reply.fate == Fate::id_conflict) {
@@ -61,11 +62,11 @@ Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_vie
                    reply.position);
   }
   if (reply.fate == Fate::held) {
-    return failure("id {} is held back, and has moved nothing: see `keelhold outbox list`", transfer.id);
+    return failure("id {} is held back, and has moved nothing: see `keelhold outbox list`", name);
   }
-  if (reply.fate == Fate::discarded) {
-    return failure("id {} is discarded: this outbox will never send it, though another copy of it might",
-                   transfer.id);
+  if (is_discard(reply) && payment.amount != 0) {
+    output.json["outcome"] = "discarded";
+    return failure("it is discarded, as id {}: it moved nothing and never will", name);
   }
   if (reply.fate == Fate::void_id) {
     return failure(
@@ -85,6 +86,9 @@ Expected<> report(const TransferReply& reply, GatewayId gateway, std::string_vie
 Expected<> run(const TransferOptions& options, Output& output) {
   const auto reference = parse_reference(options.reference);
   if (!reference) return failure("--reference takes up to 16 ASCII characters, or 32 hexadecimal digits");
+  const auto earlier = parse_transfer_name(options.id.value_or(""));
+  if (options.id && (!earlier || earlier->id == 0))
+    return failure("--id takes an id as it was told, such as 17 or 17-8812");
   Payment payment = options.payment;
   payment.reference = *reference;
   const auto local = options.open();
@@ -94,9 +98,9 @@ Expected<> run(const TransferOptions& options, Output& output) {
   const auto paying = PayingGateway::open(*local, *id, options.timeout());
   KEELHOLD_TRY(paying);
   Gateway& gateway = *(*paying)->gateway;
-  const auto reply = send(options, payment, **paying);
+  const auto reply = send(options, payment, earlier, **paying);
   KEELHOLD_TRY(reply);
-  return report(*reply, *id, gateway.trouble(), output);
+  return report(*reply, payment, *id, gateway.trouble(), output);
 }
 
 }  // namespace
@@ -108,11 +112,10 @@ Action transfer_command(CLI::App& command) {
   add_number(command, "amount,--amount", options->payment.amount, "In minor units")->required();
   command.add_option("--reference", options->reference,
                      "Up to 16 ASCII characters, or 32 hexadecimal digits");
-  add_number(command, "--id", options->id,
-             "Ask again about an earlier transfer, with the same contents; never pays twice");
-  add_number(command, "--origin", options->origin,
-             "As told with that id. Without it, an equal transfer that got the same id may answer")
-      ->needs("--id");
+  command.add_option_function<std::string>(
+      "--id", [options](const std::string& id) { options->id = id; },
+      "Ask again about an earlier transfer, by its id as it was told and with the same contents; never pays "
+      "twice");
   options->add_to(command);
   return [options](Output& output) { return run(*options, output); };
 }

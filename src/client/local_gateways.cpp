@@ -1,6 +1,7 @@
 #include "client/local_gateways.hpp"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -11,7 +12,8 @@ namespace keelhold {
 namespace {
 
 constexpr const char* free_id_file = "lowest-free-id";
-// Byte 0 of the lock file stands for that file, and byte g + 1 for gateway g.
+// Byte 0 of the lock file stands for that file and the notes on unnamed requests, and byte g + 1 for gateway
+// g.
 constexpr const char* lock_file = "locks";
 constexpr Duration free_id_patience = 30s;
 
@@ -39,6 +41,7 @@ Expected<LocalGateways> LocalGateways::open(const std::filesystem::path& cluster
   auto seeds = load_key_seeds(cluster_directory / "keys" / "gateways");
   KEELHOLD_TRY(seeds);
   local->seeds_ = std::move(*seeds);
+  local->has_all_keys_ = true;
   return local;
 }
 
@@ -91,6 +94,26 @@ Expected<Descriptor> LocalGateways::claim(GatewayId first, std::size_t count, Du
   if (!held || *held) return held;
   return failure("another `bench`, `transfer` or `gateway` is acting as {}: wait for it to end",
                  count == 1 ? fmt::format("gateway {}", first) : "one of these gateways");
+}
+
+Expected<bool> LocalGateways::claim_unnamed_requests(GatewayId gateway) const {
+  const Opening& opening = cluster_.genesis().opening;
+  if (!has_all_keys_ || gateway >= opening.gateways) return false;
+  // Not beside the outbox, or both would be lost together and another gateway would pay its keys again.
+  const std::filesystem::path note =
+      state_directory_.parent_path() / fmt::format("default-gateway-{}", gateway % opening.institutions);
+  const auto held = lock(0, 1, free_id_patience);
+  KEELHOLD_TRY(held);
+  if (!*held) return failure("another process keeps {} locked", state_directory_.string());
+  const Bytes own = with_checksum(gateway);
+  if (::access(note.c_str(), F_OK) == 0 || errno != ENOENT) {
+    const auto noted = load_file(note, kib);
+    KEELHOLD_TRY(noted);
+    if (*noted != own) return false;
+  }
+  // Also if it is there, since its writer may have ended before the sync.
+  KEELHOLD_TRY(store_file(note, own, Readers::owner));
+  return true;
 }
 
 Expected<TransferId> LocalGateways::lowest_free_id() const {

@@ -34,6 +34,10 @@ class LocalGateways {
   // doing so until the descriptor is closed, and waits up to `patience` for them to finish.
   Expected<Descriptor> claim(GatewayId first, std::size_t count, Duration patience) const;
 
+  // Whether this gateway serves the requests that name none. In a directory that has the opening's keys, as
+  // `up` makes it, each institution's first gateway to ask does, for good. Anywhere else none does.
+  Expected<bool> claim_unnamed_requests(GatewayId gateway) const;
+
   // Above every block that was set aside.
   Expected<TransferId> lowest_free_id() const;
   // The first id of a new block.
@@ -51,6 +55,7 @@ class LocalGateways {
   Expected<TransferId> raise_lowest_free_id(const std::function<TransferId(TransferId)>& raise) const;
 
   Cluster cluster_;
+  bool has_all_keys_ = false;
   GatewayId first_ = 0;  // whose seed is the first
   std::vector<KeySeed> seeds_;
   std::filesystem::path state_directory_;

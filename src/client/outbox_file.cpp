@@ -3,9 +3,9 @@
 #include <sqlite3.h>
 
 #include <cerrno>
-#include <set>
 
 #include "base/hash.hpp"
+#include "io/descriptor.hpp"
 
 namespace keelhold {
 namespace {
@@ -28,6 +28,11 @@ constexpr const char* schema = R"(
   CREATE TABLE keys (bucket INTEGER NOT NULL, record BLOB NOT NULL);
   CREATE INDEX keys_by_bucket ON keys (bucket);
 )";
+
+// The two bytes of SQLite's header that give the journal's mode.
+constexpr int mode_offset = 18;
+constexpr std::array<u8, 2> rollback_mode{1, 1};
+constexpr std::array<u8, 2> wal_mode{2, 2};
 
 struct Bucket {
   u32 number = 0;
@@ -75,13 +80,16 @@ void OutboxFile::close() {
   for (const auto& [sql, statement] : std::exchange(statements_, {})) sqlite3_finalize(statement);
   // Leave a damaged file and its log as they were found.
   if (damage_ && handle_ != nullptr) sqlite3_db_config(handle_, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  if (!damage_ && !has_failed_) (void)execute("PRAGMA journal_mode = DELETE");
   sqlite3_close(std::exchange(handle_, nullptr));
 }
 
 Expected<OutboxContents> OutboxFile::open() {
   if (sqlite3_open(path_.c_str(), &handle_) != SQLITE_OK) return last_error();
+  has_failed_ = true;
+  KEELHOLD_TRY(check_header());
   KEELHOLD_TRY(execute(settings));
-  KEELHOLD_TRY(create_if_empty());
+  KEELHOLD_TRY(create_or_check_schema());
   const auto records = select<Record>("SELECT rowid, record FROM gateway");
   KEELHOLD_TRY(records);
   if (records->size() != 1) return damaged("its first record is missing");
@@ -93,10 +101,9 @@ Expected<OutboxContents> OutboxFile::open() {
 
   OutboxContents contents{.next_id = record_.next_id, .state = record_.state};
   u64 total = 0;
-  const auto transfers = select<Waiting>("SELECT rowid, record FROM transfers");
+  const auto transfers = select<Transfer>("SELECT rowid, record FROM transfers");
   KEELHOLD_TRY(transfers);
-  for (const auto& [rowid, checksum, waiting] : *transfers) {
-    const Transfer& transfer = waiting.transfer;
+  for (const auto& [rowid, checksum, transfer] : *transfers) {
     if (rowid != transfer.id) return damaged("a transfer is filed under another id");
     contents.transfers.push_back(transfer);
     transfer_checksums_[transfer.id] = checksum;
@@ -118,16 +125,44 @@ Expected<OutboxContents> OutboxFile::open() {
     total += bucket.sum;
   }
   if (total != record_.total) return damaged("rows are missing, or out of date");
+  has_failed_ = false;
   return contents;
 }
 
-Expected<> OutboxFile::create_if_empty() {
+// Through SQLite's own descriptor, since closing another would drop this process's locks.
+Expected<> OutboxFile::check_header() {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(handle_, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  if (file == nullptr || file->pMethods == nullptr ||
+      file->pMethods->xLock(file, SQLITE_LOCK_SHARED) != SQLITE_OK)
+    return failure("outbox {} is locked: check that no other process has it open", path_.string());
+  const std::unique_ptr<sqlite3_file, void (*)(sqlite3_file*)> unlock(
+      file, [](sqlite3_file* locked) { locked->pMethods->xUnlock(locked, SQLITE_LOCK_NONE); });
+  std::array<u8, 2> mode{};
+  const int status = file->pMethods->xRead(file, mode.data(), mode.size(), mode_offset);
+  if (status == SQLITE_IOERR_SHORT_READ) return {};
+  if (status != SQLITE_OK) return failure("outbox {}: a read failed. Check its disk", path_.string());
+  if (mode == wal_mode) return {};
+  // A power cut in the very first commit leaves a journal, with which SQLite undoes it.
+  std::error_code ignored;
+  if (mode != rollback_mode && !std::filesystem::exists(path_.string() + "-journal", ignored))
+    return damaged("its header is wrong");
+  const std::string log = path_.string() + "-wal";
+  if (::rename(log.c_str(), (log + ".of-another-outbox").c_str()) != 0 && errno != ENOENT)
+    return system_failure("cannot set aside", log);
+  return {};
+}
+
+Expected<> OutboxFile::create_or_check_schema() {
   KEELHOLD_TRY(execute("BEGIN IMMEDIATE"));
-  bool is_empty = true;
-  KEELHOLD_TRY(run("SELECT 1 FROM sqlite_schema", 0, {}, [&](sqlite3_stmt* /*row*/) {
-    is_empty = false;
+  std::string found = "\n";
+  KEELHOLD_TRY(run("SELECT sql FROM sqlite_schema ORDER BY rowid", 0, {}, [&](sqlite3_stmt* row) {
+    const auto* sql = reinterpret_cast<const char*>(sqlite3_column_text(row, 0));
+    found += fmt::format("  {};\n", sql != nullptr ? sql : "");
     return Expected<>();
   }));
+  const bool is_empty = found == "\n";
+  if (!is_empty && found != schema) return damaged("its tables are not an outbox's");
   if (is_empty) {
     KEELHOLD_TRY(execute(schema));
     KEELHOLD_TRY(write_record());
@@ -146,15 +181,15 @@ Expected<> OutboxFile::commit(const Changes& changes) {
 Expected<> OutboxFile::write(const Changes& changes) {
   KEELHOLD_TRY(execute("BEGIN"));
   if (changes.state) record_.state = *changes.state;
-  std::set<TransferId> keyed_ids;
+  record_.running_time += changes.running_time;
   for (const Keyed& keyed : changes.keys) {
     for (const Transfer& transfer : keyed.transfers) {
-      keyed_ids.insert(keyed_ids.end(), transfer.id);
       if (keyed.saved == never) KEELHOLD_TRY(pin(transfer.id));
     }
   }
   for (const Transfer& transfer : changes.to_save) {
-    const Sealed row(Waiting{transfer, keyed_ids.contains(transfer.id)});
+    if (transfer_checksums_.contains(transfer.id)) continue;
+    const Sealed row(transfer);
     KEELHOLD_TRY(run("INSERT INTO transfers VALUES (?1, ?2)", transfer.id, row.bytes));
     transfer_checksums_[transfer.id] = row.checksum;
     record_.total += row.checksum;
@@ -165,13 +200,12 @@ Expected<> OutboxFile::write(const Changes& changes) {
     KEELHOLD_TRY(run("DELETE FROM transfers WHERE id = ?1", id));
     if (const auto row = transfer_checksums_.extract(id)) record_.total -= row.mapped();
   }
-  for (const Keyed& keyed : changes.keys) {
+  for (Keyed keyed : changes.keys) {
+    keyed.running_time = record_.running_time;
     const Sealed row(keyed);
     const u32 bucket = bucket_of(keyed.key);
     KEELHOLD_TRY(run("INSERT INTO keys VALUES (?1, ?2)", bucket, row.bytes));
     KEELHOLD_TRY(add_to_bucket(bucket, row.checksum));
-    // A key that is rescued from a damaged file may have lost its transfers' rows. Their ids are still taken.
-    for (const Transfer& named : keyed.transfers) record_.next_id = std::max(record_.next_id, named.id + 1);
     // A damaged old key stops later payments. These ones have been checked, and may go ahead.
     if (auto expired = expire_two_keys(changes.oldest_kept); !expired && !damage_) return expired;
   }
@@ -208,7 +242,10 @@ Expected<> OutboxFile::expire_two_keys(Time oldest_kept) {
   const auto oldest = select<Keyed>("SELECT rowid, record FROM keys ORDER BY rowid LIMIT 2");
   KEELHOLD_TRY(oldest);
   for (const auto& [rowid, checksum, keyed] : *oldest) {
-    if (keyed.saved != never && keyed.saved >= oldest_kept) continue;
+    // Every clock may be wrong together, the ledger's too.
+    const bool is_old =
+        keyed.saved < oldest_kept && record_.running_time - keyed.running_time >= key_lifetime;
+    if (keyed.saved != never && !is_old) continue;
     if (keyed.saved == never || is_needed(keyed)) {
       // To the end of the queue, or two of these would stop all others from expiring.
       KEELHOLD_TRY(run("UPDATE keys SET rowid = (SELECT max(rowid) + 1 FROM keys) WHERE rowid = ?1", rowid));
@@ -236,35 +273,6 @@ Expected<std::vector<Transfer>> OutboxFile::find(std::string_view key) {
     if (row.value.key == key) return std::move(row.value.transfers);
   }
   return {};
-}
-
-Expected<> OutboxFile::check() {
-  KEELHOLD_TRY(run("PRAGMA integrity_check(1)", 0, {}, [this](sqlite3_stmt* row) -> Expected<> {
-    const auto* said = reinterpret_cast<const char*>(sqlite3_column_text(row, 0));
-    if (said != nullptr && std::string_view(said) == "ok") return {};
-    return errno == EIO ? failure("outbox {} cannot be read", path_.string())
-                        : damaged("its pages do not fit");
-  }));
-  for (u32 bucket = 0; bucket < bucket_count; ++bucket) KEELHOLD_TRY(read_bucket(bucket));
-  return {};
-}
-
-Expected<OutboxFile::IntactRows> OutboxFile::intact_rows() {
-  const auto gather = [this]<class T>(const char* sql, std::vector<T>& values) {
-    // Damage ends the scan, and what came before it is kept.
-    const auto scanned = run(sql, 0, {}, [&](sqlite3_stmt* statement) {
-      if (auto row = unseal<T>(statement)) values.push_back(std::move(row->first));
-      return Expected<>();
-    });
-    return has_read_failed_ ? scanned : Expected<>();
-  };
-  IntactRows rows;
-  KEELHOLD_TRY(gather("SELECT rowid, record FROM transfers", rows.waiting));
-  KEELHOLD_TRY(gather("SELECT rowid, record FROM keys", rows.keys));
-  const auto id_of = [](const Waiting& waiting) { return waiting.transfer.id; };
-  std::ranges::sort(rows.waiting, {}, id_of);
-  rows.waiting.erase(std::ranges::unique(rows.waiting, {}, id_of).begin(), rows.waiting.end());
-  return rows;
 }
 
 Expected<> OutboxFile::execute(const char* sql) {
@@ -307,21 +315,18 @@ Expected<std::vector<OutboxFile::Row<T>>> OutboxFile::select(const char* sql, u6
 
 tl::unexpected<Error> OutboxFile::last_error() {
   // SQLite reports EIO from a read as a corrupt database.
-  has_read_failed_ = errno == EIO;
+  const bool has_read_failed = errno == EIO;
   const std::string said = sqlite3_errmsg(handle_);
   constexpr std::array signs_of_damage{SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR,   SQLITE_CONSTRAINT,
                                        SQLITE_TOOBIG,  SQLITE_SCHEMA, SQLITE_MISMATCH};
-  if (!has_read_failed_ && std::ranges::count(signs_of_damage, sqlite3_errcode(handle_)) > 0)
+  if (!has_read_failed && std::ranges::count(signs_of_damage, sqlite3_errcode(handle_)) > 0)
     return damaged(said);
   return failure("outbox {}: {}. Check its disk and its owner, and that no other process has it open",
-                 path_.string(), has_read_failed_ ? "a read failed" : said);
+                 path_.string(), has_read_failed ? "a read failed" : said);
 }
 
 tl::unexpected<Error> OutboxFile::damaged(std::string_view how) {
-  damage_ = Error{fmt::format(
-      "outbox {} is damaged ({}). Stop the gateway and put an intact copy back; if there is none, run "
-      "`keelhold outbox resume`, and after that check open orders against the statement",
-      path_.string(), how)};
+  damage_ = Error{fmt::format("outbox {} is damaged ({}). {}", path_.string(), how, without_a_good_outbox)};
   return tl::unexpected(*damage_);
 }
 

@@ -18,6 +18,9 @@ namespace keelhold {
 // are hashed into buckets with a sum each, and one record has the total of those sums and of the other rows.
 // Opening checks that total; looking for a key checks the key's whole bucket.
 //
+// SQLite lays any `-wal` file that it finds over the database, even another's. So closing takes the file out
+// of WAL mode, and a log that is found beside such a file is set aside.
+//
 // A key outlives its term while one of its transfers waits, and for ever once a key that never expires has
 // named one. Its caller is told to retry a held payment after the release, however late that comes.
 class OutboxFile {
@@ -26,6 +29,7 @@ class OutboxFile {
     std::string key;
     Time saved;  // `never` for one that does not expire
     std::vector<Transfer> transfers;
+    Duration running_time{};  // the file's, when it was saved. Set by commit()
   };
 
   struct Changes {
@@ -33,18 +37,12 @@ class OutboxFile {
     std::vector<Transfer> to_save;
     std::vector<TransferId> to_forget;
     std::vector<Keyed> keys;
-    Time oldest_kept;  // of the keys
+    Time oldest_kept;         // of the keys
+    Duration running_time{};  // since the last commit, by a clock that nobody sets
   };
 
-  struct Waiting {
-    Transfer transfer;
-    bool has_key = false;  // whether a key of the same commit named it
-  };
-
-  struct IntactRows {
-    std::vector<Waiting> waiting;  // by increasing id
-    std::vector<Keyed> keys;
-  };
+  // An idempotency key is remembered for at least this long, by the date and in running time.
+  static constexpr Duration key_lifetime = 30 * 24h;
 
   OutboxFile(std::filesystem::path path, const Digest& ledger, GatewayId gateway);
   OutboxFile(const OutboxFile&) = delete;
@@ -57,10 +55,6 @@ class OutboxFile {
   Expected<> commit(const Changes& changes);
   // Empty only if it is certain that the key was never saved, or has expired.
   Expected<std::vector<Transfer>> find(std::string_view key);
-  // Reads every key.
-  Expected<> check();
-  // Fails if a read does, since that is no damage.
-  Expected<IntactRows> intact_rows();
 
   // Set once a call has failed because of what is stored, and not because the disk would not answer.
   const std::optional<Error>& damage() const { return damage_; }
@@ -72,6 +66,7 @@ class OutboxFile {
     TransferId next_id = 1;
     OutboxState state;
     u64 total = 0;
+    Duration running_time{};
   };
 
   template <class T>
@@ -81,7 +76,8 @@ class OutboxFile {
     T value;
   };
 
-  Expected<> create_if_empty();
+  Expected<> check_header();
+  Expected<> create_or_check_schema();
   Expected<> write(const Changes& changes);
   Expected<> write_record();
   Expected<std::vector<Row<Keyed>>> read_bucket(u32 bucket);
@@ -109,7 +105,6 @@ class OutboxFile {
   std::map<const char*, sqlite3_stmt*> statements_;  // by the literal that each was prepared from
   std::optional<Error> damage_;
   bool has_failed_ = false;
-  bool has_read_failed_ = false;  // whether that caused the last error
 };
 
 }  // namespace keelhold

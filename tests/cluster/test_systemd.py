@@ -97,7 +97,7 @@ def test_the_hardened_units_carry_a_cluster(machine):
     machine.run(f"""keelhold admin admit-gateway {DIR} --gateway 40 --institution 0 --public-key $(cat /public-key)
         cp /var/lib/keelhold/genesis /var/lib/keelhold-gateway/40
         systemctl enable --now keelhold-gateway@40""")
-    pay = """curl -sSf --retry 9 --retry-all-errors 127.0.0.1:8470/v1/transfers -H 'Idempotency-Key: k' \
+    pay = """curl -sSf --retry 9 --retry-all-errors 127.0.0.1:8470/v1/transfers -H 'Idempotency-Key: k' -H 'Keelhold-Gateway: 40' \
         --json '{"debit": "0", "credit": "2", "amount": "7"}'"""
     paid = machine.run(pay)
     machine.run("systemctl kill --signal=KILL keelhold-gateway@40")

@@ -3,8 +3,6 @@
 namespace keelhold::sim {
 namespace {
 
-using IfBehind = GatewaySession::IfBehind;
-
 // Fewer than a member sends, since they all take room in the vaults.
 constexpr u64 most_keys = 60;
 
@@ -13,16 +11,15 @@ constexpr u64 most_keys = 60;
 // The real Gateway, with keys kept as the HTTP service keeps them: in the same write as their transfers.
 class GatewayFaults::Process final : DoorLinks, Outbox {
  public:
-  Process(GatewayFaults& owner, Disk& disk, IfBehind if_behind)
+  Process(GatewayFaults& owner, Disk& disk)
       : owner_(owner),
         stage_(owner.world_.stage),
         disk_(disk),
-        is_resuming_(if_behind == IfBehind::resume),
         runtime_(stage_.scheduler, stage_.runtime_options(fmt::format("gateway {}", owner.id_), 0s)),
         node_(stage_.network, runtime_, first_outside_site + owner.id_ * sites_per_seat),
         trust_(stage_.cluster()),
         gateway_(owner.id_, TestCluster::gateway_key(owner.id_), trust_, runtime_, *this, *this) {
-    gateway_.start(never, [](const auto& /*header*/) {}, {}, if_behind);
+    gateway_.start(never, [](const auto& /*header*/) {});
     runtime_.drive([this] { return gateway_.poll(); });
   }
 
@@ -36,10 +33,8 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
       if (key == owner_.last_key_ && reply.fate == Fate::decided) owner_.has_healed_ = true;
     };
     if (const auto known = disk_.keys.find(key); known != disk_.keys.end()) {
-      const auto done = [tell, asked = known->second](const auto& reply) { tell(reply_to(asked, reply)); };
-      return gateway_.look_up(known->second.id, runtime_.now() + 2s, done).has_value();
+      return gateway_.ask_again(known->second, runtime_.now() + 2s, tell).has_value();
     }
-    if (key < owner_.first_open_key_) return false;
     const AccountId own = owner_.id_ % owner_.world_.plan.shape.opening.institutions;
     saving_.push_back(key);
     if (gateway_.transfer(std::array{Payment{own, own + 1, 1}}, never,
@@ -50,6 +45,7 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
     return false;
   }
 
+  bool is_started() const { return gateway_.is_started(); }
   bool is_refusing() const { return gateway_.refusal().has_value(); }
 
  private:
@@ -72,18 +68,16 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
       disk_.next_id = transfer.id + 1;
       disk_.state.add({transfer.origin, transfer.id + 1});
       owner_.taken_[{transfer.origin, transfer.id}] = {key, {transfer, stage_.now()}};
+      std::erase_if(owner_.paying_outboxes_, [&](const auto& one) { return one.first == transfer.origin; });
+      owner_.paying_outboxes_.emplace_front(transfer.origin, disk_);
+      owner_.outboxes_tried_ = 0;
       saving_.pop_front();
     };
     runtime_.submit(Queue::log, write, std::move(saved));
   }
 
   void save_state(const OutboxState& state, std::function<void()> saved) override {
-    const auto write = [this, state] {
-      disk_.state = state;
-      // As the guide says, the member checks its orders against the statement once `resume` has taken effect.
-      if (std::exchange(is_resuming_, false)) owner_.first_open_key_ = owner_.next_key_;
-    };
-    runtime_.submit(Queue::log, write, std::move(saved));
+    runtime_.submit(Queue::log, [this, state] { disk_.state = state; }, std::move(saved));
   }
 
   void forget(TransferId id) override {
@@ -97,7 +91,6 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
   GatewayFaults& owner_;
   Stage& stage_;
   Disk& disk_;
-  bool is_resuming_;
   FakeRuntime runtime_;
   FakeNode node_;
   Trust trust_;
@@ -145,8 +138,8 @@ void GatewayFaults::strike(Machine& machine) {
   machine.process.reset();
   const u64 choice = random_.below(100);
   if (is_refusing && choice < 30) {
-    note("outboxes resumed");
-    return resume(machine);
+    note("good outboxes sought");
+    return try_an_outbox_that_paid(machine);
   }
   if (choice < 60) {
     note("outboxes restored or copied");
@@ -161,25 +154,26 @@ void GatewayFaults::strike(Machine& machine) {
   if (random_.percent(85)) start(machine);
 }
 
-void GatewayFaults::start(Machine& machine, IfBehind if_behind) {
-  machine.process = std::make_unique<Process>(*this, machine.disk, if_behind);
+void GatewayFaults::start(Machine& machine) {
+  machine.process = std::make_unique<Process>(*this, machine.disk);
 }
 
-void GatewayFaults::resume(Machine& machine) {
+void GatewayFaults::try_an_outbox_that_paid(Machine& machine) {
   // As the guide says, every other process is stopped first.
   for (Machine& one : machines_) one.process.reset();
-  if (machine.disk.is_damaged) machine.disk = {};
-  start(machine, IfBehind::resume);
+  machine.disk = paying_outboxes_.empty()
+                     ? Disk{}
+                     : paying_outboxes_[outboxes_tried_++ % paying_outboxes_.size()].second;
+  start(machine);
 }
 
 void GatewayFaults::heal() {
-  if (!last_key_) {
-    resume(machines_[0]);
-    last_key_ = next_key_;
-  }
-  if (has_healed_) return machines_[0].process.reset();
-  machines_[0].process->post(*last_key_);
-  world_.stage.scheduler.after(1s, [this] { heal(); });
+  Machine& machine = machines_[0];
+  if (has_healed_) return machine.process.reset();
+  if (!last_key_ || machine.process->is_refusing()) try_an_outbox_that_paid(machine);
+  last_key_ = next_key_;
+  machine.process->post(*last_key_);
+  world_.stage.scheduler.after(machine.process->is_started() ? 1000ms : 100ms, [this] { heal(); });
 }
 
 Expected<> GatewayFaults::check(std::span<const JournalEntry> journal) {

@@ -5,7 +5,7 @@
 namespace keelhold::sim {
 
 // A careless member, whose gateway follows the honest ones. It runs that gateway on two machines at once,
-// sends a key to either, loses, copies, restores and damages their outboxes, and resumes them. All its
+// sends a key to either, and loses, copies, restores and damages their outboxes. All its
 // payments are equal, so only their origin tells them apart. No key may be paid twice, or be told another's
 // outcome.
 class GatewayFaults {
@@ -15,7 +15,7 @@ class GatewayFaults {
   GatewayFaults(const GatewayFaults&) = delete;
   ~GatewayFaults();
 
-  // After the storm one machine is resumed, and must then get a verdict on a new payment.
+  // After the storm one machine is given a good outbox, and must then get a verdict on a new payment.
   bool has_healed() const { return has_healed_; }
   // Also enters into the world's record what was sent, so that the other checks can explain the journal.
   Expected<> check(std::span<const JournalEntry> journal);
@@ -45,8 +45,8 @@ class GatewayFaults {
 
   void act_later();
   void strike(Machine& machine);
-  void start(Machine& machine, GatewaySession::IfBehind if_behind = GatewaySession::IfBehind::refuse);
-  void resume(Machine& machine);
+  void start(Machine& machine);
+  void try_an_outbox_that_paid(Machine& machine);
   void heal();
 
   World& world_;
@@ -55,9 +55,11 @@ class GatewayFaults {
   std::array<Machine, 2> machines_;
   std::vector<Disk> backups_{Disk{}};
   Key next_key_ = 0;
-  // A member that resumes has checked its older orders by hand, and sends none of them anew.
-  Key first_open_key_ = 0;
-  std::optional<Key> last_key_;  // the one that shows that it has healed
+  // Each process's outbox as of its last payment, newest first. One of them has every payment of the
+  // ledger's.
+  std::deque<std::pair<Origin, Disk>> paying_outboxes_;
+  std::size_t outboxes_tried_ = 0;  // since the last payment was saved
+  std::optional<Key> last_key_;     // the one that shows that it has healed
   std::map<std::pair<Origin, TransferId>, Taken> taken_;
   std::vector<std::pair<Key, TransferReply>> told_;
   bool has_healed_ = true;

@@ -147,7 +147,8 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
          [&] { return clock_faults.has_healed(); });
   expect(world, "a seat is not whole after a stolen warden", rebuild_limit,
          [&] { return thief.has_healed(); });
-  expect(world, "a resumed gateway cannot pay", answer_limit, [&] { return careless.has_healed(); });
+  expect(world, "a gateway with a good outbox cannot pay", answer_limit,
+         [&] { return careless.has_healed(); });
   operators.finish();
   workload.finish();
   await_answers(world);

@@ -17,22 +17,15 @@ interface Decided extends Required<Payment> {
 export type Outcome =
   | ({ status: "settled" } & Decided)
   | ({ status: "declined"; reason: "invalid" | "forbidden" | "insufficient_funds" } & Decided)
-  /** This outbox will never send it, but another copy may have, or may yet. Ask the gateway's owner before using a new key. */
-  | { status: "discarded"; id: bigint; detail: string }
+  /** It was held back and given up. Nothing has moved under its key, and nothing will. */
+  | { status: "discarded"; id: bigint; position: bigint; detail: string }
   /** Unpaid, unless by another copy of the outbox. It waits for the gateway's owner to release or discard it; ask again after that. */
-|{
-  status: 'held';
-  id: bigint;
-  origin?: string;
-  detail: string
-}
+  | { status: "held"; id: Id; detail: string }
   /** No failure: it may have settled, or yet settle. Call again with the same key. */
-|{
-  status: 'unknown';
-  id?: bigint;
-  origin?: string;
-  detail: string
-};
+  | { status: "unknown"; id?: Id; detail: string };
+
+/** A number once it has a verdict. Before that it is one word with its origin, as "17-8812": store all of it. */
+export type Id = bigint | string;
 
 /** The gateway that a request is meant for. Any other refuses it, since keys and ids are each gateway's own. */
 export interface Via {
@@ -93,17 +86,14 @@ export class Gateway {
     return reply?.body.transfers ?? payments.map(() => ({ status: "unknown", detail: trouble }));
   }
 
-  /**
-   * Give the `origin` that came with an `unknown` or `held` id, since another payment may have got that id.
-   */
-  async lookUp(id: bigint, via: Via, origin?: string): Promise<Outcome> {
-    const query = origin === undefined ? '' : `?origin=${encodeURIComponent(origin)}`;
-    return this.read(`/v1/transfers/${id}${query}`, gatewayHeader(via));
+  /** Give the id as it was told. */
+  async lookUp(id: Id, via: Via): Promise<Outcome> {
+    return this.read(`/v1/transfers/${encodeURIComponent(String(id))}`, gatewayHeader(via));
   }
 
   /** A fresh proof of the transfer's verdict, for verifyReceipt(). */
-  async receipt(id: bigint, via: Via): Promise<string> {
-    return this.read(`/v1/transfers/${id}/receipt`, gatewayHeader(via));
+  async receipt(id: Id, via: Via): Promise<string> {
+    return this.read(`/v1/transfers/${encodeURIComponent(String(id))}/receipt`, gatewayHeader(via));
   }
 
   balance(account: bigint): Promise<Balance> {
@@ -194,6 +184,7 @@ async function exchange(url: URL, request: RequestInit, timeoutMs: number): Prom
 }
 
 function revive(name: string, value: any) {
+  if (name === "id" && value.includes("-")) return value;
   if (BIG_FIELDS.has(name)) return BigInt(value);
   return name === "time" ? new Date(value) : value;
 }

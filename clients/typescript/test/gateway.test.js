@@ -72,6 +72,6 @@ test("without a key or a gateway's number, nothing is sent", async () => {
 });
 
 test("a payment that is held back is reported at once", async () => {
-  const [outcome, seen] = await against([answer(202, "application/json", { id: "7", status: "held" })], pay);
-  assert.deepEqual([outcome.status, seen.length], ["held", 1]);
+  const [outcome, seen] = await against([answer(202, "application/json", { id: "7-8812", status: "held" })], pay);
+  assert.deepEqual([outcome.status, outcome.id, seen.length], ["held", "7-8812", 1]);
 });

@@ -36,7 +36,7 @@ Gateway::Gateway(GatewayId id, SigningKey key, Trust& trust, Runtime& runtime, D
       tagger_(cluster_, key_),
       router_(trust, runtime, links, key_, [this] { return sign({ReadNextId{}}); }) {}
 
-void Gateway::start(Time deadline, OnHeader done, OnTransfer late, GatewaySession::IfBehind if_behind) {
+void Gateway::start(Time deadline, OnHeader done, OnTransfer late) {
   late_ = std::move(late);
   OutboxContents contents = outbox_.recover();
   for (const Transfer& transfer : contents.transfers) {
@@ -47,16 +47,14 @@ void Gateway::start(Time deadline, OnHeader done, OnTransfer late, GatewaySessio
   // The outbox may have skipped ids that neither it nor the ledger has a payment for.
   next_id_ = std::max(next_id_, contents.state.held_below);
   starting_ = Waiter<std::optional<AttestedHeader>>::make(deadlines_, deadline, {}, std::move(done));
-  session_.start(std::move(contents.state), if_behind);
+  session_.start(std::move(contents.state));
   send_orders();
 }
 
 void Gateway::send_session_order() {
   auto operations = session_.take_question();
   if (!operations) return;
-  Request request =
-      sign(std::move(*operations), session_.question_number(), std::max(floor(), session_.question_floor()));
-  router_.submit(std::move(request), [this](const Answer& answer) {
+  router_.submit(sign(std::move(*operations)), [this](const Answer& answer) {
     note_ledger_time(answer);
     const OperationResult& next_id = answer.result.operations.front();
     if (next_id.outcome != Outcome::ok) {
@@ -93,25 +91,57 @@ void Gateway::resolve_held() {
     for (const auto& entry : unsettled_) {
       const TransferId id = entry.first;
       if (id >= session_.held_below()) break;
-      find_verdict(id, attested, [this, id](TransferReply last_word) { settle(id, last_word); }, always);
+      settle_from_journal(id, attested);
     }
   };
   ask({ReadGateway{GatewayField::session_token}, std::move(on_result), always});
 }
 
-Expected<> Gateway::release(TransferId id, Time deadline, OnTransfers done) {
-  KEELHOLD_TRY(check_can_pay(1));
-  const Transfer old = held_.contains(id) ? held_.at(id) : Transfer{};
-  // First, so that no crash can leave it both held and paid.
-  KEELHOLD_TRY(discard(id));
-  return transfer(std::array{Payment{old.debit, old.credit, old.amount, old.reference}}, deadline,
-                  std::move(done));
+Expected<> Gateway::release(std::span<const TransferId> ids, Time deadline, OnTransfers done) {
+  return replace_held(ids, /*pays=*/true, deadline, std::move(done));
 }
 
-Expected<> Gateway::discard(TransferId id) {
-  if (held_.erase(id) == 0) return failure("gateway {} holds back no payment with id {}", id_, id);
-  outbox_.forget(id);
+Expected<> Gateway::discard(std::span<const TransferId> ids, Time deadline, OnTransfers done) {
+  return replace_held(ids, /*pays=*/false, deadline, std::move(done));
+}
+
+Expected<> Gateway::replace_held(std::span<const TransferId> ids, bool pays, Time deadline,
+                                 OnTransfers done) {
+  KEELHOLD_TRY(check_can_pay(ids.size()));
+  std::set<TransferId> chosen;
+  for (const TransferId id : ids) {
+    if (!held_.contains(id) || !chosen.insert(id).second)
+      return failure("gateway {} holds back no payment with id {}", id_, id);
+  }
+  released_.merge(chosen);
+  std::vector<Transfer> replaced;
+  std::vector<Payment> payments;
+  for (const TransferId id : ids) {
+    const Transfer& old = replaced.emplace_back(held_.extract(id).mapped());
+    payments.push_back({old.debit, old.credit, pays ? old.amount : 0, old.reference});
+  }
+  take_in(payments, replaced, deadline, std::move(done), {});
   return {};
+}
+
+void Gateway::hold_again(const Transfer& transfer, Time deadline, OnTransfer done) {
+  const auto may_hold = [this, id = transfer.id] {
+    return !refusal() && !unsettled_.contains(id) && !released_.contains(id);
+  };
+  auto waiter = Waiter<TransferReply>::make(deadlines_, may_hold() ? deadline : runtime_.now(), {transfer},
+                                            std::move(done));
+  if (!may_hold()) return;
+  outbox_.save({&transfer, 1}, [=, this] {
+    if (!may_hold()) return waiter->tell({transfer});
+    held_.emplace(transfer.id, transfer);
+    waiter->tell({transfer, Fate::held});
+  });
+}
+
+std::optional<Error> Gateway::refusal() const {
+  if (auto refused = session_.refusal()) return refused;
+  if (~next_id_ >= limits::id_window + limits::operations_per_request) return std::nullopt;
+  return Error{fmt::format("gateway {} has run out of ids. Have the operators retire the number", id_)};
 }
 
 Expected<> Gateway::check_can_pay(std::size_t payments) const {
@@ -126,6 +156,12 @@ Expected<> Gateway::check_can_pay(std::size_t payments) const {
 Expected<> Gateway::transfer(std::span<const Payment> payments, Time deadline, OnTransfers done,
                              OnSaved saved) {
   KEELHOLD_TRY(check_can_pay(payments.size()));
+  take_in(payments, {}, deadline, std::move(done), std::move(saved));
+  return {};
+}
+
+void Gateway::take_in(std::span<const Payment> payments, std::span<const Transfer> replaced, Time deadline,
+                      OnTransfers done, OnSaved saved) {
   auto batch = std::make_shared<Batch>(Batch{.undecided = payments.size(), .done = std::move(done)});
   batch->called = runtime_.now();
   std::vector<Transfer> transfers;
@@ -139,16 +175,18 @@ Expected<> Gateway::transfer(std::span<const Payment> payments, Time deadline, O
     unsettled_.emplace_hint(unsettled_.end(), transfer.id, Unsettled{transfer, batch});
   }
   session_.on_saving(next_id_);
-  outbox_.save(transfers,
-               [this, batch, deadline, saved = std::move(saved)] { on_saved(batch, deadline, saved); });
-  return {};
+  saving_.push_back(batch);
+  auto then = [this, batch, deadline, saved = std::move(saved)] { on_saved(batch, deadline, saved); };
+  if (replaced.empty()) return outbox_.save(transfers, std::move(then));
+  outbox_.save_releases(replaced, transfers, std::move(then));
 }
 
 void Gateway::on_saved(const std::shared_ptr<Batch>& batch, Time deadline, const OnSaved& saved) {
+  if (!saving_.empty() && saving_.front() == batch) saving_.pop_front();
   for (const TransferReply& reply : batch->replies) unsent_.push_back(reply.transfer.id);
   saved_below_ = unsent_.back() + 1;
   // Not sooner: "unknown" names the ids, and a crash must not give them to other payments.
-  batch->deadline = deadlines_.add(deadline, [this, batch] { tell(*batch); });
+  if (batch->done) batch->deadline = deadlines_.add(deadline, [this, batch] { tell(*batch); });
   if (saved) saved(batch->replies.front().transfer.id);
   send_orders();
 }
@@ -164,14 +202,30 @@ void Gateway::tell(Batch& batch) {
 
 void Gateway::on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested) {
   if (id < session_.held_below()) return;  // resolve_held() finds out
+  if (!unsettled_.contains(id)) return;    // it was void together with another
   if (is_verdict(result.outcome)) {
     settle(id, {unsettled_.at(id).transfer, Fate::decided, result.outcome, result.position});
   } else if (result.outcome == Outcome::decided_earlier) {
-    find_verdict(id, attested, [this, id](TransferReply last_word) { settle(id, last_word); }, always);
+    settle_from_journal(id, attested);
   } else {
     hold_back();
     unsent_.insert(std::ranges::lower_bound(unsent_, id), id);
   }
+}
+
+// One entry may make any number of ids void, and is fetched once for all of them.
+void Gateway::settle_from_journal(TransferId id, Attested attested) {
+  const auto found = [this, id](const ProvenEntry& proven, const AttestedHeader& /*under*/) {
+    const JournalEntry& entry = proven.entry;
+    if (entry.kind != EntryKind::void_ids) return settle(id, last_word_in(proven, id));
+    const TransferId end = std::max(id + 1, std::min(entry.id + entry.amount, saved_below_));
+    unsent_.erase(std::ranges::lower_bound(unsent_, entry.id), std::ranges::lower_bound(unsent_, end));
+    for (auto next = unsettled_.lower_bound(entry.id); next != unsettled_.end() && next->first < end;
+         next = unsettled_.lower_bound(entry.id)) {
+      settle(next->first, last_word_in(proven, next->first));
+    }
+  };
+  find_entry(id, std::move(attested), found, [this, id] { return unsettled_.contains(id); });
 }
 
 void Gateway::settle(TransferId id, const TransferReply& last_word) {
@@ -193,7 +247,7 @@ void Gateway::settle(TransferId id, const TransferReply& last_word) {
     if (late_) late_(reply);
     if (!is_held) outbox_.forget(id);
   }
-  for (const Asker& asker : settled.askers) asker.found(is_held ? reply : last_word);
+  for (const Asker& asker : settled.askers) asker.found(last_word);
 }
 
 Expected<> Gateway::ask_again(const Transfer& transfer, Time deadline, OnTransfer done) {
@@ -207,36 +261,41 @@ Expected<> Gateway::look_up(TransferId id, Time deadline, OnTransfer done) {
   return inquire(id, std::nullopt, deadline, std::move(done));
 }
 
+TransferReply Gateway::reply_about(Transfer asked, const TransferReply& last_word) const {
+  const auto as_of = [&](const Transfer& other) {
+    Transfer meant = asked;
+    if (meant.origin == 0) meant.origin = other.origin;
+    return meant;
+  };
+  const TransferReply reply = reply_to(as_of(last_word.transfer), last_word);
+  if (reply.fate == Fate::decided) return reply;
+  // If another process has taken the id, that may have been for the same payment.
+  if (refusal()) return {asked};
+  const auto held = held_.find(asked.id);
+  if (held != held_.end() && held->second == as_of(held->second)) return {held->second, Fate::held};
+  return {asked, reply.fate, reply.outcome, reply.position};
+}
+
 Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& contents, Time deadline,
                             OnTransfer done) {
   if (!is_started()) return failure("gateway {} has not heard from the cluster yet", id_);
-  if (const auto refused = refusal(); refused && id >= saved_below_)
-    return failure("the outcome of id {} is unknown, since {}", id, refused->message);
-  if (id == 0 || id >= saved_below_) return failure("gateway {} has never given out id {}", id_, id);
+  if (id == 0) return failure("no transfer has id 0");
   KEELHOLD_TRY(check_room_to_ask());
   const TransferReply unknown{contents.value_or(Transfer{.id = id})};
   auto waiter = Waiter<TransferReply>::make(deadlines_, deadline, unknown, std::move(done));
-  OnTransfer found = [=](const TransferReply& last_word) {
-    if (!contents) return waiter->tell(last_word);
-    Transfer asked = *contents;
-    if (asked.origin == 0) asked.origin = last_word.transfer.origin;
-    waiter->tell(reply_to(asked, last_word));
+  OnTransfer found = [=, this](const TransferReply& last_word) {
+    waiter->tell(contents ? reply_about(*contents, last_word) : last_word);
   };
   auto is_wanted = [waiter] { return waiter->is_waiting(); };
   // Other contents could win the id from the transfer that it was given to, and none may overtake it.
   const auto pending = unsettled_.find(id);
-  if (const auto held = held_.find(id); held != held_.end()) {
-    deadlines_.add(runtime_.now(), std::bind_front(found, TransferReply{held->second, Fate::held}));
-  } else if (pending != unsettled_.end() && refusal()) {
-    // If another process has taken the id, that may have been for the same key. So it is not called void.
-    auto if_executed = [found, own = pending->second.transfer](const TransferReply& last_word) {
-      if (last_word.fate == Fate::decided && last_word.transfer == own) found(last_word);
-    };
-    share_look_up(id, std::nullopt, {std::move(if_executed), std::move(is_wanted)});
-  } else if (pending != unsettled_.end()) {
+  if (pending != unsettled_.end() && !refusal()) {
     // Or a caller that retries all through a stall would make them pile up.
     std::erase_if(pending->second.askers, [](const Asker& asker) { return !asker.is_wanted(); });
     pending->second.askers.push_back({std::move(found), std::move(is_wanted)});
+  } else if (id >= saved_below_) {
+    // Not shared, since `unused` must be no older than the call.
+    ask_about(id, std::nullopt, std::move(found), std::move(is_wanted));
   } else {
     share_look_up(id, refusal() ? std::nullopt : contents, {std::move(found), std::move(is_wanted)});
   }
@@ -245,7 +304,9 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
 
 void Gateway::share_look_up(TransferId id, const std::optional<Transfer>& contents, Asker asker) {
   auto fetch = [this, id, contents] {
-    auto finish = [this, id](const TransferReply& last_word) { look_ups_.finish(id, last_word); };
+    auto finish = [this, id](const TransferReply& last_word) {
+      last_word.fate == Fate::unused ? look_ups_.give_up(id) : look_ups_.finish(id, last_word);
+    };
     ask_about(id, contents, std::move(finish), [this, id] { return look_ups_.is_wanted(id); });
   };
   look_ups_.join(id, std::move(asker), std::move(fetch));
@@ -257,6 +318,8 @@ void Gateway::ask_about(TransferId id, const std::optional<Transfer>& contents, 
     if (contents && is_verdict(result.outcome)) {
       return found({*contents, Fate::decided, result.outcome, result.position});
     }
+    if (!contents && result.outcome == Outcome::ok && id >= result.value)
+      return found({{.id = id}, Fate::unused});
     if (result.outcome == (contents ? Outcome::decided_earlier : Outcome::ok)) {
       return find_verdict(id, attested, found, is_wanted);
     }
@@ -323,10 +386,6 @@ Expected<> Gateway::receipt(TransferId id, Time deadline, OnReceipt done) {
       return waiter->tell(failure("the journal has no entry for id {} of gateway {}", id, id_));
     }
     auto found = [=, this](const ProvenEntry& proven, const AttestedHeader& under) {
-      const auto pending = unsettled_.find(id);
-      if (held_.contains(id) ||
-          (pending != unsettled_.end() && pending->second.transfer != proven.entry.transfer()))
-        return waiter->tell(failure("the entry for id {} is not about the payment that waits under it", id));
       waiter->tell(Receipt{cluster_.id(), proven, under});
     };
     find_entry(id, attested, std::move(found), is_wanted);
@@ -468,15 +527,11 @@ std::vector<TransferId> Gateway::take_unsent(std::size_t most) {
 }
 
 Request Gateway::sign(std::vector<Operation> operations) {
-  return sign(std::move(operations), session_.number(), floor());
-}
-
-Request Gateway::sign(std::vector<Operation> operations, SessionNumber session, TransferId floor) {
   GatewayOrder order{.gateway = id_,
                      .key = key_.public_key(),
-                     .floor = floor,
+                     .floor = floor(),
                      .operations = std::move(operations),
-                     .session = session};
+                     .session = session_.number()};
   order.nonce = draw_nonce(runtime_);
   const Digest digest = digest_of(order);
   return GatewayRequest{std::move(order), cluster_.sign(key_, digest), tagger_.tags(digest)};
@@ -485,6 +540,12 @@ Request Gateway::sign(std::vector<Operation> operations, SessionNumber session, 
 Time Gateway::poll() {
   tagger_.address(router_.members());
   deadlines_.expire_until(runtime_.now());
+  // Their saves may never finish.
+  while (!saving_.empty() && outbox_.damage()) {
+    const auto batch = std::move(saving_.front());
+    saving_.pop_front();
+    tell(*batch);
+  }
   WakeTime wake(runtime_.now());
   look_ups_.poll(wake);
   Time router_wake = router_.poll();

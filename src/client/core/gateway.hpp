@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "client/core/deadlines.hpp"
 #include "client/core/gateway_tracer.hpp"
@@ -41,30 +42,38 @@ class Gateway final : public DoorLogic {
   //
   // The gateway never gives up on a transfer, or the ids after it would run out of window. `late` gets the
   // last word on each one that was reported unknown, or was cut short by a crash, at least once.
-  void start(Time deadline, OnHeader done, OnTransfer late = {},
-             GatewaySession::IfBehind if_behind = GatewaySession::IfBehind::refuse);
+  void start(Time deadline, OnHeader done, OnTransfer late = {});
   bool is_started() const { return is_started_; }
-  // Set if the outbox is damaged or behind the ledger. The gateway then takes no payment, but still reads.
-  std::optional<Error> refusal() const { return session_.refusal(); }
+  // Set if the outbox is damaged or behind the ledger, or no ids are left. The gateway then takes no payment,
+  // but still reads.
+  std::optional<Error> refusal() const;
 
   // Gives the payments consecutive ids, and tells `saved` the first once they are in the outbox. Any number
   // may be given. Each request's worth executes in order, and `done` gets one reply for each, in order.
   Expected<> transfer(std::span<const Payment> payments, Time deadline, OnTransfers done, OnSaved saved = {});
-  // Sends a transfer again, under an id of any age that this gateway has given out. Origin 0 matches any.
+  // Sends a transfer again, under an id of any age. Origin 0 matches any, so then the reply may be about an
+  // equal payment that got the same id.
   Expected<> ask_again(const Transfer& transfer, Time deadline, OnTransfer done);
-  // The same, for a caller that has only the id. Both go on after the deadline, for the sake of a retry.
+  // The ledger's entry for the id, whoever's payment that is: compare its origin with yours. Both calls go on
+  // after the deadline, for the sake of a retry.
   Expected<> look_up(TransferId id, Time deadline, OnTransfer done);
   // Proves the entry that decided the id against today's journal, and needs no start(). `done` gets an error
   // if the cluster has seen no id as high, and nothing if the deadline passed.
   Expected<> receipt(TransferId id, Time deadline, OnReceipt done);
 
-  // Transfers that never executed, and were taken in under an earlier admission or lost their ids to another
-  // program. The ids are spent, so they block nothing. They stay in the outbox until one of the next two is
-  // called.
+  // Transfers that never executed, and were taken in under an earlier admission or genesis file, or lost
+  // their ids to another program. The ids are spent, so they block nothing. They stay in the outbox until
+  // they are released or discarded.
   const std::map<TransferId, Transfer>& held() const { return held_; }
-  // Pays it under a new id.
-  Expected<> release(TransferId id, Time deadline, OnTransfers done);
-  Expected<> discard(TransferId id);
+  // Pays them under new ids, as one call of transfer().
+  Expected<> release(std::span<const TransferId> ids, Time deadline, OnTransfers done);
+  // Releases them with the amount 0. Only the verdict on that keeps every copy of the outbox from paying
+  // them.
+  Expected<> discard(std::span<const TransferId> ids, Time deadline, OnTransfers done);
+  // For a transfer that the outbox had forgotten, and whose entry `recover` then lost. The caller has seen
+  // that its id is spent otherwise, and that it was never released. `done` is told `held` once it is in the
+  // outbox.
+  void hold_again(const Transfer& transfer, Time deadline, OnTransfer done);
 
   Expected<> balance(AccountId account, Time deadline, OnAccount done);
   // The balance, and the newest `lines` transfers that led to it. To turn the page, give an earlier reply's
@@ -136,10 +145,15 @@ class Gateway final : public DoorLogic {
   void on_session_settled(const Attested& attested);
   void resolve_held();
   Expected<> check_can_pay(std::size_t payments) const;
+  Expected<> replace_held(std::span<const TransferId> ids, bool pays, Time deadline, OnTransfers done);
+  void take_in(std::span<const Payment> payments, std::span<const Transfer> replaced, Time deadline,
+               OnTransfers done, OnSaved saved);
   void on_saved(const std::shared_ptr<Batch>& batch, Time deadline, const OnSaved& saved);
   void tell(Batch& batch);
   void on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested);
+  void settle_from_journal(TransferId id, Attested attested);
   void settle(TransferId id, const TransferReply& last_word);
+  TransferReply reply_about(Transfer asked, const TransferReply& last_word) const;
   Expected<> inquire(TransferId id, const std::optional<Transfer>& contents, Time deadline, OnTransfer done);
   void share_look_up(TransferId id, const std::optional<Transfer>& contents, Asker asker);
   void ask_about(TransferId id, const std::optional<Transfer>& contents, OnTransfer found,
@@ -159,7 +173,6 @@ class Gateway final : public DoorLogic {
   bool send_order();
   std::vector<TransferId> take_unsent(std::size_t most);
   Request sign(std::vector<Operation> operations);
-  Request sign(std::vector<Operation> operations, SessionNumber session, TransferId floor);
 
   GatewayId id_;
   SigningKey key_;
@@ -179,6 +192,8 @@ class Gateway final : public DoorLogic {
   TransferId saved_below_ = 0;
   std::map<TransferId, Unsettled> unsettled_;
   std::map<TransferId, Transfer> held_;
+  std::set<TransferId> released_;  // by this process, so perhaps not on disk yet
+  std::deque<std::shared_ptr<Batch>> saving_;
   std::deque<TransferId> unsent_;  // saved, by increasing id
   bool has_recovered_in_flight_ = false;
   std::deque<Ask> asks_;

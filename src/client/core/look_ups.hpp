@@ -29,7 +29,7 @@ class LookUps {
   // Calls that wait for room. One whose deadline passes there has begun no work, and must come back.
   std::size_t in_line() const { return line_.size(); }
 
-  // If the look-up is new, `fetch` runs once there is room. It must lead to finish().
+  // If the look-up is new, `fetch` runs once there is room. It must lead to finish() or give_up().
   void join(TransferId id, Asker asker, std::function<void()> fetch) {
     Call call{id, std::move(asker), std::move(fetch), polls_};
     if (entries_.contains(id)) return admit(std::move(call));
@@ -45,6 +45,14 @@ class LookUps {
     entry.kept_until = runtime_.now() + keeping_time;
     --unfinished_;
     for (const Asker& asker : std::exchange(entry.askers, {})) asker.found(last_word);
+  }
+
+  // The id has no last word yet. Its askers are told `unknown`, and the next call begins anew.
+  void give_up(TransferId id) {
+    if (!is_wanted(id)) return;
+    const auto entry = entries_.extract(id);
+    --unfinished_;
+    for (const Asker& asker : entry.mapped().askers) asker.found({{.id = id}});
   }
 
   void poll(WakeTime& wake) {

@@ -6,6 +6,11 @@
 
 namespace keelhold {
 
+// What the owner of an outbox that is behind or damaged must do.
+inline constexpr std::string_view without_a_good_outbox =
+    "Stop every process with this number, and move in the whole directory of an intact outbox that has every "
+    "payment. If there is none, have the operators retire the number: see developer/retiring-a-gateway.md";
+
 // What an outbox knows about its own past, to be compared with the ledger's record when a session opens.
 struct OutboxState {
   // The outbox has saved every id below `end` that the process `origin` gave out.
@@ -16,18 +21,9 @@ struct OutboxState {
     bool operator==(const Run&) const = default;
   };
 
-  // The ledger's record when the outbox was last resumed. The outbox lacks those payments, so it is excused
-  // only while none can have been made since. `recover` may reopen their ids, and founds another cluster.
-  struct Waiver {
-    Digest cluster{};
-    Run last_paid;
-
-    bool operator==(const Waiver&) const = default;
-  };
-
   std::vector<Run> runs;  // oldest first
-  Waiver waiver;
-  // The admission under which the transfers from `held_below` on were taken in.
+  // The cluster and the admission under which the transfers from `held_below` on were taken in.
+  Digest cluster{};
   PublicKey key{};
   u64 admissions = 0;
   // No transfer with a lower id is ever sent again.
@@ -61,8 +57,14 @@ class Outbox {
   // What earlier lives of the gateway left. Called once, before anything is saved.
   virtual OutboxContents recover() = 0;
   // Calls `saved` on the gateway's thread, perhaps at once, when a crash can no longer lose the transfers.
-  // Saves finish in order. One that fails never finishes.
+  // Saves finish in order. One that fails never finishes. To save a transfer that is kept changes nothing.
   virtual void save(std::span<const Transfer> transfers, std::function<void()> saved) = 0;
+  // Like save(), but each of `releases` takes the place of one of `held`. No crash leaves both.
+  virtual void save_releases(std::span<const Transfer> held, std::span<const Transfer> releases,
+                             std::function<void()> saved) {
+    for (const Transfer& transfer : held) forget(transfer.id);
+    save(releases, std::move(saved));
+  }
   // Like save(), and in one order with it.
   virtual void save_state(const OutboxState& state, std::function<void()> saved) = 0;
   // The caller has been told the last word on this id. A crash may bring it back.

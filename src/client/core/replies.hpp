@@ -21,8 +21,8 @@ enum class Fate : u8 {
   decided,      // `outcome` is the id's one verdict, and `position` its journal entry
   id_conflict,  // the id was decided for other contents, at `position`; these moved nothing
   void_id,      // the id never had a verdict and never will; nothing moved
-  held,       // its id is spent, but the outbox keeps it. It is not sent again unless the member releases it
-  discarded,  // this outbox will never send it. Another copy may have paid it, or may yet
+  held,    // its id is spent, but the outbox keeps it. It is not sent again unless the member releases it
+  unused,  // the ledger has seen no id as high so far. An order with this one may still be under way
 };
 
 std::string_view to_string(Fate fate);
@@ -35,6 +35,9 @@ struct TransferReply {
   // On the last reply to a call of transfer(), if a door sampled the request that completed the call.
   std::shared_ptr<const Trace> trace;
 };
+
+// The verdict that gives a held payment up for good: its release, with the amount 0.
+bool is_discard(const TransferReply& reply);
 
 // What the last word on an id means for one who asked with these contents.
 TransferReply reply_to(const Transfer& asked, const TransferReply& last_word);

@@ -24,9 +24,8 @@ GatewaySession::GatewaySession(const Digest& cluster, GatewayId gateway, const P
       outbox_(outbox),
       number_(outbox.is_durable() ? ended_session : no_session) {}
 
-void GatewaySession::start(OutboxState state, IfBehind if_behind) {
+void GatewaySession::start(OutboxState state) {
   state_ = std::move(state);
-  if_behind_ = if_behind;
   if (outbox_.is_durable()) origin_ = nonzero_random(runtime_);
   has_question_ = true;
 }
@@ -56,26 +55,19 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     return results.last(field_count)[static_cast<u8>(field)].value;
   };
   const OutboxState::Run last_paid{read(GatewayField::last_origin), read(GatewayField::kept_below)};
-  const OutboxState::Waiver waiver{cluster_, last_paid};
-  const bool is_behind = !state_.covers(last_paid) && state_.waiver != waiver;
-  if (is_behind && if_behind_ == IfBehind::refuse) {
+  if (!state_.covers(last_paid)) {
     refuse_as_behind(last_paid.end);
     return done();
   }
   if (!wanted_ || read(GatewayField::session_token) != token_) {
     wanted_ = read(GatewayField::session) + 1;
     token_ = nonzero_random(runtime_);
-    voids_below_ = 0;
     return ask_again();
   }
-  // Paying an id below the last would not change the ledger's record, so another outbox could do it
-  // unnoticed. Such ids are made void before this outbox is excused from knowing them.
-  if (is_behind && std::exchange(voids_below_, last_paid.end) != last_paid.end) return ask_again();
-
-  voids_below_ = 0;
-  if_behind_ = IfBehind::refuse;
-  if (is_behind) state_.waiver = waiver;
-  if (is_behind || state_.key != key_ || state_.admissions != read(GatewayField::admissions)) {
+  // What waits may be a thief's, or after `recover` something that the member has paid in another way.
+  if (state_.cluster != cluster_ || state_.key != key_ ||
+      state_.admissions != read(GatewayField::admissions)) {
+    state_.cluster = cluster_;
     state_.key = key_;
     state_.admissions = read(GatewayField::admissions);
     state_.held_below = next_id;
@@ -92,10 +84,8 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
 void GatewaySession::refuse_as_behind(TransferId kept_below) {
   refusal_ = Error{fmt::format(
       "the ledger has payments of gateway {0}, up to id {1}, that this outbox lacks, so a retry could pay "
-      "again. Either another process runs as gateway {0}, or the outbox was lost or restored. Stop every "
-      "other such process and put the newest outbox back; if there is none, run `keelhold outbox resume`, "
-      "and after that check open orders against the statement",
-      gateway_, kept_below - 1)};
+      "again. Either another process runs as gateway {0}, or the outbox was lost or restored. {2}",
+      gateway_, kept_below - 1, without_a_good_outbox)};
 }
 
 }  // namespace keelhold

@@ -11,16 +11,10 @@ namespace keelhold {
 // before. The order that opens the session reads the record again, so nothing can slip in after the check.
 class GatewaySession {
  public:
-  // What start() does if the ledger has payments that the outbox lacks.
-  enum class IfBehind : u8 {
-    refuse,
-    resume,  // the member will reconcile its orders by hand. All that waits in the outbox is held back
-  };
-
   GatewaySession(const Digest& cluster, GatewayId gateway, const PublicKey& key, Runtime& runtime,
                  Outbox& outbox);
 
-  void start(OutboxState state, IfBehind if_behind);
+  void start(OutboxState state);
 
   // For the orders that are signed now.
   SessionNumber number() const { return number_; }
@@ -39,9 +33,6 @@ class GatewaySession {
 
   // The operations of an order to send now, if one is due. The first is a ReadNextId.
   std::optional<std::vector<Operation>> take_question();
-  // The session and the least floor to sign that order with.
-  SessionNumber question_number() const { return voids_below_ == 0 ? number_ : *wanted_; }
-  TransferId question_floor() const { return voids_below_; }
   // The results of that order. `next_id` is above every id that was given out. Calls `done`, perhaps later,
   // if they lead to an open session or to a refusal.
   void on_answer(std::span<const OperationResult> results, TransferId next_id, std::function<void()> done);
@@ -57,14 +48,12 @@ class GatewaySession {
   Runtime& runtime_;
   Outbox& outbox_;
   OutboxState state_;
-  IfBehind if_behind_ = IfBehind::refuse;
   Origin origin_ = 0;
   SessionNumber number_;
   bool has_question_ = false;
   // What the question opens, once the record has been read.
   std::optional<SessionNumber> wanted_;
   u64 token_ = 0;
-  TransferId voids_below_ = 0;  // set only once the ledger has shown that `wanted_` is this process's
   std::optional<Error> refusal_;
 };
 

@@ -120,7 +120,7 @@ class Cluster:
         if not self._by_hand.exists():
             self._by_hand.write_text(f"{self.shape.header()} first_position=0\n")
         row = [sent_us, sent_us, done_us, said["gateway"], "resend" if "--id" in flags else "transfer",
-               said["id"], debit, credit, amount, said["outcome"], said.get("position", ""), ""]
+               str(said["id"]).split("-")[0], debit, credit, amount, said["outcome"], said.get("position", ""), ""]
         with self._by_hand.open("a") as record:
             print(*row, sep=",", file=record)
         return said

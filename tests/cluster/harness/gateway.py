@@ -3,6 +3,7 @@
 import http.client
 import json
 import re
+import shutil
 import subprocess
 from typing import NamedTuple
 
@@ -34,6 +35,7 @@ class HttpGateway:
             self.process = subprocess.Popen(self._command, stdout=subprocess.PIPE, stderr=log, text=True)
         said = self.process.stdout.readline()
         assert "serves at" in said, self._log.read_text()
+        self.number = said.split()[1]
         self.url = said.split()[-1]
         self.port = int(self.url.rsplit(":", 1)[1])
 
@@ -41,15 +43,21 @@ class HttpGateway:
         self.process.kill()
         self.process.communicate()
 
+    def stop(self):
+        self.process.terminate()
+        self.process.communicate()
+        self.process = None
+
     def send(self, method, target, body=None, headers=()):
-        """Anything at all, unchecked."""
+        """Anything at all, unchecked. It names this gateway, unless `headers` name another, or None."""
         if self.tls:
             connection = http.client.HTTPSConnection("127.0.0.1", self.port, timeout=PATIENCE_S, context=self.tls)
         else:
             connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=PATIENCE_S)
         token = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+        fields = {"Keelhold-Gateway": self.number, **token, **dict(headers)}
         try:
-            connection.request(method, target, body, {**token, **dict(headers)})
+            connection.request(method, target, body, {name: value for name, value in fields.items() if value is not None})
             response = connection.getresponse()
             text = response.read().decode()
         finally:
@@ -74,6 +82,15 @@ class HttpGateway:
 
     def balance(self, account):
         return int(self.get(f"/v1/accounts/{account}/balance").body["balance"])
+
+
+def own_machine(cluster, name):
+    """A directory with the genesis file and gateway 0's key."""
+    directory = cluster.home / name
+    directory.mkdir()
+    shutil.copy(cluster.dir / "genesis", directory)
+    (directory / "key").write_bytes((cluster.dir / "keys" / "gateways").read_bytes()[:32])
+    return directory
 
 
 def payment(debit, credit, amount, **more):

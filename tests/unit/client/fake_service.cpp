@@ -201,7 +201,7 @@ std::size_t FakeService::count_entries(EntryKind kind) const {
 }
 
 TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox,
-                         const std::optional<SigningKey>& key, GatewaySession::IfBehind if_behind)
+                         const std::optional<SigningKey>& key)
     : runtime(service.scheduler),
       service_(service),
       key_(key.value_or(TestCluster::gateway_key(id))),
@@ -209,8 +209,7 @@ TestGateway::TestGateway(FakeService& service, Trust& trust, GatewayId id, const
       outbox_(make_outbox ? make_outbox(runtime) : std::make_unique<ForgetfulOutbox>()),
       gateway_(id, key_, trust, runtime, *this, *outbox_) {
   gateway_.start(
-      never, [](const auto& /*header*/) {}, [this](TransferReply reply) { late.push_back(reply); },
-      if_behind);
+      never, [](const auto& /*header*/) {}, [this](TransferReply reply) { late.push_back(reply); });
   runtime.drive([this] { return gateway_.poll(); });
 }
 

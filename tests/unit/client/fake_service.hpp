@@ -109,8 +109,7 @@ class TestGateway final : public DoorLinks {
   using MakeOutbox = std::function<std::unique_ptr<Outbox>(Runtime&)>;
 
   TestGateway(FakeService& service, Trust& trust, GatewayId id, const MakeOutbox& make_outbox = {},
-              const std::optional<SigningKey>& key = {},
-              GatewaySession::IfBehind if_behind = GatewaySession::IfBehind::refuse);
+              const std::optional<SigningKey>& key = {});
   ~TestGateway() override { runtime.stop(); }
 
   DoorId dial(const Address& address) override;

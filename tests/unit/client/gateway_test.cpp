@@ -81,7 +81,8 @@ TEST_F(OneGateway, AskingAgainGivesTheFirstVerdictOrAConflict) {
   other.reference[0] = 1;
   EXPECT_EQ(ask_again(other).fate, Fate::id_conflict);
   EXPECT_EQ(service.count_entries(EntryKind::transfer), 2U);
-  EXPECT_FALSE(gateway()->look_up(3, never, [](auto /*reply*/) {}));
+  EXPECT_EQ(look_up(3).fate, Fate::unused);
+  EXPECT_EQ(ask_again({3, 0, 1, 5}).fate, Fate::unused) << "and it is not sent";
 }
 
 TEST_F(OneGateway, EqualReadsAreDifferentRequestsSoThatNoOldAnswerFits) {

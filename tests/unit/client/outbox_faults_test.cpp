@@ -1,7 +1,6 @@
 // What a member's programs are told when a gateway's outbox is lost, old, copied or damaged, or its key
 // changes.
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sqlite3.h>
 
@@ -13,24 +12,10 @@
 #include "protocol/limits.hpp"
 #include "unit/client/fake_service.hpp"
 
-namespace {
-
-// While this is set, only so many more renames succeed. That leaves the files as a crash would.
-std::optional<int> renames_left;
-
-}  // namespace
-
-extern "C" int rename(const char* from, const char* to) noexcept {
-  if (!renames_left || (*renames_left)-- > 0) return ::renameat(AT_FDCWD, from, AT_FDCWD, to);
-  errno = EIO;
-  return -1;
-}
-
 namespace keelhold::fakes {
 namespace {
 
 namespace fs = std::filesystem;
-using IfBehind = GatewaySession::IfBehind;
 using testing::HasSubstr;
 
 std::string read_file(const fs::path& path) {
@@ -81,14 +66,16 @@ class Machine {
     fs::remove_all(directory_);
   }
 
-  void start(IfBehind if_behind = IfBehind::refuse) {
+  void start() {
     stop();
     const auto open = [this](Runtime& runtime) {
-      auto opened = std::move(SqliteOutbox::open(runtime, path(), service_.cluster(), 0, least_id).value());
+      auto opened = std::move(SqliteOutbox::open(runtime, path(), service_.cluster(), 0, least_id, [this] {
+                                return running_time;
+                              }).value());
       outbox_ = opened.get();
       return opened;
     };
-    process.emplace(service_, trust_, 0, open, signing_key, if_behind);
+    process.emplace(service_, trust_, 0, open, signing_key);
     keyed_.emplace(**process, *outbox_);
     service_.scheduler.run_for(1500ms);
   }
@@ -98,10 +85,10 @@ class Machine {
     process.reset();
   }
 
-  void resume() {
+  void crash() {
+    const Backup left = back_up();
     stop();
-    EXPECT_TRUE(SqliteOutbox::set_aside_if_damaged(path(), service_.cluster(), 0));
-    start(IfBehind::resume);
+    restore(left);
   }
 
   // The transfer's status, or the name of the problem.
@@ -117,37 +104,53 @@ class Machine {
   }
 
   Expected<> release(TransferId id) {
-    return keyed_->release(id, never, [](auto /*replies*/) {}).map([&] { service_.scheduler.run_for(1s); });
+    return (*process)->release({&id, 1}, never, [](auto /*replies*/) {}).map([&] {
+      service_.scheduler.run_for(1s);
+    });
   }
 
   Expected<> discard(TransferId id) {
-    KEELHOLD_TRY(keyed_->discard(id));
-    outbox_->save({}, [] {});
-    service_.scheduler.run_for(1s);
-    return {};
+    return (*process)->discard({&id, 1}, never, [](auto /*replies*/) {}).map([&] {
+      service_.scheduler.run_for(1s);
+    });
   }
 
-  std::string look_up(TransferId id) {
+  // The id that the last post was told.
+  std::string id() const { return name_of(told); }
+
+  // Over HTTP: the status, or else the response's code.
+  std::string look_up(const std::string& id) {
+    const HttpResponse response = get("/v1/transfers/" + id);
+    for (const char* status : {"settled", "declined", "discarded", "held", "unknown"}) {
+      if (response.body.find(fmt::format(R"("status":"{}")", status)) != std::string::npos) return status;
+    }
+    return std::to_string(response.status);
+  }
+
+  // As `transfer --id`.
+  std::string ask_again(const std::string& id, Amount amount = 100) {
     std::string said;
-    keyed_->look_up(id, /*origin=*/0, service_.scheduler.now() + 2s,
-                    [&](const auto& reply) { said = status_of(reply); });
+    keyed_->ask_again(parse_transfer_name(id).value(), {0, 1, amount}, service_.scheduler.now() + 2s,
+                      [&](const auto& reply) { said = status_of(reply); });
     service_.scheduler.run_for(3s);
     return said;
   }
 
-  // As `transfer --id --origin`.
-  std::string ask_again(TransferId id, Origin origin, Amount amount = 100) {
-    std::string said;
-    keyed_->ask_again(id, origin, {0, 1, amount}, service_.scheduler.now() + 2s,
-                      [&](const auto& reply) { said = status_of(reply.value()); });
-    service_.scheduler.run_for(3s);
-    return said;
+  // Of a stopped gateway: as if it had been given a new genesis file.
+  void see_a_recovery() const {
+    OutboxFile file(path(), service_.cluster().ledger_id(), 0);
+    OutboxState state = file.open().value().state;
+    state.cluster = sha256({bytes_of("the lost cluster")});
+    ASSERT_TRUE(file.commit({.state = state}));
   }
 
   HttpResponse get(const std::string& path, const std::string& query = "") {
     Service http({.timeout = 2s}, process->runtime, **process, *outbox_);
     HttpResponse answer{0};
-    http.handle({.method = "GET", .path = path, .query = query, .headers = {{"host", "localhost"}}},
+    http.handle({.method = "GET",
+                 .path = path,
+                 .query = query,
+                 .headers = {{"host", "localhost"}, {"keelhold-gateway", "0"}}},
                 [&](const HttpResponse& response) { answer = response; });
     service_.scheduler.run_for(3s);
     return answer;
@@ -160,8 +163,9 @@ class Machine {
     ASSERT_TRUE(file.open());
     const Time now = service_.scheduler.now() + time;
     for (TransferId id = first_id; id < first_id + 10; ++id) {
-      ASSERT_TRUE(file.commit(
-          {.keys = {{fmt::format("later-{}", id), now}}, .oldest_kept = now - SqliteOutbox::key_lifetime}));
+      ASSERT_TRUE(file.commit({.keys = {{fmt::format("later-{}", id), now}},
+                               .oldest_kept = now - SqliteOutbox::key_lifetime,
+                               .running_time = id == first_id ? time : 0s}));
     }
   }
 
@@ -181,6 +185,7 @@ class Machine {
 
   std::optional<SigningKey> signing_key;
   TransferId least_id = 1;
+  Duration running_time{};
   std::optional<TestGateway> process;
   std::string detail;  // of the last problem
   TransferReply told;  // by the last post that met none
@@ -234,6 +239,14 @@ class OutboxFaults : public testing::Test {
     stop_withholding();
   }
 
+  // The cluster is lost, and founded anew on an earlier state.
+  void recover_from(const Snapshot& surviving) {
+    machine.crash();
+    machine.see_a_recovery();
+    service.ledger = Ledger::restore(service.cluster(), surviving).value();
+    machine.start();
+  }
+
   // As `bench` does.
   void pay_without_an_outbox(TransferId id) {
     service.ledger.execute(
@@ -259,12 +272,13 @@ TEST_F(OutboxFaults, OfTwoProcessesWithOneNumberOnlyOneSettlesAnEqualPayment) {
   EXPECT_EQ(twin.post("order-A"), "outbox-unsafe");
   EXPECT_EQ(twin.post("order-B"), "unknown");
   EXPECT_EQ(machine.post("order-D", 1), "settled") << "the refused process does not disturb the other";
+  EXPECT_EQ(paid(), 101U);
 
   machine.stop();
-  twin.resume();
-  EXPECT_EQ(twin.post("order-B"), "held") << "its id went to an equal payment";
-  EXPECT_EQ(paid(), 101U);
-  ASSERT_TRUE(twin.release(1));
+  twin.stop();
+  twin.restore(machine.back_up());
+  twin.start();
+  EXPECT_EQ(twin.post("order-A"), "settled");
   EXPECT_EQ(twin.post("order-B"), "settled");
   EXPECT_EQ(paid(), 201U);
 }
@@ -273,16 +287,33 @@ TEST_F(OutboxFaults, AskedByIdTheLoserOfAnIdNeverShowsTheWinnersPayment) {
   twin.start();
   EXPECT_EQ(machine.post("order-A"), "settled");
   EXPECT_EQ(twin.post("order-B"), "unknown");
-  EXPECT_EQ(twin.look_up(1), "unknown");
-  bool is_denied = false;
-  ASSERT_TRUE((*twin.process)->receipt(1, never, [&](const auto& receipt) { is_denied = !receipt; }));
+  EXPECT_EQ(twin.look_up(twin.id()), "unknown");
+  EXPECT_EQ(twin.ask_again(twin.id()), "unknown");
+  EXPECT_EQ(twin.http_status_of("/v1/transfers/" + twin.id() + "/receipt"), 503U);
+  std::optional<Fate> fate;
+  ASSERT_TRUE(
+      (*twin.process)->ask_again(twin.told.transfer, never, [&](const auto& reply) { fate = reply.fate; }));
   service.scheduler.run_for(1s);
-  EXPECT_TRUE(is_denied);
-  twin.resume();
-  EXPECT_EQ(twin.look_up(1), "held");
-  EXPECT_TRUE(twin.discard(1));
+  EXPECT_EQ(fate, Fate::unknown);
+  EXPECT_EQ(machine.look_up(twin.id()), "unknown");
+  EXPECT_EQ(twin.look_up(machine.id()), "settled") << "a bare id is the ledger's entry";
+}
+
+TEST_F(OutboxFaults, AnIdleTwinAsksTheClusterAboutAnIdThatItNeverGaveOut) {
   twin.start();
-  EXPECT_EQ(twin.look_up(1), "discarded");
+  EXPECT_EQ(twin.look_up("1"), "404");
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(twin.look_up("1"), "settled");
+}
+
+TEST_F(OutboxFaults, ThatAnIdHasNoEntryYetIsNotRemembered) {
+  EXPECT_EQ(machine.post("first"), "settled");
+  leave_unsent(machine, "rent");
+  twin.least_id = 1000;
+  twin.start();
+  EXPECT_EQ(twin.look_up(machine.id()), "unknown");
+  execute_withheld();
+  EXPECT_EQ(twin.look_up(machine.id()), "settled");
 }
 
 TEST_F(OutboxFaults, AnEqualPaymentFromASenderWithoutAnOutboxIsNotTakenForOurs) {
@@ -290,7 +321,7 @@ TEST_F(OutboxFaults, AnEqualPaymentFromASenderWithoutAnOutboxIsNotTakenForOurs) 
   pay_without_an_outbox(1);
   machine.start();
   EXPECT_EQ(machine.post("rent"), "held");
-  EXPECT_EQ(machine.look_up(1), "held");
+  EXPECT_EQ(machine.look_up(machine.id()), "held");
 }
 
 TEST_F(OutboxFaults, ACopyThatHasGivenOutAsManyIdsIsStillBehind) {
@@ -305,18 +336,38 @@ TEST_F(OutboxFaults, ACopyThatHasGivenOutAsManyIdsIsStillBehind) {
   EXPECT_EQ(paid(), 200U);
 }
 
-TEST_F(OutboxFaults, ALostOutboxTakesNoPaymentUntilItIsResumed) {
+TEST_F(OutboxFaults, ALostOutboxTakesNoPaymentEvenIfItIsAdmittedAgain) {
   EXPECT_EQ(machine.post("rent"), "settled");
   machine.stop();
   fs::remove(machine.path());
-  for (int starts = 0; starts < 2; ++starts) {
+  for (int starts = 0; starts < 3; ++starts) {
     machine.start();
     EXPECT_EQ(machine.post("rent"), "outbox-unsafe");
-    EXPECT_THAT(machine.detail, HasSubstr("keelhold outbox resume"));
+    EXPECT_THAT(machine.detail, HasSubstr("retire the number"));
+    if (starts == 1) admit(old_key);
   }
-  machine.resume();
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, ANumberWithoutIdsLeftFailsItsHealthCheck) {
+  EXPECT_EQ(machine.http_status_of("/v1/health"), 200U);
+  machine.least_id = ~TransferId{0} - limits::id_window;
   machine.start();
-  EXPECT_EQ(machine.post("water", 1), "settled");
+  EXPECT_THAT(machine.get("/v1/health").body, HasSubstr("run out of ids"));
+}
+
+TEST_F(OutboxFaults, AnotherOutboxsLogIsNotLaidOverOneThatWasClosed) {
+  twin.start();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.stop();
+  twin.crash();
+  fs::rename(machine.path(), twin.path());
+  twin.start();
+  EXPECT_EQ(twin.post("rent"), "settled");
+  EXPECT_EQ(twin.post("water", 1), "settled");
+  twin.crash();
+  twin.start();
+  EXPECT_EQ(twin.post("water", 1), "settled") << "its own log is";
   EXPECT_EQ(paid(), 101U);
 }
 
@@ -327,9 +378,7 @@ TEST_F(OutboxFaults, AnUnsafeOutboxDoesNotDenyAnIdThatMayYetSettle) {
   fs::remove(machine.path());
   machine.start();
   EXPECT_EQ(machine.http_status_of("/v1/transfers/2"), 202U);
-  const auto asked = (*machine.process)->ask_again({2, 0, 1, 100}, never, [](const auto& /*reply*/) {});
-  ASSERT_FALSE(asked);
-  EXPECT_THAT(asked.error().message, HasSubstr("keelhold outbox resume"));
+  EXPECT_EQ(machine.ask_again("2"), "unknown");
   execute_withheld();
   EXPECT_EQ(paid(), 200U);
 }
@@ -437,12 +486,13 @@ TEST_F(OutboxFaults, AReleasedPaymentsOldIdLeadsToItAfterKeysHaveExpired) {
   leave_unsent(machine, "rent");
   admit(old_key);
   machine.start();
+  const std::string rent = machine.id();
   EXPECT_TRUE(machine.release(1));
   EXPECT_EQ(machine.post("water", 1), "settled");
   machine.stop();
   machine.save_keys_after(SqliteOutbox::key_lifetime + 24h, 100);
   machine.start();
-  EXPECT_EQ(machine.look_up(1), "settled");
+  EXPECT_EQ(machine.look_up(rent), "settled");
   EXPECT_EQ(machine.post("water", 2), "settled") << "the keys behind it still expire";
 }
 
@@ -463,32 +513,47 @@ TEST_F(OutboxFaults, AKeyDoesNotExpireWhileItsPaymentIsHeldNorOnceThatIsReleased
 TEST_F(OutboxFaults, AnIdThatIsGivenOutAgainDoesNotSettleTheLostPayment) {
   const Machine::Backup old = machine.back_up();
   leave_unsent(machine, "rent");
-  const Origin lost = machine.told.transfer.origin;
-  const std::string rent = fmt::format("origin={}", lost);
-  EXPECT_THAT(transfer_response(machine.told, "").body, HasSubstr(fmt::format(R"("origin":"{}")", lost)));
+  const std::string rent = fmt::format("1-{}", machine.told.transfer.origin);
+  EXPECT_THAT(transfer_response(machine.told, "").body, HasSubstr(fmt::format(R"("id":"{}")", rent)));
   machine.restore(old);
   machine.start();
   EXPECT_EQ(machine.post("water"), "settled");
-  ASSERT_EQ(machine.told.transfer.id, 1U);
-  const std::string water = fmt::format("origin={}", machine.told.transfer.origin);
-  EXPECT_THAT(machine.get("/v1/transfers/1", rent).body, HasSubstr(R"("discarded")"));
-  EXPECT_THAT(machine.get("/v1/transfers/1", water).body, HasSubstr(R"("settled")"));
-  EXPECT_EQ(machine.get("/v1/transfers/1", "orign=1").status, 400U);
-  EXPECT_EQ(machine.ask_again(1, lost), "discarded");
-  EXPECT_EQ(machine.ask_again(1, machine.told.transfer.origin), "settled");
-  EXPECT_EQ(machine.ask_again(1, machine.told.transfer.origin, 99), "id_conflict");
+  ASSERT_EQ(machine.id(), "1");
+  const std::string water = name_of(machine.told.transfer);
+  EXPECT_EQ(machine.look_up(rent), "unknown");
+  EXPECT_EQ(machine.look_up(water), "settled");
+  EXPECT_EQ(machine.http_status_of("/v1/transfers/" + rent + "/receipt"), 503U);
+  EXPECT_EQ(machine.http_status_of("/v1/transfers/" + water + "/receipt"), 200U);
+  for (const char* path : {"/v1/transfers/1", "/v1/transfers/1/receipt"})
+    EXPECT_EQ(machine.get(path, "origin=1").status, 400U);
+  EXPECT_EQ(machine.look_up("1-0"), "400");
+  EXPECT_EQ(machine.ask_again(rent), "unknown");
+  EXPECT_EQ(machine.ask_again(water), "settled");
+  EXPECT_EQ(machine.ask_again(water, 99), "id_conflict");
 }
 
 TEST_F(OutboxFaults, AnOriginLeadsToTheReleaseOfItsOwnPaymentAlone) {
   leave_unsent(machine, "rent");
-  const Origin origin = machine.told.transfer.origin;
+  const std::string other = fmt::format("1-{}", machine.told.transfer.origin + 1);
+  admit(old_key);
+  machine.start();
+  EXPECT_EQ(machine.look_up(other), "unknown");
+  EXPECT_TRUE(machine.release(1));
+  EXPECT_EQ(machine.look_up(machine.id()), "settled");
+  EXPECT_EQ(machine.look_up(other), "unknown");
+}
+
+TEST_F(OutboxFaults, NothingSaysThatAReleasedPaymentsFirstIdMovedNothing) {
+  leave_unsent(machine, "rent");
   admit(old_key);
   machine.start();
   EXPECT_TRUE(machine.release(1));
-  EXPECT_THAT(machine.get("/v1/transfers/1", fmt::format("origin={}", origin)).body,
-              HasSubstr(R"("settled")"));
-  EXPECT_THAT(machine.get("/v1/transfers/1", fmt::format("origin={}", origin + 1)).body,
-              HasSubstr(R"("discarded")"));
+  const std::string receipt = machine.get("/v1/transfers/" + machine.id() + "/receipt").body;
+  const auto proved = verify_receipt(service.cluster(), receipt, service.scheduler.now());
+  EXPECT_EQ(proved.value().proven.entry.amount, 100U);
+  EXPECT_EQ(machine.http_status_of("/v1/transfers/1/receipt"), 404U);
+  EXPECT_EQ(machine.look_up("1"), "unknown");
+  EXPECT_EQ(machine.ask_again("1"), "settled");
 }
 
 TEST_F(OutboxFaults, AnIdThatAnotherProcessVoidedIsNotCalledVoidSinceThatOneMayPayTheKey) {
@@ -505,23 +570,9 @@ TEST_F(OutboxFaults, AnIdThatAnotherProcessVoidedIsNotCalledVoidSinceThatOneMayP
   EXPECT_EQ(paid(), 100U);
 }
 
-TEST_F(OutboxFaults, TheIdOfADamagedTransferIsNotGivenToAnotherPayment) {
-  const Amount amount = 0x4142;
-  leave_unsent(machine, "rent", amount);
-  machine.flip_a_bit_in(std::string("BA\0\0\0\0\0\0", 8), /*is_first=*/true);
-  machine.resume();
-  leave_unsent(machine, "water", 1);
-  admit(old_key);
-  machine.start();
-  ASSERT_EQ((*machine.process)->held().size(), 1U);
-  EXPECT_TRUE(machine.release((*machine.process)->held().begin()->first));
-  EXPECT_EQ(paid(), 1U);
-  EXPECT_EQ(machine.post("rent", amount), "discarded");
-  EXPECT_EQ(machine.look_up(1), "discarded");
-}
-
 TEST_F(OutboxFaults, ALedgerDatedInTheFutureCannotHelpAWrongClockToExpireKeys) {
   EXPECT_EQ(machine.post("first"), "settled");
+  machine.running_time += 2 * SqliteOutbox::key_lifetime;
   service.dated_ahead = 2 * SqliteOutbox::key_lifetime;
   machine.start();
   service.dated_ahead = {};
@@ -530,6 +581,21 @@ TEST_F(OutboxFaults, ALedgerDatedInTheFutureCannotHelpAWrongClockToExpireKeys) {
   machine.start();
   EXPECT_EQ(machine.post("first"), "settled");
   EXPECT_EQ(paid(), 101U);
+}
+
+TEST_F(OutboxFaults, EveryClockLeapingAheadTogetherExpiresNoKey) {
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.stop();
+  {
+    OutboxFile file(machine.path(), service.cluster().ledger_id(), 0);
+    ASSERT_TRUE(file.open());
+    const Time leapt = service.scheduler.now() + 40 * 24h;
+    ASSERT_TRUE(file.commit(
+        {.keys = {{"later", leapt}}, .oldest_kept = leapt - SqliteOutbox::key_lifetime, .running_time = 3s}));
+  }
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(paid(), 100U);
 }
 
 TEST_F(OutboxFaults, TheSameKeyAdmittedAgainPaysNothingFromBeforeEvenWithoutARestart) {
@@ -560,44 +626,51 @@ TEST_F(OutboxFaults, AnAdmissionThatIsRepeatedAfterARecoveryIsNotTakenForTheLost
   EXPECT_EQ(paid(), 0U);
 }
 
-TEST_F(OutboxFaults, AResumedOutboxNoticesACopyThatPaysAnIdWhichARecoveryReopened) {
+TEST_F(OutboxFaults, AfterARecoveryAnAnsweredPaymentThatWasLostIsHeldAndNotSent) {
   EXPECT_EQ(machine.post("kept", 1), "settled");
-  withhold_payments();
-  EXPECT_EQ(machine.post("rent"), "unknown");
-  const Machine::Backup copy = machine.back_up();
   const Snapshot surviving = service.ledger.snapshot();
-  stop_withholding();
-  EXPECT_EQ(machine.post("lost", 2), "settled");
-  machine.stop();
-  twin.resume();
-  twin.stop();
-
-  service.ledger = Ledger::restore(service.cluster(), surviving).value();
-  ASSERT_EQ(paid(), 1U);  // so the member finds the rent unpaid
-  machine.restore(copy);
-  machine.start();
-  machine.stop();
-  twin.start();
-  EXPECT_EQ(twin.post("rent"), "outbox-unsafe");
+  EXPECT_EQ(machine.post("rent"), "settled");
+  recover_from(surviving);
+  EXPECT_EQ(machine.post("rent"), "held");
+  EXPECT_EQ(machine.post("kept", 1), "settled");
+  EXPECT_EQ(paid(), 1U);
+  EXPECT_TRUE(machine.release(2));
+  EXPECT_EQ(machine.post("rent"), "settled");
   EXPECT_EQ(paid(), 101U);
-  twin.resume();
-  EXPECT_EQ(twin.post("new", 4), "settled");
 }
 
-// The ledger's record may be the same as before, because a copy has made the lost payments again.
-TEST_F(OutboxFaults, ResumingCountsOnlyInTheClusterWhereItWasDone) {
+TEST_F(OutboxFaults, ARetriedKeyWhoseEntryWasLostIsHeldAgainAndPaidOnce) {
+  const Snapshot surviving = service.ledger.snapshot();
   EXPECT_EQ(machine.post("rent"), "settled");
-  machine.stop();
-  twin.resume();
-  twin.stop();
-  {
-    OutboxFile file(twin.path(), service.cluster().ledger_id(), 0);
-    OutboxState state = file.open().value().state;
-    state.waiver.cluster = sha256({bytes_of("the lost cluster")});
-    ASSERT_TRUE(file.commit({.state = state}));
-  }
-  twin.start();
-  EXPECT_EQ(twin.post("rent"), "outbox-unsafe");
+  machine.start();
+  recover_from(surviving);
+  ASSERT_TRUE((*machine.process)->held().empty()) << "the outbox had forgotten the transfer";
+  EXPECT_EQ(machine.post("rent"), "held");
+  machine.crash();
+  machine.start();
+  EXPECT_EQ(paid(), 0U);
+  EXPECT_TRUE(machine.release(1));
+  EXPECT_EQ(machine.post("rent"), "settled");
+
+  machine.start();
+  recover_from(surviving);
+  EXPECT_EQ(machine.post("rent"), "held") << "its release was lost too";
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_TRUE(machine.release(2));
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, APaymentWhoseReleaseIsNotOnDiskYetIsNotHeldAgain) {
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.start();
+  Gateway& gateway = **machine.process;
+  const Transfer rent = gateway.held().at(1);
+  ASSERT_TRUE(gateway.release({&rent.id, 1}, never, [](auto /*replies*/) {}));
+  gateway.hold_again(rent, never, [](const auto& reply) { EXPECT_EQ(reply.fate, Fate::unknown); });
+  service.scheduler.run_for(1s);
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_EQ(paid(), 100U);
 }
 
 TEST_F(OutboxFaults, AnOutboxThatHasSkippedTheIdsOfBenchPaysOnAnotherMachine) {
@@ -623,20 +696,56 @@ TEST_F(OutboxFaults, MoreHeldPaymentsThanTheIdWindowBlockNoLaterOne) {
   EXPECT_EQ(paid(), 100U);
 }
 
-TEST_F(OutboxFaults, ADamagedKeyIsNotTakenForANewOneAndResumingKeepsTheOthers) {
+TEST_F(OutboxFaults, HeldPaymentsThatOneEntryMadeVoidTakeOneLookUpBetweenThem) {
+  operators(RevokeGateway{0});
+  const std::vector<Payment> loot(100'000, {0, 1, 1});
+  ASSERT_TRUE((*machine.process)->transfer(loot, never, [](auto /*replies*/) {}));
+  service.scheduler.run_for(1s);
+  machine.stop();
+  admit(old_key);
+  machine.start();
+  EXPECT_EQ((*machine.process)->held().size(), loot.size());
+}
+
+TEST_F(OutboxFaults, ADamagedKeyIsNotTakenForANewOne) {
   EXPECT_EQ(machine.post("order-4711"), "settled");
-  EXPECT_EQ(machine.post("intact", 1), "settled");
   machine.stop();
   machine.flip_a_bit_in("order-4711");
-  machine.start();
-  EXPECT_EQ(machine.post("order-4711"), "outbox-unsafe");
-  EXPECT_THAT(machine.detail, HasSubstr("is damaged"));
-  EXPECT_EQ(machine.post("another"), "outbox-unsafe");
-  machine.resume();
-  EXPECT_TRUE(fs::exists(machine.path().string() + ".damaged-1"));
-  EXPECT_EQ(machine.post("intact", 1), "settled");
-  EXPECT_EQ(machine.post("another", 20), "settled");
-  EXPECT_EQ(paid(), 121U);
+  for (int starts = 0; starts < 2; ++starts) {
+    machine.start();
+    EXPECT_EQ(machine.post("order-4711"), "outbox-unsafe");
+    EXPECT_THAT(machine.detail, HasSubstr("is damaged"));
+    EXPECT_EQ(machine.post("another"), "outbox-unsafe");
+  }
+  EXPECT_EQ(paid(), 100U);
+}
+
+// SQLite's header, the text of the tables, and the start of every page, some of which only a commit reads.
+TEST_F(OutboxFaults, NoFlippedBitOutsideTheRowsEndsTheGateway) {
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.stop();
+  const std::string intact = read_file(machine.path());
+  const Snapshot ledger = service.ledger.snapshot();
+  std::vector<std::size_t> places{intact.find("CREATE TABLE pinned") + 8, intact.find("transfers (id") + 11};
+  for (std::size_t at = 16; at < 60; ++at) places.push_back(at);
+  for (std::size_t page = 4096; page < intact.size(); page += 4096)
+    places.insert(places.end(), {page + 1, page + 5});
+  for (const std::size_t at : places) {
+    for (const int bit : {0x01, 0x80}) {
+      SCOPED_TRACE(fmt::format("bit {} of byte {}", bit, at));
+      std::string bytes = intact;
+      bytes[at] = static_cast<char>(bytes[at] ^ bit);
+      machine.stop();
+      machine.restore({bytes});
+      service.ledger = Ledger::restore(service.cluster(), ledger).value();
+      machine.start();
+      machine.post("water", 1);
+      EXPECT_THAT(machine.post("water", 1), testing::AnyOf("settled", "outbox-unsafe"));
+      EXPECT_THAT(machine.look_up("1"), testing::AnyOf("settled", "unknown"));
+      EXPECT_EQ(machine.http_status_of("/v1/accounts/0/balance"), 200U);
+      EXPECT_LE(paid(), 101U);
+    }
+  }
 }
 
 TEST_F(OutboxFaults, ADamagedTransferIsNeverSigned) {
@@ -655,7 +764,9 @@ TEST_F(OutboxFaults, AFailedReadIsNeitherDamageNorANewKey) {
   machine.stop();
   {
     const FailingCall failing("pread64", EIO);
-    EXPECT_FALSE(SqliteOutbox::set_aside_if_damaged(machine.path(), service.cluster(), 0));
+    OutboxFile file(machine.path(), service.cluster().ledger_id(), 0);
+    EXPECT_FALSE(file.open());
+    EXPECT_FALSE(file.damage());
   }
   machine.start();
   {
@@ -679,17 +790,28 @@ TEST_F(OutboxFaults, OnAFullDiskNothingIsSentAndTheOutboxStaysSound) {
   EXPECT_EQ(paid(), 200U);
 }
 
-TEST_F(OutboxFaults, ADiscardedKeyIsNotCalledVoidSinceAnotherProcessMayPayIt) {
+TEST_F(OutboxFaults, ADiscardedKeyIsPaidByNoOtherProcessAndNoBackup) {
   leave_unsent(machine, "rent");
   twin.least_id = 1000;
   twin.start();
   ASSERT_TRUE((*twin.process)->fresh_header(never, [](const auto& /*header*/) {}));
   leave_unsent(twin, "rent");
   machine.start();
+  const Machine::Backup backup = machine.back_up();
+  withhold_payments();
   EXPECT_TRUE(machine.discard(1));
+  EXPECT_EQ(machine.post("rent"), "unknown") << "a copy could still pay it";
+  stop_withholding();
+  machine.start();
   EXPECT_EQ(machine.post("rent"), "discarded");
+  EXPECT_EQ(machine.look_up(machine.id()), "discarded");
   twin.start();
-  EXPECT_EQ(paid(), 100U);
+  machine.stop();
+  machine.restore(backup);
+  machine.start();
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_EQ(machine.post("rent"), "unknown");
+  EXPECT_EQ(paid(), 0U);
 }
 
 TEST_F(OutboxFaults, AKeyThatAnEarlierProcessHasWaitingIsNotCalledVoidAfterBench) {
@@ -711,50 +833,37 @@ TEST_F(OutboxFaults, AKeyIsNotCalledVoidAfterBenchSinceACopyThatWasNeverSeenMayP
   pay_without_an_outbox(500);
   machine.start();
   EXPECT_EQ(machine.post("rent"), "held");
-  EXPECT_EQ(machine.look_up(1), "held");
+  EXPECT_EQ(machine.look_up(machine.id()), "held");
   twin.start();
-  EXPECT_EQ(twin.look_up(1), "discarded") << "the other outbox may yet release it";
+  EXPECT_EQ(twin.look_up(machine.id()), "unknown") << "the other outbox may yet release it";
   EXPECT_EQ(twin.post("rent"), "settled");
   EXPECT_TRUE(machine.release(1));
   EXPECT_EQ(paid(), 200U) << "bench's payment, and the rent once";
 }
 
-TEST_F(OutboxFaults, APaymentWhoseReleaseWasLostToDamageIsNotCalledVoid) {
+TEST_F(OutboxFaults, APaymentWhoseReleaseIsDamagedIsNeitherCalledVoidNorHeldAgain) {
   leave_unsent(machine, "rent");
+  const std::string rent = machine.id();
   admit(old_key);
   machine.start();
   EXPECT_TRUE(machine.release(1));
   machine.stop();
   machine.flip_a_bit_in("release of 1");
-  machine.flip_a_bit_in("held as 1");
-  machine.resume();
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "unknown");
+  EXPECT_EQ(machine.look_up(rent), "unknown");
+  EXPECT_FALSE(machine.release(1));
   EXPECT_EQ(paid(), 100U);
-  EXPECT_EQ(machine.post("rent"), "discarded");
 }
 
 TEST_F(OutboxFaults, APaymentWhoseKeyIsDamagedIsNotBothReleasedAndRetried) {
   leave_unsent(machine, "order-4711");
-  machine.flip_a_bit_in("order-4711");
-  machine.resume();
-  EXPECT_FALSE(machine.release(1));
-  EXPECT_EQ(machine.look_up(1), "discarded");
-  EXPECT_EQ(machine.post("order-4711"), "settled");
-  EXPECT_EQ(paid(), 100U);
-}
-
-TEST_F(OutboxFaults, AKeyThatReadsDiscardedAfterDamageHasNothingLeftToRelease) {
-  leave_unsent(machine, "rent");
   admit(old_key);
+  machine.flip_a_bit_in("order-4711");
   machine.start();
-  withhold_payments();
-  EXPECT_TRUE(machine.release(1));
-  machine.stop();
-  stop_withholding();
-  machine.flip_a_bit_in("release of 1");
-  machine.resume();
-  EXPECT_EQ(machine.post("rent"), "discarded");
-  EXPECT_FALSE(machine.release(2));
-  EXPECT_EQ(paid(), 0U);
+  (void)machine.release(1);
+  EXPECT_EQ(machine.post("order-4711"), "outbox-unsafe");
+  EXPECT_LE(paid(), 100U);
 }
 
 TEST_F(OutboxFaults, AStalePageDoesNotBringBackADiscardedPayment) {
@@ -769,83 +878,9 @@ TEST_F(OutboxFaults, AStalePageDoesNotBringBackADiscardedPayment) {
   constexpr std::size_t transfers = 2 * page_bytes;
   write_file(machine.path(),
              read_file(machine.path()).replace(transfers, page_bytes, older, transfers, page_bytes));
-  machine.resume();
+  machine.start();
   EXPECT_FALSE(machine.release(1));
   EXPECT_EQ(paid(), 0U);
-}
-
-TEST_F(OutboxFaults, ARescueHoldsWhatHasAnIntactKeyOrNeverHadOne) {
-  EXPECT_EQ(machine.post("order-4711", 1), "settled");
-  leave_unsent(machine, "rent");
-  admit(old_key);
-  machine.start();
-  withhold_payments();
-  EXPECT_TRUE(machine.release(2));
-  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 20}}, never, [](auto /*replies*/) {}));
-  leave_unsent(machine, "water", 3000);
-  machine.flip_a_bit_in("order-4711");
-  machine.resume();
-  for (TransferId id = 3; id <= 5; ++id) EXPECT_TRUE(machine.release(id));
-  EXPECT_EQ(machine.post("rent"), "settled");
-  EXPECT_EQ(paid(), 3121U);
-}
-
-TEST_F(OutboxFaults, AResumeThatMeetsAFullDiskLosesNoIntactKey) {
-  EXPECT_EQ(machine.post("order-4711"), "settled");
-  EXPECT_EQ(machine.post("intact", 1), "settled");
-  machine.stop();
-  machine.flip_a_bit_in("order-4711");
-  {
-    const FailingCall failing("pwrite64", ENOSPC);
-    EXPECT_FALSE(SqliteOutbox::set_aside_if_damaged(machine.path(), service.cluster(), 0));
-  }
-  machine.resume();
-  EXPECT_EQ(machine.post("intact", 1), "settled");
-  EXPECT_EQ(paid(), 101U);
-}
-
-TEST_F(OutboxFaults, AResumeThatIsCutShortAtAnyRenameLosesNoIntactKey) {
-  EXPECT_EQ(machine.post("order-4711"), "settled");
-  machine.stop();
-  machine.flip_a_bit_in("order-4711");
-  machine.start();
-  EXPECT_EQ(machine.post("only-in-the-log", 1), "settled");
-  const Machine::Backup damaged = machine.back_up();
-  bool has_finished = false;
-  for (int renames = 0; !has_finished; ++renames) {
-    SCOPED_TRACE(renames);
-    Machine restored(service);
-    restored.restore(damaged);
-    renames_left = renames;
-    has_finished = SqliteOutbox::set_aside_if_damaged(restored.path(), service.cluster(), 0).has_value();
-    renames_left.reset();
-    // As when the gateway is restarted before anybody looks.
-    (void)SqliteOutbox::open(machine.process->runtime, restored.path(), service.cluster(), 0);
-    restored.resume();
-    EXPECT_EQ(restored.post("only-in-the-log", 1), "settled");
-    ASSERT_EQ(paid(), 101U);
-  }
-}
-
-TEST_F(OutboxFaults, AnOvertakenPaymentCannotBePaidBehindTheBackOfAResumedOutbox) {
-  withhold_payments();
-  EXPECT_EQ(machine.post("rent"), "unknown");
-  const TransferId later = 2;
-  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
-  service.scheduler.run_for(1min);
-  machine.stop();
-  stop_withholding();
-  std::erase_if(withheld,
-                [](const auto& order) { return std::get<Transfer>(order.operations.back()).id != later; });
-  execute_withheld();
-  twin.resume();
-  twin.stop();
-  EXPECT_EQ(paid(), 1U) << "the statement shows that the rent is unpaid";
-
-  machine.start();
-  twin.start();
-  EXPECT_EQ(twin.post("rent"), "settled");
-  EXPECT_EQ(paid(), 101U);
 }
 
 TEST_F(OutboxFaults, ABatchExecutesInOrderAfterARestart) {
@@ -889,21 +924,9 @@ TEST_F(OutboxFaults, ClosingTheOutboxDuringAReleaseLosesNoPayment) {
   machine.start();
   // The first one's commit is under way, so the release waits for the next.
   ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
-  ASSERT_TRUE((*machine.process)->release(1, never, [](auto /*replies*/) {}));
+  ASSERT_TRUE((*machine.process)->release(std::array<TransferId, 1>{1}, never, [](auto /*replies*/) {}));
   machine.start();
   EXPECT_EQ(machine.post("rent"), "held");
-}
-
-TEST_F(OutboxFaults, ARescueDoesNotLeaveOutKeysThatItFailedToRead) {
-  EXPECT_EQ(machine.post("rent"), "settled");
-  machine.stop();
-  OutboxFile file(machine.path(), service.cluster().ledger_id(), 0);
-  ASSERT_TRUE(file.open());
-  {
-    const FailingCall failing("pread64", EIO);
-    EXPECT_FALSE(file.intact_rows());
-  }
-  EXPECT_EQ(file.intact_rows().value().keys.size(), 1U);
 }
 
 // Two machines with one number, which a member's programs and its staff treat carelessly. Each key has an
@@ -922,24 +945,32 @@ class CarelessStaff : public OutboxFaults, public testing::WithParamInterface<u6
   void post(Machine& at, Amount key) {
     const std::string said = at.post(std::to_string(key), key);
     if (said == "settled") EXPECT_EQ(times_paid(key), 1U) << key;
+    if (said == "discarded") discarded.insert(key);
   }
 
-  // As the guide says. Keys that were open before are checked against the statement, and not retried.
-  void resume(Machine& at) {
-    machine.stop();
-    twin.stop();
-    at.resume();
-    first_open_key = next_key;
+  // As the guide says. One of the outboxes that were replaced, or the other machine's, has every payment.
+  void move_a_good_outbox_to(Machine& at) {
+    for (Machine* one : {&machine, &twin}) {
+      one->stop();
+      replaced.push_back(one->back_up());
+    }
+    for (auto outbox = replaced.rbegin(); outbox != replaced.rend(); ++outbox) {
+      at.stop();
+      at.restore(*outbox);
+      at.start();
+      if (!(*at.process)->refusal()) return;
+    }
+    ADD_FAILURE() << "no outbox is good";
   }
 
   void decide_on_held(Machine& at, bool releases) {
     if ((*at.process)->held().empty() || (*at.process)->refusal()) return;
     const Transfer held = (*at.process)->held().begin()->second;
-    const bool is_known_paid = held.amount < first_open_key && times_paid(held.amount) > 0;
-    EXPECT_TRUE(releases && !is_known_paid ? at.release(held.id) : at.discard(held.id));
+    EXPECT_TRUE(releases ? at.release(held.id) : at.discard(held.id));
   }
 
-  Amount first_open_key = 1;
+  std::vector<Machine::Backup> replaced;
+  std::set<Amount> discarded;
   Amount next_key = 1;
 };
 
@@ -953,8 +984,7 @@ TEST_P(CarelessStaff, NoKeyIsPaidTwiceAndNothingFalseIsTold) {
     if (choice < 15) {
       post(at, next_key++);
     } else if (choice < 35) {
-      if (next_key > first_open_key)
-        post(at, next_key - 1 - random() % std::min<u64>(3, next_key - first_open_key));
+      if (next_key > 1) post(at, next_key - 1 - random() % std::min<u64>(3, next_key - 1));
     } else if (choice < 50) {
       stop_withholding();
       if (choice < 45) withhold_payments();
@@ -969,14 +999,16 @@ TEST_P(CarelessStaff, NoKeyIsPaidTwiceAndNothingFalseIsTold) {
       backups.push_back(at.back_up());
     } else if (choice < 82) {
       at.stop();
+      replaced.push_back(at.back_up());
       if (!backups.empty())
         at.restore(backups[backups.size() - 1 - random() % std::min<u64>(2, backups.size())]);
     } else if (choice < 86) {
-      if ((*at.process)->refusal()) resume(at);
+      if ((*at.process)->refusal()) move_a_good_outbox_to(at);
     } else {
       decide_on_held(at, choice < 95);
     }
-    for (Amount key = 1; key < next_key; ++key) EXPECT_LE(times_paid(key), 1U) << key << " at step " << step;
+    for (Amount key = 1; key < next_key; ++key)
+      EXPECT_LE(times_paid(key), discarded.contains(key) ? 0U : 1U) << key << " at step " << step;
   }
 }
 

@@ -14,11 +14,19 @@ namespace keelhold::fakes {
 namespace {
 
 namespace fs = std::filesystem;
-using IfBehind = GatewaySession::IfBehind;
-// Key k stands for the amounts from 10k on, so the journal shows how often each was paid.
+// Key k stands for the amounts from 10k on, which are in the references too. So the journal shows how often
+// each was paid or discarded.
 using Key = u64;
 
 constexpr std::size_t page_bytes = 4096;
+
+Payment payment_of(Amount amount) {
+  return {0, 1, amount, std::bit_cast<Reference>(std::array<u64, 2>{amount})};
+}
+
+Amount amount_meant_by(const Transfer& transfer) {
+  return std::bit_cast<std::array<u64, 2>>(transfer.reference)[0];
+}
 
 // An outbox's files, and what the test knows of their past.
 struct Disk {
@@ -26,9 +34,7 @@ struct Disk {
   std::string log;
   std::vector<std::string> older_files;
   std::set<Key> keys;  // that it has named ids for
-  std::map<TransferId, Amount> ids;
-  std::set<Amount> discards;
-  std::set<Amount> told_discarded;
+  u64 recoveries = 0;  // that it has seen
   bool was_damaged = false;
 };
 
@@ -117,7 +123,7 @@ class Search {
     if (!at.process) return start(at);
     if (has_recoveries_ && random_.percent(4)) return recover(at);
     const u64 choice = random_.below(100);
-    if (at.gateway().refusal() && choice < 25) return resume(at);
+    if (at.gateway().refusal() && choice < 25) return void(move_a_good_outbox_to(at));
     if (!at.gateway().held().empty() && random_.percent(30)) return decide_on_held(at);
     if (choice < 20) return post(at, ++last_key_);
     if (choice < 25) return look_up(at);
@@ -134,14 +140,22 @@ class Search {
     choice < 95 ? at.crash() : stop(at);
   }
 
-  void start(Machine& at, IfBehind if_behind = IfBehind::refuse) {
+  void start(Machine& at) {
     at.stop();
+    // The fake cluster keeps its id, so the outbox is given another.
+    if (std::exchange(at.disk.recoveries, recoveries_) != recoveries_) {
+      OutboxFile file(at.path(), service_.cluster().ledger_id(), 0);
+      if (auto contents = file.open()) {
+        contents->state.cluster = {};
+        (void)file.commit({.state = contents->state});
+      }
+    }
     const auto open = [&](Runtime& runtime) {
       auto opened = std::move(SqliteOutbox::open(runtime, at.path(), service_.cluster(), 0).value());
       at.outbox = opened.get();
       return opened;
     };
-    at.process.emplace(service_, trust_, 0, open, key_, if_behind);
+    at.process.emplace(service_, trust_, 0, open, key_);
     at.keyed.emplace(at.gateway(), *at.outbox);
     if (random_.percent(70)) run_for(100ms);
   }
@@ -184,6 +198,7 @@ class Search {
         again.ledger().execute(order, in(0s));
     }
     service_.ledger = std::move(again.ledger());
+    ++recoveries_;
     orders_.clear();  // signed for the lost cluster
   }
 
@@ -201,6 +216,7 @@ class Search {
 
   void restore(Machine& at) {
     note(at, "is restored");
+    replaced_.push_back(at.back_up());
     const bool is_lost = backups_.empty() || random_.percent(10);
     at.restore(is_lost ? Disk{}
                        : backups_[backups_.size() - 1 - random_.below(std::min<u64>(backups_.size(), 2))]);
@@ -210,7 +226,7 @@ class Search {
   void damage(Machine& at) {
     if (at.gateway().refusal()) return;
     stop(at);
-    Disk disk = at.disk;
+    Disk disk = replaced_.emplace_back(at.disk);
     const std::size_t start = (1 + random_.below(disk.file.size() / page_bytes - 1)) * page_bytes;
     const std::string& older = disk.older_files[random_.below(disk.older_files.size())];
     if (start < older.size() && random_.percent(50)) {
@@ -226,27 +242,29 @@ class Search {
     at.restore(disk);
   }
 
-  void resume(Machine& at) {
-    note(at, "is resumed");
-    std::ranges::for_each(machines_, &Machine::crash);
-    const u64 before = std::exchange(withheld_percent_, 0);
-    for (bool is_cut_short = true; is_cut_short;) {
-      at.crash();
-      // Reading every bucket is slow.
-      if (at.disk.was_damaged)
-        ASSERT_TRUE(SqliteOutbox::set_aside_if_damaged(at.path(), service_.cluster(), 0));
-      if (is_revoked_) admit(at);
-      start(at, IfBehind::resume);
-      is_cut_short = random_.percent(30);
-      run_for(random_.between(0us, 30ms));
-      replay();
+  // False if there is none, so that the number must be retired.
+  bool move_a_good_outbox_to(Machine& at) {
+    note(at, "is given a good outbox");
+    for (Machine& one : machines_) {
+      one.crash();
+      replaced_.push_back(one.disk);
     }
-    const auto is_ready = [&] { return at.gateway().is_started() && at.gateway().unsettled() == 0; };
-    EXPECT_TRUE(service_.scheduler.run_until(is_ready, 1min));
-    EXPECT_FALSE(at.gateway().refusal());
+    if (is_revoked_) admit(at);
+    run_for(200ms);
+    const u64 before = std::exchange(withheld_percent_, 0);
+    const bool is_found = std::any_of(replaced_.rbegin(), replaced_.rend(), [&](const Disk& disk) {
+      if (disk.was_damaged) return false;
+      at.restore(disk);
+      start(at);
+      const auto is_ready = [&] {
+        return at.gateway().refusal() || (at.gateway().is_started() && at.gateway().unsettled() == 0);
+      };
+      EXPECT_TRUE(service_.scheduler.run_until(is_ready, 1min));
+      return !at.gateway().refusal();
+    });
     withheld_percent_ = before;
-    at.disk.older_files.clear();
-    for (const auto& [amount, position] : paid()) found_paid_.insert(amount);
+    EXPECT_TRUE(is_found || std::ranges::any_of(replaced_, &Disk::was_damaged));
+    return is_found;
   }
 
   void decide_on_held(Machine& at) {
@@ -254,29 +272,23 @@ class Search {
     const auto& held = at.gateway().held();
     const Transfer chosen =
         std::next(held.begin(), static_cast<std::ptrdiff_t>(random_.below(held.size())))->second;
-    if (found_paid_.contains(chosen.amount) || random_.percent(25)) {
-      note(at, fmt::format("discards id {} for {}", chosen.id, chosen.amount));
-      at.disk.discards.insert(chosen.amount);
-      EXPECT_TRUE(at.keyed->discard(chosen.id));
-      at.outbox->save({}, [] {});
-    } else {
-      note(at, fmt::format("releases id {} for {}", chosen.id, chosen.amount));
-      EXPECT_FALSE(at.disk.told_discarded.contains(chosen.amount)) << chosen.amount;
-      offered_.emplace(admissions_, chosen.amount);
-      EXPECT_TRUE(at.keyed->release(chosen.id, never, [](auto /*replies*/) {}));
-    }
+    const bool pays = random_.percent(75);
+    note(at,
+         fmt::format("{} id {} for {}", pays ? "releases" : "discards", chosen.id, amount_meant_by(chosen)));
+    offered_.emplace(admissions_, amount_meant_by(chosen));
+    if (!pays) discards_.insert(amount_meant_by(chosen));
+    const auto ignore = [](auto /*replies*/) {};
+    EXPECT_TRUE(pays ? at.gateway().release({&chosen.id, 1}, never, ignore)
+                     : at.gateway().discard({&chosen.id, 1}, never, ignore));
     // The commands run while nothing is served.
     run_for(random_.between(0us, 2ms));
     random_.percent(50) ? at.crash() : stop(at);
   }
 
   void post(Machine& at, Key key) {
-    std::vector<Payment> payments{{0, 1, 10 * key}};
-    if (key % 3 == 0) payments.push_back({0, 1, 10 * key + 1});
+    std::vector<Payment> payments{payment_of(10 * key)};
+    if (key % 3 == 0) payments.push_back(payment_of(10 * key + 1));
     const bool is_known = at.disk.keys.contains(key) && !at.disk.was_damaged;
-    if (!is_known &&
-        std::ranges::any_of(payments, [&](const Payment& one) { return found_paid_.contains(one.amount); }))
-      return;
     note(at, fmt::format("is sent key {}", key));
     if (!is_known) {
       for (const Payment& payment : payments) offered_.emplace(admissions_, payment.amount);
@@ -289,35 +301,33 @@ class Search {
         const Amount amount = payments[index].amount;
         const TransferReply& reply = replies->transfers.at(index);
         note(at, fmt::format("says {} of {}, id {}", to_string(reply.fate), amount, reply.transfer.id));
-        EXPECT_EQ(reply.transfer.amount, amount);
-        told_.push_back(reply);
-        at.disk.ids[reply.transfer.id] = amount;
-        if (!replies->is_retry) at.disk.told_discarded.erase(amount);
-        if (reply.fate != Fate::discarded) continue;
-        EXPECT_TRUE(at.disk.discards.contains(amount) || at.disk.was_damaged) << amount;
-        at.disk.told_discarded.insert(amount);
+        hear(reply, amount);
       }
     });
     // So that it is taken in under this admission.
     run_for(2ms);
   }
 
+  void hear(const TransferReply& reply, Amount amount) {
+    EXPECT_EQ(amount_meant_by(reply.transfer), amount);
+    EXPECT_TRUE(reply.transfer.amount == amount || discards_.contains(amount)) << amount;
+    told_.push_back(reply);
+    ids_.emplace_back(name_of(reply), amount);
+  }
+
+  // Any id that was ever told, at whichever machine and whatever has become of its outbox.
   void look_up(Machine& at) {
-    // Damage may take all that the outbox knew of an id.
-    if (at.disk.ids.empty() || at.disk.was_damaged) return;
-    const auto [id, amount] = random_.pick(at.disk.ids);
-    at.keyed->look_up(id, /*origin=*/0, in(500ms), [=, this, &at](const TransferReply& reply) {
+    if (ids_.empty()) return;
+    const auto [id, amount] = random_.pick(ids_);
+    at.keyed->look_up(parse_transfer_name(id).value(), in(500ms), [=, this, &at](const TransferReply& reply) {
       note(at, fmt::format("says {} of id {}", to_string(reply.fate), id));
-      if (reply.fate == Fate::unknown) return;
-      EXPECT_EQ(reply.transfer.amount, amount);
-      EXPECT_TRUE(reply.fate != Fate::discarded || at.disk.discards.contains(amount)) << amount;
-      told_.push_back(reply);
+      if (reply.fate != Fate::unknown) hear(reply, amount);
     });
   }
 
   void heal() {
     Machine& at = machines_[0];
-    resume(at);
+    if (!move_a_good_outbox_to(at)) return;
     withheld_percent_ = 0;
     const std::size_t before = told_.size();
     const Key fresh = ++last_key_;
@@ -331,7 +341,8 @@ class Search {
     std::multimap<Amount, Position> positions;
     for (Position position = 0; position < service_.ledger.journal().size(); ++position) {
       const JournalEntry entry = service_.ledger.journal().entry(position);
-      if (entry.kind == EntryKind::transfer && entry.origin != 0) positions.emplace(entry.amount, position);
+      if (entry.kind == EntryKind::transfer && entry.origin != 0)
+        positions.emplace(amount_meant_by(entry.transfer()), position);
     }
     return positions;
   }
@@ -341,8 +352,8 @@ class Search {
     const auto& journal = service_.ledger.journal();
     for (const auto& [amount, position] : positions) EXPECT_EQ(positions.count(amount), 1U) << amount;
     for (const TransferReply& reply : told_) {
-      EXPECT_TRUE(reply.fate != Fate::void_id && reply.fate != Fate::id_conflict);
-      const auto found = positions.find(reply.transfer.amount);
+      EXPECT_TRUE(reply.fate == Fate::decided || reply.fate == Fate::held || reply.fate == Fate::unknown);
+      const auto found = positions.find(amount_meant_by(reply.transfer));
       const bool has_executed =
           found != positions.end() && journal.entry(found->second).transfer() == reply.transfer;
       if (reply.fate == Fate::unknown) continue;
@@ -355,7 +366,7 @@ class Search {
       const JournalEntry entry = journal.entry(position);
       if (entry.kind == EntryKind::admission) ++admissions;
       if (entry.kind == EntryKind::transfer && entry.origin != 0)
-        EXPECT_TRUE(offered_.contains({admissions, entry.amount})) << entry.amount;
+        EXPECT_TRUE(offered_.contains({admissions, amount_meant_by(entry.transfer())})) << entry.amount;
     }
   }
 
@@ -368,10 +379,13 @@ class Search {
   std::vector<Disk> backups_;
   std::vector<GatewayOrder> orders_;
   std::vector<TransferReply> told_;
-  std::set<Amount> found_paid_;               // on the statement, after a resume
+  std::vector<Disk> replaced_;
+  std::vector<std::pair<std::string, Amount>> ids_;
+  std::set<Amount> discards_;
   std::set<std::pair<u64, Amount>> offered_;  // with the count of admissions then
   u64 withheld_percent_ = 0;
   u64 admissions_ = 0;
+  u64 recoveries_ = 0;
   u64 serial_ = 0;
   bool is_revoked_ = false;
   Key last_key_ = 1;

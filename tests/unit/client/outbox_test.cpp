@@ -19,13 +19,15 @@ class WithDirectory : public OneGateway {
   ~WithDirectory() override { std::filesystem::remove_all(directory); }
 
   auto open(Runtime& runtime, GatewayId id = 0) {
-    return SqliteOutbox::open(runtime, directory / "outbox", service.cluster(), id);
+    return SqliteOutbox::open(runtime, directory / "outbox", service.cluster(), id, 1,
+                              [this] { return running_time; });
   }
   void restart_on_disk() {
     restart([this](Runtime& runtime) { return std::move(open(runtime).value()); });
   }
 
   std::filesystem::path directory;
+  Duration running_time{};
 };
 
 TEST_F(WithDirectory, AGatewayThatCrashesAtAnyMomentNeitherReusesNorLosesAnId) {
@@ -114,6 +116,16 @@ TEST_F(WithDirectory, AKeyOutlivesItsTransfersAndARestartButNotItsLifetime) {
   save("only this machine's clock has leapt", {{14, 0, 1, 8}});
   EXPECT_EQ(find("rent"), rent);
 
+  ledger_time = later.now();
+  running_time += SqliteOutbox::key_lifetime - 1min;
+  save("every clock has leapt", {{15, 0, 1, 8}});
+  EXPECT_EQ(find("rent"), rent);
+
+  running_time += 2min;
+  ledger_time = runtime.now();
+  save("it has run long enough, but the ledger's date is early", {{16, 0, 1, 8}});
+  EXPECT_EQ(find("rent"), rent);
+
   ledger_time = nearly.now();
   reopen(nearly);
   save("water", {{4, 0, 1, 8}});
@@ -166,6 +178,23 @@ TEST_F(WithDirectory, RunsOfBenchAndTransfersNeverShareIdsOrAGateway) {
   EXPECT_TRUE(held);
   EXPECT_FALSE(local().claim(0, 2, 0s));
   EXPECT_TRUE(local().claim(1, 1, 0s));
+}
+
+TEST_F(WithDirectory, OnlyAMembersFirstGatewayToAskServesRequestsThatNameNone) {
+  const TestCluster keys({.opening = {.accounts = 8, .gateways = 4, .institutions = 2}});
+  ASSERT_TRUE(store_file(directory / "genesis", encode(keys.cluster().genesis()), Readers::owner));
+  ASSERT_TRUE(store_key_seeds(directory / "keys" / "gateways", std::vector<KeySeed>(5)));
+  const auto serves = [&](GatewayId id) {
+    return LocalGateways::open(directory)->claim_unnamed_requests(id).value();
+  };
+  EXPECT_FALSE(
+      LocalGateways::open(directory, 0, TestCluster::gateway_key(0))->claim_unnamed_requests(0).value());
+  EXPECT_FALSE(serves(4)) << "it was admitted later, for any member";
+  EXPECT_TRUE(serves(2));
+  EXPECT_TRUE(serves(1));
+  std::filesystem::remove_all(directory / "gateways");
+  EXPECT_FALSE(serves(0));
+  EXPECT_TRUE(serves(2));
 }
 
 TEST_F(WithDirectory, ADamagedLowestFreeIdIsNotBelieved) {

@@ -12,7 +12,7 @@ namespace {
 // A process of gateway 0 with an empty outbox, whose saves finish when the test says so.
 struct Opener : Outbox {
   Opener(Runtime& runtime, Ledger& asked) : ledger(asked), session({}, 0, key, runtime, *this) {
-    session.start({}, GatewaySession::IfBehind::refuse);
+    session.start({});
   }
 
   OutboxContents recover() override { return {}; }
