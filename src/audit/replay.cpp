@@ -138,6 +138,8 @@ Expected<> Replay::follow_void(const JournalEntry& entry) {
   if (entry.amount == 0 || entry.amount > limit - entry.id) {
     return failure("it voids {} ids, where 1 to {} are undecided", entry.amount, limit - entry.id);
   }
+  if (entry.id + entry.amount > TransferId{1} << 63 && entry.amount > u64{1} << 22)
+    return failure("it voids {} ids at once, in the upper half of all ids", entry.amount);
   decide_up_to(gateway, entry.id + entry.amount);
   ++totals_.void_runs;
   return expect(entry, Outcome::ok);

@@ -11,6 +11,11 @@ constexpr u64 word_bits = 64;
 constexpr u64 window_words = limits::id_window / word_bits;
 static_assert(limits::id_window % word_bits == 0);
 
+// A floor leaps freely through the lower half of the ids. Beyond that it goes no further past the next id
+// than a gateway can have waiting, so a thief of its key would need 2^41 orders to use them up.
+constexpr TransferId highest_free_floor = TransferId{1} << 63;
+constexpr u64 longest_floor_step = u64{1} << 22;
+
 u64 word_of(GatewayId gateway, TransferId id) {
   return gateway * window_words + id % limits::id_window / word_bits;
 }
@@ -132,6 +137,8 @@ Outcome Gateways::claim(GatewayId gateway, TransferId id, Origin origin) {
 
 std::vector<IdRun> Gateways::raise_floor(GatewayId gateway, TransferId floor) {
   Row row = rows_[gateway];
+  if (floor > row.next_id && floor - row.next_id > longest_floor_step)
+    floor = std::min(floor, std::max(highest_free_floor, row.next_id + longest_floor_step));
   if (floor <= row.floor) return {};
   std::vector<IdRun> unclaimed;
   // However far the floor moves, this visits at most one window. Gaps go a word at a time, since a gateway

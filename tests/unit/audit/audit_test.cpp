@@ -185,6 +185,15 @@ TEST(Audit, FailsOnAWrongEntryEvenIfItIsAttested) {
   }
 }
 
+TEST(Audit, NoEntryVoidsMuchOfTheUpperHalfOfTheIds) {
+  constexpr TransferId half = TransferId{1} << 63;
+  constexpr u64 step = u64{1} << 22;
+  Replay replay(Opening{.accounts = 2, .gateways = 1, .institutions = 1});
+  EXPECT_TRUE(replay.apply({.kind = EntryKind::void_ids, .id = 1, .amount = half - 1}));
+  EXPECT_TRUE(replay.apply({.kind = EntryKind::void_ids, .id = half, .amount = step}));
+  EXPECT_FALSE(replay.apply({.kind = EntryKind::void_ids, .id = half + step, .amount = step + 1}));
+}
+
 TEST(Audit, TheOnlyStepBackInTimeIsAnOperatorsOrderToSetIt) {
   const auto accepts = [](JournalEntry second) {
     Replay replay(Opening{.accounts = 2, .gateways = 1, .institutions = 1});

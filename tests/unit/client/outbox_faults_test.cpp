@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <random>
@@ -57,7 +58,9 @@ class Machine {
   };
 
   explicit Machine(FakeService& service) : service_(service), trust_(service.cluster()) {
-    std::string name = testing::TempDir() + "keelhold-outbox-XXXXXX";
+    // In memory if possible: some tests open thousands of files, and each opening syncs.
+    const std::string parent = ::access("/dev/shm", W_OK) == 0 ? "/dev/shm/" : testing::TempDir();
+    std::string name = parent + "keelhold-outbox-XXXXXX";
     directory_ = ::mkdtemp(name.data());
   }
   Machine(const Machine&) = delete;

@@ -78,10 +78,23 @@ TEST_F(LedgerRules, TheFloorVoidsExactlyTheUnusedIds) {
 
 TEST_F(LedgerRules, TheEndsOfTheRangeOfIdsNeverGetAVerdict) {
   EXPECT_EQ(pay(0, 0), Outcome::too_early);
+  // It would take 2^41 orders to get there, so the gateway's floor and next id are rewritten in a snapshot.
+  constexpr TransferId reached = 0x1234'5678'9abc;
+  run(ReadNextId{}, reached);
+  Snapshot pages = ledger_.snapshot();
+  const Bytes before = encode(std::array{reached, reached});
+  for (auto& page : pages) {
+    Bytes bytes = *page;
+    if (const auto found = std::ranges::search(bytes, before))
+      std::ranges::copy(encode(std::array{top - 9, top - 9}), found.begin());
+    page = std::make_shared<const Bytes>(std::move(bytes));
+  }
+  ledger_ = Ledger::restore(world_.cluster(), pages).value();
   EXPECT_EQ(pay(top - 1, top - 2), Outcome::ok);
   EXPECT_EQ(pay(top), Outcome::too_early);
   EXPECT_EQ(run(ReadNextId{}, top).value, top);
-  EXPECT_THAT(void_runs(), ElementsAre(FieldsAre(1, top - 3), FieldsAre(top - 2, 1)));
+  EXPECT_THAT(void_runs(),
+              ElementsAre(FieldsAre(1, reached - 1), FieldsAre(top - 9, 7), FieldsAre(top - 2, 1)));
   EXPECT_EQ(pay(top), Outcome::too_early);
   EXPECT_EQ(pay(5), Outcome::decided_earlier);
   EXPECT_TRUE(Ledger::restore(world_.cluster(), ledger_.snapshot()));
@@ -116,11 +129,14 @@ TEST_F(LedgerRules, AnOperatorsOrderExecutesOnceAndInTurn) {
   EXPECT_EQ(ledger_.owner(18), std::nullopt);
 }
 
-// The threat model states this limit, and its remedy.
-TEST_F(LedgerRules, AStolenKeyCanUseUpItsOwnNumbersIdsAndNoOthers) {
-  run(ReadAccount{0}, top);
-  EXPECT_EQ(pay(top - 1), Outcome::decided_earlier);
-  EXPECT_EQ(pay(top), Outcome::too_early);
+TEST_F(LedgerRules, AStolenKeyCannotUseUpItsNumbersIds) {
+  constexpr TransferId half = TransferId{1} << 63;
+  constexpr u64 step = u64{1} << 22;
+  EXPECT_EQ(run(ReadNextId{}, top).value, half);
+  EXPECT_EQ(run(ReadNextId{}, top).value, half + step);
+  EXPECT_EQ(pay(half + step + 4'000'000, half + step + 4'000'000), Outcome::ok)
+      << "past all that can be held";
+  EXPECT_EQ(pay(top - 1, top - 1), Outcome::too_early);
   EXPECT_EQ(run(Transfer{1, 0, 1, 1}, 1, 2).outcome, Outcome::ok);
 }
 

@@ -89,6 +89,8 @@ class NaiveLedger {
 
   void raise_floor(GatewayId number, TransferId floor) {
     Gateway& gateway = gateways_[number];
+    const TransferId highest = gateway.verdicts.empty() ? 0 : gateway.verdicts.rbegin()->first;
+    floor = std::min(floor, std::max(u64{1} << 63, std::max(gateway.floor, highest + 1) + (u64{1} << 22)));
     while (gateway.floor < floor) {
       const auto next = gateway.verdicts.lower_bound(gateway.floor);
       const TransferId end = next == gateway.verdicts.end() ? floor : std::min(floor, next->first);
