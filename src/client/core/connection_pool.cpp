@@ -22,6 +22,9 @@ constexpr Duration linger = 1s;
 constexpr std::size_t usual_doors = 2;
 // Extras are closed after one to two times this long without need.
 constexpr Duration calm_time = 5s;
+// For a door that stops serving twice within `stable_age`.
+constexpr Duration barring_time = 1s;
+constexpr Duration favour_time = 10min;
 
 }  // namespace
 
@@ -76,10 +79,13 @@ void ConnectionPool::send(DoorId id, const ToDoor& message) {
   links_.send(id, message);
 }
 
+std::size_t ConnectionPool::rank_of(Seat seat) const {
+  return seat == favourite_ && runtime_.now() < favoured_until_ ? 0 : 1 + seats_[seat].rank;
+}
+
 void ConnectionPool::sort_routes() {
   std::ranges::sort(connections_, {}, [&](const Connection& one) {
-    return std::tuple(scores_.ejection(one.seat), one.state != DoorState::open, seats_[one.seat].rank,
-                      one.id);
+    return std::tuple(scores_.ejection(one.seat), one.state != DoorState::open, rank_of(one.seat), one.id);
   });
   routes_.clear();
   for (const Connection& one : connections_) {
@@ -100,11 +106,15 @@ void ConnectionPool::on_up(DoorId id, const PublicKey& key) {
 }
 
 void ConnectionPool::on_down(DoorId id) {
-  if (Connection* connection = find(id); connection != nullptr && connection->serves()) {
+  Connection* connection = find(id);
+  if (connection == nullptr) return;
+  const bool was_empty_host = is_visited(*connection) && !connection->key;
+  if (connection->serves()) {
     set_state(*connection, DoorState::joining);
     back_off(find(id)->seat, true);
   }
   drop(id);
+  if (was_empty_host) visit_next_host();
 }
 
 void ConnectionPool::on_greeting(DoorId id, const Greeting& greeting) {
@@ -147,12 +157,19 @@ void ConnectionPool::on_not_open(DoorId id) {
 }
 
 void ConnectionPool::set_state(Connection& connection, DoorState state) {
+  connection.claimed.reset();
   if (connection.state == state) return;
   const Time now = runtime_.now();
+  if (now < connection.barred_until) {
+    connection.claimed = state;
+    return;
+  }
   if (connection.serves() && now - connection.dialled > stable_age) seats_[connection.seat].failures = 0;
   if (connection.serves() && state == DoorState::joining) {
     lost_.push_back(connection.id);
-    dial_after_ = now + between(runtime_, 0s, redial_spread);
+    if (dial_after_ <= now) dial_after_ = now + between(runtime_, 0s, redial_spread);
+    if (now < std::exchange(connection.closed_at, now) + stable_age)
+      connection.barred_until = now + barring_time;
   }
   if (state == DoorState::open) seats_[connection.seat].discovery.end_sweep();
   connection.promising_until = {};
@@ -200,6 +217,73 @@ void ConnectionPool::rotate() {
   hurry();
 }
 
+void ConnectionPool::begin_search() {
+  for (const Connection& one : connections_ | std::views::reverse) {
+    if (!one.state) continue;
+    seats_[one.seat].visited = ++stamps_;
+    seats_[one.seat].discovery.on_visited(one.address, stamps_);
+  }
+}
+
+void ConnectionPool::visit_next() {
+  const auto next = std::ranges::min_element(
+      seats_, {}, [](const SeatState& seat) { return std::pair(seat.visited, seat.rank); });
+  next->visited = ++stamps_;
+  visit_ = Visit{static_cast<Seat>(next - seats_.begin()), stamps_, visit_ ? visit_->door : 0};
+  visit_next_host();
+}
+
+// A host where nothing answers has cost no handshake, so the seat's next one is tried at once.
+void ConnectionPool::visit_next_host() {
+  EndpointDiscovery& discovery = seats_[visit_->seat].discovery;
+  const auto address = discovery.unvisited_since(visit_->stamp);
+  if (!address) return end_visit();
+  discovery.on_visited(*address, ++stamps_);
+  arrange_at_ = {};
+  const auto known = std::ranges::find(connections_, *address, &Connection::address);
+  if (known != connections_.end()) {
+    visit_->door = known->id;
+    return;
+  }
+  if (!has_room(runtime_.now())) make_room_to_visit();
+  visit_->door = connect(visit_->seat, *address);
+  // The visit stands in for the next steps round joining doors.
+  leave_joining_after_ = std::max(leave_joining_after_, runtime_.now() + joining_timeout);
+}
+
+// Never at the cost of the primary, which may only be slow. A dial that awaits its turn is the last to go.
+void ConnectionPool::make_room_to_visit() {
+  const auto worth = [&](const Connection& one) { return std::pair(!one.state, !is_visited(one)); };
+  const Connection* least = nullptr;
+  for (const Connection& one : connections_ | std::views::reverse) {
+    const bool is_primary = !routes_.empty() && routes_.front().door == one.id;
+    if (!is_primary && (least == nullptr || worth(one) < worth(*least))) least = &one;
+  }
+  if (least != nullptr) drop(least->id);
+}
+
+void ConnectionPool::end_visit() {
+  visit_.reset();
+  arrange_at_ = {};
+}
+
+std::optional<DoorId> ConnectionPool::visited_door() {
+  const Connection* connection = visit_ ? find(visit_->door) : nullptr;
+  return connection != nullptr && connection->serves() ? std::optional(connection->id) : std::nullopt;
+}
+
+void ConnectionPool::favour_visited() {
+  if (!visited_door()) return;
+  favourite_ = visit_->seat;
+  favoured_until_ = runtime_.now() + favour_time;
+  seats_[favourite_].avoid_until = {};
+  scores_.readmit(favourite_);
+  for (const Connection& one : std::vector(connections_)) {
+    if (one.seat == favourite_ && one.serves() && !is_visited(one)) drop(one.id);
+  }
+  sort_routes();
+}
+
 void ConnectionPool::hurry() {
   dial_after_ = std::min(dial_after_, runtime_.now() + between(runtime_, 0s, first_retry));
   for (Connection& one : connections_) {
@@ -237,7 +321,8 @@ void ConnectionPool::poll(WakeTime& wake) {
       for (const Time time : {seat.retry_at, seat.avoid_until}) next.offer(time);
     }
     for (const Connection& one : connections_) {
-      for (const Time time : {one.ends, one.promising_until, one.lingers_until}) next.offer(time);
+      for (const Time time : {one.ends, one.promising_until, one.lingers_until, one.barred_until})
+        next.offer(time);
     }
     arrange_at_ = next.earliest();
   }
@@ -248,13 +333,14 @@ void ConnectionPool::arrange(Time now) {
   if (now >= narrow_at_) narrow(now);
   for (const Connection& one : std::vector(connections_)) {
     if (now >= one.ends) on_down(one.id);
+    if (Connection* kept = find(one.id); kept != nullptr && one.claimed) set_state(*kept, *one.claimed);
   }
   // What took all of this gateway's doors took everybody's, and each needs one before any needs a warm one.
   // So on losing the last door, and on finding one again, dials that still wait are in the wrong queue.
   if (is_doorless_ != (has_had_door_ && routes_.empty())) {
     is_doorless_ = !is_doorless_;
     for (const Connection& one : std::vector(connections_)) {
-      if (one.key) continue;
+      if (one.key || is_visited(one)) continue;
       seats_[one.seat].discovery.end_sweep();
       drop(one.id);
     }
@@ -264,7 +350,7 @@ void ConnectionPool::arrange(Time now) {
   std::iota(order.begin(), order.end(), Seat{0});
   std::ranges::sort(order, {}, [&](Seat seat) {
     const bool is_primary = !routes_.empty() && routes_.front().seat == seat;
-    return std::tuple(!is_primary, std::max(seats_[seat].avoid_until, now), seats_[seat].rank);
+    return std::tuple(!is_primary, std::max(seats_[seat].avoid_until, now), rank_of(seat));
   });
   std::vector<Seat> chosen;
   for (const Seat seat : order) {
@@ -275,7 +361,7 @@ void ConnectionPool::arrange(Time now) {
   for (const Connection& one : std::vector(connections_)) {
     const bool is_wanted =
         std::ranges::count(chosen, one.seat) > 0 && find(one.seat, DoorState::open)->id == one.id;
-    if (!is_wanted && one.state && now >= one.lingers_until) drop(one.id);
+    if (!is_wanted && !is_visited(one) && one.state && now >= one.lingers_until) drop(one.id);
   }
 }
 
@@ -294,16 +380,21 @@ bool ConnectionPool::cover(Seat seat, std::span<const Seat> better, Time now) {
   if (now < seats_[seat].retry_at) return false;
   // A leaving door has spread its gateways out already, and its successor will soon be needed.
   const bool can_wait = !routes_.empty() && scores_.ejection(routes_.front().seat) == 0 && !is_leaving;
-  return (can_wait && now < dial_after_) || (make_room(better, now) && dial(seat, now));
+  return (can_wait && now < dial_after_) || (make_room(better, now) && dial(seat));
+}
+
+bool ConnectionPool::has_room(Time now) const {
+  // Faulty seats may accept a connection and never greet, and f of them must not fill every place.
+  const auto is_slow_dial = [&](const Connection& one) { return !one.state && now >= one.promising_until; };
+  const auto slow_dials = static_cast<std::size_t>(std::ranges::count_if(connections_, is_slow_dial));
+  return connections_.size() < std::min(wanted_ + 1 + slow_dials, 2 * widest_ - 1);
 }
 
 // Gives up the worst greeted connection that is not in use, if there is no other way.
 bool ConnectionPool::make_room(std::span<const Seat> better, Time now) {
-  // Faulty seats may accept a connection and never greet, and f of them must not fill every place.
-  const auto is_slow_dial = [&](const Connection& one) { return !one.state && now >= one.promising_until; };
-  const auto slow_dials = static_cast<std::size_t>(std::ranges::count_if(connections_, is_slow_dial));
-  if (connections_.size() < std::min(wanted_ + 1 + slow_dials, 2 * widest_ - 1)) return true;
+  if (has_room(now)) return true;
   for (const Connection& one : connections_ | std::views::reverse) {
+    if (is_visited(one)) continue;
     if (!one.serves()) {
       if (!one.state || now < leave_joining_after_) continue;
       leave_joining_after_ = now + jittered(runtime_, joining_timeout);
@@ -319,11 +410,17 @@ bool ConnectionPool::make_room(std::span<const Seat> better, Time now) {
   return false;
 }
 
-bool ConnectionPool::dial(Seat seat, Time now) {
+DoorId ConnectionPool::connect(Seat seat, const Address& address) {
+  const Time now = runtime_.now();
+  connections_.push_back({links_.dial(address), seat, address, now});
+  connections_.back().promising_until = now + slow_dial;
+  return connections_.back().id;
+}
+
+bool ConnectionPool::dial(Seat seat) {
   while (const auto address = seats_[seat].discovery.next()) {
     if (std::ranges::count(connections_, *address, &Connection::address) > 0) continue;
-    connections_.push_back({links_.dial(*address), seat, *address, now});
-    connections_.back().promising_until = now + slow_dial;
+    connect(seat, *address);
     return true;
   }
   back_off(seat, are_all_open());

@@ -45,11 +45,23 @@ class ConnectionPool {
   void sort_routes();
   // For a door that is dead or has lied: ejects it, hangs up, and looks elsewhere.
   void dismiss(DoorId id);
-  // Exchanges a warm door for one in another seat, without blame. Doors in more than f seats may be hostile.
+  // Exchanges a warm door for one in another seat, without blame.
   void rotate();
   // A request is waiting for another door, so a lost one is replaced soon.
   void hurry();
 
+  // A visit is one door's turn in a search for an honest one. It goes to the seat that was visited longest
+  // ago, and there to the host that was. Nothing that another door does can end it, or change that order.
+  void visit_next();
+  // The doors that it has are the last to be visited.
+  void begin_search();
+  void end_visit();
+  // Once the visited door takes requests.
+  std::optional<DoorId> visited_door();
+  // Makes the visited door the primary, and its seat the best liked for some minutes.
+  void favour_visited();
+
+  bool is_widest() const { return routes_.size() >= widest_; }
   DialBudget& budget() { return budget_; }
   bool can_widen() const { return wanted_ < widest_; }
   // Dials one more seat, unless it has f + 1, and keeps the extras for a while. Ask the budget first.
@@ -67,6 +79,9 @@ class ConnectionPool {
     Time promising_until;            // while it does not serve: no other seat is dialled in its place
     Time lingers_until;              // answers may be due, so it is not closed just for being surplus
     std::vector<PublicKey> members;
+    Time closed_at;                    // when it last stopped serving
+    Time barred_until;                 // it has closed again and again, and is not believed to be open
+    std::optional<DoorState> claimed;  // meanwhile
 
     bool serves() const { return state == DoorState::open || state == DoorState::leaving; }
   };
@@ -77,18 +92,31 @@ class ConnectionPool {
     u32 failures = 0;
     Time retry_at;
     Time avoid_until;  // it is dialled only if too few others can be
+    u64 visited = 0;   // a stamp
+  };
+
+  struct Visit {
+    Seat seat = 0;
+    u64 stamp = 0;
+    DoorId door = 0;
   };
 
   Connection* find(DoorId id);
   const Connection* find(Seat seat, std::optional<DoorState> state) const;
   void set_state(Connection& connection, DoorState state);
+  std::size_t rank_of(Seat seat) const;
+  bool is_visited(const Connection& one) const { return visit_ && visit_->door == one.id; }
+  void visit_next_host();
+  void make_room_to_visit();
+  bool has_room(Time now) const;
+  DoorId connect(Seat seat, const Address& address);
   void back_off(Seat seat, bool is_alone_at_fault);
   void drop(DoorId id);
   void narrow(Time now);
   void arrange(Time now);
   bool cover(Seat seat, std::span<const Seat> better, Time now);
   bool make_room(std::span<const Seat> better, Time now);
-  bool dial(Seat seat, Time now);
+  bool dial(Seat seat);
 
   Trust& trust_;
   Runtime& runtime_;
@@ -103,6 +131,10 @@ class ConnectionPool {
   std::vector<Route> routes_;
   std::vector<DoorId> lost_;
   std::optional<DoorId> asked_for_leases_;
+  std::optional<Visit> visit_;
+  u64 stamps_ = 0;
+  Seat favourite_ = 0;
+  Time favoured_until_;
   Time arrange_at_;
   Time dial_after_;
   Time narrow_at_ = never;

@@ -6,7 +6,8 @@ namespace keelhold {
 
 // When a gateway may dial a seat beyond its usual two. A slow cluster looks just like two colluding doors,
 // and it looks so to all gateways at once, whose handshakes would slow it further. So only a few dials are
-// prompt. After those a request must have waited long, and longer for every few dials that did not help.
+// prompt. After those a request must have waited long, and longer for every few dials that did not help,
+// but only while the cluster is known to be slow. Stalls that are over must not buy colluders time.
 class DialBudget {
  public:
   DialBudget(Runtime& runtime, u32 prompt_dials) : runtime_(runtime), prompt_dials_(prompt_dials) {}
@@ -17,9 +18,7 @@ class DialBudget {
 
   // How long a request must have been unanswered to justify a dial. `jitter` is from 0 to 1.
   Duration required_wait(double jitter) const {
-    const Duration wait =
-        has_prompt_dials() ? 8 * usual_latency()
-                           : doubled(overdrawn_wait, (debt() - prompt_dials_) / dials_per_doubling, wait_max);
+    const Duration wait = has_prompt_dials() ? 8 * usual_latency() : wait_when_overdrawn();
     return std::chrono::duration_cast<Duration>(wait * (1 - jitter / 4));
   }
 
@@ -31,6 +30,12 @@ class DialBudget {
     }
   }
 
+  // For every answer. Only with a door in f + 1 seats does a late one show that the cluster is slow.
+  void on_wait(Duration waited, bool is_widest) {
+    slowness_ = is_widest ? waited : std::min(waited, slowness());
+    slowness_seen_ = runtime_.now();
+  }
+
   void spend() {
     const u32 debt_max = prompt_dials_ + 5 * dials_per_doubling;
     repaid_at_ = runtime_.now() + std::min(debt() + 1, debt_max) * repayment_time;
@@ -39,15 +44,6 @@ class DialBudget {
   // A further seat did what the first two would not, so the dials were no waste.
   void refund() { repaid_at_ = {}; }
 
-  // Whether a door may be exchanged for another seat's because none has helped. Each time takes longer.
-  bool take_exchange() {
-    const Time now = runtime_.now();
-    if (now < next_exchange_) return false;
-    if (now > next_exchange_ + exchange_gap_max) exchanges_ = 0;
-    next_exchange_ = now + jittered(runtime_, doubled(first_exchange_gap, exchanges_++, exchange_gap_max));
-    return true;
-  }
-
  private:
   static constexpr Duration usual_max = 40ms;
   static constexpr int first_answers = 8;
@@ -55,8 +51,14 @@ class DialBudget {
   static constexpr Duration wait_max = 4s;
   static constexpr u32 dials_per_doubling = 4;
   static constexpr Duration repayment_time = 1min;  // for each dial
-  static constexpr Duration first_exchange_gap = 600ms;
-  static constexpr Duration exchange_gap_max = 16s;
+  static constexpr Duration slowness_memory = 5s;
+
+  Duration slowness() const { return runtime_.now() < slowness_seen_ + slowness_memory ? slowness_ : 0us; }
+
+  Duration wait_when_overdrawn() const {
+    const Duration most = doubled(overdrawn_wait, (debt() - prompt_dials_) / dials_per_doubling, wait_max);
+    return std::clamp(2 * slowness(), overdrawn_wait, most);
+  }
 
   u32 debt() const {
     const Time now = runtime_.now();
@@ -68,8 +70,8 @@ class DialBudget {
   Time repaid_at_;
   Duration usual_ = usual_max;
   int answers_ = 0;
-  Time next_exchange_;
-  u32 exchanges_ = 0;
+  Duration slowness_{};
+  Time slowness_seen_;
 };
 
 }  // namespace keelhold

@@ -34,6 +34,7 @@ class DoorScores {
 
   // The seat goes behind all others, until its term is over and it has answered a canary.
   void eject(Seat seat, Evidence evidence);
+  void readmit(Seat seat) { seats_[seat].ejection = 0; }
   // Rises with each ejection, and is 0 for a seat that is not ejected.
   u64 ejection(Seat seat) const { return seats_[seat].ejection; }
   Time term_ends(Seat seat) const { return seats_[seat].term_ends; }

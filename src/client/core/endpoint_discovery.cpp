@@ -38,6 +38,18 @@ std::vector<Address> EndpointDiscovery::plan_sweep() {
   return hosts;
 }
 
+std::optional<Address> EndpointDiscovery::unvisited_since(u64 stamp) {
+  const std::vector<Address> hosts = plan_sweep();
+  std::erase_if(visited_, [&](const auto& known) { return std::ranges::count(hosts, known.first) == 0; });
+  std::optional<Address> found;
+  for (auto host = hosts.rbegin(); host != hosts.rend(); ++host) {
+    if (visited_[*host] >= stamp) continue;
+    stamp = visited_[*host];
+    found = *host;
+  }
+  return found;
+}
+
 std::optional<Address> EndpointDiscovery::next() {
   if (successor_) return std::exchange(successor_, std::nullopt);
   if (!sweep_) sweep_ = plan_sweep();

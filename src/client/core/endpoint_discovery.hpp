@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "client/core/jitter.hpp"
 #include "protocol/lease.hpp"
 
@@ -20,6 +22,11 @@ class EndpointDiscovery {
   std::optional<Address> next();
   void end_sweep() { sweep_.reset(); }
 
+  // For ConnectionPool::visit_next(), whose `stamp`s rise. Sweeps have no part in this.
+  void on_visited(const Address& address, u64 stamp) { visited_[address] = stamp; }
+  // The host that was visited longest ago, unless every one has been since `stamp`.
+  std::optional<Address> unvisited_since(u64 stamp);
+
  private:
   std::vector<Address> plan_sweep();
 
@@ -28,6 +35,7 @@ class EndpointDiscovery {
   std::vector<std::pair<Time, Address>> leased_;  // by expiry
   std::optional<std::vector<Address>> sweep_;     // tried from the back
   std::optional<Address> successor_;
+  std::map<Address, u64> visited_;
 };
 
 }  // namespace keelhold

@@ -10,8 +10,10 @@ constexpr Duration first_pause = 2ms;
 constexpr Duration longest_pause = 1s;
 constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
 constexpr u32 failures_to_widen = 4;
-constexpr u32 failures_per_rotation = 8;
+constexpr u32 failures_to_take_turns = 8;
 constexpr u32 tries_out_of_turn = 4;
+// Honest replicas send short pages too.
+constexpr Duration dripping_time_min = 300ms;
 
 }  // namespace
 
@@ -34,16 +36,51 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   if (found == asking_.end()) return;
   Asking& asking = found->second;
   // A door that was given up on may still be the first with a good answer.
+  const u64 rest = last_number_ + 1;
   const Query::Finding finding = asking.query.examine(reply);
-  if (finding == Query::Finding::in_part) last_to_fail_ = door;
+  if (finding == Query::Finding::in_part && asking_.contains(rest)) {
+    asking_.at(rest).first_sent = std::min(asking.first_sent, runtime_.now());
+    on_short_page(door, asking_.at(rest).first_sent);
+  }
+  if (finding == Query::Finding::answered && asking.visit != 0 && pool_.visited_door() == door)
+    pool_.favour_visited();
   if (finding == Query::Finding::answered || finding == Query::Finding::in_part) {
-    const bool was_stuck = asking.failures >= failures_per_rotation;
+    const bool was_stuck = asking.failures >= failures_to_take_turns;
     asking_.erase(found);
     if (was_stuck) retry_at_once();
     return;
   }
   if (asking.door == door) on_failed(asking);
   if (finding == Query::Finding::lie) pool_.dismiss(door);
+}
+
+void Queries::on_short_page(DoorId door, Time first_sent) {
+  last_to_fail_ = door;
+  const Duration wait = std::max(dripping_time_min, pool_.budget().required_wait(0));
+  if (runtime_.now() - first_sent >= wait) pool_.widen();
+}
+
+void Queries::for_each_tried(const std::function<void(Asking&)>& act) {
+  auto next = asking_.begin();
+  for (std::size_t left = most_in_flight; left > 0 && next != asking_.end(); --left) act(next++->second);
+  if (const auto overtaker = asking_.find(overtaker_); overtaker != asking_.end()) act(overtaker->second);
+}
+
+Time Queries::first_sent() {
+  Time earliest = never;
+  for_each_tried([&](const Asking& asking) { earliest = std::min(earliest, asking.first_sent); });
+  return earliest;
+}
+
+void Queries::hand_over(DoorId door, u64 visit, Time sent_by) {
+  visit_ = visit;
+  Asking* oldest = nullptr;
+  for_each_tried([&](Asking& asking) {
+    if (oldest == nullptr || asking.first_sent < oldest->first_sent) oldest = &asking;
+  });
+  if (oldest == nullptr || oldest->first_sent > sent_by || std::exchange(oldest->visit, visit) == visit)
+    return;
+  std::visit([&](const auto& question) { pool_.send(door, question); }, oldest->query.question);
 }
 
 void Queries::on_lost(DoorId door) {
@@ -58,12 +95,12 @@ void Queries::on_failed(Asking& asking) {
   asking.next_try = runtime_.now() + pause;
   // What so many doors could not answer waits for the vaults. Such queries take turns, or in a long outage
   // their retries and changes of door would crowd out the transfers.
-  if (asking.failures >= failures_per_rotation) {
+  if (asking.failures >= failures_to_take_turns) {
     last_turn_ =
         std::min(std::max(last_turn_, runtime_.now()) + pause, runtime_.now() + longest_wait_for_turn);
     asking.next_try = last_turn_;
   }
-  if (++asking.failures % failures_per_rotation == 0) pool_.rotate();
+  ++asking.failures;
   // Each of two doors has failed twice. The pauses between tries are the jitter.
   const bool has_waited = runtime_.now() - asking.asked >= pool_.budget().required_wait(0);
   if (asking.failures >= failures_to_widen && has_waited && pool_.can_widen()) pool_.widen();
@@ -90,7 +127,10 @@ DoorId Queries::next_door() const {
 
 void Queries::send(Asking& asking) {
   if (pool_.routes().empty()) return;
-  asking.door = next_door();
+  const auto visited = pool_.visited_door();
+  const bool tries_visited = visited && asking.failures > 0 && std::exchange(asking.visit, visit_) != visit_;
+  asking.door = tries_visited ? *visited : next_door();
+  asking.first_sent = std::min(asking.first_sent, runtime_.now());
   const Duration timeout = std::min(pool_.timeout(), longest_first_timeout);
   const auto rounds = static_cast<u32>(asking.silences / pool_.routes().size());
   asking.next_try = runtime_.now() + doubled(timeout, rounds, longest_timeout);

@@ -9,6 +9,7 @@ namespace keelhold {
 // A question that is answered outside execution. Its own `query` number is filled in when it is sent.
 struct Query {
   // After `in_part`, the rest is asked of another door, or one could hand it out an entry at a time.
+  // `examine` asks for that rest, which is as old as the question was.
   enum class Finding : u8 { answered, in_part, not_here, lie };
   using Question = std::variant<Probe, WalkAccount, FindVerdict, ReadJournal>;
 
@@ -30,6 +31,11 @@ class Queries {
   void on_lost(DoorId door);
   void poll(WakeTime& wake);
 
+  // Of the oldest query that is being tried; `never` if there is none.
+  Time first_sent();
+  // Gives a visited door the oldest query, if that was first sent by then. The others try it in their turn.
+  void hand_over(DoorId door, u64 visit, Time sent_by);
+
  private:
   struct Asking {
     Query query;
@@ -38,11 +44,15 @@ class Queries {
     Time next_try;
     u32 failures = 0;
     u32 silences = 0;  // among those
+    Time first_sent = never;
+    u64 visit = 0;  // the last whose door was given it
   };
 
   // Sends it if it is due. False if nobody wants it any more.
   bool tend(Asking& asking);
   void overtake(u64 first_in_line, WakeTime& wake);
+  void for_each_tried(const std::function<void(Asking&)>& act);
+  void on_short_page(DoorId door, Time first_sent);
   DoorId next_door() const;
   void send(Asking& asking);
   void on_failed(Asking& asking);
@@ -55,6 +65,7 @@ class Queries {
   std::map<u64, Asking> asking_;
   std::optional<DoorId> last_to_fail_;
   Time last_turn_;
+  u64 visit_ = 0;
   u64 overtaker_ = 0;  // the number of the last query that was tried out of turn
 };
 

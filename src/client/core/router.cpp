@@ -23,7 +23,6 @@ constexpr Duration canary_timeout_min = 1s;
 constexpr Duration backlog_min = 40ms;
 // If all of a gateway's doors are equally slow, only a new one can show it.
 constexpr u32 comparisons_per_rotation = 32;
-constexpr u32 refusals_per_rotation = 8;
 // Keeping the extra doors through a slowdown costs one dial in this time. In an outage they are free.
 constexpr Duration extras_period = 5s;
 constexpr Duration outage_min = 2s;
@@ -39,6 +38,7 @@ Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKe
       pool_(trust, runtime, links, own_key.public_key()),
       window_(runtime),
       queries_(runtime, pool_),
+      search_(runtime, pool_, own_key.public_key()),
       hedge_price_(answers_per_copy * std::max<u32>(trust.cluster().f(), 1)),
       free_hedges_(std::max<u32>(trust.cluster().f(), free_hedges_min)) {}
 
@@ -46,6 +46,9 @@ void Router::submit(Request request, OnAnswer done) {
   const Digest digest = request_digest(request);
   const std::size_t operations = operation_count(request);
   waiting_.push_back({Submit{std::move(request)}, digest, operations, std::move(done)});
+  waiting_.back().overdue_at = runtime_.now() + search_.patience() +
+                               time_per_operation * (operations_in_flight_ + operations) +
+                               (may_copy(waiting_.back()) ? 0us : large_excuse());
   const bool is_new = requests_.emplace(digest, std::prev(waiting_.end())).second;
   KEELHOLD_ASSERT(is_new);
   ++counts_.requests;
@@ -171,6 +174,7 @@ void Router::measure(const PendingRequest& request, DoorId door) {
   const bool is_own_door = request.route && request.route->door == door;
   const Duration took = now - (is_own_door ? request.last_sent : request.first_sent.value_or(now));
   if (!may_copy(request)) last_large_answer_ = took;
+  pool_.budget().on_wait(now - request.first_sent.value_or(now) - request.allowance, pool_.is_widest());
   if (!is_own_door) return;
   quickest_answer_ = std::min(quickest_answer_, took);
   if (canary_ && canary_->sent <= request.last_sent)
@@ -193,6 +197,7 @@ void Router::finish(Requests::iterator request, const Answer& answer) {
   if (finished.route) operations_in_flight_ -= finished.operations;
   window_.on_answer();
   last_refusal_.reset();
+  if (trial_.visit == search_.visit() && trial_.request == finished.digest) on_trial_answer();
   finished.done(answer);
 }
 
@@ -205,11 +210,8 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
   last_refusal_ = refusal.reason;
   if (refusal.reason == RefusalReason::not_open) return pool_.on_not_open(door);
   const Seat seat = found->second->route->seat;
-  if (window_.on_refusal(in_flight_.size(), pool_.timeout(), trust_.cluster().weak_quorum())) {
+  if (window_.on_refusal(in_flight_.size(), pool_.timeout(), trust_.cluster().weak_quorum()))
     eject(seat, Evidence::ambiguous);
-    if (window_.backoff_count() % refusals_per_rotation == 0 && pool_.budget().take_exchange())
-      pool_.rotate();
-  }
   window_.on_retry_after(seat, refusal.retry_after, trust_.cluster().weak_quorum());
   take_back(found->second);
 }
@@ -306,6 +308,10 @@ bool Router::may_copy(const PendingRequest& request) const {
   return request.operations <= copied_operations_max || !make_canary_;
 }
 
+Duration Router::large_excuse() const {
+  return std::min(2 * last_large_answer_, large_excuse_max);
+}
+
 Time Router::hedge_due(const PendingRequest& request) const {
   // A gateway that has overdrawn its budget hedges later, but still hedges, or a hostile leader could spend
   // the budget with short stalls and leave it at its door's mercy.
@@ -318,8 +324,7 @@ Time Router::hedge_due(const PendingRequest& request) const {
   if (may_copy(request)) return since + (request.last_sent == request.first_sent ? delay : delay / 2);
   // Doors serve small requests first, so a canary overtakes a large one at any busy door. And one that was
   // late at one door after another is meeting overload, which moving it adds to.
-  const Duration excuse = std::min(2 * last_large_answer_, large_excuse_max);
-  return since + doubled(delay + excuse, request.moves, large_timeout_max);
+  return since + doubled(delay + large_excuse(), request.moves, large_timeout_max);
 }
 
 void Router::start_hedge_if_late(WakeTime& wake) {
@@ -353,12 +358,11 @@ void Router::extend_hedge(WakeTime& wake) {
     hedge_->is_copied = true;
     return send(request, route.door);
   }
-  // No door has helped. Most likely the cluster has stalled, so go on slowly: to other seats, and round the
-  // same doors in case one lost the request.
+  // No door has helped. Most likely the cluster has stalled, so go slowly round the same doors, in case one
+  // lost the request.
   if (hedge_->retry_at != never && now < hedge_->retry_at) return wake.offer(hedge_->retry_at);
   pool_.hurry();
   if (hedge_->retry_at != never) {
-    if (!pool_.can_widen() && pool_.budget().take_exchange()) pool_.rotate();
     hedge_->is_copied = true;
     send(request, hedge_->legs[++hedge_->retries % hedge_->legs.size()].route.door);
   }
@@ -403,8 +407,6 @@ void Router::end_hedge() {
     hedge_debt_ -= std::min(hedge_debt_, hedge_price_);
   if (winner - hedge.legs.begin() >= 2 && !hedge.legs[0].has_answered && !hedge.legs[1].has_answered)
     pool_.budget().refund();
-  const bool has_been_round =
-      unanswered != requests_.end() && unanswered->second->moves >= pool_.routes().size();
   for (const Hedge::Leg& loser : std::span(hedge.legs.begin(), winner)) {
     if (!loser.has_answered) ++counts_.doors_blamed;
     eject(loser.route.seat, loser.has_answered ? Evidence::ambiguous : Evidence::clear);
@@ -413,8 +415,7 @@ void Router::end_hedge() {
     }
     take_back_all(loser.route.door);
   }
-  if (++comparisons_ % comparisons_per_rotation == 0 || (has_been_round && pool_.budget().take_exchange()))
-    pool_.rotate();
+  if (++comparisons_ % comparisons_per_rotation == 0) pool_.rotate();
   // The silent door is no reserve any more.
   if (!hedge.legs.front().has_answered && pool_.budget().has_prompt_dials()) pool_.widen();
 }
@@ -423,11 +424,15 @@ void Router::end_hedge() {
 
 // From when no open door is likely to help the request. The last gets half a gap, so that a dial fits in the
 // rest.
-Time Router::out_of_doors_at(const PendingRequest& request) const {
+Time Router::out_of_doors_at(const PendingRequest& request, WakeTime& wake) const {
   const auto routes = pool_.routes();
   if (routes.empty()) return never;
   const bool is_resent = !request.route || request.last_sent != request.first_sent;
   if (is_resent && pool_.scores().ejection(routes.front().seat) > 0) return {};
+  // Doors can keep a hedge from ever going round.
+  const Time latest = *request.first_sent + request.allowance + 2 * hedge_timeout_max;
+  if (may_copy(request) && runtime_.now() >= latest) return latest;
+  wake.offer(latest);
   if (!hedge_ || hedge_->verdict_at != never || hedge_->legs.size() < routes.size()) return never;
   return hedge_->last_leg_at + leg_gap() / 2;
 }
@@ -439,7 +444,7 @@ void Router::widen_if_stuck(WakeTime& wake) {
       (oldest == nullptr || waiting_.front().first_sent < oldest->first_sent)) {
     oldest = &waiting_.front();
   }
-  const Time stuck_at = oldest != nullptr ? out_of_doors_at(*oldest) : never;
+  const Time stuck_at = oldest != nullptr ? out_of_doors_at(*oldest, wake) : never;
   if (stuck_at == never) return;
   if (!oldest->dial_jitter) oldest->dial_jitter = static_cast<double>(runtime_.random() % 1024) / 1024;
   const Time now = runtime_.now();
@@ -470,6 +475,50 @@ void Router::widen_if_slowing() {
   while (pool_.can_widen() && pool_.budget().has_prompt_dials()) pool_.widen();
 }
 
+// The search
+
+void Router::search(WakeTime& wake) {
+  PendingRequest* oldest = nullptr;
+  for (Requests* requests : {&in_flight_, &waiting_}) {
+    for (PendingRequest& request : *requests) {
+      if (oldest == nullptr || request.overdue_at < oldest->overdue_at) oldest = &request;
+    }
+  }
+  const Time query_sent = queries_.first_sent();
+  search_.poll(std::min(oldest != nullptr ? oldest->overdue_at : never,
+                        query_sent != never ? query_sent + search_.patience() : never),
+               wake);
+  const auto door = pool_.visited_door();
+  if (!door) return;
+  const Time now = runtime_.now();
+  queries_.hand_over(*door, search_.visit(), now - search_.patience());
+  if (oldest == nullptr || now < oldest->overdue_at) return;
+  // In an outage a visit costs one copy. The rest follow once that is answered, by whichever door: another
+  // may read its result and be quicker.
+  if (trial_.visit != search_.visit()) {
+    trial_ = {search_.visit(), oldest->digest, now};
+    hand_over(*oldest, *door);
+  }
+  if (!trial_.is_answered) return;
+  for (Requests* requests : {&in_flight_, &waiting_}) {
+    for (PendingRequest& request : *requests) {
+      if (now >= request.overdue_at) hand_over(request, *door);
+    }
+  }
+}
+
+void Router::hand_over(PendingRequest& request, DoorId door) {
+  if (std::exchange(request.visit, search_.visit()) == search_.visit()) return;
+  if (!request.first_sent) request.first_sent = runtime_.now();
+  send(request, door);
+}
+
+// If the answer came this soon, it was most likely the visited door's doing, and not the end of a stall.
+void Router::on_trial_answer() {
+  trial_.is_answered = true;
+  if (runtime_.now() - trial_.sent < std::max(hedge_timeout_max, pool_.timeout())) pool_.favour_visited();
+}
+
 Time Router::poll() {
   WakeTime wake(runtime_.now());
   if (canary_ && runtime_.now() >= canary_->deadline) pool_.dismiss(std::exchange(canary_, {})->route.door);
@@ -481,6 +530,7 @@ Time Router::poll() {
     extend_hedge(wake);
     widen_if_stuck(wake);
     queries_.poll(wake);
+    search(wake);
   } while (pool_.has_work());
   if (canary_) wake.offer(canary_->deadline);
   if (hedge_) wake.offer(hedge_->verdict_at);

@@ -3,6 +3,7 @@
 #include <list>
 #include <unordered_map>
 
+#include "client/core/door_search.hpp"
 #include "client/core/hedge.hpp"
 #include "client/core/queries.hpp"
 #include "client/core/send_window.hpp"
@@ -25,7 +26,7 @@ struct RouterCounts {
 // the way, and the answer may be to any of those executions.
 //
 // It takes no door's word about anything. A door loses its place when another seat does the same job better:
-// in a hedge, if it is late, or with canaries, if it is only slow.
+// in a hedge, if it is late, or with canaries, if it is only slow. Behind those stands the DoorSearch.
 class Router final : public DoorLogic {
  public:
   using OnAnswer = std::function<void(const Answer& answer)>;
@@ -69,6 +70,8 @@ class Router final : public DoorLogic {
     Digest digest{};
     std::size_t operations = 0;
     OnAnswer done;
+    Time overdue_at;             // never changes
+    u64 visit = 0;               // the last whose door was given it
     std::optional<Route> route;  // while in flight
     bool is_stopgap = false;     // it went to an ejected door, for want of a better one
     std::optional<Time> first_sent;
@@ -78,6 +81,14 @@ class Router final : public DoorLogic {
     std::optional<double> dial_jitter;  // drawn once it is stuck
   };
   using Requests = std::list<PendingRequest>;
+
+  // The request that a visited door was given first.
+  struct Trial {
+    u64 visit = 0;
+    Digest request{};
+    Time sent;
+    bool is_answered = false;
+  };
 
   struct Canary {
     Route route;
@@ -113,9 +124,14 @@ class Router final : public DoorLogic {
   void end_hedge();
 
   Duration leg_gap() const;
-  Time out_of_doors_at(const PendingRequest& request) const;
+  Time out_of_doors_at(const PendingRequest& request, WakeTime& wake) const;
   void widen_if_stuck(WakeTime& wake);
   void widen_if_slowing();
+
+  Duration large_excuse() const;
+  void search(WakeTime& wake);
+  void hand_over(PendingRequest& request, DoorId door);
+  void on_trial_answer();
 
   Trust& trust_;
   Runtime& runtime_;
@@ -124,6 +140,8 @@ class Router final : public DoorLogic {
   ConnectionPool pool_;
   SendWindow window_;
   Queries queries_;
+  DoorSearch search_;
+  Trial trial_;
   Requests waiting_;
   Requests in_flight_;  // in the order in which they were sent
   std::size_t operations_in_flight_ = 0;

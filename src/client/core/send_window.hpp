@@ -16,8 +16,6 @@ class SendWindow {
 
   bool allows(std::size_t in_flight) const { return in_flight < size_ && runtime_.now() >= paused_until_; }
   Time paused_until() const { return paused_until_; }
-  // Pauses that answers have not yet made up for.
-  u32 backoff_count() const { return backoff_count_; }
 
   void on_answer() {
     size_ = std::min(size_ + 1, largest);
@@ -52,7 +50,7 @@ class SendWindow {
 
   Runtime& runtime_;
   std::size_t size_ = 32;
-  u32 backoff_count_ = 0;
+  u32 backoff_count_ = 0;  // pauses that answers have not yet made up for
   Time paused_until_;
   std::map<Seat, Time> retry_at_;  // since the last answer
 };
