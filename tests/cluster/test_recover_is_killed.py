@@ -1,5 +1,6 @@
 """`recover` is killed as it enters a system call that writes, and is run again. It must say and leave the same as if it had not been."""
 
+import itertools
 import json
 import re
 import shutil
@@ -12,8 +13,8 @@ from harness import KEELHOLD, keelhold
 from harness.disks import contents_under
 from harness.machines import admin
 
-WRITES = ["mkdir", "pwrite64", "sendfile", "fdatasync", "fsync", "chmod", "fchmod", "fchmodat", "renameat", "rename", "unlink", "unlinkat",
-          "rmdir", "write"]
+# Not the syncs: a kill there leaves what a kill at the next of these does.
+WRITES = ["mkdir", "pwrite64", "sendfile", "chmod", "fchmod", "fchmodat", "renameat", "rename", "unlink", "unlinkat", "rmdir", "write"]
 
 
 class Disaster:
@@ -37,22 +38,24 @@ class Disaster:
         for directory in self.cluster.dir, self.result:
             shutil.rmtree(directory, ignore_errors=True)
         subprocess.run(["cp", "--archive", "--link", self.wreck, self.cluster.dir], check=True)
-        command = ["strace", "-f", "-o", self.cluster.home / "trace", *flags, KEELHOLD, *self.command]
+        command = ["strace", "-o", self.cluster.home / "trace", *flags, KEELHOLD, *self.command]
         return subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=240)
 
     def files(self):
         return {str(path.relative_to(self.result)): (path.stat().st_mode, path.is_file() and path.stat().st_size) for path in self.result.rglob("*")}
 
-    def kill_at(self, calls, choose):
+    def kill_at(self, calls, choose, in_any_thread=False):
+        """strace counts for each thread. Only the first thread makes the same calls in every run."""
         before = contents_under(self.wreck)
         said = json.loads(self.run_traced("-e", "trace=" + ",".join(calls)).stdout)
         assert "NOT known" in "".join(said["text"])
         files = self.files()
-        # strace counts for each thread.
-        counts = Counter(re.findall(r"^(\d+) +(\w+)\(", (self.cluster.home / "trace").read_text(), re.MULTILINE))
+        counts = Counter(re.findall(r"^(\w+)\(", (self.cluster.home / "trace").read_text(), re.MULTILINE))
         for call in calls:
-            for number in choose(max((count for (_, name), count in counts.items() if name == call), default=0)):
-                killed = self.run_traced("-e", f"trace={call}", "-e", f"inject={call}:signal=KILL:when={number}")
+            for number in choose(counts[call]):
+                killed = self.run_traced(*["-f"] * in_any_thread, "-e", f"trace={call}", "-e", f"inject={call}:signal=KILL:when={number}")
+                if in_any_thread and killed.returncode == 0 and number > counts[call]:
+                    break
                 assert killed.returncode == -signal.SIGKILL, (call, number, killed.stderr)
                 assert json.loads(keelhold(*self.command).stdout) == said, (call, number)
                 assert self.files() == files, (call, number)
@@ -73,6 +76,12 @@ def test_recover_is_killed_as_it_puts_the_new_cluster_in_place(new_cluster, plac
 @pytest.mark.parametrize("place", ["in-place", "into"])
 def test_recover_is_killed_at_every_write(new_cluster, place, call):
     Disaster(new_cluster(doors=0), place).kill_at([call], lambda count: range(1, count + 1))
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("place", ["in-place", "into"])
+def test_recover_is_killed_while_its_other_threads_copy_the_images(new_cluster, place):
+    Disaster(new_cluster(doors=0), place).kill_at(["pwrite64"], lambda _: itertools.count(1), in_any_thread=True)
 
 
 def test_another_recovery_does_not_pass_for_the_one_that_is_there(new_cluster):
