@@ -323,6 +323,7 @@ TEST_F(OutboxFaults, AnEqualPaymentFromASenderWithoutAnOutboxIsNotTakenForOurs) 
   leave_unsent(machine, "rent");
   pay_without_an_outbox(1);
   machine.start();
+  EXPECT_EQ((*machine.process)->held().size(), 1U) << "it is listed even if nobody retries it";
   EXPECT_EQ(machine.post("rent"), "held");
   EXPECT_EQ(machine.look_up(machine.id()), "held");
 }
@@ -825,6 +826,7 @@ TEST_F(OutboxFaults, AKeyThatAnEarlierProcessHasWaitingIsNotCalledVoidAfterBench
   leave_unsent(machine, "rent");
   pay_without_an_outbox(500);
   machine.start();
+  EXPECT_EQ((*machine.process)->held().size(), 1U) << "it is listed even if nobody retries it";
   EXPECT_EQ(machine.post("rent"), "held");
   twin.start();
   EXPECT_EQ(twin.post("rent"), "settled");
@@ -835,6 +837,7 @@ TEST_F(OutboxFaults, AKeyIsNotCalledVoidAfterBenchSinceACopyThatWasNeverSeenMayP
   leave_unsent(machine, "rent");
   pay_without_an_outbox(500);
   machine.start();
+  EXPECT_EQ((*machine.process)->held().size(), 1U) << "it is listed even if nobody retries it";
   EXPECT_EQ(machine.post("rent"), "held");
   EXPECT_EQ(machine.look_up(machine.id()), "held");
   twin.start();
@@ -929,6 +932,7 @@ TEST_F(OutboxFaults, ClosingTheOutboxDuringAReleaseLosesNoPayment) {
   ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
   ASSERT_TRUE((*machine.process)->release(std::array<TransferId, 1>{1}, never, [](auto /*replies*/) {}));
   machine.start();
+  EXPECT_EQ((*machine.process)->held().size(), 1U) << "it is listed even if nobody retries it";
   EXPECT_EQ(machine.post("rent"), "held");
 }
 
