@@ -94,3 +94,59 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What a stolen warden adds, and other late finds](a-stolen-warden.md)
 - [The attacks that won](attacks-that-won.md)
 - [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)
+
+## Bugs
+One file for each: how it showed, its cause, its fix and its tests. W is a wrong answer or lost data, C a crash or a security hole, S a stall by hostile seats,
+R a rebuild that stops, G a request that is never answered, and T a fault in a test or a guide.
+
+- [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
+- [W2: A key that names no gateway pays again through the member's other one](w2-a-key-that-names-no-gateway-pays-twice.md)
+- [W3: The rescue of an outbox drops intact rows](w3-the-rescue-drops-intact-rows.md)
+- [W4: Putting the good outbox back destroys it](w4-putting-the-good-outbox-back-destroys-it.md)
+- [W5: An answer is about another payment, or stops being true](w5-an-answer-is-about-another-payment.md)
+- [W6: An answered payment is sent again after `recover`](w6-an-answered-payment-is-sent-again-after-recover.md)
+- [W7: A gateway that is restored with its memory pays twice](w7-a-gateway-restored-with-its-memory.md) (open)
+- [W8: A clock jump makes a gateway forget fresh keys](w8-a-clock-jump-forgets-fresh-keys.md)
+- [W9: `recover` pays a void transfer and its replacement](w9-recover-pays-a-void-transfer-and-its-replacement.md)
+- [W10: `recover` advises trusting a seat whose lock is stale](w10-trusting-a-stale-lock.md)
+- [W11: A recovery into fewer seats says "Complete"](w11-recovery-into-fewer-seats.md)
+- [W12: `recover`, run again, hides the loss](w12-recover-run-again-hides-the-loss.md)
+- [W13: `recover` founds a second ledger beside a live one](w13-recover-beside-a-live-cluster.md)
+- [W14: A power cut after `recover` empties the keys](w14-a-power-cut-after-recover.md)
+- [W15: A failed sync is believed](w15-a-failed-sync-is-believed.md)
+- [W16: `up` in a copy reports the original](w16-up-in-a-copy-reports-the-original.md)
+- [W17: Lists of images are reported in force when they are not](w17-lists-of-images-are-reported-in-force.md)
+- [W18: `down` leaves the cluster running](w18-down-leaves-the-cluster-running.md)
+- [W19: One replica declares that the cluster has stopped](w19-one-replica-declares-the-cluster-stopped.md)
+- [W20: A forged lock can hold a payment and a replacement that differs from it](w20-a-forged-lock-on-another-replacement.md) (open)
+- [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
+- [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
+- [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
+- [C4: Frames of closed links fill a replica's memory](c4-frames-of-closed-links-fill-the-memory.md)
+- [C5: Hostile wardens fill the console's memory](c5-hostile-wardens-fill-the-consoles-memory.md)
+- [C6: Strangers' probes escape the quota](c6-strangers-probes-escape-the-quota.md)
+- [C7: Strangers' tiny TLS records stall a door](c7-tiny-records-stall-a-door.md)
+- [C8: A full inbox silently drops an honest request](c8-a-full-inbox-drops-an-honest-request.md)
+- [C9: One flipped bit in the outbox ends the gateway](c9-a-damaged-outbox-ends-the-gateway.md)
+- [C10: A lookalike warden key shares a quota](c10-a-lookalike-warden-key-shares-a-quota.md)
+- [C11: A stolen key uses up its gateway's ids](c11-a-stolen-key-uses-up-the-ids.md)
+- [C12: A member works out another's payment](c12-a-member-works-out-anothers-payment.md) (open)
+- [C13: A chunked body trips an assertion in Beast](c13-a-chunked-body-trips-an-assertion.md)
+- [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
+- [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
+- [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)
+- [S4: A large block cannot be fetched](s4-a-large-block-cannot-be-fetched.md)
+- [S10: A hostile door and an ending lease depose honest leaders](s10-a-door-and-an-ending-lease-depose-leaders.md)
+- [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
+- [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
+- [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
+- [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
+- [G4: Overlapping retries of settled batches never finish](g4-retried-batches-never-finish.md)
+- [G5: Added door hosts hide the cluster from new gateways](g5-added-hosts-hide-the-cluster.md) (open)
+- [G6: One key holds up all history with costly look-ups](g6-costly-look-ups.md) (open)
+- [G7: A hostile door blocks a member's history at honest doors](g7-a-hostile-door-blocks-history.md) (open)
+- [G8: Two doors drip a statement past its deadline](g8-a-dripped-statement.md)
+- [G9: A receipt that is asked for early is never answered](g9-an-early-receipt-is-never-answered.md)
+- [G10: After many stalls, f doors hold a payment for seconds](g10-stalls-spend-the-dial-budget.md)
+- [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
+- [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

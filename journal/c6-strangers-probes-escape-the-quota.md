@@ -7,6 +7,9 @@
 **Fix.** Once a probe is answered, the next on that connection is not until the caller's pause is over (`Ingress::may_answer_probe`). So a caller within its quota loses
 nothing, and one beyond it, even a warden, still gets one answer from each read. It holds at doors and at replicas.
 
+That was not enough: a door still reached 160 MB once, with the decoded probes waiting in its inbox. Since a connection's turn is bounded in frames too
+([C7](c7-tiny-records-stall-a-door.md)), the worst of three runs was 58 MB.
+
 **Tests.** `test_strangers_probes_escape_the_quota.py`.
 
 **Cost.** A throttled caller's other probes get no answer. Callers repeat them anyway.
