@@ -24,6 +24,7 @@ RUNS = {
     "hostile": "--hostile persist",
     "hostile_seven": f"--hostile persist {SEVEN}",
     "hostile_leader": f"--hostile persist --leaders --faults rebuild,strangers --seconds 660 {NARROW}",
+    "two_faced_leader": f"--hostile persist --leaders --kinds two-faced --faults rebuild,gateway {NARROW}",
     "roaming": "--hostile roam",
     "roaming_seven": f"--hostile roam {SEVEN}",
     "hostile_doors": "--hostile doors --up=--kill-first",

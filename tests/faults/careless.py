@@ -1,7 +1,7 @@
 """A member that runs its gateway twice, restores backups and damages outboxes, while its programs retry their keys.
 
 A gateway may then refuse to pay for good, so each episode takes a new gateway number. Whatever happens, no key may pay
-twice, no final answer may be false, and no gateway may crash. After kills alone, every key must get its verdict.
+twice, no final answer may be false, and no gateway may crash. After kills and moves alone, every key must get its verdict.
 The export has no references, so the payments of one number differ in their amounts.
 """
 
@@ -114,8 +114,7 @@ class Episode:
             self.broke("http", f"key {order.key}: {code} {text[:300]}")
 
     def look_up(self, machine, order, payment, told, receipt):
-        origin = f"?origin={told['origin']}" if "origin" in told else ""
-        code, text = machine.ask(f"/v1/transfers/{told['id']}{'/receipt' * receipt}{origin}")
+        code, text = machine.ask(f"/v1/transfers/{told['id']}{'/receipt' * receipt}")
         self.counts[f"{'receipt' if receipt else 'look-up'} {code}"] += 1
         if code == 404 and told["status"] in ("settled", "declined") and not receipt:
             self.broke("a verdict is denied", f"{told}: {text[:300]}")
@@ -163,6 +162,12 @@ class Episode:
     def twin(self, machine):
         self.back_up(machine)
         self.machines.append(Machine(self, self.number, self.chance.choice([None, *self.backups[-2:], *self.backups[-1:]])))
+
+    def move(self, machine):
+        """The whole directory goes to another machine, as the guide says."""
+        machine.kill()
+        outbox = machine.home / "gateways"
+        self.machines[self.machines.index(machine)] = Machine(self, self.number, outbox if outbox.exists() else None)
 
     def lose(self, machine):
         self.kill(machine, lambda: shutil.rmtree(machine.home / "gateways"))
@@ -214,10 +219,9 @@ class Episode:
             self.broke("crash", f"{words}: {done.stderr[-300:]}")
 
     def tidy(self, machine):
-        """Every command that an owner may try on an outbox that does not pay."""
         verb = self.chance.choice(["release", "release", "discard"])
         self.story.append(verb)
-        self.kill(machine, lambda: [self.command("outbox", *words, *machine.flags) for words in [["resume"]] * self.member.can_resume + [[verb, "--all"]]])
+        self.kill(machine, lambda: self.command("outbox", verb, "--all", *machine.flags))
 
     def play(self, mishaps):
         callers = [threading.Thread(target=self.call, args=[index], daemon=True) for index in range(3)]
@@ -230,12 +234,12 @@ class Episode:
             self.story.append(mishap)
             self.counts[mishap] += 1
             getattr(self, mishap)(machine)
-            if mishap == "readmit" or mishap not in ("kill", "unnamed") and self.chance.random() < 0.5:
+            if mishap == "readmit" or mishap not in ("kill", "move", "unnamed") and self.chance.random() < 0.5:
                 time.sleep(1.5)
                 self.tidy(self.chance.choice(self.machines))
         time.sleep(2)
         self.paying = False
-        while set(mishaps) == {"kill"} and (waiting := [order.key for order in self.orders if not order.is_final]):
+        while set(mishaps) <= {"kill", "move"} and (waiting := [order.key for order in self.orders if not order.is_final]):
             if self.run.abandoned:
                 self.broke("unanswered", waiting[:5])
                 break
@@ -287,7 +291,6 @@ class CarelessMember(threading.Thread):
         super().__init__(daemon=True)
         self.driver, self.seed, self.first, self.institutions = run, seed, first, institutions
         self.episodes, self.counts, self.ports = [], collections.Counter(), itertools.count(FIRST_PORT)
-        self.can_resume = not subprocess.run(["keelhold", "outbox", "resume", "--help"], capture_output=True).returncode
 
     def run(self):
         for index in range(self.institutions):
@@ -295,7 +298,7 @@ class CarelessMember(threading.Thread):
                 break
             self.episodes.append(episode := Episode(self, self.first + index))
             mishaps = [self.driver.draw("mishap", MISHAPS, episode.chance) for _ in range(episode.chance.randint(1, 3))]
-            episode.play(["kill"] * 3 if index % 6 == 5 else mishaps)
+            episode.play(["kill", "move", "kill"] if index % 6 == 5 else mishaps)
             self.driver.say("gateway", episode.number, "went through", episode.story)
 
     def end(self):

@@ -3,8 +3,8 @@
 With keelhold and keelhold-check on the PATH:  disaster.py --out DIR [--seed S] [--rounds N]     Exits with 1 if a promise was broken.
 
 Each round has a cluster of its own. `recover` is killed several times before it may finish. The survivors are honest, so f+1 of
-them must keep every saved transfer. A single one lags, so some are lost: the member pays those again under new keys, while its
-programs go on retrying the old ones, and nothing may be paid twice.
+them must keep every saved transfer. A single one lags, so some are lost: the member retries their keys and releases them, as the guide
+says, or else pays them under new keys while its programs go on retrying the old ones. Either way each must be paid exactly once.
 """
 import argparse
 import collections
@@ -25,15 +25,17 @@ from careless import Episode, Order
 from faults import Process
 
 ACCOUNTS, GATEWAYS, INSTITUTIONS, BALANCE = 2000, 40, 4, 500_000
+# Seats, survivors, and whether the member releases what is held.
+SHAPES = [(4, 1, True), (4, 1, False), (7, 3, True), (4, 2, False), (4, 3, True), (7, 1, False), (7, 5, False)]
 broken, counts = [], collections.Counter()
 
 
 class Round:
-    def __init__(self, out, seed, replicas, kept):
+    def __init__(self, out, seed, replicas, kept, releases):
         self.out, self.dir, self.chance, self.zero = out, out / "cluster", random.Random(seed), time.time()
         self.replicas, self.f, self.survivors = replicas, (replicas - 1) // 3, self.chance.sample(range(replicas), kept)
         self.member = SimpleNamespace(driver=self, seed=seed, counts=counts, institutions=INSTITUTIONS, ports=itertools.count(self.chance.randrange(20000, 30000)))
-        self.episode = self.bench = None
+        self.episode, self.bench, self.releases = None, None, releases
 
     def now_us(self):
         return int((time.time() - self.zero) * 1e6)
@@ -129,14 +131,25 @@ class Round:
             order.told = [(payment, told) for payment, told in order.told if int(told.get("position", 1 << 64)) < kept and "position" in told]
         shutil.copy(self.dir / "genesis", (machine := episode.machines[0]).home)
         machine.start()
-        self.start_callers()
-        deadline = time.monotonic() + 60
-        for order in [Order(f"again{p['amount']}", [p], 0) for p in missing] + [episode.new_order(self.chance)]:
-            while not order.is_final and time.monotonic() < deadline:
-                episode.post(machine, order)
+        deadline = time.monotonic() + 90
+
+        def repeat(order, until=lambda order: order.is_final):
+            order.is_final = False
+            while episode.post(machine, order) or not until(order):
+                if time.monotonic() > deadline:
+                    return self.broke("unanswered", f"{order.key} after the recovery: {order.told[-1:]}, {machine.ask('/v1/health')}")
                 time.sleep(0.01)
-            if not order.is_final:
-                self.broke("unanswered", f"{order.key} after the recovery: {machine.ask('/v1/health')}")
+
+        if self.releases:
+            owed = [order for order in episode.orders if any(payment in missing for payment in order.payments)]
+            for order in owed:
+                repeat(order, lambda order: order.is_final or order.told and all(told["status"] != "unknown" for _, told in order.told[-len(order.payments):]))
+            episode.kill(machine, lambda: episode.command("outbox", "release", "--all", *machine.flags))
+        else:
+            owed = [Order(f"again{payment['amount']}", [payment], 0) for payment in missing]
+        self.start_callers()
+        for order in owed + [episode.new_order(self.chance)]:
+            repeat(order)
         time.sleep(4)
         self.stop_callers()
         machine.kill()
@@ -179,12 +192,12 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--out", type=Path, required=True)
     parser.add_argument("--seed", default="1")
-    parser.add_argument("--rounds", type=int, default=6)
+    parser.add_argument("--rounds", type=int, default=len(SHAPES))
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     threading.excepthook = lambda failure: broken.append(("the driver", "".join(traceback.format_exception(failure.exc_value))[-600:]))
-    for index, (replicas, kept) in zip(range(args.rounds), itertools.cycle([(4, 1), (4, 2), (7, 3), (4, 3), (7, 1), (7, 5)])):
-        one, before = Round(args.out.resolve() / f"round{index}", f"{args.seed}/{index}", replicas, kept), len(broken)
+    for index, shape in zip(range(args.rounds), itertools.cycle(SHAPES)):
+        one, before = Round(args.out.resolve() / f"round{index}", f"{args.seed}/{index}", *shape), len(broken)
         try:
             one.play()
         except AssertionError as failure:
