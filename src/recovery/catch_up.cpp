@@ -43,10 +43,13 @@ void CatchUp::on_contents(PeerId from, const Contents& contents) {
     contents_bytes_ += batch->bytes();
     contents_.try_emplace(batch->digest(), batch);
   }
-  if (contents.ends_reply) request_->answered_after = process_.now() - request_->sent;
+  if (!contents.ends_reply) return;
+  request_->answered_after = process_.now() - request_->sent;
+  sources_[last_source_].had_nothing = contents_bytes_ == 0 && executed_ < request_->asked.first;
 }
 
 void CatchUp::on_executed(Height height, Epoch epoch) {
+  if (height != executed_ + 1) forget_empty_replies();  // a checkpoint was installed
   executed_ = height;
   decided_.erase(decided_.begin(), decided_.upper_bound(height));
   claims_.erase(claims_.begin(), claims_.upper_bound(height));
@@ -81,10 +84,22 @@ Duration CatchUp::stuck_for() const {
   return behind_since_ == never ? Duration{} : process_.now() - behind_since_;
 }
 
+bool CatchUp::is_turned_away() const {
+  const auto empty = std::ranges::count_if(sources_, &Source::had_nothing);
+  return static_cast<std::size_t>(empty) >= process_.cluster.weak_quorum();
+}
+
+void CatchUp::forget_empty_replies() {
+  for (Source& source : sources_) source.had_nothing = false;
+}
+
 Time CatchUp::poll() {
   const Height peers_executed = peers_.executed();
   behind_since_ = peers_executed > executed_ ? std::min(behind_since_, process_.now()) : never;
-  if (behind_since_ == never) reply_time_ = least_reply_time;
+  if (behind_since_ == never) {
+    reply_time_ = least_reply_time;
+    forget_empty_replies();
+  }
   return std::min(fetch_blocks(peers_executed), fetch_contents(peers_executed));
 }
 

@@ -37,6 +37,9 @@ class CatchUp {
 
   // Peers have been ahead for this long without a block being executed here.
   Duration stuck_for() const;
+  // f + 1 seats, so an honest one, had none of the batches when they were last asked. What a faulty seat
+  // hands over meanwhile does not change that.
+  bool is_turned_away() const;
 
   Time poll();
 
@@ -56,6 +59,7 @@ class CatchUp {
   struct Source {
     Time failed_at;
     PeerId last_link = 0;
+    bool had_nothing = false;  // in its last reply
   };
 
   static constexpr Duration least_reply_time = 100ms;
@@ -64,6 +68,7 @@ class CatchUp {
   Time fetch_contents(Height peers_executed);
   FetchContents next_contents() const;
   void end_request();
+  void forget_empty_replies();
   std::optional<PeerId> next_source();
 
   const Process& process_;

@@ -208,7 +208,8 @@ Time Replica::transfer_state() {
   if (installing_ || !follows_blocks_) return never;
   // Its own votes can show that it is behind, when too few peers are ahead to say so.
   const Duration stuck_for = unrestored_ ? process_.now() - advanced_at_ : catch_up_.stuck_for();
-  const bool needs_state = !state_ || stuck_for > least_wait_before_transfer + 10 * gauge_.delay();
+  const bool needs_state =
+      !state_ || catch_up_.is_turned_away() || stuck_for > least_wait_before_transfer + 10 * gauge_.delay();
   if (transfer_ && state_ && (!needs_state || transfer_->target().height <= state_->height()))
     transfer_.reset();
   if (needs_state && (!transfer_ || transfer_->is_stalled())) choose_checkpoint();
