@@ -75,14 +75,38 @@ bool Supplier::Customer::has_had(const FetchPiece& fetch, std::size_t pieces) {
   return had;
 }
 
-// A stolen warden can lease any number of processes, so beyond the first few a seat's are all one customer.
+void Supplier::Customer::forget(Time now) {
+  has_contents_before = {};
+  newest_checkpoint = {};
+  has_piece.clear();
+  forgets_at = never;
+  forgot_at = now;
+}
+
+// A stolen warden can lease any number of processes, so all but a seat's newest few are one customer. A
+// successor is newer than any key that was stolen before it, so it takes over the oldest one's account. It
+// takes over the debt too, and a clean record only so often, or new leases would buy a higher rate.
 Supplier::Customer& Supplier::customer_of(const Lease& lease) {
   const Seat seat = lease.terms.seat;
-  if (const auto known = customers_.find({seat, lease.terms.key}); known != customers_.end())
-    return known->second;
-  const auto of_seat =
-      std::ranges::count_if(customers_, [&](const auto& one) { return one.first.first == seat; });
-  return customers_[{seat, of_seat < processes_per_seat ? lease.terms.key : PublicKey{}}];
+  const std::pair own(seat, lease.terms.key);
+  const std::pair shared(seat, PublicKey{});
+  if (const auto known = customers_.find(own); known != customers_.end()) return known->second;
+  std::ptrdiff_t of_seat = 0;
+  auto oldest = customers_.end();
+  for (auto one = customers_.upper_bound(shared); one != customers_.end() && one->first.first == seat;
+       ++one) {
+    ++of_seat;
+    if (oldest == customers_.end() || is_older(one->second.lease, oldest->second.lease)) oldest = one;
+  }
+  if (of_seat < processes_per_seat) return customers_[own] = {lease};
+  if (!is_older(oldest->second.lease, lease)) return customers_[shared];
+  auto node = customers_.extract(oldest);  // it stays where it is, for the reads that are under way
+  node.key() = own;
+  Customer& customer = customers_.insert(std::move(node)).position->second;
+  customer.lease = lease;
+  customer.waiting.clear();
+  customer.forgets_at = customer.forgot_at + kept_after_use;
+  return customer;
 }
 
 void Supplier::on_fetch(PeerId from, const Lease& lease, const Fetch& fetch) {
@@ -125,6 +149,7 @@ Time Supplier::poll() {
   });
   for (auto& entry : customers_) {
     Customer& customer = entry.second;
+    if (customer.forgets_at <= process_.now()) customer.forget(process_.now());
     while (!customer.waiting.empty() && customer.reading < limits::replies_at_once) {
       if (!may_serve(customer)) {
         wake = std::min(wake, customer.allowance.free_at());

@@ -33,6 +33,7 @@ class Supplier {
 
  private:
   struct Customer {
+    Lease lease;
     std::deque<std::pair<PeerId, Fetch>> waiting;
     std::size_t reading = 0;
     Allowance allowance{20ms};
@@ -41,9 +42,13 @@ class Supplier {
     FetchContents has_contents_before;
     Height newest_checkpoint;
     std::vector<bool> has_piece;  // of that one
+    // What it has had was had by an older process, and is forgotten then.
+    Time forgets_at = never;
+    Time forgot_at;
 
     // Notes that it has now.
     bool has_had(const FetchPiece& fetch, std::size_t pieces);
+    void forget(Time now);
   };
 
   struct Reply {
