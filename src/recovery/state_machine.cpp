@@ -14,8 +14,12 @@ namespace {
 // One that changes nothing counts for less still, or a faulty lane could order checkpoints for free.
 constexpr u64 entries_per_count = 6;
 constexpr u64 idle_operations_per_count = 12;
-// What a new run supersedes is no work to replay, but it may leave a seat's credit in the log.
-constexpr u64 superseded_runs_per_checkpoint = 256;
+// What a new run supersedes is no work to replay, but it may leave a seat's credit in the log. So may a
+// lane's first run in an epoch. Runs cost a faulty seat nothing, so they bring at most one checkpoint in a
+// span of agreed time, and until then the seat's quota bounds what it leaves.
+constexpr u64 runs_per_checkpoint = 128;
+// In case agreed time stands still, after clocks were ahead.
+constexpr u64 most_runs_per_checkpoint = 4096;
 // A small ledger is cheaper to write than that much is to replay, and a slow cluster takes minutes to get so
 // far. So it also has a checkpoint whenever agreed time begins a new span, if that is worth its cost.
 constexpr Duration checkpoint_span = 5s;
@@ -44,11 +48,9 @@ bool is_sound(const Cluster& cluster, const Chain& chain) {
          is_date(chain.header.time);
 }
 
-u64 runs_superseded(const Tips& executed, const Tips& tips) {
-  return std::ranges::count_if(tips, [&](const Tip& tip) {
-    const RunId before = tip_in(executed, tip.lane).run;
-    return before != RunId{} && before < tip.run;
-  });
+u64 runs_opened(const Tips& executed, const Tips& tips) {
+  return std::ranges::count_if(tips,
+                               [&](const Tip& tip) { return tip_in(executed, tip.lane).run < tip.run; });
 }
 
 // The range that takes the batch's results, which begin at leaf `first`.
@@ -181,7 +183,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   for (const SharedBatch& batch : batches) execute(*batch, execution, tree);
   const MerklePaths paths(tree);
   for (LaneResults& own : execution.lanes) own.range.border = paths.border(own.range.first, own.range.count);
-  chain_.runs_since_checkpoint += runs_superseded(chain_.tips, block.tips);
+  chain_.runs_since_checkpoint += runs_opened(chain_.tips, block.tips);
   header.result_count = static_cast<u32>(tree.size());
   header.results_root = tree.root();
   header.journal_size = ledger_.journal().size();
@@ -293,9 +295,10 @@ bool StateMachine::is_checkpoint_due(Time time_before) const {
   const Genesis& genesis = cluster_->genesis();
   // Honest replicas in a stalled cluster may be a pipeline apart, and must still have a checkpoint in common.
   if (blocks < limits::pipeline_depth) return false;
+  const u64 runs = chain_.runs_since_checkpoint;
+  const bool is_worth_one = operations >= count_worth_a_checkpoint(ledger_) || runs >= runs_per_checkpoint;
   return blocks >= genesis.checkpoint_blocks || operations >= genesis.checkpoint_operations ||
-         chain_.runs_since_checkpoint >= superseded_runs_per_checkpoint ||
-         (begins_span(time_before, chain_.header.time) && operations >= count_worth_a_checkpoint(ledger_));
+         runs >= most_runs_per_checkpoint || (begins_span(time_before, chain_.header.time) && is_worth_one);
 }
 
 }  // namespace keelhold

@@ -98,16 +98,35 @@ TEST_F(StateMachineTest, TheOperatorsSetTheTimeBackInANewEraAndEpoch) {
   EXPECT_EQ(StateMachine::restore(keys.cluster(), state.snapshot()).value().ledger().era(), 2U);
 }
 
+// The first checkpoint, if each block opens a new run in every lane of a seat, and comes `gap` after the
+// last.
+u64 checkpoint_of_new_runs(Duration gap, bool are_first_runs = false) {
+  const fakes::TestCluster keys({.checkpoint_blocks = 4096});
+  Ledger ledger = Ledger::open(keys.cluster(), keys.gateway_keys());
+  auto state = StateMachine::restore(keys.cluster(), StateMachine::first_snapshot(keys.cluster(), ledger));
+  for (u32 attempt = 1;; ++attempt) {
+    Block block{.height = state->height() + 1, .time = fakes::start_of_time + attempt * gap};
+    const auto seat = static_cast<Seat>(are_first_runs ? attempt - 1 : 0);
+    for (u8 slot = 0; slot < limits::lanes_per_seat && seat < keys.cluster().seats(); ++slot)
+      block.tips.push_back({{seat, slot}, {1, attempt}});
+    const Execution execution = state->execute(block, {});
+    EXPECT_TRUE(results_of(execution).empty());
+    if (execution.is_checkpoint) return state->height().value;
+  }
+}
+
 // Only a checkpoint frees the log of them.
 TEST_F(StateMachineTest, SupersededRunsBringACheckpointNearer) {
-  Execution execution;
-  for (u32 attempt = 1; !execution.is_checkpoint; ++attempt) {
-    Block block{.height = state.height() + 1};
-    for (u8 slot = 0; slot < limits::lanes_per_seat; ++slot) block.tips.push_back({{0, slot}, {1, attempt}});
-    execution = state.execute(block, {});
-  }
-  EXPECT_TRUE(results_of(execution).empty());
-  EXPECT_LT(state.height().value, keys.cluster().genesis().checkpoint_blocks);
+  EXPECT_LT(checkpoint_of_new_runs(1s), 16U);
+  EXPECT_LT(checkpoint_of_new_runs(0s), 128U) << "while agreed time stands still";
+}
+
+TEST_F(StateMachineTest, SoDoTheFirstRunsOfAnEpoch) {
+  EXPECT_LT(checkpoint_of_new_runs(1s, true), 16U);
+}
+
+TEST_F(StateMachineTest, RunsAloneBringNoCheckpointWithinAMoment) {
+  EXPECT_GT(checkpoint_of_new_runs(1us), 100U);
 }
 
 TEST(Checkpoints, TimeBringsOneOnlyWhenReplayingWouldCostMore) {
