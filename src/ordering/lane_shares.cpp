@@ -12,6 +12,8 @@ constexpr u64 request_allowance = 1000;
 constexpr u64 least_operation_allowance = 10'000;
 constexpr u64 most_operation_allowance = 40'000;
 constexpr u64 operations_yielded_per_request = 60;
+// However busy the others are, a seat has at most 50,000 requests a second, and those 400,000 operations.
+constexpr u64 most_requests = 5000;
 // More than a real request takes besides its operations. One that is never executed may be padded at will.
 constexpr u64 bytes_per_request = 1 * kib;
 // Work is counted in these parts, so that rounding loses little as it fades.
@@ -36,6 +38,8 @@ void LaneShares::charge(const Batch& batch) {
 }
 
 bool LaneShares::has_room(Seat seat) const {
+  if (recent_requests_[seat] > parts * most_requests) return false;
+  if (recent_operations_[seat] > parts * most_operation_allowance) return false;
   const auto is_within = [&](const std::vector<u64>& recent, u64 allowance) {
     return recent[seat] <= allowance || recent[seat] <= allowance + nth_highest(recent, rank_) * 3 / 2;
   };

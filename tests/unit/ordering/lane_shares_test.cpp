@@ -26,8 +26,15 @@ std::vector<u64> carried(const std::vector<u64>& offered) {
 }
 
 TEST(LaneShares, LanesThatAreBusyTogetherAreNotHeldBack) {
-  const std::vector<u64> offered{300'000, 220'000, 0, 200'000};
+  const std::vector<u64> offered{48'000, 35'000, 0, 32'000};
   EXPECT_EQ(carried(offered), offered);
+}
+
+TEST(LaneShares, LanesThatFloodTogetherMeetTheCeiling) {
+  for (const u64 done : carried({300'000, 220'000, 1'000'000, 200'000})) {
+    EXPECT_GT(done, 50'000U);
+    EXPECT_LE(done, 60'000U) << "the ceiling, a burst, and part of a batch for each fading time";
+  }
 }
 
 TEST(LaneShares, FLanesGetLittleMoreThanTheBusiestOfTheRest) {

@@ -1,0 +1,18 @@
+# S6: Doors raise each other's share
+
+## How it showed
+With hostile doors in f+1 seats, every replica executed all that they could send. With one hostile source besides, successors and laggards fell ever further behind.
+
+## Cause
+A seat's share was a fixed allowance plus one and a half times the load of the (f+1)th busiest seat. That assumed at most f flooding seats, but the doors of
+any number of seats may be hostile.
+
+## Fix
+A seat's share also has a ceiling: 50,000 requests and 400,000 operations a second. Large batches overshoot it by about a tenth.
+
+## Tests
+`FloodingDoors.*`, `LaneShares.LanesThatFloodTogetherMeetTheCeiling`, `OutrunReplicas.*` and `SoakOutrunReplicas.*`.
+
+## Cost
+The ceiling holds for honest load too. One seat alone still carries the peak of 30,000 requests a second, but four carry about 200,000, where a surge of 238,000
+was measured before. It has not been measured again.
