@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fakes/fake_process.hpp"
+#include "fakes/known_bug.hpp"
 #include "recovery/catch_up.hpp"
 #include "recovery/checkpoint_file.hpp"
 #include "recovery/state_transfer.hpp"
@@ -86,6 +87,34 @@ TEST_F(Laggards, KeepOfAReplyWhatTheBlockVouchesForAndAskAnotherSeatForTheRest) 
   EXPECT_EQ(catch_up.find(junk->tip()), nullptr);
   const auto asked = links.sent<RecoveryMessage, FetchContents>();
   EXPECT_EQ(asked.back(), (FetchContents{Height{1}, 1}));
+}
+
+// Each reply is one block. Seat 0's come just in time, and the others' at once.
+TEST_F(Laggards, SpendLittleOfTheirTimeOnASourceThatIsBarelyOnTime) {
+  struct Asked : PeerLinks {
+    void send(std::span<const PeerId> to, const PeerMessage& message) override {
+      if (std::get_if<FetchContents>(std::get_if<RecoveryMessage>(&message)) != nullptr) source = to.front();
+    }
+    PeerId source = 0;
+  } asked;
+  ReplicaPeers sources{cluster, asked};
+  CatchUp laggard{process, sources};
+  for (const Seat seat : {0, 2, 3, 4}) {
+    sources.add(seat + 1, member(seat).lease);
+    sources.find(seat + 1)->executed = Height{1000};
+  }
+  const SharedBatch batch = batch_after({}, opening(0));
+  const Time began = runtime.now();
+  for (Height height{1}; height <= Height{100}; ++height) {
+    laggard.on_batches_missing();
+    laggard.poll();
+    ASSERT_NE(asked.source, 0U);
+    settle(asked.source == 1 ? 95ms : 1ms);
+    laggard.on_contents(std::exchange(asked.source, 0), {{batch}, true});
+    laggard.on_executed(height, {});
+  }
+  const KnownBug known("S5");
+  EXPECT_LT(in_seconds(runtime.now() - began), 1);
 }
 
 TEST_F(Laggards, TakeAHeightOrACheckpointOnTheWordOfFPlusOneDistinctSeats) {

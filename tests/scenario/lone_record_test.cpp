@@ -1,0 +1,74 @@
+// A block that is intact at only one seat must not stop the cluster.
+
+#include "fakes/known_bug.hpp"
+#include "recovery/numbered_files.hpp"
+#include "scenario/scenario.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+class LoneRecords : public Scenario {
+ protected:
+  static constexpr std::array<Seat, 4> all_seats{0, 1, 2, 3};
+
+  MemoryFiles& disk(Seat seat) { return machines(seat).incumbent()->disk().files; }
+
+  void cut_power() {
+    stage().run_for(100ms);
+    for (const Seat seat : all_seats) machines(seat).cut_power();
+  }
+
+  void boot() {
+    for (const Seat seat : all_seats) machines(seat).boot();
+  }
+
+  // Seats 0, 1 and 3 have blocks that seat 2 has missed, in a log file that is not their newest.
+  void begin_with_a_laggard() {
+    begin(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
+                     .checkpoint_blocks = 4096,
+                     .checkpoint_operations = 300'000}));
+    drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
+    order_blocks_through(Height{30});
+    cut_power();
+    for (const Seat seat : all_seats) {
+      for (const auto& host : machines(seat).hosts()) {
+        if (host->role() != Role::replica || host.get() == machines(seat).incumbent()->host) continue;
+        stage().add_cut([site = host->site()](Site from, Site to) { return from == site || to == site; });
+      }
+    }
+    boot();
+    stage().run_for(3s);
+    cut_power();
+    stage().remove_cuts();
+    heal();
+    disk(3).wipe();
+    machines(3).incumbent()->disk().spoiled = true;
+  }
+
+  void flip_block(Seat seat, Height height) {
+    FakeRuntime runtime(stage().scheduler);
+    Log log(runtime, disk(seat));
+    ASSERT_TRUE(log.read());
+    const std::string name = numbered_name(log_prefix, log.find(height)->handle->number);
+    const Bytes& file = *disk(seat).peek(name);
+    const Bytes record = encode(static_cast<const LoggedBlock&>(*log.find(height)));
+    disk(seat).flip_bit(name, 8 * static_cast<u64>(std::ranges::search(file, record).begin() - file.begin()));
+  }
+};
+
+TEST_F(LoneRecords, AReplicaRegainsItsOwnBlockFromOneOtherSeat) {
+  begin_with_a_laggard();
+  flip_block(1, Height{10});
+  boot();
+  const KnownBug known("R10");
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(LoneRecords, ControlWithoutTheFlippedBit) {
+  begin_with_a_laggard();
+  boot();
+  EXPECT_TRUE(settles());
+}
+
+}  // namespace
+}  // namespace keelhold::sim
