@@ -189,7 +189,7 @@ Expected<> up(const UpOptions& options, Output& output) {
 Action up_command(CLI::App& command) {
   auto options = std::make_shared<UpOptions>();
   add_directory(command, options->directory);
-  add_number(command, "--replicas", options->replicas, "3f+1: 4 (the default), 7, 10, ...");
+  add_number(command, "--replicas", options->replicas, "3f+1: 4 (the default), 7, 10, 13 or 16");
   add_number(command, "--doors", options->doors,
              "Door processes for each seat; with 0 the replicas serve gateways themselves");
   add_number(command, "--accounts", options->accounts, "Accounts to open (10000)");

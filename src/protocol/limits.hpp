@@ -5,7 +5,8 @@
 
 namespace keelhold::limits {
 
-inline constexpr std::size_t seats = 31;
+// With more, the longest NewView would not fit in a message: see links.cpp.
+inline constexpr std::size_t seats = 16;
 // One for the replica, and two for each of up to 16 doors: a door and its successor overlap.
 inline constexpr std::size_t lanes_per_seat = 33;
 // Every lease carries the signed list of replaced wardens: 38 bytes for each, and 66 for each signature.

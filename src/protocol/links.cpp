@@ -4,6 +4,21 @@
 #include "protocol/limits.hpp"
 
 namespace keelhold {
+namespace {
+
+// A quorum of view changes, each with a full pipeline of locks, each on a block that uses every lane. Nothing
+// is encoded in more bytes than it takes in memory.
+constexpr std::size_t longest_new_view_bytes(std::size_t seats) {
+  const std::size_t quorum = seats - seats / 3;
+  const std::size_t endorsement = sizeof(Endorsement) + limits::warden_list_bytes;
+  const std::size_t lock = sizeof(Lock) + seats * limits::lanes_per_seat * sizeof(Tip) + quorum * endorsement;
+  return sizeof(NewView) + quorum * (sizeof(ViewChange) + endorsement + limits::pipeline_depth * lock);
+}
+
+// Nothing can take the place of a NewView that cannot be sent, so the cluster would stop for good.
+static_assert(longest_new_view_bytes(limits::seats) < limits::peer_message_bytes);
+
+}  // namespace
 
 std::size_t most_bytes(const Cluster& cluster, const PeerMessage& message) {
   // A certificate has a summary from every seat, each of which may list every seat's credit and lanes, and a

@@ -11,6 +11,9 @@ namespace keelhold {
 namespace {
 
 constexpr std::size_t congested_bytes = 32 * mib;
+// A block may have more batches than any frame may, and so may the start of a file.
+constexpr std::size_t full_frame_bytes = largest_frame_bytes / 4;
+static_assert(full_frame_bytes + limits::peer_message_bytes <= largest_frame_bytes);
 constexpr Duration lazy_sync_after = 10ms;
 // A sync that need not grow the file skips the file system's own bookkeeping. That is not worth
 // writing everything twice when frames are large, as they are in a replica that is catching up.
@@ -59,8 +62,8 @@ void drop_executed_batches(Log::Votes& votes, const std::map<Epoch, Tips>& execu
   });
 }
 
-Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
-  if (handle.file) {
+Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame, bool ends_start) {
+  if (handle.is_named) {
     KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
     if (const u64 end = frame.offset() + frame.size();
         end > handle.written_to && frame.size() < zeros_ahead / 2) {
@@ -70,11 +73,15 @@ Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame) {
     return handle.file->sync();
   }
   const std::string name = numbered_name(log_prefix, handle.number);
-  auto file = files.create(name + std::string(partial_suffix));
-  KEELHOLD_TRY(file);
-  KEELHOLD_TRY((*file)->write(0, frame.finish()));
-  KEELHOLD_TRY(publish(files, **file, name));
-  handle.file = std::move(*file);
+  if (!handle.file) {
+    auto file = files.create(name + std::string(partial_suffix));
+    KEELHOLD_TRY(file);
+    handle.file = std::move(*file);
+  }
+  KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
+  if (!ends_start) return {};
+  KEELHOLD_TRY(publish(files, *handle.file, name));
+  handle.is_named = true;
   return {};
 }
 
@@ -170,6 +177,7 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, G
   if (end == LogEnd::unreadable) return unreadable(failure("a read failed"));
   if (end == LogEnd::damaged) return failure("a frame does not match its checksum");
   if (votes == nullptr) return {};
+  if (votes->start.carried > 0) return failure("it ends within its start, which was written atomically");
   if (end == LogEnd::torn) runtime_.info("the log's last write was torn; nobody was told of it");
   votes->start.executed = std::max(votes->start.executed, handle->highest_block);
   drop_executed_batches(*votes, executed);
@@ -207,16 +215,22 @@ void Log::start_file(LogStart start, const std::vector<OrderingRecord>& records)
   for (const OrderingRecord& record : records) add(record);
   newest_file_mark_ = ++appended_;
   close_frame();
+  writes_.back()->ends_start = true;
+}
+
+Extent Log::add_to_frame(const LogRecord& record) {
+  if (open_frame_->size() >= full_frame_bytes) close_frame();
+  return open_frame_->add(record);
 }
 
 void Log::add(const OrderingRecord& record) {
-  const Extent extent = open_frame_->add(record);
+  const Extent extent = add_to_frame(record);
   if (const auto* batch = std::get_if<SharedBatch>(&record)) batches_[*batch] = batch_in(extent, 2);
 }
 
 Extent Log::take_extent_of(const SharedBatch& batch) {
   const auto logged = batches_.find(batch);
-  if (logged == batches_.end()) return batch_in(open_frame_->add(FetchedBatch{batch}), 1);
+  if (logged == batches_.end()) return batch_in(add_to_frame(FetchedBatch{batch}), 1);
   return batches_.extract(logged).mapped();
 }
 
@@ -230,7 +244,7 @@ LogMark Log::append(const OrderingRecord& record) {
 LogMark Log::append(const ExecutedBlock& executed) {
   LoggedBlock logged{executed.block};
   for (const SharedBatch& batch : executed.batches) logged.batches.push_back(take_extent_of(batch));
-  open_frame_->add(logged);
+  add_to_frame(logged);
   remember({std::move(logged), handles_.back(), ++appended_});
   close_frame_at_ = std::min(close_frame_at_, runtime_.now() + lazy_sync_after);
   return appended_;
@@ -261,7 +275,9 @@ void Log::write_next() {
   writing_ = true;
   runtime_.run(
       Queue::log,
-      [&files = files_, write = writes_.front()] { return write_frame(files, *write->handle, write->frame); },
+      [&files = files_, write = writes_.front()] {
+        return write_frame(files, *write->handle, write->frame, write->ends_start);
+      },
       [this, started = runtime_.now()](const Expected<>& written) {
         // After a failed sync nobody can say what the disk holds, so there is no second try.
         if (!written) return runtime_.halt({"cannot write the log: " + written.error().message});

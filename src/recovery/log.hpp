@@ -20,6 +20,7 @@ class Log {
   struct Handle {
     u64 number = 0;
     std::shared_ptr<File> file;
+    bool is_named = false;
     u64 written_to = 0;
     Height highest_block;
   };
@@ -83,12 +84,14 @@ class Log {
     FrameBuilder frame;
     LogMark mark = 0;
     VoteMark votes;
+    bool ends_start = false;  // once it is written, the file gets its name
   };
 
   Expected<> read_file(const std::shared_ptr<Handle>& handle, Votes* votes, GoodFrame& last);
   void remember(StoredBlock stored);
   void add(const OrderingRecord& record);
   Extent take_extent_of(const SharedBatch& batch);
+  Extent add_to_frame(const LogRecord& record);
   void close_frame();
   void write_next();
 

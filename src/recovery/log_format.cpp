@@ -1,18 +1,55 @@
 #include "recovery/log_format.hpp"
 
+#include <set>
+
 namespace keelhold {
 namespace {
 
-constexpr std::size_t largest_frame_bytes = 256 * mib;
 constexpr std::size_t checked_header_bytes = FrameHeader::encoded_bytes - sizeof(Digest);
 // One frame, and the zeros that are written ahead. A file of holes could otherwise be searched for ever.
 constexpr std::size_t longest_torn_bytes = largest_frame_bytes + 1 * mib;
 constexpr std::size_t scan_bytes = 1 * mib;
 constexpr std::size_t bad_frames_max = 64;
+constexpr u64 sector_bytes = 512;
+// A disk may take seconds over each.
+constexpr std::size_t bad_sectors_max = 64;
 
 Digest checksum_of(ByteView header, ByteView records) {
   return sha256({header.first(checked_header_bytes), records});
 }
+
+// Reads zeros for the sectors that cannot be read. Those spoil the checksums of their own frames, and of no
+// others.
+class SectorReader {
+ public:
+  explicit SectorReader(File& file) : file_(file) {}
+
+  Expected<u64> size() { return file_.size(); }
+  bool has_failed() const { return has_failed_; }
+
+  Expected<Bytes> read(u64 offset, std::size_t count) {
+    auto whole = file_.read(offset, count);
+    if (!is_unreadable(whole)) return whole;
+    has_failed_ = true;
+    Bytes bytes(count);
+    for (u64 at = offset, next = 0; at < offset + count; at = next) {
+      next = std::min<u64>((at / sector_bytes + 1) * sector_bytes, offset + count);
+      if (bad_sectors_.contains(at / sector_bytes)) continue;
+      if (const auto sector = file_.read(at, next - at)) {
+        std::ranges::copy(*sector, bytes.data() + (at - offset));
+      } else {
+        bad_sectors_.insert(at / sector_bytes);
+        if (bad_sectors_.size() > bad_sectors_max) return whole;
+      }
+    }
+    return bytes;
+  }
+
+ private:
+  File& file_;
+  bool has_failed_ = false;
+  std::set<u64> bad_sectors_;
+};
 
 struct Frame {
   u64 salt = 0;                  // as its header has it, if there is one
@@ -20,7 +57,7 @@ struct Frame {
   Bytes header;
 };
 
-Expected<Frame> read_frame(File& file, u64 offset, u64 file_size) {
+Expected<Frame> read_frame(SectorReader& file, u64 offset, u64 file_size) {
   if (file_size - offset < FrameHeader::encoded_bytes) return Frame{};
   const auto header_bytes = file.read(offset, FrameHeader::encoded_bytes);
   KEELHOLD_TRY(header_bytes);
@@ -37,7 +74,7 @@ Expected<Frame> read_frame(File& file, u64 offset, u64 file_size) {
 
 // Where a later frame was begun, which shows that the one at `bad_offset` had been synced. The later one need
 // not be whole: its salt and its own offset say enough.
-Expected<std::optional<u64>> find_frame_after(File& file, u64 salt, u64 bad_offset, u64 file_size) {
+Expected<std::optional<u64>> find_frame_after(SectorReader& file, u64 salt, u64 bad_offset, u64 file_size) {
   constexpr std::size_t mark_bytes = 2 * sizeof(u64);
   const Bytes pattern = encode(salt);
   const std::boyer_moore_horspool_searcher searcher(pattern.begin(), pattern.end());
@@ -65,7 +102,8 @@ bool visit_records(ByteView records, const std::function<bool(ByteView)>& visit)
   return true;
 }
 
-Expected<LogEnd> scan_frames(File& file, const std::function<bool(ByteView)>& visit, GoodFrame& last) {
+Expected<LogEnd> scan_frames(SectorReader& file, const std::function<bool(ByteView)>& visit,
+                             GoodFrame& last) {
   const auto size = file.size();
   KEELHOLD_TRY(size);
   u64 salt = 0;
@@ -113,8 +151,9 @@ ByteView FrameBuilder::finish() {
 
 LogEnd read_frames(File& file, const std::function<bool(ByteView)>& visit, GoodFrame* last) {
   GoodFrame unwanted;
-  const auto end = scan_frames(file, visit, last != nullptr ? *last : unwanted);
-  return is_unreadable(end) ? LogEnd::unreadable : end.value_or(LogEnd::damaged);
+  SectorReader reader(file);
+  const auto end = scan_frames(reader, visit, last != nullptr ? *last : unwanted);
+  return is_unreadable(end) || reader.has_failed() ? LogEnd::unreadable : end.value_or(LogEnd::damaged);
 }
 
 }  // namespace keelhold

@@ -3,8 +3,9 @@
 // The log is a series of files, and a file a series of frames. A frame is written and synced whole before the
 // next is begun, so only the last can be torn: a bad frame with a good one after it is damage.
 //
-// A file's first frame holds a LogStart and then all the ordering records that still matter. It is written
-// atomically. So the newest file alone has every vote, and older ones are kept only for their blocks.
+// A file starts with a LogStart and then all the ordering records that still matter, in one frame unless they
+// are very many. That start is written atomically. So the newest file alone has every vote, and older ones
+// are kept only for their blocks.
 
 #include "base/files.hpp"
 #include "ordering/context.hpp"
@@ -13,6 +14,7 @@
 namespace keelhold {
 
 inline constexpr std::string_view log_prefix = "log-";
+inline constexpr std::size_t largest_frame_bytes = 256 * mib;
 
 struct FrameHeader {
   static constexpr std::size_t encoded_bytes = 52;
@@ -78,7 +80,7 @@ enum class LogEnd : u8 {
   whole,
   torn,
   damaged,
-  unreadable,  // a read failed, so nothing is known of the rest
+  unreadable,  // a read failed, so it is not known how the file ends
 };
 
 struct GoodFrame {
@@ -87,9 +89,9 @@ struct GoodFrame {
   Bytes records;
 };
 
-// Hands `visit` each record of each good frame, those that follow a damaged one too. It returns false for a
-// record that it cannot use, which counts as damage and ends the reading. `last`, if given, receives the
-// last good frame.
+// Hands `visit` each record of each good frame, those that follow a damaged or unreadable one too. It returns
+// false for a record that it cannot use, which counts as damage and ends the reading. `last`, if given,
+// receives the last good frame.
 LogEnd read_frames(File& file, const std::function<bool(ByteView record)>& visit, GoodFrame* last = nullptr);
 
 }  // namespace keelhold

@@ -273,7 +273,7 @@ TEST_F(ViewChanges, ALeaderThatFillsThePipelineBackwardsWithNothingIsReplaced) {
 // The new leader must pass on the faulty seats' view changes, and every follower must check each lock in
 // them.
 TEST_F(ViewChanges, ALeaderIsNotMutedForTheLocksThatOthersPutInItsNewView) {
-  constexpr Seat seats = 19;
+  constexpr Seat seats = limits::seats;
   begin(seats);
   const Cluster& cluster = stage().cluster();
   // Stands for a real lock, so old that no replica remembers having checked it.

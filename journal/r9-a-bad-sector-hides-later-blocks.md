@@ -1,0 +1,18 @@
+# R9: A bad sector hides later blocks
+
+## How it showed
+Three seats each had one unreadable sector in an older log file, at different places. Every block was intact at three seats, yet the cluster stopped.
+
+## Cause
+The first failed read ended the scan of the file.
+
+## Fix
+A read that fails is made again sector by sector, with zeros for those that fail. Only their own frames then miss their checksums. The file still counts as
+unreadable, never as torn or damaged, so a bad sector in the newest file stops the process as before. The scan ends after 64 bad sectors, or at a bad first
+sector, which holds the file's salt.
+
+## Tests
+`BadSectors.*`.
+
+## Cost
+None on a sound disk.
