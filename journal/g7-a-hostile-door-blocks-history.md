@@ -4,6 +4,8 @@
 
 **Cause.** The replica queued and charged each query to the member that it named, before it checked the signature (`forwarded_queries.cpp`).
 
-**Open.** No fix has been tried.
+**Fix.** The seat's doors divide the quota equally first, and each has a backlog of its own. What a door that has hung up left waiting is dropped, free of charge.
 
-**Tests.** `UnsignedQueries.*`, whose case with victim 0 is expected to fail.
+**Tests.** `UnsignedQueries.*`, and the mutant `door-queries-in-one-queue`.
+
+**Cost.** A replica may hold a backlog for each door, not one in all. A hostile door can still replay queries that it has seen signed, within its own share.

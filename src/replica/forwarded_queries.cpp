@@ -15,8 +15,8 @@ constexpr std::size_t microseconds_per_query = 100;
 constexpr std::size_t bytes_per_microsecond = 400;
 constexpr std::size_t proven_entry_bytes = kib;
 
-// Waiting, in microseconds of the quota. An institution's other connections cannot keep out one that asks
-// little.
+// Waiting from one door, in microseconds of the quota. An institution's other connections cannot keep out one
+// that asks little.
 constexpr std::size_t backlog_max = 2'000'000;
 constexpr std::size_t institution_backlog_max = 100'000;
 constexpr std::size_t caller_backlog_max = 20'000;
@@ -57,12 +57,14 @@ void ForwardedQueries::on_query(PeerId door, const ForwardedQuery& query, const 
   const auto institution = state != nullptr ? institution_of(item, *state) : std::nullopt;
   if (!institution || !has_room(*institution, item)) return send(item.caller, empty_reply_to(item.query));
   const auto flow = static_cast<u32>(item.caller);
-  waiting_.push(std::move(item), *institution, flow);
+  waiting_.push(std::move(item), static_cast<u32>(link->first), *institution, flow);
 }
 
 bool ForwardedQueries::has_room(InstitutionId institution, const Item& item) const {
-  if (waiting_.cost() >= backlog_max) return false;
-  const auto* callers = waiting_.find(institution);
+  const auto* institutions = waiting_.find(static_cast<u32>(item.caller >> caller_bits));
+  if (institutions == nullptr) return true;
+  if (institutions->cost() >= backlog_max) return false;
+  const auto* callers = institutions->find(institution);
   if (callers == nullptr) return true;
   const std::size_t own = callers->cost_of(static_cast<u32>(item.caller));
   if (own == 0) return callers->cost() < 4 * institution_backlog_max;
@@ -81,8 +83,12 @@ Time ForwardedQueries::poll() {
   };
   while (can_start() && quota_.allows(now)) {
     std::vector<Item> items;
-    while (!waiting_.empty() && items.size() < queries_per_job)
-      quota_.spend(now, Duration(items.emplace_back(waiting_.pop()).cost));
+    while (!waiting_.empty() && items.size() < queries_per_job) {
+      Item item = waiting_.pop();
+      // Or a door would gain a share with each reconnection.
+      if (!doors_.contains(item.caller >> caller_bits)) continue;
+      quota_.spend(now, Duration(items.emplace_back(std::move(item)).cost));
+    }
     check_signatures(std::move(items));
   }
   return can_start() ? quota_.free_at() : never;

@@ -9,7 +9,8 @@ namespace keelhold {
 
 // The history queries that the doors of this replica's own seat pass on. A door is trusted with nothing, so
 // the replica checks the asker's signature and its right to see the entries. All of the seat's doors share
-// one quota of time, which institutions and then connections divide equally.
+// one quota of time, which doors, then institutions and then connections divide equally. Doors come first,
+// since a query waits before its signature is checked, and a door can put any institution's name on it.
 //
 // To the archive it looks like the callers' connections.
 class ForwardedQueries final : public CallerLinks {
@@ -49,7 +50,7 @@ class ForwardedQueries final : public CallerLinks {
   PeerLinks& links_;
   std::map<u64, PeerId> doors_;  // by the link's number
   u64 last_link_ = 0;
-  FairQueue<Item, FairQueue<Item, FifoQueue<Item>>> waiting_;
+  FairQueue<Item, FairQueue<Item, FairQueue<Item, FifoQueue<Item>>>> waiting_;
   Allowance quota_{100ms};
   std::size_t checking_ = 0;
   std::vector<Item> signed_;
