@@ -2,7 +2,6 @@
 // for a slow network and stretch the leader's bound, or depose an honest leader.
 
 #include "base/allowance.hpp"
-#include "fakes/known_bug.hpp"
 #include "ordering/cut.hpp"
 #include "ordering/view_change.hpp"
 #include "protocol/limits.hpp"
@@ -169,7 +168,8 @@ TEST_F(SoakChokedLinksOfTheLeader, ThreeFollowersOfTenWithTheLongestSummariesSlo
 // seats 1 and 2 read each other's votes. Seat 3 is sent the same votes, and whatever it fetches besides.
 class ChokedLinksOfAFollower : public ChokedLinks {
  protected:
-  void expect_a_tight_bound(bool starves) {
+  void expect_a_tight_bound(bool starves, Duration block_gap = 0s) {
+    block_gap_ = block_gap;
     begin_paced(4);
     leader_ = &take_over(0);
     leader_->hooks.from_caller = [](const ToDoor& /*message*/) { return false; };
@@ -230,7 +230,8 @@ class ChokedLinksOfAFollower : public ChokedLinks {
       tell({1, 2}, OrderingMessage(batch));
       if (!starves) tell({3}, OrderingMessage(batch));
     }
-    if (top_ >= std::min(executed_[1], executed_[2]) + 12) return;
+    if (top_ >= std::min(executed_[1], executed_[2]) + 12 || now < block_at_) return;
+    block_at_ = now + block_gap_;
 
     // Its own summary lets its own lane through. The others wait for as long as the bound allows.
     const Cluster& cluster = stage().cluster();
@@ -263,6 +264,8 @@ class ChokedLinksOfAFollower : public ChokedLinks {
   bool leads_ = true;
   Time beat_at_;
   Time batch_at_;
+  Time block_at_;
+  Duration block_gap_{};
   Time honest_due_;
 };
 
@@ -274,8 +277,12 @@ TEST_F(SoakChokedLinksOfAFollower, AHastyLeaderThatSendsEverybodyItsBatchesCanno
 }
 
 TEST_F(ChokedLinksOfAFollower, AHastyLeaderThatMakesOneSeatFetchCannotStretchItsBound) {
-  const KnownBug known("S9");
   expect_a_tight_bound(true);
+}
+
+TEST_F(SoakChokedLinksOfAFollower, NorCanOneThatIsJustSlowEnoughToStay) {
+  expect_a_tight_bound(true, 900us);
+  EXPECT_EQ(report(1).view, View{});
 }
 
 }  // namespace
