@@ -50,7 +50,9 @@ struct WardenRecord {
   Term term = 0;
   u64 generation = 0;  // counts that warden's states
   Digest state{};
-  SignedWardenList wardens;  // from that state, for the warden's successor
+  SignedWardenList wardens;  // from that state or later, for the warden's successor
+  Seat seat = 0;
+  Signature signature{};  // the warden's, so that no agent can make up a later state
 
   bool operator==(const WardenRecord&) const = default;
 };

@@ -63,6 +63,8 @@ struct ArchiveReport {
   SegmentNumber safe_below = 0;  // 2f + 1 seats' vaults hold these
   // Every sealed segment from `safe_below` on is synced on this disk, so a predecessor's may be wiped.
   bool holds_the_rest = false;
+  // The running vaults of 2f seats, not counting this one, say that they have verified all below this.
+  SegmentNumber held_elsewhere_below = 0;
 };
 
 // What a door has done since its process began. Nothing acts on it but `serving`.
