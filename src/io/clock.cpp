@@ -31,11 +31,14 @@ Time Clock::now() {
 
 Time Clock::advance(Time wall, Duration since_boot) {
   const Duration boot_time = wall.time_since_epoch() - since_boot;
-  const Duration latest = raise(latest_boot_time_, boot_time);
+  Duration latest = raise(latest_boot_time_, boot_time);
   const Duration wanted = latest - boot_time <= 2 * limits::clock_skew ? boot_time : latest;
   // A boot time that is remembered with this added falls slowly, until it meets the one that is wanted.
   const Duration slewed = since_boot / limits::clock_slew;
-  return Time{raise(latest_slewed_boot_time_, wanted + slewed) - slewed + since_boot};
+  const Duration own = raise(latest_slewed_boot_time_, wanted + slewed) - slewed;
+  // What has worn off must not count towards the next step. If another thread has got in first, it is newer.
+  if (own < latest) latest_boot_time_.compare_exchange_strong(latest, own);
+  return Time{own + since_boot};
 }
 
 Expected<> check_not_set_back(Time own) {
