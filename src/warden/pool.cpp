@@ -7,8 +7,10 @@ namespace {
 
 constexpr Duration host_silence_limit = 3s;
 constexpr Duration process_silence_limit = 5s;
-// Before its first report a process reads its disk.
+// Before its first report a process reads its disk. Each that is given up meanwhile doubles this for the
+// next, so a start that is merely slow gets through.
 constexpr Duration start_limit = 30s;
+constexpr u32 most_doublings = 6;
 // A report that takes longer to arrive makes its host's clock seem to be behind.
 constexpr Duration report_delay_max = 1s;
 constexpr Duration resend_beat = 200ms;
@@ -18,6 +20,10 @@ constexpr Duration stable_run = 10s;
 // another.
 constexpr std::size_t repeated_crashes = 3;
 constexpr Duration crash_memory = 1h;
+
+bool is_starting(const ProcessReport& process) {
+  return !process.granted || (!process.replica && !process.vault && !process.door);
+}
 
 std::optional<u32> flood_source_in(const AgentReport& report) {
   for (const BayReport& bay : report.bays) {
@@ -108,8 +114,8 @@ Condition Pool::condition_after_start(const Disk& disk, const BayReport& bay) co
   if (!bay.process || lease_has_ended(disk)) return Condition::dead;
   const ProcessReport& process = *bay.process;
   if (disk.grant && process.key != disk.grant->lease.terms.key) return Condition::dead;
-  if (!process.granted || (!process.replica && !process.vault && !process.door)) {
-    return process.silent_for > start_limit ? Condition::hung : Condition::changing;
+  if (is_starting(process)) {
+    return process.silent_for > start_limit * (1 << disk.slow_starts) ? Condition::hung : Condition::changing;
   }
   return process.silent_for > process_silence_limit ? Condition::hung : Condition::running;
 }
@@ -180,6 +186,8 @@ std::string Pool::variant_after(HostId host, const std::string& last, const std:
 }
 
 void Pool::order(Disk& disk, decltype(BayOrder::action) action) {
+  if (condition(disk) == Condition::hung && is_starting(*bay(disk.place)->process))
+    disk.slow_starts = std::min(disk.slow_starts + 1, most_doublings);
   disk.order = {disk.place.bay, ++state_.last_serial, std::move(action)};
   disk.ordered = runtime_.now();
   disk.grant.reset();

@@ -215,7 +215,10 @@ void ReplicaKeeper::tend_abandoned() {
   for (ReplicaDisk& replica : state_.replicas) {
     if (!is_abandoned(replica)) continue;
     Disk& disk = replica.disk;
-    since = std::max(since, disk.ordered);
+    // Its turn begins once it has read its disk.
+    if (disk.is_ordered_to<Start>() && pool_.condition(disk) == Condition::changing)
+      abandoned_starting_ = runtime_.now();
+    since = std::max({since, disk.ordered, abandoned_starting_});
     if (is_lost(pool_.condition(disk)) && (next == nullptr || disk.ordered < next->ordered)) next = &disk;
   }
   if (next == nullptr || runtime_.now() <= since + standstill_patience) return;

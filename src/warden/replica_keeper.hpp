@@ -54,6 +54,7 @@ class ReplicaKeeper : Keeper {
 
   Time opened_ = runtime_.now();
   std::optional<Time> incumbent_lost_;
+  Time abandoned_starting_;           // when an abandoned successor last was
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
 
   // The latest read of the ledger that tests the replica's word that the cluster has stopped.

@@ -24,6 +24,7 @@ struct Disk {
   BayOrder order{.action = Kill{}};
   Time ordered;
   u32 quick_restarts = 0;  // in a row
+  u32 slow_starts = 0;     // processes that were given up before their first report
 
   // For the process that the standing order started. There is never a second.
   std::optional<Grant> grant;
@@ -105,9 +106,9 @@ struct WardenState {
   bool is_old = false;  // an agent has witnessed a later state
 
   Term term = 0;
-  SignedWardenList wardens;        // for its leases; it names this warden
-  std::vector<HostId> unsurveyed;  // hosts that may hold an earlier warden's disks
-  std::optional<Time> announced;   // by when 2f other wardens had saved this one's appointment
+  SignedWardenList wardens;           // for its leases; it names this warden
+  std::vector<HostId> unsurveyed;     // hosts that may hold an earlier warden's disks
+  std::optional<Time> announced;      // by when 2f other wardens had saved this one's appointment
   bool has_regained_history = false;  // the seat has held the whole journal under this warden
 
   // See Inheritance.

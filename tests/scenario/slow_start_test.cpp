@@ -1,0 +1,53 @@
+// A replica that is slow to read its disk must not be killed and started again for ever.
+
+#include "scenario/scenario.hpp"
+
+namespace keelhold::sim {
+namespace {
+
+// A real replica reads its checkpoint and every log file in its constructor, and reports nothing until that
+// is done. Here that takes no time, so each resumed process stands still for as long before its first report.
+class SlowStarts : public Scenario {
+ protected:
+  testing::AssertionResult comes_back_if_reading_takes(Duration reading, std::set<Seat> slow_seats) {
+    begin();
+    EXPECT_TRUE(settles());
+    for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+    stage().run_for(1s);
+    for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+    pay();
+    std::set<PublicKey> started;
+    const auto is_answered = [&] {
+      for (const Seat seat : slow_seats) {
+        const auto room = machines(seat).incumbent();
+        Process* process = room ? room->process() : nullptr;
+        if (process != nullptr && started.insert(process->lease().terms.key).second)
+          process->runtime().pause_for(reading);
+      }
+      return member().is_answered(never);
+    };
+    if (eventually(is_answered, 10min)) return testing::AssertionSuccess();
+    return testing::AssertionFailure()
+           << "no answer in ten minutes; " << started.size() << " processes were started on the slow disks"
+           << world().describe_seats();
+  }
+};
+
+TEST_F(SlowStarts, ControlTheClusterComesBackAfter28SecondsOfReading) {
+  EXPECT_TRUE(comes_back_if_reading_takes(28s, {0, 1, 2, 3}));
+}
+
+TEST_F(SlowStarts, TheClusterComesBackAfter32SecondsOfReading) {
+  EXPECT_TRUE(comes_back_if_reading_takes(32s, {0, 1, 2, 3}));
+}
+
+TEST_F(SlowStarts, SoItDoesIfOnlyTwoSeatsAreThatSlow) {
+  EXPECT_TRUE(comes_back_if_reading_takes(32s, {2, 3}));
+}
+
+TEST_F(SlowStarts, SoItDoesAfterThreeMinutesOfReading) {
+  EXPECT_TRUE(comes_back_if_reading_takes(3min, {0, 1, 2, 3}));
+}
+
+}  // namespace
+}  // namespace keelhold::sim
