@@ -137,12 +137,13 @@ bool ReplicaKeeper::may_start_successor(Rebuild& rebuild) {
 void ReplicaKeeper::start_successor(Rebuild& rebuild) {
   const std::optional<Place> place = fresh_place();
   if (!place) {
-    if (state_.replicas.empty()) return;
-    // Disks that a signed handover may still seat fill the pool. Seating the newest frees all the others.
-    ReplicaDisk& newest = state_.replicas.back();
-    if (!newest.offered || newest.disk.incarnation <= state_.seated || !pool_.restart(newest.disk)) return;
-    runtime_.warn("no host is free: taking up incarnation {} again", newest.disk.incarnation);
-    rebuild.successor = newest.disk.incarnation;
+    // Disks that a signed handover may still seat fill the pool. Seating one frees all that are older.
+    const auto newest = std::find_if(state_.replicas.rbegin(), state_.replicas.rend(), [&](const auto& one) {
+      return is_abandoned(one) && !pool_.variants(one.disk.place.host).empty();
+    });
+    if (newest == state_.replicas.rend() || !pool_.restart(newest->disk)) return;
+    runtime_.warn("no host is free: taking up incarnation {} again", newest->disk.incarnation);
+    rebuild.successor = newest->disk.incarnation;
     rebuild.last_start = runtime_.now();
     return;
   }
@@ -263,8 +264,25 @@ void ReplicaKeeper::retire(ReplicaDisk& passed) {
 // is killed all the same, and a clean one takes its place.
 void ReplicaKeeper::offer_segments(ReplicaDisk& passed) {
   Disk& disk = passed.disk;
-  if (disk.ordered < passed.passed_at) return pool_.kill(disk);
+  if (disk.is_ordered_to<Start>() && disk.ordered < passed.passed_at) return pool_.kill(disk);
   if (is_lost(pool_.condition(disk))) resume(disk);
+}
+
+// Kept disks wait for an heir, and an heir needs a host. What such a disk held is elsewhere all the same once
+// 2f + 1 seats have its handover on disk, and the seat's vault has verified all that was sealed by then.
+void ReplicaKeeper::make_room(const VaultKeeper& vault) {
+  const auto is_being_wiped = [&](const ReplicaDisk& one) {
+    return one.disk.is_ordered_to<Wipe>() && pool_.condition(one.disk) == Condition::changing;
+  };
+  if (!lacks_host() || !watch_.header() || std::ranges::any_of(state_.replicas, is_being_wiped)) return;
+  const auto oldest = std::ranges::find_if(state_.replicas, [&](const ReplicaDisk& one) {
+    return one.outlived && watch_.header()->epoch >= *one.passed_by && !one.disk.is_ordered_to<Wipe>() &&
+           !pool_.variants(one.disk.place.host).empty();
+  });
+  if (oldest == state_.replicas.end() || !vault.has_hosts() || !vault.holds_all()) return;
+  runtime_.warn("no host is free: wiping incarnation {}, whose segments the vault holds",
+                oldest->disk.incarnation);
+  pool_.wipe(oldest->disk);
 }
 
 // An offered successor counts too. Otherwise an attacker who took each incumbent in turn could deny ever

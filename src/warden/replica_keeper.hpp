@@ -1,6 +1,6 @@
 #pragma once
 
-#include "warden/keeper.hpp"
+#include "warden/vault_keeper.hpp"
 
 namespace keelhold {
 
@@ -13,6 +13,8 @@ class ReplicaKeeper : Keeper {
   using Keeper::Keeper;
 
   void decide();
+  // Wipes a kept disk if a rebuild waits for a host, and nothing is lost by that.
+  void make_room(const VaultKeeper& vault);
   void begin_rebuild(std::string reason);
 
   // The handover to submit, if any.

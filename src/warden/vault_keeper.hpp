@@ -11,6 +11,7 @@ class VaultKeeper : Keeper {
 
   void decide();
   void describe(WardenStatus& status) const;
+  bool has_hosts() const { return has_vault_hosts_; }
   // Each shard has a copy that has verified its share of the journal.
   bool holds_all() const;
   // Some shard needs a new copy, and no bay is free for it.

@@ -298,6 +298,7 @@ Time Warden::poll() {
     parts.replicas.decide();
     parts.doors.decide();
     parts.vault.decide();
+    parts.replicas.make_room(parts.vault);
   }
   parts.store.poll();
   parts.marks.poll(parts.state);
