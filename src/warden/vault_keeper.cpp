@@ -60,8 +60,12 @@ bool VaultKeeper::wants_new_copy(const Copies& copies) const {
   const ShardDisk& newest = *copies.back();
   const Disk& disk = newest.disk;
   if (pool_.condition(disk) == Condition::unreachable || keeps_failing(newest)) return true;
-  // A copy that takes longer than a period is finished, not begun again.
-  return copies.size() == 1 && disk.order.serial != 0 &&
+  // A copy that takes longer than a period is finished, not begun again. But one that is finished does not
+  // wait for an old one whose host is lost.
+  const auto is_out_of_reach = [&](const ShardDisk* old) {
+    return pool_.condition(old->disk) == Condition::unreachable && holds(newest, watch_.sealed());
+  };
+  return std::all_of(copies.begin(), copies.end() - 1, is_out_of_reach) && disk.order.serial != 0 &&
          runtime_.now() >= schedule_.shard_turn_after(newest.shard, disk.created);
 }
 
@@ -76,7 +80,17 @@ bool VaultKeeper::add_copy(u32 shard) {
   return true;
 }
 
-// On the least loaded host that has no copy of this shard.
+// An empty bay on the same host is better than no rebuild. That is not for a host that is only restarting.
+bool VaultKeeper::is_last_host(HostId host) const {
+  for (HostId other = 0; other < static_cast<HostId>(settings_.hosts.size()); ++other) {
+    if (other != host && settings_.hosts[other].role == Role::vault &&
+        !pool_.is_out_of_use(other, schedule_.slack() / 4))
+      return false;
+  }
+  return true;
+}
+
+// On the least loaded host that has no copy of this shard, or else beside its one copy on the last host.
 std::optional<Place> VaultKeeper::fresh_place(u32 shard) const {
   std::optional<Place> best;
   std::ptrdiff_t best_load = 0;
@@ -84,7 +98,8 @@ std::optional<Place> VaultKeeper::fresh_place(u32 shard) const {
     const auto is_here = [&](const ShardDisk& copy) { return copy.disk.place.host == host; };
     const auto is_twin = [&](const ShardDisk& copy) { return is_here(copy) && copy.shard == shard; };
     const auto load = std::ranges::count_if(state_.shards, is_here);
-    if ((best && load >= best_load) || std::ranges::any_of(state_.shards, is_twin)) continue;
+    const auto twins = std::ranges::count_if(state_.shards, is_twin);
+    if ((best && load >= best_load) || twins > (is_last_host(host) ? 1 : 0)) continue;
     if (const auto place = pool_.free_place(host, Role::vault)) {
       best = place;
       best_load = load;

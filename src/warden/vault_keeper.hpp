@@ -32,6 +32,7 @@ class VaultKeeper : Keeper {
   void tend(u32 shard);
   bool wants_new_copy(const Copies& copies) const;
   bool add_copy(u32 shard);
+  bool is_last_host(HostId host) const;
   std::optional<Place> fresh_place(u32 shard) const;
   void keep_alive(ShardDisk& copy);
   void retire(ShardDisk& old, const ShardDisk& newest);
