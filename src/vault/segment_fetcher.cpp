@@ -42,6 +42,15 @@ SegmentNumber SegmentFetcher::next_offered(SegmentNumber from, SegmentNumber end
   return end;
 }
 
+// A link that has gone since it was tried may be back as any of its seat's, so none of those is new.
+bool SegmentFetcher::has_had_its_turn(const Setback& setback, PeerId peer, const Neighbour& source) const {
+  return std::ranges::any_of(setback.tried, [&](const auto& one) {
+    const auto& [link, tried] = one;
+    return link == peer ||
+           (tried.seat == source.seat && tried.role == source.role && neighbours_.find(link) == nullptr);
+  });
+}
+
 // Every source gets a turn before any gets a second, whatever its reputation.
 std::optional<PeerId> SegmentFetcher::choose_source(SegmentNumber number, Time now) {
   const auto found = setbacks_.find(number);
@@ -51,7 +60,8 @@ std::optional<PeerId> SegmentFetcher::choose_source(SegmentNumber number, Time n
   std::optional<PeerId> best;
   Duration best_cost = Duration::max();
   for (const auto& [peer, neighbour] : neighbours_.all()) {
-    if (!neighbour.offered.contains(number) || (setback && setback->tried.contains(peer))) continue;
+    if (!neighbour.offered.contains(number) || (setback && has_had_its_turn(*setback, peer, neighbour)))
+      continue;
     const Seat seat = neighbour.seat;
     const auto busy = std::ranges::count_if(
         downloads_, [&](const auto& one) { return !one.second.storing && one.second.source.seat == seat; });
@@ -112,15 +122,13 @@ SegmentFetcher::Downloads::iterator SegmentFetcher::give_up(Downloads::iterator 
   const Time now = runtime_.now();
   reputations_.on_failed(download->second.source, now - download->second.started + blame, now);
   if (setbacks_.size() >= setbacks_kept) setbacks_.clear();
-  std::set<PeerId>& tried = setbacks_[download->first].tried;
-  tried.insert(download->second.peer);
-  std::erase_if(tried, [&](PeerId peer) { return neighbours_.find(peer) == nullptr; });
+  setbacks_[download->first].tried.emplace(download->second.peer, download->second.source);
   return downloads_.erase(download);
 }
 
 void SegmentFetcher::on_peer_down(PeerId peer) {
   for (auto one = downloads_.begin(); one != downloads_.end();) {
-    one = one->second.peer == peer && !one->second.storing ? give_up(one, {}) : std::next(one);
+    one = one->second.peer == peer && !one->second.storing ? give_up(one, untried_source) : std::next(one);
   }
 }
 

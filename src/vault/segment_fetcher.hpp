@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "vault/segment_repairer.hpp"
 
 namespace keelhold {
@@ -45,12 +43,13 @@ class SegmentFetcher {
   using Downloads = std::map<SegmentNumber, Download>;
 
   struct Setback {
-    std::set<PeerId> tried;
+    std::map<PeerId, Neighbour> tried;
     Time not_before;
     bool all_failed_before = false;
   };
 
   SegmentNumber next_offered(SegmentNumber from, SegmentNumber end) const;
+  bool has_had_its_turn(const Setback& setback, PeerId peer, const Neighbour& source) const;
   std::optional<PeerId> choose_source(SegmentNumber number, Time now);
   void ask(SegmentNumber number, Download& download);
   void store(SegmentNumber number, Download& download);
