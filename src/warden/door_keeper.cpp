@@ -55,7 +55,7 @@ void DoorKeeper::tend(u16 door) {
   Processes processes = processes_of(door);
   if (std::ranges::any_of(processes, [&](const DoorBay* bay) { return serves(*bay); }))
     last_in_service_[door] = now;
-  if (!watch_.others_can_commit() || (!processes.empty() && serves(*processes.back()))) health.served = now;
+  if (!watch_.can_commit() || (!processes.empty() && serves(*processes.back()))) health.served = now;
   health.served = std::min(health.served, now);
   health.started = std::min(health.started, now);
 
@@ -67,7 +67,8 @@ void DoorKeeper::tend(u16 door) {
     if (is_newest) {
       health.failures = health.served < bay->disk.created + stable_run ? health.failures + 1 : 0;
       health.trouble = *fault;
-      health.failed_on = bay->disk.place.host;
+      std::erase(health.failed_on, bay->disk.place.host);
+      health.failed_on.insert(health.failed_on.begin(), bay->disk.place.host);
       health.served = now;
     }
     pool_.wipe(bay->disk);
@@ -104,7 +105,7 @@ void DoorKeeper::retire(DoorBay& old, const DoorBay& successor) {
   pool_.wipe(old.disk);
   ++state_.doors.rebuilds;
   health_[old.door].failures = 0;
-  health_[old.door].failed_on.reset();
+  health_[old.door].failed_on.clear();
 }
 
 bool DoorKeeper::is_due(const DoorBay& bay) const {
@@ -134,10 +135,12 @@ void DoorKeeper::start(u16 door) {
                 settings_.hosts[place->host].name);
 }
 
-// Not where this door last failed, then not beside its predecessor, then on the host with the fewest doors.
+// Where this door has not failed, or did longest ago; then not beside its predecessor; then on the host with
+// the fewest doors.
 std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
   std::optional<Place> best;
-  std::tuple<bool, bool, std::ptrdiff_t> best_rank;
+  std::tuple<std::ptrdiff_t, bool, std::ptrdiff_t> best_rank;
+  const std::vector<HostId>& failed_on = health_[door].failed_on;
   for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
     const std::optional<Place> place = pool_.free_place(host, Role::door);
     if (!place) continue;
@@ -145,7 +148,7 @@ std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
       return bay.disk.place.host == host && !bay.disk.is_ordered_to<Wipe>();
     };
     const auto is_predecessor = [&](const DoorBay& bay) { return is_here(bay) && bay.door == door; };
-    const std::tuple rank(health_[door].failed_on == host,
+    const std::tuple rank(failed_on.end() - std::ranges::find(failed_on, host),
                           std::ranges::any_of(state_.doors.bays, is_predecessor),
                           std::ranges::count_if(state_.doors.bays, is_here));
     if (best && rank >= best_rank) continue;

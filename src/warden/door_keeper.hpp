@@ -30,7 +30,7 @@ class DoorKeeper : Keeper {
     Time started;
     u32 failures = 0;  // in a row
     std::string trouble;
-    std::optional<HostId> failed_on;
+    std::vector<HostId> failed_on;  // since its last rebuild, each once, the latest first
     std::string last_variant;
   };
 

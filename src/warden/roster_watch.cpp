@@ -189,6 +189,11 @@ bool RosterWatch::others_can_commit() const {
   return std::cmp_greater_equal(count, cluster_.quorum());
 }
 
+bool RosterWatch::can_commit() const {
+  const auto serves = [&](const SeatNews& news) { return runtime_.now() - news.serving < lately; };
+  return std::cmp_greater_equal(std::ranges::count_if(seats_, serves), cluster_.quorum());
+}
+
 bool RosterWatch::has_evidence_against(Incarnation incarnation) const {
   return evidence_.accuses(seat_, incarnation);
 }

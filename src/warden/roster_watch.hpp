@@ -40,6 +40,8 @@ class RosterWatch {
 
   // Whether 2f + 1 other seats seem to serve. Doors may lie: this only decides how long to wait.
   bool others_can_commit() const;
+  // The same, counting this seat too.
+  bool can_commit() const;
 
   // What leases have shown of the wardens.
   Verifier& verifier() { return verifier_; }
