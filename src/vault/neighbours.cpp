@@ -38,6 +38,19 @@ SegmentNumber Neighbours::vouched_safe_below() const {
       .value_or(0);
 }
 
+SegmentNumber Neighbours::held_elsewhere_below(Seat own, std::size_t count) const {
+  std::vector<std::pair<Seat, SegmentRange>> claims;
+  for (const auto& [peer, neighbour] : all_) {
+    if (neighbour.seat != own && is_live(neighbour)) claims.emplace_back(neighbour.seat, neighbour.held);
+  }
+  std::ranges::sort(claims, {}, [](const auto& claim) { return claim.second.first; });
+  std::vector<SegmentNumber> by_seat(seats_);
+  for (const auto& [seat, held] : claims) {
+    if (held.contains(by_seat[seat])) by_seat[seat] = held.end;
+  }
+  return nth_highest(std::move(by_seat), count);
+}
+
 Reputations::Reputations(const Cluster& cluster, Seat own_seat, Duration untried)
     : quorum_(cluster.quorum()), own_seat_(own_seat), untried_(untried), records_(2U * cluster.seats()) {}
 

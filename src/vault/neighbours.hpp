@@ -45,6 +45,9 @@ class Neighbours {
   // At least one honest replica has found every segment below this safe.
   SegmentNumber vouched_safe_below() const;
 
+  // Vaults of `count` seats other than `own` say that they have verified every segment below this.
+  SegmentNumber held_elsewhere_below(Seat own, std::size_t count) const;
+
   // The highest value that `count` different seats reach. `claim` gives a neighbour's value, if it has one.
   template <class Claim>
   std::optional<u64> reached_by(std::size_t count, Claim claim) const {

@@ -14,8 +14,6 @@ constexpr u32 most_doublings = 6;
 // A report that takes longer to arrive makes its host's clock seem to be behind.
 constexpr Duration report_delay_max = 1s;
 constexpr Duration resend_beat = 200ms;
-// A process that lasted this long did not fail because of how it started.
-constexpr Duration stable_run = 10s;
 // So many crashes in so short a time look like an exploit that is being tried against one layout after
 // another.
 constexpr std::size_t repeated_crashes = 3;

@@ -32,6 +32,9 @@ inline bool is_lost(Condition condition) {
 // vault shards and doors.
 class Pool {
  public:
+  // A process that lasted this long did not fail because of how it started.
+  static constexpr Duration stable_run = 10s;
+
   Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
        const ClockCheck& clocks, WardenState& state, Marks& marks);
 

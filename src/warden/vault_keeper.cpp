@@ -49,8 +49,7 @@ void VaultKeeper::tend(u32 shard) {
   if (wants_new_copy(copies_of(shard))) add_copy(shard);
   Copies copies = copies_of(shard);
   // With no host to move to, a new copy that cannot run on its disk gives way to the old one, and is wiped.
-  if (copies.size() > 1 && keeps_failing(*copies.back()) && !keeps_failing(*copies[copies.size() - 2]))
-    std::swap(copies.back(), copies[copies.size() - 2]);
+  if (copies.size() > 1 && keeps_failing(*copies.back())) std::swap(copies.back(), copies[copies.size() - 2]);
   retirements_.erase(copies.back()->disk.incarnation);
   keep_alive(*copies.back());
   for (ShardDisk* old : std::span(copies).first(copies.size() - 1)) retire(*old, *copies.back());
@@ -123,7 +122,9 @@ void VaultKeeper::keep_alive(ShardDisk& copy) {
 void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   Disk& disk = old.disk;
   Retirement& retirement = retirements_[disk.incarnation];
-  const bool caught_up = watch_.header() && holds(newest, watch_.sealed());
+  // If neither can run, the later one makes room on other seats' word. The earlier stays until it is copied.
+  const bool gives_way = disk.incarnation > newest.disk.incarnation && is_held_elsewhere(old.shard);
+  const bool caught_up = watch_.header() && (gives_way || holds(newest, watch_.sealed()));
   if (caught_up) retirement.caught_up_at = runtime_.now();
   if (!disk.is_ordered_to<Kill>()) {
     retirement.read.reset();
@@ -147,7 +148,16 @@ bool VaultKeeper::gains_no_more(const Disk& disk) const {
 }
 
 bool VaultKeeper::keeps_failing(const ShardDisk& copy) const {
-  return copy.disk.quick_restarts >= restarts_before_moving && pool_.vault_report(copy.disk) == nullptr;
+  const Disk& disk = copy.disk;
+  return disk.quick_restarts >= restarts_before_moving &&
+         (pool_.vault_report(disk) == nullptr || runtime_.now() < disk.ordered + Pool::stable_run);
+}
+
+bool VaultKeeper::is_held_elsewhere(u32 shard) const {
+  const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
+  return report != nullptr &&
+         report->archive.held_elsewhere_below >= std::min(watch_.sealed(), settings_.range_of(shard).end);
 }
 
 bool VaultKeeper::holds(const ShardDisk& copy, SegmentNumber sealed) const {

@@ -41,6 +41,8 @@ class VaultKeeper : Keeper {
 
   // It has verified and synced its share of the first `sealed` segments.
   bool holds(const ShardDisk& copy, SegmentNumber sealed) const;
+  // Vaults of 2f other seats have verified all that is sealed of its range, by the replica's word.
+  bool is_held_elsewhere(u32 shard) const;
   // Checked or not. An old copy leaves checking to the new one, so this is all that it can show.
   bool has_files(const ShardDisk& copy, SegmentNumber sealed) const;
   void describe_shard(u32 shard, WardenStatus& status) const;

@@ -80,7 +80,8 @@ void RigHost::report_to_warden(const AgentReport& report) {
 ReplicaReport RigHost::replica_report(const Process& process) const {
   ReplicaReport report{.epoch = rig_.epoch,
                        .executed = rig_.height(),
-                       .archive = {.holds_the_rest = rig_.archives_hold_the_rest}};
+                       .archive = {.holds_the_rest = rig_.archives_hold_the_rest,
+                                   .held_elsewhere_below = rig_.held_elsewhere_below}};
   const Incarnation own = process.grant->lease.terms.incarnation;
   if (process.unfit) {
     report.phase = ReplicaPhase::unfit;
@@ -287,7 +288,7 @@ void SeatRig::check_wipe(const RigHost::Disk& disk) const {
   if (!disk.grant || disk.grant->lease.terms.role == Role::door) return;
   const LeaseTerms& terms = disk.grant->lease.terms;
   if (terms.role == Role::vault) {
-    bool copied = false;
+    bool copied = held_elsewhere_below > 0 && held_elsewhere_below >= disk.held_below;
     for (const auto& host : hosts) {
       for (const auto& [bay, other] : host->disks) {
         copied = copied || (&other != &disk && other.grant && other.grant->range == disk.grant->range &&

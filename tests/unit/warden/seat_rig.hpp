@@ -129,6 +129,7 @@ class SeatRig final : public WardenLinks {
   std::array<std::optional<Duration>, 4> other_clocks{0s, 0s, 0s,
                                                       0s};  // wardens', from true time; nothing if silent
   Seat seats_that_sync = 3;
+  SegmentNumber held_elsewhere_below = 0;
   SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
   std::function<void(Seat, DoorStanding&)> tamper;
   std::function<void(Incarnation, ReplicaReport&)> tamper_report;

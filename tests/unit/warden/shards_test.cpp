@@ -143,6 +143,23 @@ TEST_F(HostileShard, ANewCopyThatCannotRunIsWipedThoughNoThirdHostIsFree) {
   EXPECT_TRUE(rig.run_until([&] { return rig.warden->status().shard_rebuilds > 0; }, 60s));
 }
 
+TEST_F(HostileShard, OfTwoCopiesThatCannotRunTheLaterIsWipedOnceOtherSeatsHoldItsRange) {
+  rig.sealed = 50;
+  RigHost& second = *rig.hosts[rig.settings.first_shard_place(0).host + 1];
+  ASSERT_TRUE(rig.run_until([&] { return !second.disks.empty() && second.disks.at(0).held_below > 0; }, 20s));
+  first.disks.at(0).crashes = second.disks.at(0).crashes = true;
+  rig.held_elsewhere_below = 49;
+  const auto is_wiped = [](const RigHost& host) { return host.disks.empty() || !host.disks.at(0).crashes; };
+  EXPECT_FALSE(rig.run_until([&] { return is_wiped(first) || is_wiped(second); }, 5min));
+
+  rig.held_elsewhere_below = 50;
+  rig.vaults_copy = false;
+  EXPECT_TRUE(rig.run_until([&] { return is_wiped(second); }, 10s));
+  EXPECT_FALSE(rig.run_until([&] { return is_wiped(first); }, 1min));
+  rig.vaults_copy = true;
+  EXPECT_TRUE(rig.run_until([&] { return is_wiped(first); }, 30s));
+}
+
 TEST(Shards, OneWhoseHostIsLostIsFilledElsewhere) {
   SeatRig rig([](WardenSettings& settings) { settings.period = 16min; });
   rig.sealed = 5;

@@ -1,0 +1,58 @@
+"""Code in both copies of a vault shard fills their disks with junk, so that neither can run again."""
+
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from harness import Process, paused, wait_until
+from harness.rebuilds import SHORT_PERIOD
+
+SEAT = 1
+
+
+def move_to_a_file_system_of_its_own(drive, request):
+    before = drive.with_name("before")
+    drive.mkdir(exist_ok=True)
+    drive.rename(before)
+    drive.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "none", drive]).returncode != 0:
+        pytest.skip("needs the right to mount a tmpfs")
+    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", drive], check=True))
+    shutil.copytree(before, drive, dirs_exist_ok=True)
+
+
+def spoil(copy):
+    """As code in the vault's sandbox can, which then exits."""
+    disk, process = Path(copy["data_dir"]), Process.of(copy["pid"])
+    with paused([process]):
+        for file in disk.iterdir():
+            file.unlink()
+        with suppress(OSError), (disk / "junk").open("wb", buffering=0) as junk:
+            while True:
+                junk.write(bytes(1 << 20))
+        process.kill()
+    return disk / "junk"
+
+
+@pytest.mark.parametrize("spoiled", [1, 2], ids=["control-the-old-copy", "both-copies"])
+def test_a_shard_is_rebuilt_whatever_was_left_on_its_disks(new_cluster, request, spoiled):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, history="10MB", copy_rate="1MB", segment_bits=10)
+    cluster.down()
+    for host in cluster.dir.glob(f"hosts/seat{SEAT}-vault*"):
+        move_to_a_file_system_of_its_own(host / "disks", request)
+    cluster.up()
+
+    def both_copies():
+        copies = [copy for copy in cluster.seat(SEAT)["shards"] if copy["shard"] == 0 and copy["pid"]]
+        return copies if len(copies) == 2 else None
+
+    left = [spoil(copy) for copy in wait_until("the shard is being copied", both_copies)[:spoiled]]
+    try:
+        wait_until("those disks are wiped, and the seat's history is complete",
+                   lambda: not any(file.exists() for file in left) and cluster.seat(SEAT)["history_complete"])
+    finally:
+        seat = cluster.seat(SEAT)
+        print(seat["window_of_vulnerability_s"], seat["shard_rebuilds"], seat["alarms"])
