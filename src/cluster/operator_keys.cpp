@@ -10,7 +10,8 @@ namespace fs = std::filesystem;
 Expected<SigningKey> load_single_key(const fs::path& file) {
   const auto seeds = load_key_seeds(file);
   KEELHOLD_TRY(seeds);
-  if (seeds->size() != 1)
+  // A warden in office keeps its key twice.
+  if (seeds->size() != 1 && (seeds->size() != 2 || seeds->front() != seeds->back()))
     return failure("{} is not one secret key: name a file that `keelhold admin make-key` wrote",
                    file.string());
   return SigningKey(seeds->front());

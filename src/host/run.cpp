@@ -364,8 +364,10 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(files);
   auto master = Master::load(*cluster, config->seat, **files);
   KEELHOLD_TRY(master);
-  const auto record = load_warden_record(**files, cluster->id());
+  auto record = load_warden_record(**files, cluster->id());
   KEELHOLD_TRY(record);
+  // Another seat's may be far ahead, and would keep this host from witnessing anything.
+  if (record->seat != config->seat) *record = {};
 
   // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);

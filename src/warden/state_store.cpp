@@ -11,11 +11,25 @@ constexpr Duration save_again_after = 10s;
 // For the agents to start, or a connection to come back, before an alarm is raised.
 constexpr Duration alarm_delay = 5s;
 
+struct SavedState {
+  static constexpr std::string_view domain = "keelhold/warden-record";
+
+  Seat seat = 0;
+  Term term = 0;
+  u64 generation = 0;
+  Digest state{};
+};
+
+Digest subject_of(const WardenRecord& record) {
+  return digest_of(SavedState{record.seat, record.term, record.generation, record.state});
+}
+
 }  // namespace
 
-StateStore::StateStore(const WardenSettings& settings, Runtime& runtime, Files& files, WardenLinks& links,
-                       Verifier& verifier, WardenState& state, OnSaved on_saved)
-    : runtime_(runtime),
+StateStore::StateStore(const WardenSettings& settings, const SigningKey& key, Runtime& runtime, Files& files,
+                       WardenLinks& links, Verifier& verifier, WardenState& state, OnSaved on_saved)
+    : key_(key),
+      runtime_(runtime),
       files_(files),
       links_(links),
       verifier_(verifier),
@@ -29,8 +43,7 @@ StateStore::StateStore(const WardenSettings& settings, Runtime& runtime, Files& 
 
 void StateStore::on_report(HostId host, const WardenRecord& record) {
   if (host >= witnesses_.size()) return;
-  if (record.term == state_.term && record.generation > state_.generation &&
-      !std::exchange(state_.is_old, true))
+  if (is_later(record) && !std::exchange(state_.is_old, true))
     runtime_.warn("host {} has witnessed a later state than this warden's", host);
   Witness& witness = witnesses_[host];
   witness.record = record;
@@ -40,6 +53,12 @@ void StateStore::on_report(HostId host, const WardenRecord& record) {
   is_witnessed_ = true;
   saved_ = decode<WardenState>(written_).value();
   on_saved_(*saved_, written_at_);
+}
+
+// One agent's word is enough, since only this warden can have signed it.
+bool StateStore::is_later(const WardenRecord& record) const {
+  return record.seat == state_.seat && record.term == state_.term && record.generation > state_.generation &&
+         verifier_.cluster().verify(key_.public_key(), subject_of(record), record.signature);
 }
 
 // Hosts may have been added since the state was written. A later state, which this one may be an old copy of,
@@ -90,7 +109,8 @@ void StateStore::write() {
 void StateStore::on_written(const WardenState& state) {
   is_writing_ = false;
   written_ = encode(state);
-  record_ = {state.term, state.generation, sha256({written_}), state.wardens};
+  record_ = {state.term, state.generation, sha256({written_}), state.wardens, state.seat};
+  record_.signature = verifier_.cluster().sign(key_, subject_of(record_));
   hosts_when_written_ = state.hosts;
   written_at_ = runtime_.now();
 }

@@ -27,8 +27,8 @@ class StateStore {
   using OnSaved = std::function<void(const WardenState&, Time since)>;
 
   // `state` is as it was read from `files`. `verifier` learns what earlier wardens left with the agents.
-  StateStore(const WardenSettings& settings, Runtime& runtime, Files& files, WardenLinks& links,
-             Verifier& verifier, WardenState& state, OnSaved on_saved);
+  StateStore(const WardenSettings& settings, const SigningKey& key, Runtime& runtime, Files& files,
+             WardenLinks& links, Verifier& verifier, WardenState& state, OnSaved on_saved);
 
   void on_report(HostId host, const WardenRecord& record);
   // Takes the next step towards saving the state as it stands.
@@ -55,9 +55,11 @@ class StateStore {
 
   void write();
   void on_written(const WardenState& state);
+  bool is_later(const WardenRecord& record) const;
   bool has_majority() const;
   void send_record();
 
+  const SigningKey& key_;
   Runtime& runtime_;
   Files& files_;
   WardenLinks& links_;

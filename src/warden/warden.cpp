@@ -76,9 +76,11 @@ struct Warden::Parts {
   RosterWatch watch{cluster, settings.seat, runtime, links};
   ClockCheck clocks{watch.verifier(), state.wardens, settings.seat, runtime, links};
   StateStore store{
-      settings, runtime, files, links, watch.verifier(), state, [this](const WardenState& saved, Time since) {
-        clocks.on_saved(saved.wardens, since);
-      }};
+      settings, key,
+      runtime,  files,
+      links,    watch.verifier(),
+      state,    [this](const WardenState& saved, Time since) {
+        clocks.on_saved(saved.wardens, since); }};
   Pool pool{cluster, settings, key, runtime, clocks, state, marks};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};

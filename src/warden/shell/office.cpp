@@ -10,6 +10,19 @@ namespace fs = std::filesystem;
 
 constexpr const char* key_name = "key";
 
+// The file holds the key twice, and the genesis file or the operators' list says which copy is sound.
+Expected<SigningKey> load_and_repair_key(const fs::path& file, const PublicKey& appointed) {
+  const auto seeds = load_key_seeds(file);
+  KEELHOLD_TRY(seeds);
+  for (const KeySeed& seed : *seeds) {
+    const SigningKey key(seed);
+    if (key.public_key() != appointed) continue;
+    if (const std::vector twice(2, seed); *seeds != twice) KEELHOLD_TRY(store_key_seeds(file, twice));
+    return key;
+  }
+  return load_key(file);
+}
+
 Expected<> begin_term(const Cluster& cluster, const WardenConfig& config, Term term, Files& files) {
   KEELHOLD_TRY(term == 0 ? format_warden(config.settings, config.first_shards, files)
                          : format_later_warden(config.settings, term, cluster.wardens(), files));
@@ -24,14 +37,14 @@ Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& con
   KEELHOLD_TRY(check_settings(cluster, config.settings));
   const Seat seat = config.settings.seat;
   const Appointment appointed = warden_of(cluster, cluster.wardens().list, seat);
-  auto used = load_key(home / key_name);
+  auto used = load_and_repair_key(home / key_name, appointed.key);
   if (is_unreadable(used)) return used;
   if (fs::exists(home / unused_key_name) && (!used || used->public_key() != appointed.key)) {
     auto unused = load_key(home / unused_key_name);
     KEELHOLD_TRY(unused);
     if (unused->public_key() == appointed.key) {
       KEELHOLD_TRY(begin_term(cluster, config, appointed.term, files));
-      return unused;
+      return load_and_repair_key(home / key_name, appointed.key);
     }
     if (!used) {
       return failure(

@@ -21,7 +21,7 @@ class StateStores : public testing::Test, WardenLinks {
     WardenState state = load_state(settings, disk).value();
     fakes::FakeRuntime runtime(scheduler_);
     Verifier verifier(keys_.cluster());
-    StateStore store(settings, runtime, disk, *this, verifier, state,
+    StateStore store(settings, key_, runtime, disk, *this, verifier, state,
                      [](const WardenState& /*saved*/, Time /*since*/) {});
     for (int step = 0; step < 100; ++step) {
       for (const HostId host : reporting) store.on_report(host, records_[host]);
@@ -31,6 +31,9 @@ class StateStores : public testing::Test, WardenLinks {
     }
     return store.is_saved();
   }
+
+  WardenRecord& record_at(HostId host) { return records_[host]; }
+  bool is_old() { return load_state({.hosts = std::vector<PoolHost>(6), .shard_segments = 0}, disk)->is_old; }
 
   fakes::MemoryFiles disk;
 
@@ -44,6 +47,7 @@ class StateStores : public testing::Test, WardenLinks {
 
   fakes::Scheduler scheduler_;
   fakes::TestCluster keys_;
+  SigningKey key_ = fakes::TestCluster::warden_key(0);
   std::map<HostId, WardenRecord> records_;
   std::set<HostId> recording_;
 };
@@ -66,6 +70,21 @@ TEST_F(StateStores, AnAddedHostCountsOnceTheEarlierHostsHaveWitnessedAStateWithI
   ASSERT_TRUE(save_state({.hosts = 6}, disk));
   ASSERT_TRUE(run(7, 0, {0, 1, 2, 3, 6}, {0, 1, 2, 3, 6}));
   EXPECT_TRUE(run(7, 3, {0, 1, 2, 6}, {0, 1, 2, 6}));
+}
+
+TEST_F(StateStores, OneAgentShowsAStateToBeOldOnlyByARecordThatTheWardenSigned) {
+  ASSERT_TRUE(save_state({.hosts = 6}, disk));
+  const std::set<HostId> all{0, 1, 2, 3, 4, 5};
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  ASSERT_TRUE(run(6, 1, all, all));
+  record_at(0).generation += 100;
+  EXPECT_TRUE(run(6, 1, all, all));
+  EXPECT_FALSE(is_old());
+
+  disk.copy_from(old);
+  EXPECT_FALSE(run(6, 0, {1}, {1}));
+  EXPECT_TRUE(is_old());
 }
 
 }  // namespace
