@@ -47,10 +47,13 @@ void StateStore::on_report(HostId host, const WardenRecord& record) {
     runtime_.warn("host {} has witnessed a later state than this warden's", host);
   Witness& witness = witnesses_[host];
   witness.record = record;
-  witness.knows_more = record.term < state_.term && verifier_.learn(record.wardens) &&
-                       !carries_news_of(record_.wardens.list, record.wardens.list);
+  witness.wardens = verifier_.learn(record.wardens) ? record.wardens.list : WardenList{};
   if (is_witnessed_ || is_writing_ || state_.is_old || !has_majority()) return;
   is_witnessed_ = true;
+  const auto has_news = [&](const Witness& one) {
+    return holds_record(one) && !carries_news_of(record_.wardens.list, one.wardens);
+  };
+  if (std::ranges::any_of(witnesses_, has_news)) return;
   saved_ = decode<WardenState>(written_).value();
   on_saved_(*saved_, written_at_);
 }
@@ -59,6 +62,16 @@ void StateStore::on_report(HostId host, const WardenRecord& record) {
 bool StateStore::is_later(const WardenRecord& record) const {
   return record.seat == state_.seat && record.term == state_.term && record.generation > state_.generation &&
          verifier_.cluster().verify(key_.public_key(), subject_of(record), record.signature);
+}
+
+// Of replaced wardens, than the next state will.
+bool StateStore::knows_more(const Witness& witness) const {
+  return !carries_news_of(state_.wardens.list, witness.wardens);
+}
+
+bool StateStore::holds_record(const Witness& witness) const {
+  const auto name = [](const WardenRecord& one) { return std::tie(one.term, one.generation, one.state); };
+  return witness.record && name(*witness.record) == name(record_) && !knows_more(witness);
 }
 
 // Hosts may have been added since the state was written. A later state, which this one may be an old copy of,
@@ -71,7 +84,7 @@ bool StateStore::has_majority() const {
     const Witness& witness = witnesses_[hosts - 1];
     if (witness.counts) {
       ++counted;
-      last_holds = witness.record == record_;
+      last_holds = holds_record(witness);
       if (last_holds) ++holders;
     }
     // Of an even number, the last breaks a tie. Any two such halves still share an agent.
@@ -119,18 +132,20 @@ void StateStore::send_record() {
   const Time now = runtime_.now();
   for (HostId host = 0; host < static_cast<HostId>(witnesses_.size()); ++host) {
     Witness& witness = witnesses_[host];
-    if (!witness.record || witness.record == record_ || witness.knows_more) continue;
+    if (!witness.record || holds_record(witness) || knows_more(witness)) continue;
     if (witness.sent_generation == record_.generation && now < witness.sent + resend_interval) continue;
     witness.sent_generation = record_.generation;
     witness.sent = now;
-    links_.send_to_agent(host, record_);
+    WardenRecord record = record_;
+    if (!carries_news_of(record.wardens.list, witness.wardens)) record.wardens = state_.wardens;
+    links_.send_to_agent(host, record);
   }
 }
 
 void StateStore::add_alarms(std::vector<Alarm>& alarms) const {
   if (is_witnessed_ || is_writing_ || runtime_.now() < written_at_ + alarm_delay) return;
-  const auto holders = std::ranges::count_if(
-      witnesses_, [&](const Witness& one) { return one.counts && one.record == record_; });
+  const auto holders =
+      std::ranges::count_if(witnesses_, [&](const Witness& one) { return one.counts && holds_record(one); });
   alarms.push_back(
       {"state_unwitnessed",
        fmt::format("the warden does nothing until most of its agents have recorded its state: {} of {} have",

@@ -20,7 +20,9 @@ namespace keelhold {
 // once its successor has called, so this is how a warden shows that it has not been replaced.
 //
 // A new warden has none of its predecessor's state, but gets the same guarantee for the list of wardens: it
-// leaves alone any agent whose record tells of a replacement that its own list lacks.
+// leaves alone any agent whose record tells of a replacement that its own list lacks. If it learns a list
+// with that news before its first state is witnessed, it gives those agents the record with that list. Such a
+// state is never called saved: it only lets the next be written, which has the news.
 class StateStore {
  public:
   // The agents have said that they hold its record at `since` or later.
@@ -48,7 +50,7 @@ class StateStore {
     // A door host does not: it faces the public, so a flood could take most of a seat's hosts away at once.
     bool counts = true;
     std::optional<WardenRecord> record;  // as it has reported since this warden started
-    bool knows_more = false;             // of replaced wardens
+    WardenList wardens;                  // that record's, if the operators signed it
     u64 sent_generation = 0;
     Time sent;
   };
@@ -56,6 +58,8 @@ class StateStore {
   void write();
   void on_written(const WardenState& state);
   bool is_later(const WardenRecord& record) const;
+  bool knows_more(const Witness& witness) const;
+  bool holds_record(const Witness& witness) const;
   bool has_majority() const;
   void send_record();
 
