@@ -2,15 +2,26 @@
 
 import shutil
 import subprocess
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
 
 from harness import Process, paused, wait_until
+from harness.drive import own_mounts
 from harness.rebuilds import SHORT_PERIOD
 
 SEAT = 1
+
+
+@pytest.fixture
+def mounts():
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(own_mounts())
+        except PermissionError:
+            pytest.skip("needs the right to make a mount namespace")
+        yield
 
 
 def move_to_a_file_system_of_its_own(drive, request):
@@ -38,7 +49,7 @@ def spoil(copy):
 
 
 @pytest.mark.parametrize("spoiled", [1, 2], ids=["control-the-old-copy", "both-copies"])
-def test_a_shard_is_rebuilt_whatever_was_left_on_its_disks(new_cluster, request, spoiled):
+def test_a_shard_is_rebuilt_whatever_was_left_on_its_disks(mounts, new_cluster, request, spoiled):
     cluster = new_cluster(rebuild_period=SHORT_PERIOD, history="10MB", copy_rate="1MB", segment_bits=10)
     cluster.down()
     for host in cluster.dir.glob(f"hosts/seat{SEAT}-vault*"):
