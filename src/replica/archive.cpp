@@ -182,7 +182,7 @@ ArchiveReport Archive::report() const {
   return {.sealed = sealed(),
           .safe_below = std::min(safe_below_, sealed()),
           .holds_the_rest = has_state_ && store_.held().next_absent(safe_below_) >= sealed(),
-          .held_elsewhere_below = neighbours_.held_elsewhere_below(seat_, cluster_.quorum() - 1)};
+          .held_elsewhere_below = neighbours_.held_elsewhere_below(seat_, cluster_.quorum())};
 }
 
 }  // namespace keelhold

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration catch_up_limit = 5s;
 // A shard that fails this often in a row is moved, in case its disk or its host is the cause.
 constexpr u32 restarts_before_moving = 4;
+// Longer than a replica's link, its report and its agent's report can together outlast what they tell of.
+constexpr Duration hearsay_lifetime = 15s;
 // The newest segments may still be on their way to a vault that is complete.
 constexpr SegmentNumber segments_in_flight = 2;
 
@@ -124,14 +126,20 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   Retirement& retirement = retirements_[disk.incarnation];
   // If neither can run, the later one makes room on other seats' word. The earlier stays until it is copied.
   const bool gives_way = disk.incarnation > newest.disk.incarnation && is_held_elsewhere(old.shard);
-  const bool caught_up = watch_.header() && (gives_way || holds(newest, watch_.sealed()));
+  const bool is_copied = holds(newest, watch_.sealed());
+  const bool caught_up = watch_.header() && (gives_way || is_copied);
   if (caught_up) retirement.caught_up_at = runtime_.now();
   if (!disk.is_ordered_to<Kill>()) {
     retirement.read.reset();
+    retirement.stopped_at.reset();
     // A disk on which nothing was ever started has no process to stop.
     return caught_up && disk.order.serial != 0 ? pool_.kill(disk) : keep_alive(old);
   }
   if (gains_no_more(disk) && !retirement.read) retirement.read = watch_.read_ledger();
+  // That word must be from after this copy stopped, or seats could each wipe theirs on the strength of the
+  // others'.
+  if (!gains_no_more(disk) || !retirement.stopped_at) retirement.stopped_at = runtime_.now();
+  if (caught_up && !is_copied && runtime_.now() < *retirement.stopped_at + hearsay_lifetime) return;
   if (caught_up && retirement.read && watch_.has_read(*retirement.read)) {
     runtime_.info("wiping the old copy of shard {}", old.shard);
     if (disk.incarnation < newest.disk.incarnation) ++state_.shard_rebuilds;

@@ -23,7 +23,8 @@ class VaultKeeper : Keeper {
 
   // Of a copy that is being replaced.
   struct Retirement {
-    Time caught_up_at;        // when its replacement last was
+    Time caught_up_at;  // when its replacement last was
+    std::optional<Time> stopped_at;
     std::optional<u64> read;  // of the ledger, begun since it gains no more
   };
 
@@ -41,7 +42,7 @@ class VaultKeeper : Keeper {
 
   // It has verified and synced its share of the first `sealed` segments.
   bool holds(const ShardDisk& copy, SegmentNumber sealed) const;
-  // Vaults of 2f other seats have verified all that is sealed of its range, by the replica's word.
+  // Vaults of 2f + 1 other seats have verified all that is sealed of its range, by the replica's word.
   bool is_held_elsewhere(u32 shard) const;
   // Checked or not. An old copy leaves checking to the new one, so this is all that it can show.
   bool has_files(const ShardDisk& copy, SegmentNumber sealed) const;

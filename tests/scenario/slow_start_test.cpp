@@ -9,7 +9,8 @@ namespace {
 // is done. Here that takes no time, so each resumed process stands still for as long before its first report.
 class SlowStarts : public Scenario {
  protected:
-  testing::AssertionResult comes_back_if_reading_takes(Duration reading, std::set<Seat> slow_seats) {
+  testing::AssertionResult comes_back_if_reading_takes(Duration reading, std::set<Seat> slow_seats,
+                                                       bool stops_successors_too = true) {
     begin();
     EXPECT_TRUE(settles());
     for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
@@ -21,6 +22,7 @@ class SlowStarts : public Scenario {
       for (const Seat seat : slow_seats) {
         const auto room = machines(seat).incumbent();
         Process* process = room ? room->process() : nullptr;
+        if (!stops_successors_too && seated(seat) > Incarnation{1}) continue;
         if (process != nullptr && started.insert(process->lease().terms.key).second)
           process->runtime().pause_for(reading);
       }
@@ -45,8 +47,9 @@ TEST_F(SlowStarts, SoItDoesIfOnlyTwoSeatsAreThatSlow) {
   EXPECT_TRUE(comes_back_if_reading_takes(32s, {2, 3}));
 }
 
+// Only the old disks are slow here. Stopping each new incumbent for as long would be another outage.
 TEST_F(SlowStarts, SoItDoesAfterThreeMinutesOfReading) {
-  EXPECT_TRUE(comes_back_if_reading_takes(3min, {0, 1, 2, 3}));
+  EXPECT_TRUE(comes_back_if_reading_takes(3min, {0, 1, 2, 3}, false));
 }
 
 }  // namespace

@@ -154,7 +154,12 @@ TEST_F(HostileShard, OfTwoCopiesThatCannotRunTheLaterIsWipedOnceOtherSeatsHoldIt
 
   rig.held_elsewhere_below = 50;
   rig.vaults_copy = false;
-  EXPECT_TRUE(rig.run_until([&] { return is_wiped(second); }, 10s));
+  // The others' copies were stopped at the same moment, and that takes a while to be known.
+  EXPECT_FALSE(rig.run_until([&] { return is_wiped(second); }, 11s));
+  rig.held_elsewhere_below = 0;
+  EXPECT_FALSE(rig.run_until([&] { return is_wiped(second); }, 1min));
+  rig.held_elsewhere_below = 50;
+  EXPECT_TRUE(rig.run_until([&] { return is_wiped(second); }, 20s));
   EXPECT_FALSE(rig.run_until([&] { return is_wiped(first); }, 1min));
   rig.vaults_copy = true;
   EXPECT_TRUE(rig.run_until([&] { return is_wiped(first); }, 30s));
