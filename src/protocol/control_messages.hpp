@@ -63,7 +63,7 @@ struct ArchiveReport {
   SegmentNumber safe_below = 0;  // 2f + 1 seats' vaults hold these
   // Every sealed segment from `safe_below` on is synced on this disk, so a predecessor's may be wiped.
   bool holds_the_rest = false;
-  // The running vaults of 2f seats, not counting this one, say that they have verified all below this.
+  // The running vaults of 2f + 1 seats, not counting this one, say that they have verified all below this.
   SegmentNumber held_elsewhere_below = 0;
 };
 
