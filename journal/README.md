@@ -136,17 +136,41 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
 - [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)
 - [S4: A large block cannot be fetched](s4-a-large-block-cannot-be-fetched.md)
+- [S5: Hostile lanes outrun a successor](s5-hostile-lanes-outrun-a-successor.md) (open)
+- [S6: Doors raise each other's share](s6-doors-raise-each-others-share.md)
+- [S7: A dripped laggard never fetches a checkpoint](s7-a-dripped-laggard-never-fetches-a-checkpoint.md)
+- [S8: Retired keys starve a successor](s8-retired-keys-starve-a-successor.md)
+- [S9: Hostile seats choke honest links](s9-hostile-seats-choke-honest-links.md)
 - [S10: A hostile door and an ending lease depose honest leaders](s10-a-door-and-an-ending-lease-depose-leaders.md)
+- [S11: Large clusters outgrow their limits](s11-large-clusters-outgrow-their-limits.md)
+- [S12: Runs bring too many checkpoints, or none](s12-runs-bring-too-many-checkpoints-or-none.md)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
+- [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
+- [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)
+- [R4: Two spoiled copies of a shard are never wiped](r4-two-spoiled-copies-are-never-wiped.md)
+- [R5: A lost vault host holds up its shard's rebuilds](r5-a-lost-vault-host-holds-up-rebuilds.md)
+- [R6: A vault that hangs up starves an emptied one](r6-a-vault-that-hangs-up-starves-another.md)
+- [R7: One agent's word, or one flipped bit, ends a warden](r7-one-bad-file-ends-a-warden.md)
+- [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md) (open)
+- [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
+- [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md) (open)
+- [R11: A later list of wardens stalls a new warden](r11-a-later-list-stalls-a-new-warden.md)
+- [R12: A seat stays without a door](r12-a-seat-stays-without-a-door.md)
+- [R13: Small steps back of a clock add up](r13-small-steps-of-a-clock-add-up.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
 - [G4: Overlapping retries of settled batches never finish](g4-retried-batches-never-finish.md)
 - [G5: Added door hosts hide the cluster from new gateways](g5-added-hosts-hide-the-cluster.md) (open)
 - [G6: One key holds up all history with costly look-ups](g6-costly-look-ups.md) (open)
-- [G7: A hostile door blocks a member's history at honest doors](g7-a-hostile-door-blocks-history.md) (open)
+- [G7: A hostile door blocks a member's history at honest doors](g7-a-hostile-door-blocks-history.md)
 - [G8: Two doors drip a statement past its deadline](g8-a-dripped-statement.md)
 - [G9: A receipt that is asked for early is never answered](g9-an-early-receipt-is-never-answered.md)
 - [G10: After many stalls, f doors hold a payment for seconds](g10-stalls-spend-the-dial-budget.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)
+
+First suspected, then settled:
+
+- [Held payments in bulk](held-payments-in-bulk.md)
+- [Recovering a long history](recovering-a-long-history.md)
