@@ -34,12 +34,15 @@ def send_endless_header(address, tls, megabytes=8, seconds=6):
     return sent
 
 
-def send_mangled_requests(address, tls, chance, count=150):
+def send_mangled_requests(address, tls, chance, count=150, seconds=6):
     """None has an idempotency key, so none can pay."""
     head = b"POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
     requests = [head + b"Transfer-Encoding: chunked\r\n\r\n2;a=\"b\"\r\n{}\r\n0\r\nA: b\r\n\r\n", head + b"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n{}",
                 b"GET /v1/accounts/0/statement?limit=1&cursor=1-%41 HTTP/1.1\r\nHost: localhost\r\nKeelhold-Gateway: 1\r\n b\r\n\r\n"]
+    deadline = time.monotonic() + seconds  # the listener may be paused, and the round's other faults last until this returns
     for _ in range(count):
+        if time.monotonic() > deadline:
+            break
         request = bytearray(chance.choice(requests))
         for _ in range(chance.randint(1, 3)):
             place = chance.randrange(chance.choice([0, len(request) * 3 // 4]), len(request))
