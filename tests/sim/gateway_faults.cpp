@@ -19,7 +19,10 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
         node_(stage_.network, runtime_, first_outside_site + owner.id_ * sites_per_seat),
         trust_(stage_.cluster()),
         gateway_(owner.id_, TestCluster::gateway_key(owner.id_), trust_, runtime_, *this, *this) {
-    gateway_.start(never, [](const auto& /*header*/) {});
+    gateway_.start(never, [this](const auto& /*header*/) {
+      // Any order of its own raises the floor.
+      if (disk_.is_bench) (void)gateway_.fresh_header(never, [this](const auto&) { has_finished_ = true; });
+    });
     runtime_.drive([this] { return gateway_.poll(); });
   }
 
@@ -27,13 +30,13 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
   bool post(Key key) {
     runtime_.wake();
     if (disk_.is_damaged || std::ranges::count(saving_, key) > 0) return false;
-    const auto tell = [this, key](const TransferReply& reply) {
-      stage_.count(fmt::format("careless member told {}", to_string(reply.fate)));
-      owner_.told_.emplace_back(key, reply);
-      if (key == owner_.last_key_ && reply.fate == Fate::decided) owner_.has_healed_ = true;
-    };
+    const auto tell = std::bind_front(&Process::tell, this, key);
     if (const auto known = disk_.keys.find(key); known != disk_.keys.end()) {
-      return gateway_.ask_again(known->second, runtime_.now() + 2s, tell).has_value();
+      const auto done = [this, tell](const TransferReply& reply) {
+        // The HTTP service would follow it to its new id.
+        if (!released_.contains(reply.transfer.id)) tell(reply);
+      };
+      return gateway_.ask_again(known->second, runtime_.now() + 2s, done).has_value();
     }
     const AccountId own = owner_.id_ % owner_.world_.plan.shape.opening.institutions;
     saving_.push_back(key);
@@ -45,10 +48,39 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
     return false;
   }
 
+  // Retries the key of a held payment, or releases or discards it.
+  void see_to_held() {
+    Random& random = stage_.random();
+    const Transfer held = random.pick(gateway_.held()).second;
+    const Key key = owner_.taken_.at({held.origin, held.id}).key;
+    if (random.percent(50)) return void(post(key));
+    runtime_.wake();
+    const bool pays = random.percent(70);
+    const auto done = [this, key](auto all) { tell(key, all.front()); };
+    saving_.push_back(key);
+    if (!(pays ? gateway_.release({&held.id, 1}, never, done) : gateway_.discard({&held.id, 1}, never, done)))
+      return saving_.pop_back();
+    released_.insert(held.id);
+    stage_.count(pays ? "held payments released" : "held payments discarded");
+  }
+
+  // From now on it saves payments and sends none, as one does that is killed between the two.
+  void hang() { is_hung_ = true; }
+
+  bool is_hung() const { return is_hung_; }
+  bool is_bench() const { return disk_.is_bench; }
+  bool has_finished() const { return has_finished_; }
+  bool holds_payments() const { return !gateway_.held().empty(); }
   bool is_started() const { return gateway_.is_started(); }
   bool is_refusing() const { return gateway_.refusal().has_value(); }
 
  private:
+  void tell(Key key, const TransferReply& reply) {
+    stage_.count(fmt::format("careless member told {}", to_string(reply.fate)));
+    owner_.told_.emplace_back(key, reply);
+    if (key == owner_.last_key_ && reply.fate == Fate::decided) owner_.has_healed_ = true;
+  }
+
   DoorId dial(const Address& address) override {
     return dial_door(node_, address, TestCluster::gateway_key(owner_.id_).public_key(), gateway_);
   }
@@ -63,7 +95,16 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
   }
 
   void save(std::span<const Transfer> transfers, std::function<void()> saved) override {
-    const auto write = [this, key = saving_.back(), transfer = transfers.front()] {
+    save_releases({}, transfers, std::move(saved));
+  }
+
+  void save_releases(std::span<const Transfer> held, std::span<const Transfer> transfers,
+                     std::function<void()> saved) override {
+    const TransferId replaced = held.empty() ? 0 : held.front().id;
+    if (is_hung_) saved = [] {};
+    const auto write = [this, replaced, key = saving_.back(), transfer = transfers.front()] {
+      disk_.transfers.erase(replaced);
+      owner_.highest_id_ = std::max(owner_.highest_id_, transfer.id);
       disk_.transfers[transfer.id] = disk_.keys[key] = transfer;
       disk_.next_id = transfer.id + 1;
       disk_.state.add({transfer.origin, transfer.id + 1});
@@ -84,6 +125,8 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
     if (stage_.random().percent(70)) disk_.transfers.erase(id);
   }
 
+  bool is_durable() const override { return !disk_.is_bench; }
+
   std::optional<Error> damage() const override {
     return disk_.is_damaged ? std::optional(Error{"the outbox is damaged"}) : std::nullopt;
   }
@@ -96,6 +139,9 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
   Trust trust_;
   Gateway gateway_;
   std::deque<Key> saving_;
+  std::set<TransferId> released_;
+  bool is_hung_ = false;
+  bool has_finished_ = false;
 };
 
 GatewayFaults::GatewayFaults(World& world)
@@ -118,12 +164,19 @@ void GatewayFaults::act_later() {
     // The backups that pass the ledger's check are the dangerous ones, so most are recent and of a good
     // outbox.
     if (is_serving) backups_.push_back(machine.disk);
-    if (!machine.process || random_.percent(is_serving ? 20 : 50)) {
+    if (machine.process && machine.process->is_bench()) {
+      if (machine.process->has_finished() || random_.percent(10)) start(machine);
+    } else if (machine.process && machine.process->is_hung()) {
+      run_bench(machine);
+    } else if (!machine.process || random_.percent(is_serving ? 20 : 50)) {
       strike(machine);
+    } else if (machine.process->holds_payments() && random_.percent(60)) {
+      machine.process->see_to_held();
     } else if (next_key_ > 0 && random_.percent(55)) {
       machine.process->post(next_key_ - 1 - random_.below(std::min<u64>(next_key_, 4)));
-    } else if (machine.process->post(next_key_)) {
-      ++next_key_;
+    } else {
+      if (is_serving && machine.process->is_started() && random_.percent(10)) machine.process->hang();
+      if (machine.process->post(next_key_)) ++next_key_;
     }
     act_later();
   });
@@ -156,6 +209,15 @@ void GatewayFaults::strike(Machine& machine) {
 
 void GatewayFaults::start(Machine& machine) {
   machine.process = std::make_unique<Process>(*this, machine.disk);
+}
+
+// It spends the ids of what waits in every outbox, and puts none of them behind the ledger.
+void GatewayFaults::run_bench(Machine& machine) {
+  world_.stage.note("machine {} of gateway {}: runs bench", &machine - machines_.data(), id_);
+  world_.stage.count("runs of bench");
+  machine.process.reset();
+  machine.bench = {.next_id = highest_id_ + 1, .is_bench = true};
+  machine.process = std::make_unique<Process>(*this, machine.bench);
 }
 
 void GatewayFaults::try_an_outbox_that_paid(Machine& machine) {

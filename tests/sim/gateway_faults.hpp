@@ -5,9 +5,9 @@
 namespace keelhold::sim {
 
 // A careless member, whose gateway follows the honest ones. It runs that gateway on two machines at once,
-// sends a key to either, and loses, copies, restores and damages their outboxes. All its
-// payments are equal, so only their origin tells them apart. No key may be paid twice, or be told another's
-// outcome.
+// sends a key to either, and loses, copies, restores and damages their outboxes. It runs `bench` while
+// payments wait, and releases or discards what is then held. All its payments are equal, so only their origin
+// tells them apart. No key may be paid twice, be paid and discarded, or be told another's outcome.
 class GatewayFaults {
  public:
   // Does nothing unless the plan asks for it.
@@ -29,6 +29,7 @@ class GatewayFaults {
     std::map<TransferId, Transfer> transfers;
     std::map<Key, Transfer> keys;
     bool is_damaged = false;
+    bool is_bench = false;  // which keeps nothing
   };
 
   struct Taken {
@@ -40,12 +41,14 @@ class GatewayFaults {
 
   struct Machine {
     Disk disk;
+    Disk bench;
     std::unique_ptr<Process> process;
   };
 
   void act_later();
   void strike(Machine& machine);
   void start(Machine& machine);
+  void run_bench(Machine& machine);
   void try_an_outbox_that_paid(Machine& machine);
   void heal();
 
@@ -55,6 +58,7 @@ class GatewayFaults {
   std::array<Machine, 2> machines_;
   std::vector<Disk> backups_{Disk{}};
   Key next_key_ = 0;
+  TransferId highest_id_ = 0;  // that was saved
   // Each process's outbox as of its last payment, newest first. One of them has every payment of the
   // ledger's.
   std::deque<std::pair<Origin, Disk>> paying_outboxes_;
