@@ -1,3 +1,4 @@
+#include "api/keyed_transfers.hpp"
 #include "api/responses.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
@@ -58,17 +59,24 @@ Expected<std::vector<TransferId>> chosen_ids(const OutboxOptions& options, const
 Expected<> decide(PayingGateway& paying, Verb verb, std::span<const TransferId> ids, Duration patience,
                   Output& output) {
   Gateway& gateway = *paying.gateway;
+  KeyedTransfers keyed(gateway, *paying.outbox);
   const bool pays = verb == Verb::release;
   while (!ids.empty()) {
     const auto part = ids.first(std::min(ids.size(), limits::operations_per_request));
     ids = ids.subspan(part.size());
     std::vector<std::string> names;
     for (const TransferId id : part) names.push_back(name_of(gateway.held().at(id)));
-    std::vector<TransferReply> replies;
-    const auto done = [&](std::span<const TransferReply> told) { replies.assign(told.begin(), told.end()); };
+    std::optional<Expected<KeyedTransfers::Replies>> told;
     const Time deadline = paying.client.now() + patience;
-    KEELHOLD_TRY(pays ? gateway.release(part, deadline, done) : gateway.discard(part, deadline, done));
-    paying.client.run_until(gateway, [&] { return !replies.empty(); });
+    if (pays) {
+      keyed.release({part.begin(), part.end()}, deadline, [&](auto released) { told = std::move(released); });
+    } else {
+      KEELHOLD_TRY(gateway.discard(
+          part, deadline, [&](auto all) { told = KeyedTransfers::Replies{{all.begin(), all.end()}}; }));
+    }
+    paying.client.run_until(gateway, [&] { return told.has_value(); });
+    KEELHOLD_TRY(*told);
+    const std::vector<TransferReply>& replies = (*told)->transfers;
     for (std::size_t index = 0; index < replies.size(); ++index) {
       const TransferReply& reply = replies[index];
       output.say("Id {} is {} as id {}, which is {}.", names[index], pays ? "released" : "given up",

@@ -1,6 +1,7 @@
 #include "client/outbox_file.hpp"
 
 #include <sqlite3.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -27,12 +28,16 @@ constexpr const char* schema = R"(
   CREATE TABLE buckets (number INTEGER PRIMARY KEY, record BLOB NOT NULL);
   CREATE TABLE keys (bucket INTEGER NOT NULL, record BLOB NOT NULL);
   CREATE INDEX keys_by_bucket ON keys (bucket);
+  CREATE TABLE runs (number INTEGER PRIMARY KEY, record BLOB NOT NULL);
 )";
 
 // The two bytes of SQLite's header that give the journal's mode.
 constexpr int mode_offset = 18;
 constexpr std::array<u8, 2> rollback_mode{1, 1};
 constexpr std::array<u8, 2> wal_mode{2, 2};
+
+// SQLite's files are made for its pages, and take no more than the largest at once.
+constexpr sqlite3_int64 longest_write = 1 << 16;
 
 struct Bucket {
   u32 number = 0;
@@ -124,6 +129,15 @@ Expected<OutboxContents> OutboxFile::open() {
     bucket_sums_[bucket.number] = bucket.sum;
     total += bucket.sum;
   }
+  const auto runs = select<OutboxState::Run>("SELECT rowid, record FROM runs");
+  KEELHOLD_TRY(runs);
+  for (const auto& [rowid, checksum, filed] : *runs) {
+    filed_runs_[filed.origin] = std::max(filed_runs_[filed.origin], filed.end);
+    total += checksum;
+  }
+  contents.state.runs.clear();
+  for (const auto& [origin, end] : filed_runs_) contents.state.runs.push_back({origin, end});
+  for (const OutboxState::Run& newer : record_.state.runs) contents.state.add(newer);
   if (total != record_.total) return damaged("rows are missing, or out of date");
   has_failed_ = false;
   return contents;
@@ -142,7 +156,7 @@ Expected<> OutboxFile::check_header() {
   const int status = file->pMethods->xRead(file, mode.data(), mode.size(), mode_offset);
   if (status == SQLITE_IOERR_SHORT_READ) return {};
   if (status != SQLITE_OK) return failure("outbox {}: a read failed. Check its disk", path_.string());
-  if (mode == wal_mode) return {};
+  if (mode == wal_mode) return write_log_again();
   // A power cut in the very first commit leaves a journal, with which SQLite undoes it.
   std::error_code ignored;
   if (mode != rollback_mode && !std::filesystem::exists(path_.string() + "-journal", ignored))
@@ -151,6 +165,29 @@ Expected<> OutboxFile::check_header() {
   if (::rename(log.c_str(), (log + ".of-another-outbox").c_str()) != 0 && errno != ENOENT)
     return system_failure("cannot set aside", log);
   return {};
+}
+
+// A commit whose sync failed can still be read, but no later sync writes it. A power cut would then end the
+// log there, and take every later commit with it.
+Expected<> OutboxFile::write_log_again() {
+  const char* name = sqlite3_filename_wal(sqlite3_db_filename(handle_, "main"));
+  if (::access(name, F_OK) != 0 && errno == ENOENT) return {};
+  sqlite3_vfs* vfs = sqlite3_vfs_find(nullptr);
+  std::vector<std::max_align_t> room(static_cast<std::size_t>(vfs->szOsFile) / sizeof(std::max_align_t) + 1);
+  auto* log = reinterpret_cast<sqlite3_file*>(room.data());
+  int status = vfs->xOpen(vfs, name, log, SQLITE_OPEN_READWRITE | SQLITE_OPEN_WAL, nullptr);
+  sqlite3_int64 size = 0;
+  if (status == SQLITE_OK) status = log->pMethods->xFileSize(log, &size);
+  Bytes part(longest_write);
+  for (sqlite3_int64 at = 0; status == SQLITE_OK && at < size; at += longest_write) {
+    const auto count = static_cast<int>(std::min(size - at, longest_write));
+    status = log->pMethods->xRead(log, part.data(), count, at);
+    if (status == SQLITE_OK) status = log->pMethods->xWrite(log, part.data(), count, at);
+  }
+  if (status == SQLITE_OK) status = log->pMethods->xSync(log, SQLITE_SYNC_FULL);
+  if (log->pMethods != nullptr) log->pMethods->xClose(log);
+  if (status == SQLITE_OK) return {};
+  return failure("outbox {}: {}. Check its disk and its owner", path_.string(), sqlite3_errstr(status));
 }
 
 Expected<> OutboxFile::create_or_check_schema() {
@@ -180,7 +217,11 @@ Expected<> OutboxFile::commit(const Changes& changes) {
 
 Expected<> OutboxFile::write(const Changes& changes) {
   KEELHOLD_TRY(execute("BEGIN"));
-  if (changes.state) record_.state = *changes.state;
+  if (changes.state) {
+    record_.state = *changes.state;
+    for (const OutboxState::Run& earlier : std::exchange(record_.state.runs, {}))
+      KEELHOLD_TRY(file_run(earlier));
+  }
   record_.running_time += changes.running_time;
   for (const Keyed& keyed : changes.keys) {
     for (const Transfer& transfer : keyed.transfers) {
@@ -229,6 +270,17 @@ Expected<> OutboxFile::pin(TransferId id) {
   const Sealed row(id);
   record_.total += row.checksum;
   return run("INSERT INTO pinned VALUES (?1, ?2)", id, row.bytes);
+}
+
+// Out of the record, which every commit writes. None is ever dropped: `recover` may lose the last payments,
+// and make any run the ledger's last again.
+Expected<> OutboxFile::file_run(const OutboxState::Run& earlier) {
+  TransferId& filed_end = filed_runs_[earlier.origin];
+  if (earlier.end <= filed_end) return {};
+  filed_end = earlier.end;
+  const Sealed row(earlier);
+  record_.total += row.checksum;
+  return run("INSERT INTO runs VALUES (NULL, ?2)", 0, row.bytes);
 }
 
 bool OutboxFile::is_needed(const Keyed& keyed) const {

@@ -77,12 +77,14 @@ class OutboxFile {
   };
 
   Expected<> check_header();
+  Expected<> write_log_again();
   Expected<> create_or_check_schema();
   Expected<> write(const Changes& changes);
   Expected<> write_record();
   Expected<std::vector<Row<Keyed>>> read_bucket(u32 bucket);
   Expected<> add_to_bucket(u32 bucket, u64 checksum);
   Expected<> pin(TransferId id);
+  Expected<> file_run(const OutboxState::Run& earlier);
   bool is_needed(const Keyed& keyed) const;
   Expected<> expire_two_keys(Time oldest_kept);
 
@@ -100,6 +102,7 @@ class OutboxFile {
   Record record_;
   std::map<TransferId, u64> transfer_checksums_;
   std::set<TransferId> pinned_;  // named by a key that never expires
+  std::map<Origin, TransferId> filed_runs_;
   std::vector<u64> bucket_sums_;
   sqlite3* handle_ = nullptr;
   std::map<const char*, sqlite3_stmt*> statements_;  // by the literal that each was prepared from

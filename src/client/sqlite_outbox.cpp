@@ -20,6 +20,10 @@ std::string held_key(TransferId id) {
   return fmt::format("held as {}", id);
 }
 
+std::string replaced_key(TransferId id) {
+  return fmt::format("replaced by {}", id);
+}
+
 struct SqliteOutbox::Shared {
   OutboxFile file;
   std::mutex mutex;  // the outbox's destructor commits too
@@ -69,6 +73,7 @@ void SqliteOutbox::save_releases(std::span<const Transfer> held, std::span<const
     changes_.to_forget.push_back(id);
     changes_.keys.push_back({held_key(id), never, {held[index]}});
     changes_.keys.push_back({release_key(id), never, {releases[index]}});
+    changes_.keys.push_back({replaced_key(releases[index].id), never, {held[index]}});
   }
   save(releases, std::move(saved));
 }

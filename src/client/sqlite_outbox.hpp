@@ -10,6 +10,8 @@ namespace keelhold {
 // looked up for ever.
 std::string release_key(TransferId id);
 std::string held_key(TransferId id);
+// The same for a release's own id: the transfer that it replaced.
+std::string replaced_key(TransferId id);
 
 // An outbox in one SQLite file, which no other process can open meanwhile. Saves that arrive during one
 // commit share the next. A commit that fails, as on a full disk, halts the runtime. One that meets damage

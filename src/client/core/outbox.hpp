@@ -21,7 +21,7 @@ struct OutboxState {
     bool operator==(const Run&) const = default;
   };
 
-  std::vector<Run> runs;  // oldest first
+  std::vector<Run> runs;  // one for each process that ever took a payment in
   // The cluster and the admission under which the transfers from `held_below` on were taken in.
   Digest cluster{};
   PublicKey key{};
@@ -32,8 +32,9 @@ struct OutboxState {
   bool operator==(const OutboxState&) const = default;
 
   void add(const Run& run) {
-    const auto found = std::ranges::find(runs, run.origin, &Run::origin);
-    if (found == runs.end()) return runs.push_back(run);
+    // From the back, where this process's own is.
+    const auto found = std::ranges::find(runs.rbegin(), runs.rend(), run.origin, &Run::origin);
+    if (found == runs.rend()) return runs.push_back(run);
     found->end = std::max(found->end, run.end);
   }
 

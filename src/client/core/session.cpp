@@ -3,10 +3,6 @@
 namespace keelhold {
 namespace {
 
-// Only the run of the ledger's last payment is needed. But `recover` may lose the last payments, and make an
-// earlier run the last again.
-constexpr std::size_t runs_kept = 64;
-
 constexpr auto field_count = static_cast<u8>(highest(GatewayField{})) + 1;
 
 u64 nonzero_random(Runtime& runtime) {
@@ -71,9 +67,6 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     state_.key = key_;
     state_.admissions = read(GatewayField::admissions);
     state_.held_below = next_id;
-  }
-  while (state_.runs.size() > runs_kept && state_.runs.front().end < last_paid.end) {
-    state_.runs.erase(state_.runs.begin());
   }
   outbox_.save_state(state_, [this, done = std::move(done)] {
     number_ = *wanted_;

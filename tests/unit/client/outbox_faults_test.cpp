@@ -107,9 +107,13 @@ class Machine {
   }
 
   Expected<> release(TransferId id) {
-    return (*process)->release({&id, 1}, never, [](auto /*replies*/) {}).map([&] {
-      service_.scheduler.run_for(1s);
+    const auto result = std::make_shared<Expected<>>();
+    process->runtime.wake();
+    keyed_->release({id}, never, [result](const auto& replies) {
+      if (!replies) *result = tl::unexpected(replies.error());
     });
+    service_.scheduler.run_for(1s);
+    return *result;
   }
 
   Expected<> discard(TransferId id) {
@@ -664,6 +668,111 @@ TEST_F(OutboxFaults, ARetriedKeyWhoseEntryWasLostIsHeldAgainAndPaidOnce) {
   EXPECT_EQ(paid(), 100U);
 }
 
+TEST_F(OutboxFaults, ARecoveryThatLosesThePaymentsOfManyProcessesLeavesTheOutboxGood) {
+  EXPECT_EQ(machine.post("kept", 1), "settled");
+  const Snapshot surviving = service.ledger.snapshot();
+  for (int life = 0; life < 100; ++life) {
+    machine.crash();
+    machine.start();
+    EXPECT_EQ(machine.post(fmt::format("lost-{}", life)), "settled");
+  }
+  recover_from(surviving);
+  EXPECT_EQ(machine.post("lost-0"), "held");
+  EXPECT_EQ(machine.post("new", 20), "settled");
+  EXPECT_EQ(paid(), 21U);
+}
+
+TEST_F(OutboxFaults, AReleaseIsNotReleasedAgainIfARecoveryHasPaidWhatItReplaced) {
+  const Snapshot surviving = service.ledger.snapshot();
+  leave_unsent(machine, "rent");
+  const std::vector<GatewayOrder> locked = withheld;
+  withhold_payments();
+  for (TransferId id = 1; id <= 2; ++id) {
+    admit(old_key);
+    machine.start();
+    EXPECT_TRUE(machine.release(id));
+  }
+  machine.stop();
+  stop_withholding();
+  // The survivors had only locked a block, which gave way to those that are lost.
+  service.ledger = Ledger::restore(service.cluster(), surviving).value();
+  withheld = locked;
+  execute_withheld();
+  recover_from(service.ledger.snapshot());
+  EXPECT_EQ(machine.post("rent"), "settled");
+  ASSERT_TRUE((*machine.process)->held().contains(3));
+  EXPECT_FALSE(machine.release(3));
+  EXPECT_TRUE(machine.discard(3));
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, AnOutboxNoticesACopyThatPaysAKeyWhoseEntryARecoveryLost) {
+  EXPECT_EQ(machine.post("kept", 1), "settled");
+  leave_unsent(machine, "rent");
+  twin.restore(machine.back_up());
+  const Snapshot surviving = service.ledger.snapshot();
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  EXPECT_EQ(machine.post("lost", 2), "settled");
+  machine.stop();
+  service.ledger = Ledger::restore(service.cluster(), surviving).value();
+  for (const Machine* one : {&machine, &twin}) one->see_a_recovery();
+  twin.start();
+  EXPECT_TRUE(twin.release(2));
+  twin.stop();
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "unknown");
+  EXPECT_EQ(machine.post("new", 4), "outbox-unsafe");
+  EXPECT_FALSE(machine.release(2));
+  EXPECT_EQ(paid(), 101U);
+}
+
+TEST_F(OutboxFaults, AnOvertakenPaymentIsPaidOnceByWhicheverOutboxesAreStarted) {
+  const Machine::Backup old = machine.back_up();
+  withhold_payments();
+  EXPECT_EQ(machine.post("rent"), "unknown");
+  const Machine::Backup with_rent = machine.back_up();
+  const TransferId later = 2;
+  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
+  service.scheduler.run_for(1min);
+  machine.stop();
+  stop_withholding();
+  std::erase_if(withheld,
+                [](const auto& order) { return std::get<Transfer>(order.operations.back()).id != later; });
+  execute_withheld();
+  for (const Machine::Backup& backup : {old, with_rent}) {
+    twin.restore(backup);
+    twin.start();
+    EXPECT_THAT(twin.post("rent"), testing::AnyOf("outbox-unsafe", "unknown"));
+    twin.stop();
+  }
+  EXPECT_EQ(paid(), 1U);
+  twin.restore(machine.back_up());
+  for (Machine* one : {&machine, &twin}) {
+    one->start();
+    EXPECT_EQ(one->post("rent"), "settled");
+  }
+  EXPECT_EQ(paid(), 101U);
+}
+
+TEST_F(OutboxFaults, AWaitingReleaseWhoseRecordIsDamagedIsPaidOnceAndNeverCalledUnpaid) {
+  leave_unsent(machine, "rent");
+  admit(old_key);
+  machine.start();
+  withhold_payments();
+  EXPECT_TRUE(machine.release(1));
+  machine.stop();
+  stop_withholding();
+  machine.flip_a_bit_in("release of 1");
+  machine.start();
+  EXPECT_EQ(machine.post("rent"), "unknown");
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_FALSE(machine.release(2));
+  execute_withheld();
+  EXPECT_EQ(paid(), 100U);
+}
+
 TEST_F(OutboxFaults, APaymentWhoseReleaseIsNotOnDiskYetIsNotHeldAgain) {
   leave_unsent(machine, "rent");
   admit(old_key);
@@ -1030,9 +1139,11 @@ class DamagedFile : public OutboxFaults {
     for (TransferId id = 1; id <= 3; ++id) {
       older = read_file(machine.path());
       OutboxFile file(machine.path(), {}, 0);
-      ASSERT_TRUE(file.open());
+      const auto contents = file.open();
+      ASSERT_TRUE(contents);
       ASSERT_TRUE(
-          file.commit({.to_save = {transfer(id)},
+          file.commit({.state = contents->state,
+                       .to_save = {transfer(id)},
                        .to_forget = {id - 1},
                        .keys = {{key(id), {}, {transfer(id)}}, {held_key(id), never, {transfer(id)}}}}));
     }
