@@ -7,6 +7,9 @@ the blocks that the other had executed.
 
 **Fix.** If another seat has executed a rival, or locked one in a later view, `recover` refuses until that seat is trusted or left out. The advice now asks for the honest seat that is furthest ahead.
 
-**Tests.** `VoidAndReplaced.TrustingTheHonestSeatWithTheOlderLock*`, and the simulator's `replacement_drill.cpp`. Two older tests had expected the trusted lock to win, and now expect the refusal.
+**A bug in that fix.** If each of two honest survivors had a stale lock, at different heights, `recover` refused to trust either and advised the other. Leaving one out paid a block that had given way,
+and did not list the saved one. Now trust in the seat that is right at the first height ends the journal before the second, and lists the rest. A liar can bring that about too, unless it is left out.
+
+**Tests.** `StaleLocks.OfBothSurvivors*`, `VoidAndReplaced.TrustingTheHonestSeatWithTheOlderLock*`, and the simulator's `replacement_drill.cpp`. Two older tests had expected the trusted lock to win, and now expect the refusal.
 
 **Cost.** Against a liar with a forged later lock, `--trust-seat` is no longer enough: the operators must name it with `--ignore-seat`.

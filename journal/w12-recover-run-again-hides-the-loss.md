@@ -8,6 +8,10 @@
 so it can be run again. If it finds a cluster there, it checks that the findings and the plan are the same, and repeats its report. A later, real recovery says that
 it vouches only for the lost cluster's own life.
 
+**A bug in that fix.** "Never run" was judged by the directory alone. In a backup from before the first start, or in the directory of a trial on many machines, a later
+and real recovery ignored its survivors and repeated the old "Complete", without the transfers that had been saved since. Now the plan must be for one machine, and no survivor's log may show a block
+of the new cluster. Vaults' disks alone do not show that, so there only the warning about an earlier run tells. `--into` still recovered a cluster that had never run, and now refuses.
+
 **Tests.** `test_recover_run_again_hides_the_loss.py`; `test_recover_is_killed.py`, which under `make soak` kills it at every system call that writes.
 
 **Cost.** A second run in place ignores its flags, and says so. `--into` examines the disks again.

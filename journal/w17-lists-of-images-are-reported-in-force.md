@@ -4,6 +4,7 @@
 |---|---|---|
 | An upgrade from a second machine was ignored by every host | It took its number from its own directory, which had missed the last list | Hosts report the number and digest of their list. Proposing and submitting ask the wardens, and are refused if more than f seats are beyond the new list |
 | A withdrawal from a second machine brought back the founding images | It approved that directory's list again | It is refused unless 2f+1 seats confirm that list, or the directory is the hosts' own store |
+| So did one that was submitted there after an upgrade from the first | It skips a number, so no host was beyond it | `submit` also refuses if more than f seats have a later list than its directory knows |
 | Two submits at once deleted every program | Each removed what only the other listed | A lock on the store |
 | Images without a door, or cut short, were approved | Only their diversity was checked | Every compilation needs all three programs, and every file goes through the linker |
 

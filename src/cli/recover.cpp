@@ -104,9 +104,7 @@ Expected<> recover_here(const Options& options, const ClusterDirectory& director
   const auto reservation = reserve_local(directory);
   KEELHOLD_TRY(reservation);
   Expected<Survivors> survivors;
-  if (fs::exists(directory.recovery_mark()) || is_recovered_and_unused(directory)) {
-    warn_of_earlier_run();
-  } else {
+  if (!fs::exists(directory.recovery_mark())) {
     const auto plan = load_plan(directory.plan());
     KEELHOLD_TRY(plan);
     if (!plan->one_machine)
@@ -115,6 +113,8 @@ Expected<> recover_here(const Options& options, const ClusterDirectory& director
     survivors = gather(options, directory);
     KEELHOLD_TRY(survivors);
   }
+  if (fs::exists(directory.recovery_mark()) || is_recovered_and_unused(directory, *survivors))
+    warn_of_earlier_run();
   const auto kept = recover_in_place(directory, *survivors, options.images);
   KEELHOLD_TRY(kept);
   const auto cluster = load_cluster(directory.genesis());
@@ -155,13 +155,13 @@ Expected<> recover(const Options& options, Output& output) {
   if (fs::exists(lost.recovery_mark())) return lost.check_vacant();
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
-  if (options.motion.empty() && is_recovered_and_unused(lost) && options.only_examine) {
+  const auto survivors = gather(options, lost);
+  KEELHOLD_TRY(survivors);
+  if (options.only_examine && options.motion.empty() && is_recovered_and_unused(lost, *survivors)) {
     warn_of_earlier_run();
     report(*cluster->genesis().descent, cluster->seats(), output);
     return report_left_out(lost, output);
   }
-  const auto survivors = gather(options, lost);
-  KEELHOLD_TRY(survivors);
   if (!options.only_examine) return recover_elsewhere(options, *cluster, lost, *survivors, output);
   const auto found = examine(lost, *survivors);
   KEELHOLD_TRY(found);

@@ -1,6 +1,7 @@
 #include "cluster/lists_in_force.hpp"
 
 #include "cluster/survey.hpp"
+#include "host/images.hpp"
 
 namespace keelhold {
 namespace {
@@ -14,10 +15,14 @@ Expected<ListsInForce> compare_with_hosts(const Cluster& cluster, const ClusterD
   ListsInForce found;
   const auto surveyor = Surveyor::open(directory);
   if (!surveyor) return found;
+  const auto known = list_in_force(cluster, directory.images());
+  KEELHOLD_TRY(known);
+  // A withdrawal skips numbers, and would undo an upgrade that has taken one of them elsewhere.
+  const u64 lowest = known->version < list.version ? known->version + 1 : list.version;
   const Digest digest = digest_of(list);
   const auto has_list = [](const auto& host) { return host && host->report.image_list_version > 0; };
   const auto is_beyond = [&](const auto& host) {
-    return host && host->report.image_list_version >= list.version && host->report.image_list != digest;
+    return host && host->report.image_list_version >= lowest && host->report.image_list != digest;
   };
   for (const SeatSurvey& seat : surveyor->survey(survey_limit).seats) {
     if (!seat.answered || std::ranges::none_of(seat.status.hosts, has_list)) continue;
@@ -26,10 +31,10 @@ Expected<ListsInForce> compare_with_hosts(const Cluster& cluster, const ClusterD
   }
   if (found.beyond.size() < cluster.weak_quorum()) return found;
   return failure(
-      "the hosts of {} seats have a list of images that is not behind list {} here: copy `images` into {} "
+      "the hosts of {} seats have a list of images that this directory has missed: copy `images` into {} "
       "from "
       "the machine that submitted the last list, and propose this again",
-      found.beyond.size(), list.version, directory.root().string());
+      found.beyond.size(), directory.root().string());
 }
 
 }  // namespace keelhold

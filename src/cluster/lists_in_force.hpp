@@ -9,7 +9,8 @@ namespace keelhold {
 
 struct ListsInForce {
   // Seats of which some host has said what it runs. Of those, the ones with a host that would ignore the list
-  // in question, since it has another that is numbered no lower.
+  // in question, since it has another that is numbered no lower, or with a later list than the directory
+  // knows.
   std::vector<Seat> answered;
   std::vector<Seat> beyond;
 };

@@ -68,6 +68,22 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
   return {};
 }
 
+// Whether some replica of this very cluster has locked or executed a block. Disks that cannot be read show
+// nothing: a recovery in place has moved those that it was given.
+bool show_service(const Cluster& cluster, const Survivors& survivors) {
+  return std::ranges::any_of(survivors.directories, [&](const auto& named) {
+    const auto& [seat, directory] = named;
+    OpenDisks open{.limit = most_folders};
+    if (seat >= cluster.seats() || directory.role != Role::replica || !fs::is_directory(directory.path) ||
+        !open_disks_under(seat, directory.role, directory.path, 0, open)) {
+      return false;
+    }
+    const auto remains = read_remains(cluster, open.disks);
+    return remains && remains->survivors.contains(seat) &&
+           (remains->reach.at(seat) > Height{} || !remains->locks.empty());
+  });
+}
+
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
                            const SegmentSink& sink) {
   KEELHOLD_TRY(check_survivors(cluster, survivors));
@@ -312,6 +328,12 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
                               const ClusterPlan& plan, const fs::path& images,
                               const ClusterDirectory& directory) {
   if (directory.root() == lost.root()) return failure("--into must be another directory than --dir");
+  if (is_recovered_and_unused(lost, survivors)) {
+    return failure(
+        "the cluster in {} was recovered and has never served, so this would hide what was given up then: "
+        "give --dir the directory of the cluster that was lost",
+        lost.root().string());
+  }
   if (fs::exists(directory.recovery_mark())) KEELHOLD_TRY(finish(directory));
   if (fs::exists(directory.genesis())) {
     KEELHOLD_TRY(check_is_repeat(lost, survivors, plan, directory));
@@ -323,14 +345,17 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
   return load_motion(directory.founding_motion());
 }
 
-// A warden renames its key before it does anything else, and an agent takes its lock.
-bool is_recovered_and_unused(const ClusterDirectory& directory) {
+// A warden renames its key before it does anything else, and an agent takes its lock. But the cluster may
+// have run from a copy of this directory, as one on many machines always does.
+bool is_recovered_and_unused(const ClusterDirectory& directory, const Survivors& survivors) {
   const auto cluster = load_cluster(directory.genesis());
   if (!cluster || !cluster->genesis().descent) return false;
   for (Seat seat = 0; seat < cluster->seats(); ++seat) {
     const auto key = load_key(directory.warden_home(seat) / unused_key_name);
     if (!key || key->public_key() != cluster->genesis().seats[seat].warden) return false;
   }
+  if (const auto plan = load_plan(directory.plan()); !plan || !plan->one_machine) return false;
+  if (show_service(*cluster, survivors)) return false;
   std::error_code none;
   return std::ranges::none_of(fs::directory_iterator(directory.hosts(), none),
                               [](const fs::path& home) { return fs::exists(home / "lock"); });
@@ -338,7 +363,7 @@ bool is_recovered_and_unused(const ClusterDirectory& directory) {
 
 Expected<fs::path> recover_in_place(const ClusterDirectory& directory, const Survivors& survivors,
                                     const std::optional<fs::path>& images) {
-  if (!fs::exists(directory.recovery_mark()) && !is_recovered_and_unused(directory)) {
+  if (!fs::exists(directory.recovery_mark()) && !is_recovered_and_unused(directory, survivors)) {
     const auto plan = load_plan(directory.plan());
     KEELHOLD_TRY(plan);
     KEELHOLD_TRY(prepare(directory, survivors, *plan, images.value_or(built_images(plan->drill)), directory));

@@ -42,7 +42,7 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
                               const ClusterDirectory& directory);
 
 // Then there is nothing to recover, and a second recovery would only hide what the first one gave up.
-bool is_recovered_and_unused(const ClusterDirectory& directory);
+bool is_recovered_and_unused(const ClusterDirectory& directory, const Survivors& survivors);
 
 // For a cluster on one machine, which is stopped. What was there is kept in a folder, which it returns. A
 // recovery that was cut short is begun again, or finished. One that is finished and unused stays as it is.

@@ -169,6 +169,8 @@ class Tracker {
       if (claim->block != own.block) later.merge(backers_of(*claim));
     }
     if (later.empty()) return false;
+    // To trust one of these is refused at an earlier block. So the trail ends here, and the rest is listed.
+    if (std::ranges::includes(outvoted_, later)) return true;
     stale_trust_ = fmt::format(
         "seat {} has only locked its block {}, and seats {} have executed another, or locked it in a later "
         "view. "
@@ -177,6 +179,14 @@ class Tracker {
         "was broken into",
         *trusted_, own.block.height, later);
     return true;
+  }
+
+  void note_outvoted(const Block& block) {
+    for (const auto& [seat, lock] : latest_locks()) {
+      const auto reach = remains_.reach.find(seat);
+      if (lock->block != block && (reach == remains_.reach.end() || reach->second < block.height))
+        outvoted_.insert(seat);
+    }
   }
 
   Unconfirmed::Evidence evidence_for(const Block& block, bool is_decided) {
@@ -248,6 +258,7 @@ class Tracker {
     if (!doubt_) doubt_ = unconfirmed_.add(block, *batches, evidence_for(block, !backers.empty()));
     // The operators have chosen, so the rest is given up, and listed. Otherwise it is theirs to choose.
     if (doubt_ && trusted_) return false;
+    if (trusted_) note_outvoted(block);
     trail_.state->execute(block, *batches);
     for (const SealedSegment& segment : trail_.state->ledger().journal().take_sealed())
       trail_.sealed[segment.number] = segment.entries;
@@ -295,6 +306,7 @@ class Tracker {
   Unconfirmed unconfirmed_;
   std::optional<std::string> doubt_;  // why the trail may hold both a payment and its replacement
   std::optional<std::string> stale_trust_;
+  std::set<Seat> outvoted_;  // still hold a lock on a rival of a block of the trail
 };
 
 }  // namespace

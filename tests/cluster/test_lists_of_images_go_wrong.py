@@ -91,3 +91,24 @@ def test_a_withdrawal_is_refused_where_nobody_can_say_which_list_is_in_force(clu
     abandoned = propose_upgrade(cluster, scratch, "abandoned")
     cluster.down()
     assert "too few wardens confirm" in admin("withdraw", abandoned, "--dir", second, check=False)["error"]
+
+
+def test_a_withdrawal_does_not_undo_an_upgrade_that_came_while_it_was_being_signed(cluster, scratch):
+    second = scratch / "second-office"
+    join(cluster.dir, second)
+    shutil.copytree(cluster.dir / "keys", second / "keys")
+    withdrawal = scratch / "withdrawal.motion"
+    admin("withdraw", propose_upgrade(cluster, scratch, "abandoned"), "--dir", second, "--propose", withdrawal)
+    sign(cluster, withdrawal)
+    admin("submit", propose_upgrade(cluster, scratch, "mended"), "--dir", cluster.dir)
+    wait_until("every host has the upgrade",
+               lambda: all("image list 2 is in force" in cluster.log(seat) for seat in range(4)))
+
+    # The agents report their new list a moment later, so each try has a copy of the office.
+    def is_refused():
+        office = shutil.copytree(second, scratch / "try", copy_function=os.link)
+        said = admin("submit", withdrawal, "--dir", office, check=False)
+        shutil.rmtree(office)
+        return "propose this again" in said.get("error", "")
+
+    wait_until("the withdrawal is refused", is_refused)

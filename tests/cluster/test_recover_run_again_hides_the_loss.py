@@ -1,11 +1,13 @@
 """`recover` says the same when it is run again, wherever the first run was cut short."""
 
+import json
 import os
 import shutil
 import subprocess
 
+import pytest
 from harness.machines import admin
-from harness.programs import KEELHOLD
+from harness.programs import KEELHOLD, keelhold
 
 
 def test_a_recovery_that_is_run_again_still_says_what_was_given_up(new_cluster):
@@ -33,3 +35,45 @@ def test_a_recovery_that_is_run_again_still_says_what_was_given_up(new_cluster):
         claims = [line for line in words if any(word in line for word in ("Complete", "NOT known", "Proved", "TRUSTED"))]
         assert "NOT known" in "".join(claims), claims
     assert cluster.json("recover", "--examine")["text"] == again["text"] == found["text"]
+
+
+@pytest.mark.parametrize("how", ["named_survivors", "disks_put_back", "many_machines"])
+def test_a_directory_from_before_the_first_start_does_not_hide_what_was_saved_since(new_cluster, scratch, how):
+    """The recovered cluster serves and is lost in turn, and the operators have only an early copy of its directory."""
+    cluster = new_cluster(doors=0)
+    cluster.down()
+    cluster.run("recover")
+    early = shutil.copytree(cluster.dir, scratch / "early", ignore=shutil.ignore_patterns("lost-*"))
+    cluster.up()
+    saved = cluster.transfer(0, 1, 900)
+    assert saved["outcome"] == "ok"
+    cluster.down()
+
+    def recover(*flags):
+        return json.loads(keelhold("recover", "--dir", early, "--json", *flags, check=False).stdout)
+
+    if how == "many_machines":  # whose processes never run in that directory
+        plan = early / "cluster.toml"
+        plan.write_text(plan.read_text().replace("one_machine = true", "one_machine = false"))
+        shutil.rmtree(early / "hosts")
+        assert "no disks to recover from" in recover("--examine").get("error", "")
+        assert "add --into" in recover().get("error", "")
+        return
+    survivors = []
+    for disks in cluster.dir.glob("hosts/seat*-replica*/disks"):
+        if how == "named_survivors":
+            survivors += ["--survivor", f"{disks.parent.name[len('seat')]}={disks}"]
+        else:
+            shutil.rmtree(early / disks.relative_to(cluster.dir), ignore_errors=True)
+            shutil.copytree(disks, early / disks.relative_to(cluster.dir))
+    for said in recover("--examine", *survivors), recover(*survivors):
+        assert said["entries"] > saved["position"], said["text"]
+
+
+def test_a_recovery_that_never_served_is_not_recovered_into_another_directory(new_cluster, scratch):
+    """That would say Complete, with nothing left out, whatever the first one gave up."""
+    cluster = new_cluster(doors=0)
+    cluster.down()
+    cluster.run("recover")
+    said = cluster.json("recover", "--into", scratch / "new", "--plan", cluster.dir / "cluster.toml", check=False)
+    assert "has never served" in said.get("error", ""), said

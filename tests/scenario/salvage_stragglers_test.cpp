@@ -229,6 +229,20 @@ TEST_F(StaleLocks, AreNotJoinedToTheBlocksOfTheSeatThatTheyOverrule) {
   EXPECT_THAT(ids_left_out(decided), ElementsAre(1));
 }
 
+// Each seat's lock is stale at one height. To leave either out would pay a block that gave way.
+TEST_F(StaleLocks, OfBothSurvivorsDoNotSendTheOperatorsFromOneToTheOther) {
+  const SharedBatch third = batch_after(voiding->tip(), order(3, 7));
+  forge_log(3, {OrderingRecord{first}, lock_on(first, 1, View{1}), OrderingRecord{second},
+                lock_on(second, 2, View{3})});
+  forge_log(2, {OrderingRecord{voiding}, lock_on(voiding, 1, View{2}), OrderingRecord{third},
+                lock_on(third, 2, View{2})});
+  EXPECT_FALSE(salvage_from(disks_of({2, 3}), 3));
+  const auto salvaged = salvage_from(disks_of({2, 3}), 2);
+  ASSERT_TRUE(salvaged) << salvaged.error().message;
+  EXPECT_EQ(salvaged->ledger.accounts()[3].balance, 1000U);
+  EXPECT_THAT(ids_left_out(*salvaged), ElementsAre(1, 2, 3));
+}
+
 // The replacement need not be the same payment: this one is for another amount.
 TEST_F(StaleLocks, AreNotConfirmedByOneSeatsWordThatItExecutedThem) {
   const SharedBatch other = batch_after(voiding->tip(), order(2, 400));
