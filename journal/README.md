@@ -119,6 +119,9 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W18: `down` leaves the cluster running](w18-down-leaves-the-cluster-running.md)
 - [W19: One replica declares that the cluster has stopped](w19-one-replica-declares-the-cluster-stopped.md)
 - [W20: A forged lock can hold a payment and a replacement that differs from it](w20-a-forged-lock-on-another-replacement.md) (open)
+- [W21: A failed sync costs a gateway its number](w21-a-failed-sync-costs-a-gateway-its-number.md)
+- [W22: A recovery makes a good outbox read as behind](w22-a-recovery-makes-a-good-outbox-read-as-behind.md)
+- [W23: A release after `recover` pays a key twice](w23-a-release-after-recover-pays-a-key-twice.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -168,6 +171,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G9: A receipt that is asked for early is never answered](g9-an-early-receipt-is-never-answered.md)
 - [G10: After many stalls, f doors hold a payment for seconds](g10-stalls-spend-the-dial-budget.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
+- [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)
 
 First suspected, then settled:
