@@ -10,6 +10,10 @@ nothing, and one beyond it, even a warden, still gets one answer from each read.
 That was not enough: a door still reached 160 MB once, with the decoded probes waiting in its inbox. Since a connection's turn is bounded in frames too
 ([C7](c7-tiny-records-stall-a-door.md)), the worst of three runs was 58 MB.
 
-**Tests.** `test_strangers_probes_escape_the_quota.py`.
+That alone left two places with no quota at all, since they cannot tell a stranger from a gateway: a door that is not open, and a replica that is its own door. The same flood
+took the first to 195 MB, and the second to 337 MB, with members waiting ten times as long. Now whatever such a caller sends is charged to the strangers. Only its handshake is free.
 
-**Cost.** A throttled caller's other probes get no answer. Callers repeat them anyway.
+**Tests.** `test_strangers_probes_escape_the_quota.py`, `NewDoor.AnswersOnlyAQuotaOfProbesWhileItKnowsNoGateway`.
+
+**Cost.** A throttled caller's other probes get no answer. Callers repeat them anyway. In those two places, during a flood, a gateway that has not named itself yet may be
+left unread for a second.

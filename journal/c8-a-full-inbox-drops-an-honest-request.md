@@ -5,8 +5,9 @@
 **Cause.** A full inbox dropped whatever came next, unless that was small and its sender had nothing waiting.
 
 **Fix.** A full inbox sheds all that the heaviest connection has waiting, and ends that connection. No message that was read is lost while its connection lives.
-The mesh has the same inbox, and the same rule.
+That alone let 400 strangers, each with a little less than a gateway's request of 1,000 transfers, have the gateway closed. So the connection is taken from the account that has the
+most waiting. At a door all strangers are one account, and all gateways another. In the mesh each seat is one.
 
 **Tests.** `FullInboxes.*`, `FairInboxes.WhenFullItShedsTheHeaviestSourceAndNoOther`.
 
-**Cost.** If 16 MiB wait for a door's logic and an honest gateway has the most, it must connect again. Thousands of strangers with a little less each can bring that about.
+**Cost.** If 16 MiB wait for a door's logic, half of that from gateways, the gateway with the most must connect again. A member with a few dozen keys could make that an honest one.

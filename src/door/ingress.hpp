@@ -19,7 +19,7 @@ class Ingress {
  public:
   // Nothing for a gateway that is not to be served here.
   using GatewayLookup = std::function<std::optional<AdmittedGateway>(GatewayId)>;
-  // Without one, a caller is not charged until it has named its gateway.
+  // Without one, a caller's messages count as a stranger's until it has named its gateway.
   using KeyLookup = std::function<std::optional<GatewayId>(const PublicKey&)>;
 
   // Everything passed by reference outlives it.
@@ -98,6 +98,7 @@ class Ingress {
 
   std::optional<Payer> admin_payer(CallerId caller) const;
   std::optional<Payer> payer_of(CallerId caller) const;
+  Payer payer_of_messages(CallerId caller) const;
   // Nothing unless the caller may send this request.
   std::optional<Payer> sender_of(CallerId caller, const Request& request) const;
   // The institution of `gateway`, if the caller has proved that gateway's key.

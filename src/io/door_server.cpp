@@ -23,6 +23,8 @@ constexpr CarrierRules caller_rules{
     // A request meets these threads twice, and those that vote some twenty times.
     .priority = Priority::lowered};
 constexpr std::size_t kernel_buffer_bytes = 128 * kib;
+constexpr u16 strangers_account = 0;
+constexpr u16 gateways_account = 1;
 
 // For files, peers, and handshakes under way.
 constexpr std::size_t reserved_descriptors = 3000;
@@ -57,13 +59,14 @@ struct DoorServer::State {
   void admit(Session session) {
     const PublicKey key = session.peer_key;
     if (logic == nullptr || !make_room_for(key)) return;
-    if (is_known(key)) listener->reserve_room_for(session.peer_address.ip);
+    const bool is_gateway = is_known(key);
+    if (is_gateway) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
     callers[caller] = {key};
     by_key.emplace(key, caller);
     unanswered.insert(caller);
     limit_kernel_buffers(session.socket, kernel_buffer_bytes);
-    carrier_of(caller).attach(caller, std::move(session));
+    carrier_of(caller).attach(caller, std::move(session), is_gateway ? gateways_account : strangers_account);
     logic->on_caller_up(caller, key);
   }
 

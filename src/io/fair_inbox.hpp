@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <list>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -23,6 +24,7 @@ template <class Item>
 class FairInbox {
  public:
   using Source = u64;
+  using Account = u16;  // of any number of sources
 
   struct Round {
     std::vector<std::pair<Source, Item>> items;
@@ -36,10 +38,13 @@ class FairInbox {
   bool is_full() const { return total_cost_ >= limits_.total_cost; }
 
   // Makes room in a full inbox: `last` takes the place of all the items of the source that has the most
-  // waiting.
+  // waiting, in the account that has the most. So it gains an account nothing to spread its items thinly.
   Source shed_heaviest(Item last) {
-    auto& [source, queue] =
-        *std::ranges::max_element(queues_, {}, [](const auto& one) { return one.second.cost; });
+    std::map<Account, std::size_t> cost_of;
+    for (const auto& one : queues_) cost_of[one.second.account] += one.second.cost;
+    auto& [source, queue] = *std::ranges::max_element(queues_, {}, [&](const auto& one) {
+      return std::pair(cost_of[one.second.account], one.second.cost);
+    });
     total_cost_ -= std::exchange(queue.cost, 0);
     queue.items.clear();
     queue.items.emplace_back(std::move(last), 0);
@@ -47,8 +52,9 @@ class FairInbox {
   }
 
   // False if the source must now be held back until a round releases it.
-  bool push(Source source, Item item, std::size_t cost) {
+  bool push(Source source, Item item, std::size_t cost, Account account = 0) {
     Waiting& queue = queues_[source];
+    queue.account = account;
     if (queue.items.empty()) turns_.push_back(source);
     queue.items.emplace_back(std::move(item), cost);
     queue.cost += cost;
@@ -87,6 +93,7 @@ class FairInbox {
   struct Waiting {
     std::list<std::pair<Item, std::size_t>> items;
     std::size_t cost = 0;
+    Account account = 0;
     bool held = false;
   };
 

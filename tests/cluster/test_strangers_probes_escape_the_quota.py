@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from harness import Process
+
 # node - SECONDS CONNECTIONS PROBES ADDRESS. Each stranger proves a key that it has just made, writes its probes
 # once a second and reads nothing. One that is hung up on calls again.
 STRANGERS = r"""
@@ -48,7 +50,18 @@ def peak_memory_mb(pid):
 @pytest.mark.parametrize("probes", [1, 5000])
 def test_strangers_probes_cost_a_door_only_their_quota(new_cluster, scratch, request, probes):
     cluster = new_cluster(doors=1)
-    doors = [door for seat in cluster.seats() for door in seat["doors"]]
+    flood_with_probes(cluster, [door for seat in cluster.seats() for door in seat["doors"]], scratch, request, probes)
+
+
+@pytest.mark.soak
+def test_nor_more_at_a_replica_that_is_its_own_door(new_cluster, scratch, request):
+    cluster = new_cluster(doors=0)
+    doors = [{"pid": seat["pid"], "gateway_address": "{}:{}".format(*max(Process.of(seat["pid"]).listening_addresses()))}
+             for seat in cluster.seats()]
+    flood_with_probes(cluster, doors, scratch, request, 5000)
+
+
+def flood_with_probes(cluster, doors, scratch, request, probes):
     script = scratch / "strangers.cjs"
     script.write_text(STRANGERS)
     load = cluster.start_load()

@@ -37,6 +37,14 @@ struct OpenDoor : NewDoor {
   }
 };
 
+// C6, where a stranger cannot yet be told from a gateway.
+TEST_F(NewDoor, AnswersOnlyAQuotaOfProbesWhileItKnowsNoGateway) {
+  const CallerId stranger = call(keys.gateway_key(0));
+  for (int count = 0; count < 5000; ++count) door.on_caller_message(stranger, Probe{});
+  EXPECT_LT(told_callers<DoorStanding>().size(), 1000U);
+  EXPECT_GT(throttled, 0U);
+}
+
 TEST_F(OpenDoor, AnswersOnceOnTheWordOfAnyFPlusOneSeats) {
   const Executed executed = execute(pay());
   tell({4, 5}, executed);

@@ -18,7 +18,7 @@ class FullInboxes : public testing::Test, public CallerLogic {
   void on_caller_down(CallerId /*caller*/) override { --callers; }
   void on_caller_message(CallerId /*caller*/, ToDoor message) override {
     has_request = has_request || (std::holds_alternative<Submit>(message) &&
-                                  operation_count(std::get<Submit>(message).request) == 40);
+                                  operation_count(std::get<Submit>(message).request) == transfers);
     has_marker = has_marker || std::holds_alternative<FindVerdict>(message);
   }
 
@@ -34,18 +34,23 @@ class FullInboxes : public testing::Test, public CallerLogic {
   // request.
   bool is_request_heard_after(std::size_t times, const ToDoor& message = Probe{}) {
     const auto door = DoorServer::open(loop, any_loopback_port, fresh_key(), {.threads = 1}).value();
-    door->start(*this);
+    const SigningKey gateway_key = fresh_key();
+    door->start(*this, [&](const PublicKey& key) { return is_known && key == gateway_key.public_key(); });
     std::vector<Session> sessions;
     std::list<Dial> dials;
-    while (dials.size() < 41) {
-      dials.emplace_back(loop, handshaker, door->address(), Credentials{fresh_key()},
+    while (dials.size() <= strangers) {
+      dials.emplace_back(loop, handshaker, door->address(),
+                         Credentials{dials.empty() ? gateway_key : fresh_key()},
                          [&](Expected<Session> made) { sessions.push_back(std::move(made).value()); });
+      EXPECT_TRUE(
+          run_until(loop, [&] { return sessions.size() == dials.size() && callers == dials.size(); }));
     }
-    EXPECT_TRUE(run_until(loop, [&] { return sessions.size() == 41 && callers == 41; }));
-    for (const Session& stranger : std::span(sessions).subspan(1)) send(stranger, message, times);
+    const auto early = std::span(sessions).subspan(1, strangers - late_strangers);
+    for (const Session& stranger : early) send(stranger, message, times);
     std::this_thread::sleep_for(1s);
     send(sessions[0],
-         Submit{GatewayRequest{.order = {.operations = std::vector<Operation>(40, Transfer{})}}});
+         Submit{GatewayRequest{.order = {.operations = std::vector<Operation>(transfers, Transfer{})}}});
+    for (const Session& stranger : std::span(sessions).last(late_strangers)) send(stranger, message, times);
     std::this_thread::sleep_for(1s);
     run_for(loop, 3s);
     send(sessions[0], FindVerdict{});
@@ -55,6 +60,10 @@ class FullInboxes : public testing::Test, public CallerLogic {
 
   LogicLoop loop{"test"};
   Handshaker handshaker;
+  std::size_t strangers = 40;
+  std::size_t late_strangers = 0;  // those of them that send after the gateway
+  std::size_t transfers = 40;
+  bool is_known = false;
   std::size_t callers = 0;
   bool has_request = false;
   bool has_marker = false;
@@ -74,6 +83,15 @@ TEST_F(FullInboxes, ShedTheHeaviestCallersInstead) {
   const std::vector<Operation> reads(7200, ReadAccount{});
   EXPECT_TRUE(is_request_heard_after(1, Submit{GatewayRequest{.order = {.operations = reads}}}));
   EXPECT_GT(callers, 1U) << "the strangers' messages are well formed";
+}
+
+TEST_F(FullInboxes, ShedStrangersThatAreEachLighterThanAGatewayBeforeIt) {
+  strangers = 400;
+  late_strangers = 200;
+  transfers = 1000;
+  is_known = true;
+  const std::vector<Operation> reads(950, ReadAccount{});
+  EXPECT_TRUE(is_request_heard_after(1, Submit{GatewayRequest{.order = {.operations = reads}}}));
 }
 
 }  // namespace
