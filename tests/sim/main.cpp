@@ -29,11 +29,19 @@ int run_many(Campaign campaign) {
   const u64 asked = result.seeds;
   const bool needs_coverage = asked >= seeds_for_coverage && !campaign.only_moving && !campaign.only_clocks &&
                               !campaign.only_drills && !campaign.only_wardens;
+  const auto missed =
+      needs_coverage ? never_exercised(result.counts, asked) : std::vector<std::string_view>{};
+  // Further seeds must make up for it: on average, each event happens once in as many as were asked for.
   const auto missing = [&] {
-    return needs_coverage ? never_exercised(result.counts, asked) : std::vector<std::string_view>{};
+    auto rare = missed;
+    std::erase_if(rare, [&](std::string_view what) {
+      const auto found = result.counts.find(what);
+      return found != result.counts.end() && found->second * asked >= result.seeds;
+    });
+    return rare;
   };
   for (u64 block = 0; block < further_blocks && result.failures.empty() && !missing().empty(); ++block) {
-    fmt::print("no {} yet: going on after seed {}\n", missing().front(), campaign.last_seed);
+    fmt::print("too few {}: going on after seed {}\n", missing().front(), campaign.last_seed);
     campaign.first_seed = campaign.last_seed + 1;
     campaign.last_seed += seeds_per_block;
     const CampaignResult more = run_campaign(campaign);
@@ -47,7 +55,8 @@ int run_many(Campaign campaign) {
     fmt::print("replay the first failure with: keelhold-sim --seed {}\n", result.failures.begin()->first);
     return 1;
   }
-  for (const std::string_view what : missing()) fmt::print("failed: these seeds brought about no {}\n", what);
+  for (const std::string_view what : missing())
+    fmt::print("failed: these seeds brought about too few {}\n", what);
   return missing().empty() ? 0 : 1;
 }
 
