@@ -147,6 +147,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S10: A hostile door and an ending lease depose honest leaders](s10-a-door-and-an-ending-lease-depose-leaders.md)
 - [S11: Large clusters outgrow their limits](s11-large-clusters-outgrow-their-limits.md)
 - [S12: Runs bring too many checkpoints, or none](s12-runs-bring-too-many-checkpoints-or-none.md)
+- [S13: One seat cannot carry the peak](s13-one-seat-cannot-carry-the-peak.md) (open)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
 - [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)

@@ -11,8 +11,11 @@ A read that fails is made again sector by sector, with zeros for those that fail
 unreadable, never as torn or damaged, so a bad sector in the newest file stops the process as before. The scan ends after 64 bad sectors, or at a bad first
 sector, which holds the file's salt.
 
+A review found that a bad frame, unreadable or damaged, still hid the rest of its file if more than 257 MiB followed. That limit now bounds the search for the
+next frame, not what is left of the file. A file of more than 64 GiB is not searched.
+
 ## Tests
-`BadSectors.*`.
+`BadSectors.*`, `LongWrites.ABadFrameHidesNoLaterBlockHoweverMuchFollowsIt`.
 
 ## Cost
 None on a sound disk.

@@ -41,5 +41,5 @@ A cap on each step of the floor would only slow the thief, and would add a rule 
 ## Read, and not reproduced
 - After a disaster, a forged or damaged log can make `recover` execute both a payment and its replacement, and a stale lock can pay a transfer that was reported void. It reports that part of the journal as not proved.
 - `recover --into` asks doors whether the old cluster still answers, so silent doors defeat that check.
-- With about 28 seats or more, blocks in which hostile seats use every lane can make a NewView longer than the limit of a message.
+- With about 28 seats or more, blocks in which hostile seats use every lane can make a NewView longer than the limit of a message. [It was reproduced later](s11-large-clusters-outgrow-their-limits.md), and a cluster now has at most 16.
 - A sandboxed process's socket buffers are limited only by its host.

@@ -19,12 +19,12 @@ The other files that are trusted after a restart:
 |---|---|
 | Checkpoints, segments, a log's first frame, a disk's lease, a warden's state and marks, a host's approved list | Written under another name, and renamed only after a sync that succeeded. The next process syncs the directory |
 | An agent's `warden` and `warden-record` | Overwritten in place, but each agent writes them again at its start |
-| A gateway's outbox | SQLite's write-ahead log has the same fault, unless it is checkpointed when it is opened |
+| A gateway's outbox | SQLite's write-ahead log had the same fault. [It is now written again when it is opened](w21-a-failed-sync-costs-a-gateway-its-number.md) |
 
 A failed sync of a directory is left to the file system. One with a journal then refuses all further writes.
 
 ## Tests
-`FailedSyncs.*`, `MemoryFiles.NoLaterSyncWritesWhatAFailedOneWasMeantFor`, and `test_a_failed_sync_is_believed_by_the_next_process.py` on a real ext4.
+`FailedSyncs.*`, `FailedSyncsAndPowerCuts.*`, `MemoryFiles.NoLaterSyncWritesWhatAFailedOneWasMeantFor`, and `test_a_failed_sync_is_believed_by_the_next_process.py` on a real ext4.
 
 ## Cost
-One frame is written twice at each start.
+One frame is written twice at each start. A power cut meanwhile harms nothing on a disk that writes each sector whole or not at all, which appending needs too.

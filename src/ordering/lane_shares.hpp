@@ -9,7 +9,7 @@ namespace keelhold {
 // seats, so honest seats grow busy together: all of a seat's lanes may have a fixed allowance between them,
 // plus somewhat more than the (f + 1)th busiest seat. That gives a faulty seat little more than an honest
 // one takes, and nothing for running more doors. But the doors of any number of seats may be faulty, and
-// would raise each other's shares, so there is also a ceiling. One seat alone can carry the peak below it.
+// would raise each other's shares, so there is also a ceiling.
 //
 // Requests and operations are counted apart, or a share of the first would buy a flood of the second.
 class LaneShares {

@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t checked_header_bytes = FrameHeader::encoded_bytes - sizeof(Digest);
 // One frame, and the zeros that are written ahead. A file of holes could otherwise be searched for ever.
 constexpr std::size_t longest_torn_bytes = largest_frame_bytes + 1 * mib;
+// Far more than is ever logged between two checkpoints.
+constexpr u64 longest_file_bytes = u64{64} * 1024 * mib;
 constexpr std::size_t scan_bytes = 1 * mib;
 constexpr std::size_t bad_frames_max = 64;
 constexpr u64 sector_bytes = 512;
@@ -74,12 +76,12 @@ Expected<Frame> read_frame(SectorReader& file, u64 offset, u64 file_size) {
 
 // Where a later frame was begun, which shows that the one at `bad_offset` had been synced. The later one need
 // not be whole: its salt and its own offset say enough.
-Expected<std::optional<u64>> find_frame_after(SectorReader& file, u64 salt, u64 bad_offset, u64 file_size) {
+Expected<std::optional<u64>> find_frame_after(SectorReader& file, u64 salt, u64 bad_offset, u64 limit) {
   constexpr std::size_t mark_bytes = 2 * sizeof(u64);
   const Bytes pattern = encode(salt);
   const std::boyer_moore_horspool_searcher searcher(pattern.begin(), pattern.end());
-  for (u64 start = bad_offset + 1; start + mark_bytes <= file_size; start += scan_bytes) {
-    const auto bytes = file.read(start, std::min<u64>(scan_bytes + mark_bytes, file_size - start));
+  for (u64 start = bad_offset + 1; start + mark_bytes <= limit; start += scan_bytes) {
+    const auto bytes = file.read(start, std::min<u64>(scan_bytes + mark_bytes, limit - start));
     KEELHOLD_TRY(bytes);
     const auto last = bytes->end() - sizeof(u64);
     for (auto found = bytes->begin(); (found = std::search(found, last, searcher)) != last; ++found) {
@@ -120,10 +122,11 @@ Expected<LogEnd> scan_frames(SectorReader& file, const std::function<bool(ByteVi
       continue;
     }
     // Every salt is odd. One that was zeroed could be guessed, and a request made to look like a frame.
-    if (salt % 2 == 0 || *size - offset > longest_torn_bytes || bad_frames == bad_frames_max)
-      return LogEnd::damaged;
-    const auto next = find_frame_after(file, salt, offset, *size);
+    if (salt % 2 == 0 || *size > longest_file_bytes || bad_frames == bad_frames_max) return LogEnd::damaged;
+    const u64 limit = std::min<u64>(*size, offset + longest_torn_bytes);
+    const auto next = find_frame_after(file, salt, offset, limit);
     KEELHOLD_TRY(next);
+    if (!*next && limit < *size) return LogEnd::damaged;
     if (!*next) return offset == 0 || bad_frames > 0 ? LogEnd::damaged : LogEnd::torn;
     ++bad_frames;
     offset = **next;

@@ -2,16 +2,18 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "fakes/test_cluster.hpp"
 
 namespace keelhold {
 namespace {
 
-// Offers each lane's single transfers for a simulated second, and returns how many it was let carry.
-std::vector<u64> carried(const std::vector<u64>& offered) {
+// Offers each lane's requests for a simulated second, and returns how many it was let carry.
+std::vector<u64> carried(const std::vector<u64>& offered, std::size_t transfers_in_each = 1) {
   const fakes::TestCluster keys({.seats = static_cast<Seat>(offered.size())});
   LaneShares shares(keys.cluster());
-  const Request request = GatewayRequest{{.operations = {Transfer{}}}};
+  const Request request =
+      GatewayRequest{{.operations = std::vector<Operation>(transfers_in_each, Transfer{})}};
   std::vector<u64> done(offered.size());
   for (u64 step = 1; step <= 1000; ++step) {
     shares.advance_to(Time(1h) + step * 1ms);
@@ -25,9 +27,31 @@ std::vector<u64> carried(const std::vector<u64>& offered) {
   return done;
 }
 
+// Right up to the ceiling, and however unevenly the rule for shares allows.
 TEST(LaneShares, LanesThatAreBusyTogetherAreNotHeldBack) {
-  const std::vector<u64> offered{48'000, 35'000, 0, 32'000};
+  for (const std::vector<u64>& offered : {std::vector<u64>{50'000, 36'667, 0, 33'333},
+                                          {50'000, 50'000, 50'000, 50'000},
+                                          {50'000, 27'000, 0, 0},
+                                          {50'000, 50'000, 27'000, 0, 0, 0, 0}}) {
+    EXPECT_EQ(carried(offered), offered);
+  }
+}
+
+TEST(LaneShares, NorAreTheirBatchesOfTransfers) {
+  const std::vector<u64> offered{4000, 4000, 0, 4000};
+  EXPECT_EQ(carried(offered, 100), offered);
+}
+
+// As when the doors of all other seats are hostile or down.
+TEST(LaneShares, OneSeatAloneHasRoomForThePeak) {
+  const KnownBug known("S13");
+  const std::vector<u64> offered{30'000, 0, 0, 0};
   EXPECT_EQ(carried(offered), offered);
+}
+
+TEST(LaneShares, ItHasIfThreeTransfersShareARequest) {
+  const std::vector<u64> offered{10'000, 0, 0, 0};
+  EXPECT_EQ(carried(offered, 3), offered);
 }
 
 TEST(LaneShares, LanesThatFloodTogetherMeetTheCeiling) {

@@ -126,7 +126,7 @@ TEST_F(LogTest, DamageAfterTheLastVoteCostsNoVote) {
 struct HollowFile final : File {
   explicit HollowFile(Bytes first) : start(std::move(first)) {}
 
-  Expected<u64> size() override { return u64{1} << 40; }
+  Expected<u64> size() override { return length; }
   Expected<Bytes> read(u64 offset, std::size_t count) override {
     if ((bytes_read += count) > 1024 * mib) return failure("the test has seen enough");
     Bytes bytes(count);
@@ -139,6 +139,7 @@ struct HollowFile final : File {
   Expected<> sync() override { return {}; }
 
   Bytes start;
+  u64 length = u64{1} << 40;
   u64 bytes_read = 0;
 };
 
@@ -147,6 +148,14 @@ TEST_F(LogTest, AnEndThatIsLongerThanAnyWriteIsDamageAndIsNotSearched) {
   HollowFile file(newest_file());
   EXPECT_EQ(read_frames(file, [](ByteView /*record*/) { return true; }), LogEnd::damaged);
   EXPECT_LT(file.bytes_read, 1 * mib);
+}
+
+TEST_F(LogTest, AShorterOneIsDamageTooAndIsSearchedForTheLengthOfAFrame) {
+  vote_and_sync(1);
+  HollowFile file(newest_file());
+  file.length = 3 * largest_frame_bytes;
+  EXPECT_EQ(read_frames(file, [](ByteView /*record*/) { return true; }), LogEnd::damaged);
+  EXPECT_LT(file.bytes_read, largest_frame_bytes + 4 * mib);
 }
 
 TEST_F(LogTest, ASyncThatFailsAtTheStartHaltsBeforeTheVotesAreGivenUp) {

@@ -65,6 +65,30 @@ TEST_F(LongWrites, AFetchedBlockThatNoFrameCouldHoldIsReadBack) {
   EXPECT_EQ(later.find(Height{1})->batches.size(), count);
 }
 
+TEST_F(LongWrites, ABadFrameHidesNoLaterBlockHoweverMuchFollowsIt) {
+  log.start_file({}, {});
+  log.append(ExecutedBlock{{.height = {1}}});
+  ASSERT_TRUE(syncs());
+  const std::size_t count = largest_frame_bytes / limits::batch_bytes + 16;
+  log.append(ExecutedBlock{{.height = {2}}, std::vector(count, make_batch({.number = 1}, {padded}))});
+  log.start_file({.executed = {2}}, {});
+  ASSERT_TRUE(syncs());
+  const std::string older = files.names().front();
+  const u8* bad = files.peek(older)->data() + log.find(Height{2})->batches[1].offset;
+  const auto finds_both = [&] {
+    Log later(runtime, files);
+    return later.read() && later.find(Height{1}) != nullptr && later.find(Height{2}) != nullptr;
+  };
+
+  files.fail_reads([&](ByteView wanted) {
+    return std::less_equal{}(wanted.data(), bad) && std::less{}(bad, wanted.data() + wanted.size());
+  });
+  EXPECT_TRUE(finds_both()) << "after a bad sector";
+  files.repair();
+  files.flip_bit(older, 8 * (FrameHeader::encoded_bytes + 10));
+  EXPECT_TRUE(finds_both()) << "after a flipped bit";
+}
+
 TEST_F(LongWrites, AStartThatLacksItsLastFrameIsDamagedAndNotTorn) {
   log.start_file({}, std::vector<OrderingRecord>(300, make_batch({.number = 1}, {padded})));
   ASSERT_TRUE(syncs());
