@@ -9,8 +9,9 @@ its range up to a read that is ordered afterwards. The earlier stays until a new
 
 **What went wrong.** The first version asked for 2f other seats, and wiped as soon as the copy had stopped. In the simulator, after a run of power cuts, three seats each wiped a sound copy
 within half a second, on the strength of the others'. Now it takes 2f+1, and the word must still stand 15 s after the copy has stopped.
+That was [still not enough](r14-late-word-wipes-a-shard.md).
 
 **Tests.** `test_two_spoiled_copies_end_a_shards_rebuilds.py`, `test_hostile_vault_is_never_wiped.py` (soak), `HostileShard.OfTwoCopies*` in `unit_warden` and `HeldElsewhere.*` in `unit_vault`.
 
 **Cost.** One more field in a replica's report. The count runs from the first segment, so a gap in too many seats' earlier shards also holds the wipe up.
-A seat's only copy is never wiped, even if its junk fills the disk of the only vault host that is left.
+A seat's only copy is never wiped, even if its junk fills the disk of the only vault host that is left ([R17](r17-junk-fills-the-last-vault-host.md)).

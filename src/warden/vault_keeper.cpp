@@ -7,14 +7,15 @@ namespace {
 constexpr Duration catch_up_limit = 5s;
 // A shard that fails this often in a row is moved, in case its disk or its host is the cause.
 constexpr u32 restarts_before_moving = 4;
-// Longer than a replica's link, its report and its agent's report can together outlast what they tell of.
-constexpr Duration hearsay_lifetime = 15s;
+// For a fault that many seats share to show itself, before a copy is given up on other seats' word.
+constexpr Duration giving_way_delay = 15s;
 // The newest segments may still be on their way to a vault that is complete.
 constexpr SegmentNumber segments_in_flight = 2;
 
 }  // namespace
 
 void VaultKeeper::decide() {
+  wants_new_replica_ = false;
   std::erase_if(state_.shards, [&](const ShardDisk& one) {
     if (one.disk.is_ordered_to<Wipe>()) retirements_.erase(one.disk.incarnation);
     return pool_.condition(one.disk) == Condition::wiped;
@@ -136,10 +137,22 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
     return caught_up && disk.order.serial != 0 ? pool_.kill(disk) : keep_alive(old);
   }
   if (gains_no_more(disk) && !retirement.read) retirement.read = watch_.read_ledger();
-  // That word must be from after this copy stopped, or seats could each wipe theirs on the strength of the
-  // others'.
-  if (!gains_no_more(disk) || !retirement.stopped_at) retirement.stopped_at = runtime_.now();
-  if (caught_up && !is_copied && runtime_.now() < *retirement.stopped_at + hearsay_lifetime) return;
+  if (!gains_no_more(disk) || !retirement.stopped_at) {
+    retirement.stopped_at = runtime_.now();
+    retirement.last_serial = state_.last_serial;
+  }
+  if (caught_up && !is_copied) {
+    if (runtime_.now() < *retirement.stopped_at + giving_way_delay) return;
+    // That word must be from after this copy stopped, or seats could each wipe theirs on the strength of the
+    // others'. Any link may be slow, so only a process that was started since then can show that.
+    const auto confirms = [&](const ReplicaDisk& replica) {
+      return replica.disk.order.serial > retirement.last_serial && is_held_elsewhere(old.shard, &replica);
+    };
+    if (std::ranges::none_of(state_.replicas, confirms)) {
+      wants_new_replica_ = true;
+      return;
+    }
+  }
   if (caught_up && retirement.read && watch_.has_read(*retirement.read)) {
     runtime_.info("wiping the old copy of shard {}", old.shard);
     if (disk.incarnation < newest.disk.incarnation) ++state_.shard_rebuilds;
@@ -155,15 +168,19 @@ bool VaultKeeper::gains_no_more(const Disk& disk) const {
          (condition == Condition::unreachable && runtime_.now() > disk.ordered + schedule_.lease());
 }
 
+// A process that hangs as it starts lasts too long to count as a quick restart.
 bool VaultKeeper::keeps_failing(const ShardDisk& copy) const {
   const Disk& disk = copy.disk;
-  return disk.quick_restarts >= restarts_before_moving &&
+  return (disk.quick_restarts >= restarts_before_moving || disk.slow_starts > 0) &&
          (pool_.vault_report(disk) == nullptr || runtime_.now() < disk.ordered + Pool::stable_run);
 }
 
 bool VaultKeeper::is_held_elsewhere(u32 shard) const {
-  const ReplicaDisk* incumbent = state_.replica(state_.seated);
-  const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
+  return is_held_elsewhere(shard, state_.replica(state_.seated));
+}
+
+bool VaultKeeper::is_held_elsewhere(u32 shard, const ReplicaDisk* witness) const {
+  const ReplicaReport* report = witness != nullptr ? pool_.replica_report(witness->disk) : nullptr;
   return report != nullptr &&
          report->archive.held_elsewhere_below >= std::min(watch_.sealed(), settings_.range_of(shard).end);
 }

@@ -16,6 +16,8 @@ class VaultKeeper : Keeper {
   bool holds_all() const;
   // Some shard needs a new copy, and no bay is free for it.
   bool lacks_bay() const;
+  // A wipe waits for the word of a replica's process that is started from now on.
+  bool wants_new_replica() const { return wants_new_replica_; }
 
  private:
   // A shard's disks that are not being wiped, oldest first.
@@ -25,6 +27,7 @@ class VaultKeeper : Keeper {
   struct Retirement {
     Time caught_up_at;  // when its replacement last was
     std::optional<Time> stopped_at;
+    u64 last_serial = 0;      // of any order that was given by then
     std::optional<u64> read;  // of the ledger, begun since it gains no more
   };
 
@@ -42,14 +45,16 @@ class VaultKeeper : Keeper {
 
   // It has verified and synced its share of the first `sealed` segments.
   bool holds(const ShardDisk& copy, SegmentNumber sealed) const;
-  // Vaults of 2f + 1 other seats have verified all that is sealed of its range, by the replica's word.
+  // Vaults of 2f + 1 other seats have verified all that is sealed of its range, by the incumbent's word.
   bool is_held_elsewhere(u32 shard) const;
+  bool is_held_elsewhere(u32 shard, const ReplicaDisk* witness) const;
   // Checked or not. An old copy leaves checking to the new one, so this is all that it can show.
   bool has_files(const ShardDisk& copy, SegmentNumber sealed) const;
   void describe_shard(u32 shard, WardenStatus& status) const;
 
   bool has_vault_hosts_ = std::ranges::count(settings_.hosts, Role::vault, &PoolHost::role) > 0;
   std::map<Incarnation, Retirement> retirements_;
+  bool wants_new_replica_ = false;
 };
 
 }  // namespace keelhold

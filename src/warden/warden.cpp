@@ -301,6 +301,7 @@ Time Warden::poll() {
     parts.doors.decide();
     parts.vault.decide();
     parts.replicas.make_room(parts.vault);
+    if (parts.vault.wants_new_replica()) parts.replicas.begin_rebuild("a shard's wipe needs fresh word");
   }
   parts.store.poll();
   parts.marks.poll(parts.state);

@@ -1,5 +1,6 @@
 // A replica that is slow to read its disk must not be killed and started again for ever.
 
+#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -11,10 +12,10 @@ class SlowStarts : public Scenario {
  protected:
   testing::AssertionResult comes_back_if_reading_takes(Duration reading, std::set<Seat> slow_seats,
                                                        bool stops_successors_too = true) {
-    begin();
+    begin(4, period);
     EXPECT_TRUE(settles());
     for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
-    stage().run_for(1s);
+    stage().run_for(outage);
     for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
     pay();
     std::set<PublicKey> started;
@@ -33,6 +34,9 @@ class SlowStarts : public Scenario {
            << "no answer in ten minutes; " << started.size() << " processes were started on the slow disks"
            << world().describe_seats();
   }
+
+  Duration period = 16min;
+  Duration outage = 1s;
 };
 
 TEST_F(SlowStarts, ControlTheClusterComesBackAfter28SecondsOfReading) {
@@ -50,6 +54,20 @@ TEST_F(SlowStarts, SoItDoesIfOnlyTwoSeatsAreThatSlow) {
 // Only the old disks are slow here. Stopping each new incumbent for as long would be another outage.
 TEST_F(SlowStarts, SoItDoesAfterThreeMinutesOfReading) {
   EXPECT_TRUE(comes_back_if_reading_takes(3min, {0, 1, 2, 3}, false));
+}
+
+// Every lease has ended by then, so each new one is as short as the slack, which is 15 s here.
+TEST_F(SlowStarts, ControlAfterALongOutageItComesBackIfReadingFitsInALease) {
+  period = 1min;
+  outage = 2min;
+  EXPECT_TRUE(comes_back_if_reading_takes(10s, {0, 1, 2, 3}, false));
+}
+
+TEST_F(SlowStarts, SoItDoesIfReadingTakesLongerThanALease) {
+  period = 1min;
+  outage = 2min;
+  const KnownBug known("R16");
+  EXPECT_TRUE(comes_back_if_reading_takes(20s, {0, 1, 2, 3}, false));
 }
 
 }  // namespace

@@ -76,4 +76,9 @@ class RebuildWatch:
             self.look()
             return not self._retiring and all(self.completed[s, part] >= times for s in seats for part in parts)
 
-        wait_until(f"{parts} of seats {seats} were rebuilt {times} times", done, PATIENCE_S * times)
+        try:
+            wait_until(f"{parts} of seats {seats} were rebuilt {times} times", done, PATIENCE_S * times)
+        except AssertionError:
+            print("completed:", dict(self.completed))
+            print("left over:", [(place, disk, process, process.command()) for place, disk, process, _ in self._retiring])
+            raise

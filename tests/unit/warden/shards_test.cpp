@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/warden/seat_rig.hpp"
 
 namespace keelhold {
@@ -163,6 +164,50 @@ TEST_F(HostileShard, OfTwoCopiesThatCannotRunTheLaterIsWipedOnceOtherSeatsHoldIt
   EXPECT_FALSE(rig.run_until([&] { return is_wiped(first); }, 1min));
   rig.vaults_copy = true;
   EXPECT_TRUE(rig.run_until([&] { return is_wiped(first); }, 30s));
+}
+
+// Every seat's copies fail together, and each seat stops its later one. The replica's links stay up, but what
+// they bring is late by any length of time.
+TEST(Shards, NoCopyIsWipedOnWordFromBeforeItStopped) {
+  SeatRig rig([](WardenSettings& settings) {
+    settings.period = 8min;
+    settings.shard_segments = 100'000;
+  });
+  RigHost& first = *rig.hosts[rig.settings.first_shard_place(0).host];
+  rig.sealed = 50;
+  rig.vaults_copy = false;
+  RigHost& second = *rig.hosts[rig.settings.first_shard_place(0).host + 1];
+  ASSERT_TRUE(rig.run_until([&] { return !second.disks.empty() && second.disks.at(0).grant; }, 2min));
+  second.disks.at(0).held_below = 49;
+  first.disks.at(0).crashes = second.disks.at(0).crashes = true;
+  const Incarnation linked_before = rig.seated;
+  rig.tamper_report = [&](Incarnation own, ReplicaReport& report) {
+    if (own == linked_before) report.archive.held_elsewhere_below = 50;
+  };
+  EXPECT_FALSE(rig.run_until([&] { return second.disks.empty() || !second.disks.at(0).crashes; }, 20min));
+}
+
+TEST_F(HostileShard, ANewCopyWhoseDiskHangsEveryProcessIsWiped) {
+  rig.sealed = 50;
+  RigHost& second = *rig.hosts[rig.settings.first_shard_place(0).host + 1];
+  ASSERT_TRUE(rig.run_until([&] { return !second.disks.empty(); }, 20s));
+  second.disks.at(0).hangs = true;
+  EXPECT_TRUE(rig.run_until([&] { return rig.warden->status().shard_rebuilds > 0; }, 3min));
+}
+
+TEST_F(HostileShard, AnOnlyCopyWhoseJunkFillsTheLastHostIsWiped) {
+  rig.sealed = rig.held_elsewhere_below = 50;
+  rig.hosts[rig.settings.first_shard_place(0).host + 1]->power_off();
+  const auto is_wiped = [&] { return !first.disks.contains(0) || !first.disks.at(0).crashes; };
+  first.disks.at(0).crashes = true;
+  const KnownBug known("R17");
+  EXPECT_TRUE(rig.run_until(
+      [&] {
+        if (is_wiped()) return true;
+        for (auto& [bay, disk] : first.disks) disk.crashes = true;
+        return false;
+      },
+      5min));
 }
 
 TEST(Shards, OneWhoseHostIsLostIsFilledElsewhere) {
