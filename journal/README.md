@@ -161,6 +161,11 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R11: A later list of wardens stalls a new warden](r11-a-later-list-stalls-a-new-warden.md)
 - [R12: A seat stays without a door](r12-a-seat-stays-without-a-door.md)
 - [R13: Small steps back of a clock add up](r13-small-steps-of-a-clock-add-up.md)
+- [R14: Late word gets a shard wiped](r14-late-word-wipes-a-shard.md)
+- [R15: A new copy of a shard that hangs is never wiped](r15-a-new-copy-that-hangs-is-never-wiped.md)
+- [R16: A start that outlasts its lease never serves](r16-a-start-outlasts-its-lease.md) (open)
+- [R17: Junk fills the last vault host](r17-junk-fills-the-last-vault-host.md) (open)
+- [R18: Transfers are not refused when the vaults are full](r18-full-vaults-refuse-nothing.md) (open)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)

@@ -8,4 +8,4 @@
 
 **Tests.** `HostileShard.ANewCopyWhoseDiskHangsEveryProcessIsWiped` in `unit_warden`.
 
-**Cost.** A new copy that was only paused for 30 s as it started is begun again.
+**Cost.** A new copy that was only paused or slow for 30 s as it started is begun again, on an empty disk.

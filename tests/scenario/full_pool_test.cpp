@@ -90,6 +90,52 @@ TEST_P(FullPools, VaultsAreAwayForSomePeriodsAndThenTheIncumbentsHostIsLost) {
   EXPECT_TRUE(is_rebuilt_again());
 }
 
+using SoakFullPools = FullPools;
+
+// Only seat 3's vault takes the new segments. This seat's tells its warden that it has them, and so loses the
+// seat's kept disks. Then the vault that does have them is emptied.
+TEST_F(SoakFullPools, ALyingVaultCostsOnlyItsOwnSeatsCopy) {
+  begin_with(4);
+  member().pay(std::vector(320, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  ASSERT_TRUE(eventually([&] { return report(0).archive.safe_below >= 20; }));
+  order_blocks_through(report(1).executed + stage().cluster().genesis().checkpoint_blocks);
+  stage().run_for(1s);
+  const auto is_away = [](Site site) {
+    return seat_of(site) < 3 && site % sites_per_seat >= 4 && site != warden_site(seat_of(site));
+  };
+  const u64 cut = stage().add_cut([=](Site from, Site to) {
+    return (is_away(from) || is_away(to)) && from != warden_site(seat_of(to)) &&
+           to != warden_site(seat_of(from));
+  });
+  member().pay(std::vector(640, Payment{.debit = 1, .credit = 0, .amount = 1}));
+  ASSERT_TRUE(eventually([&] { return report(0).archive.sealed >= 60; }));
+  bool lies = true;
+  const auto lie_until = [&](Incarnation reached) {
+    for (const auto& room : machines(seat).rooms()) {
+      Process* process = room.process();
+      if (process == nullptr || process->vault() == nullptr || process->hooks.report) continue;
+      process->hooks.report = [&lies, process](FromProcess report) {
+        auto& said = std::get<VaultReport>(report);
+        if (lies) said.sealed = said.held_below = 60;
+        process->report(std::move(report));
+      };
+    }
+    return seated(seat) >= reached && seated(3) >= reached;
+  };
+  ASSERT_TRUE(eventually([&] { return lie_until(Incarnation{6}); }, 8 * period));
+  ASSERT_LE(seated(0), Incarnation{4}) << "its pool is full, and its vault is honest";
+  lies = false;
+  for (const auto& room : machines(3).rooms()) {
+    if (room.process() == nullptr || room.process()->vault() == nullptr) continue;
+    room.host->crash(room.bay, "it crashed");
+    room.disk().files.wipe();
+    room.disk().spoiled = true;
+  }
+  stage().remove_cut(cut);
+  EXPECT_TRUE(eventually([&] { return report(1).archive.safe_below >= 60; }, 4 * period));
+  EXPECT_TRUE(settles());
+}
+
 // No seat is hostile. The incumbent's host and the first successor's are sound throughout.
 TEST_P(FullPools, ThePowerFailsAsAHandoverIsSignedAndThenTheNextSuccessorsHostIsLost) {
   begin_with(3);
