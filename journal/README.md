@@ -122,6 +122,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W21: A failed sync costs a gateway its number](w21-a-failed-sync-costs-a-gateway-its-number.md)
 - [W22: A recovery makes a good outbox read as behind](w22-a-recovery-makes-a-good-outbox-read-as-behind.md)
 - [W23: A release after `recover` pays a key twice](w23-a-release-after-recover-pays-a-key-twice.md)
+- [W24: A new directory is not synced](w24-a-new-directory-is-not-synced.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)

@@ -10,7 +10,10 @@ it vouches only for the lost cluster's own life.
 
 **A bug in that fix.** "Never run" was judged by the directory alone. In a backup from before the first start, or in the directory of a trial on many machines, a later
 and real recovery ignored its survivors and repeated the old "Complete", without the transfers that had been saved since. Now the plan must be for one machine, and no survivor's log may show a block
-of the new cluster. Vaults' disks alone do not show that, so there only the warning about an earlier run tells. `--into` still recovered a cluster that had never run, and now refuses.
+of the new cluster. `--into` still recovered a cluster that had never run, and now refuses.
+
+**And one in that.** If only vaults survived, the old "Complete" was still repeated, and `--into` now refused as well, so no command recovered what they held. A vault's disk names no cluster.
+So where only vaults are given, a segment beyond the recovered journal counts as service. If that is the older cluster's, it is recovered again, on trust, and is not called complete.
 
 **Tests.** `test_recover_run_again_hides_the_loss.py`; `test_recover_is_killed.py`, which under `make soak` kills it at every system call that writes.
 

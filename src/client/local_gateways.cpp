@@ -7,6 +7,7 @@
 
 #include "base/hash.hpp"
 #include "io/cluster_files.hpp"
+#include "io/disk_files.hpp"
 
 namespace keelhold {
 namespace {
@@ -29,9 +30,7 @@ Expected<LocalGateways> LocalGateways::open_without_keys(const std::filesystem::
   auto cluster = load_cluster(directory / "genesis");
   KEELHOLD_TRY(cluster);
   const std::filesystem::path state_directory = directory / "gateways";
-  std::error_code error;
-  std::filesystem::create_directories(state_directory, error);
-  if (error) return failure("cannot create {}: {}", state_directory.string(), error.message());
+  KEELHOLD_TRY(open_disk_files(state_directory));  // makes it, and syncs its name
   return LocalGateways(std::move(*cluster), state_directory);
 }
 

@@ -2,6 +2,7 @@
 
 #include "cluster/deploy.hpp"
 #include "cluster/provision.hpp"
+#include "io/disk_files.hpp"
 #include "warden/shell/office.hpp"
 
 namespace keelhold {
@@ -141,7 +142,7 @@ Expected<std::vector<fs::path>> join(const Digest& cluster, const ClusterDirecto
                                      const ClusterDirectory& directory) {
   const auto motion = load_founding(cluster, handout);
   KEELHOLD_TRY(motion);
-  fs::create_directories(directory.root());
+  KEELHOLD_TRY(open_disk_files(directory.root()));  // makes it, and syncs its name
   const std::set<fs::path> before = contents_of(directory);
   const auto key_files = only_keys_among(before, directory);
   KEELHOLD_TRY(key_files);

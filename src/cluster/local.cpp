@@ -10,6 +10,7 @@
 #include "cluster/provision.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
+#include "io/disk_files.hpp"
 #include "io/process_lock.hpp"
 #include "io/sockets.hpp"
 
@@ -128,9 +129,7 @@ Expected<> stop_supervisor(const ProcessHandle& supervisor) {
 
 Expected<Descriptor> reserve_local(const ClusterDirectory& directory) {
   const std::string root = directory.root();
-  std::error_code error;
-  fs::create_directories(root, error);
-  if (error) return failure("cannot make {}: {}", root, error.message());
+  KEELHOLD_TRY(open_disk_files(root));  // makes it, and syncs its name
   // A supervisor that has just been killed may hold its lock for a moment.
   if (const auto supervisor = holder_of(directory.supervisor_lock());
       supervisor && !supervisor->wait(dying_limit)) {

@@ -68,18 +68,26 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
   return {};
 }
 
-// Whether some replica of this very cluster has locked or executed a block. Disks that cannot be read show
-// nothing: a recovery in place has moved those that it was given.
+// Whether some replica of this very cluster has locked or executed a block. A vault's disk names no cluster,
+// so where there is nothing else, a segment beyond the recovered journal counts. Disks that cannot be read
+// show nothing: a recovery in place has moved those that it was given.
 bool show_service(const Cluster& cluster, const Survivors& survivors) {
+  const bool has_only_vaults = std::ranges::all_of(
+      survivors.directories, [](const auto& named) { return named.second.role == Role::vault; });
+  const auto is_new = [&genesis = cluster.genesis()](const Remains::HeldSegments& held) {
+    return held.range.end > genesis.descent->journal_size >> genesis.segment_bits;
+  };
   return std::ranges::any_of(survivors.directories, [&](const auto& named) {
     const auto& [seat, directory] = named;
     OpenDisks open{.limit = most_folders};
-    if (seat >= cluster.seats() || directory.role != Role::replica || !fs::is_directory(directory.path) ||
+    if (seat >= cluster.seats() || !fs::is_directory(directory.path) ||
         !open_disks_under(seat, directory.role, directory.path, 0, open)) {
       return false;
     }
     const auto remains = read_remains(cluster, open.disks);
-    return remains && remains->survivors.contains(seat) &&
+    if (!remains) return false;
+    if (has_only_vaults) return std::ranges::any_of(remains->segments, is_new);
+    return remains->survivors.contains(seat) &&
            (remains->reach.at(seat) > Height{} || !remains->locks.empty());
   });
 }

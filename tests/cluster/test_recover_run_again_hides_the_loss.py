@@ -6,6 +6,7 @@ import shutil
 import subprocess
 
 import pytest
+from harness import wait_until
 from harness.machines import admin
 from harness.programs import KEELHOLD, keelhold
 
@@ -77,3 +78,21 @@ def test_a_recovery_that_never_served_is_not_recovered_into_another_directory(ne
     cluster.run("recover")
     said = cluster.json("recover", "--into", scratch / "new", "--plan", cluster.dir / "cluster.toml", check=False)
     assert "has never served" in said.get("error", ""), said
+
+
+@pytest.mark.parametrize("place", ["in-place", "into"])
+def test_a_directory_from_before_the_first_start_does_not_hide_what_only_vaults_hold(new_cluster, scratch, place):
+    cluster = new_cluster(doors=0)
+    cluster.down()
+    first = cluster.json("recover")
+    early = shutil.copytree(cluster.dir, scratch / "early", ignore=shutil.ignore_patterns("lost-*"))
+    cluster.up()
+    load = cluster.start_load(rate=400)
+    wait_until("seat 0's vaults hold a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
+    load.finish()
+    cluster.down()
+    flags = [word for disks in cluster.dir.glob("hosts/seat0-vault*/disks") for word in ("--vault", f"0={disks}")]
+    if place == "into":
+        flags += ["--into", scratch / "new", "--plan", early / "cluster.toml"]
+    said = json.loads(keelhold("recover", "--dir", early, "--json", "--trust-seat", 0, *flags, check=False).stdout)
+    assert said.get("entries", 0) > first["entries"] and "NOT known" in "".join(said["text"]), said
