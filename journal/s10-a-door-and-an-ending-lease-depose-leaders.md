@@ -9,5 +9,4 @@ The door's own replica then blamed the leader for not quoting that lease. Or the
 
 **Tests.** `DoorAndEndingLease.*`. `HonestLeasesThatEnd.*` shows that replicas' lanes still move.
 
-**Cost.** While an honest lease is in its last 5 s and a hostile seat talks but lists nothing, doors' batches wait until a warden sends a request, or the lease ends. The handover that
-mends this goes to every replica's own lane, four times a second, and takes the doors' batches along. A hostile leader is not timed on doors' lanes in that lease's last 10 s.
+**Cost.** It caused [S20](s20-doors-wait-for-an-ending-lease.md). What is left of that: a hostile leader is not timed on doors' lanes in an honest lease's last 10 s.

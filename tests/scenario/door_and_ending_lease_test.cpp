@@ -1,7 +1,9 @@
 // A hostile seat with a lease that is about to end, and a hostile door in another seat, must not depose an
 // honest leader.
 
+#include "fakes/known_bug.hpp"
 #include "protocol/limits.hpp"
+#include "scenario/longest_delay.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -70,6 +72,13 @@ class DoorAndEndingLease : public Scenario {
     EXPECT_EQ(report(2).view.value, 0U);
   }
 
+  // Time for the batch to count as held up, and for a proposal of it to be refused.
+  void expect_the_leader_to_stay_while_the_door_writes_for_all_but(Seat left_out) {
+    door_writes_a_batch_for_all_but(left_out);
+    stage().run_for(1s);
+    expect_the_leader_to_stay();
+  }
+
   void run_clocks_ahead_of_the_leaders() {
     for (const Seat seat : {1, 2}) replica(seat).runtime().options().skew = 1s;
     stage().run_for(500ms);
@@ -97,6 +106,20 @@ TEST_F(DoorAndEndingLease, ALeaderIsNotTalkedIntoQuotingAnEndingLeaseByAnotherSe
   expect_the_leader_to_stay();
 }
 
+TEST_F(DoorAndEndingLease, NorOneThatOutlastsItsOwnClockButNotTheOthers) {
+  run_clocks_ahead_of_the_leaders();
+  speak_under_leases_of(900ms, 0, true);
+  expect_the_leader_to_stay_while_the_door_writes_for_all_but(2);
+}
+
+// Seat 1 refuses the proposal, and adopts its block.
+TEST_F(DoorAndEndingLease, OneThatHasEndedForOnlyOneHonestSeatDoesNoHarm) {
+  replica(1).runtime().options().skew = limits::clock_skew;
+  stage().run_for(500ms);
+  speak_under_leases_of(1s, 0, true);
+  expect_the_leader_to_stay_while_the_door_writes_for_all_but(2);
+}
+
 // The controls: each half of each attack on its own.
 TEST_F(DoorAndEndingLease, ControlTheLeaseIsLong) {
   speak_under_leases_of(1min, host, true);
@@ -113,6 +136,65 @@ TEST_F(DoorAndEndingLease, ControlTheDoorWritesNothingAndClocksDiffer) {
   run_clocks_ahead_of_the_leaders();
   speak_under_leases_of(500ms, 0, false);
   expect_the_leader_to_stay();
+}
+
+// Honest seat 3 gets no successor, so its lease runs out. One faulty seat lists no door's batch meanwhile.
+class OverdueRebuilds : public Scenario {
+ protected:
+  // From 11 s before the lease ends until 1 s before.
+  Duration longest_wait(bool faulty_seat_leads) {
+    begin_with_doors(60s);
+    const Incarnation overdue = seated(3);
+    const auto faulty = std::make_shared<std::optional<Seat>>();
+    stage().network.lets_through = [=](const FakeNode&, const FakeNode& to, const PeerMessage& message) {
+      const LeaseTerms& terms = to.lease().terms;
+      if (terms.seat == 3 && terms.role == Role::replica && terms.incarnation > overdue) return false;
+      const auto* batch = as<SharedBatch>(message);
+      return terms.seat != *faulty || batch == nullptr || (*batch)->lane == LaneId{(*batch)->lane.seat};
+    };
+    const Time end = replica(3).lease().terms.expires;
+    stage().run_for(end - 11s - stage().now());
+    if (faulty_seat_leads && report(0).leader == 3) {
+      replica(3).runtime().pause_for(500ms);
+      pay();
+      stage().run_for(1s);
+    }
+    const Seat leader = report(0).leader;
+    const Seat seat = faulty_seat_leads ? leader : static_cast<Seat>((leader + 1) % 3);
+    if (seat == 3) throw std::runtime_error("the overdue seat still leads");
+    *faulty = seat;
+    Process& process = take_over(seat);
+    // As the leader, it ignores the overdue seat's summaries, whoever shows them.
+    process.hooks.from_peer = [=, this](PeerId, PeerMessage& message) {
+      const auto* summary = as<SharedSummary>(message);
+      if (!faulty_seat_leads) return true;
+      if (summary != nullptr && (*summary)->endorsement.seat() == 3) {
+        Summary emptied = (*summary)->summary;
+        emptied.lanes.clear();
+        message = OrderingMessage(std::make_shared<const SignedSummary>(
+            emptied, replica(3).identity().endorse(stage().cluster(), digest_of(emptied))));
+      }
+      return !is<Reminder>(message);
+    };
+    Duration longest{};
+    for (; stage().now() < end - 1s; stage().run_for(100ms)) {
+      const Time began = stage().now();
+      pay();
+      EXPECT_TRUE(eventually([&] { return member().is_answered(never); }));
+      longest = std::max(longest, stage().now() - began);
+    }
+    return longest;
+  }
+};
+
+TEST_F(OverdueRebuilds, AFaultyFollowerDoesNotStallTheDoors) {
+  EXPECT_LT(in_seconds(longest_wait(false)), 0.5);
+}
+
+TEST_F(OverdueRebuilds, NorDoesAFaultyLeader) {
+  const Duration wait = longest_wait(true);
+  const KnownBug known("S20");
+  EXPECT_LT(in_seconds(wait), in_seconds(longest_delay(1)));
 }
 
 }  // namespace
