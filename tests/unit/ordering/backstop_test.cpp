@@ -48,6 +48,19 @@ TEST_F(Backstops, ASeatThatIsUsedUpHasNoTimeWhenItLeadsAgain) {
   EXPECT_LE(time_to_complain(), 5ms);
 }
 
+TEST_F(Backstops, ASeatGainsNoTimeByHandingTheLeadToOneThatIsUsedUp) {
+  time_to_complain();
+  const Time began = runtime.now();
+  for (u64 round = 1; round < 1000; ++round) {
+    move_to(View{round * seats + 1});
+    time_to_complain(start, 5ms);
+    if (judged.views().has_complained()) break;
+    move_to(View{(round + 1) * seats});
+    for (int count = 0; count < 4; ++count, scheduler.run_for(5ms)) backstop.poll(judged, start);
+  }
+  EXPECT_NEAR(in_seconds(runtime.now() - began), in_seconds(3 * patience), 0.2);
+}
+
 TEST_F(Backstops, ThePatienceDoublesOnceAnHonestSeatMustHaveBeenLate) {
   for (u64 view = 1; view <= f; ++view) {
     time_to_complain();
