@@ -149,6 +149,9 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S11: Large clusters outgrow their limits](s11-large-clusters-outgrow-their-limits.md)
 - [S12: Runs bring too many checkpoints, or none](s12-runs-bring-too-many-checkpoints-or-none.md)
 - [S13: One seat cannot carry the peak](s13-one-seat-cannot-carry-the-peak.md) (open)
+- [S20: Doors wait while an honest lease ends](s20-doors-wait-for-an-ending-lease.md) (open)
+- [S21: A door's bare openings depose honest leaders](s21-bare-openings-depose-leaders.md)
+- [S22: Used-up leaders stretch the longest delay](s22-used-up-leaders-stretch-the-bound.md)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
 - [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)
