@@ -180,6 +180,9 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G8: Two doors drip a statement past its deadline](g8-a-dripped-statement.md)
 - [G9: A receipt that is asked for early is never answered](g9-an-early-receipt-is-never-answered.md)
 - [G10: After many stalls, f doors hold a payment for seconds](g10-stalls-spend-the-dial-budget.md)
+- [G11: One quick door makes every honest page of a statement too late](g11-a-quick-door-spoils-honest-pages.md)
+- [G12: A newer header spoils the proof that is on its way](g12-a-newer-header-spoils-the-proof.md)
+- [G13: A look-up behind sixteen stuck ones is never tried again](g13-an-overtaken-look-up-is-never-retried.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

@@ -114,6 +114,8 @@ with every two, not every f+1, so four colluders that refused in turn reached 10
 ## What is left
 - **The code was 1,460 lines before the dial budget, and we aimed at 800.** Scores, ejection and the hedge's state are 198, and the router, which also carries requests, 541.
   The other 721 keep connections, find doors, ask the history and pace refused requests. They hardly shrank: each rule there answers a failure that a test still plays.
+- A hedge tests one request at a time, and colluders that forward canaries and read the copies' results lose one place to each hedge. So payments that overlap when the attack begins wait
+  about 45 ms more for each one before them. At 13 seats, one of 30 other seeds of `forward_only_canaries` gave a gateway two such waits, of 121 and 166 ms, and so missed that test's 100. It does so with and without the search.
 - A hostile leader that spends the budget first takes the worst gateway's p99 to about 300 ms, over the target of 100.
 - Hostile doors in more than f seats cost up to a second for the first further seat, and 8 to 16 s for each one from about the seventh on.
 - A hostile leader that spends the dial budget with stalls of over 300 ms, and waits until the extras are closed, lets two colluders hold a request for longer: at worst

@@ -6,4 +6,4 @@
 
 **Open.** No fix has been tried. Look-ups should be charged by the segments that they search, and abandoned ones dropped. Capping the search would lose true verdicts.
 
-**Tests.** `SoakCostlyLookUps.*`, whose case with id 4000 is expected to fail. It takes 45 s, so it runs in `make soak`.
+**Tests.** `CostlyLookUps.*`, with a short journal, and `SoakCostlyLookUps.*`. Their cases with id 4000 are expected to fail.

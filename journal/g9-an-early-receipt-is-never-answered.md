@@ -8,4 +8,4 @@
 
 **Tests.** `EarlyReceipts.*`, and the mutant `gateway-header-never-renewed`.
 
-**Cost.** One more ordered read for each such gap. After a renewal, a proof that fails no longer ejects its door, since it may be about the earlier header. It is still not believed.
+**Cost.** One more ordered read for each such gap. At first it also spoiled proofs under the earlier header: [G12](g12-a-newer-header-spoils-the-proof.md).

@@ -11,6 +11,8 @@ constexpr Duration hold_time = 1s;
 // Between the headers against which one entry is sought.
 constexpr Duration renewal_gap_min = 100ms;
 constexpr Duration renewal_gap_max = 4s;
+// Replies about the earlier ones may still be on their way.
+constexpr std::size_t headers_kept = 8;
 
 bool always() {
   return true;
@@ -338,13 +340,13 @@ void Gateway::find_verdict(TransferId id, Attested attested, OnTransfer found,
 }
 
 FindVerdict Gateway::question_of(const EntrySearch& search) const {
-  return {.gateway = id_, .id = search.id, .journal_size = search.attested->header.journal_size};
+  return {.gateway = id_, .id = search.id, .journal_size = search.headers.back()->header.journal_size};
 }
 
 void Gateway::find_entry(TransferId id, Attested attested, OnEntry found, std::function<bool()> is_wanted) {
   const Time now = runtime_.now();
   const auto search =
-      std::make_shared<EntrySearch>(EntrySearch{id, std::move(attested), now, now + renewal_gap_min});
+      std::make_shared<EntrySearch>(EntrySearch{id, {std::move(attested)}, now, now + renewal_gap_min});
   auto examine = [this, id, search, is_wanted, found = std::move(found)](const FromDoor& reply) {
     const auto* page = std::get_if<Entries>(&reply);
     if (page == nullptr) return Query::Finding::lie;
@@ -354,11 +356,13 @@ void Gateway::find_entry(TransferId id, Attested attested, OnEntry found, std::f
     }
     const ProvenEntry& proven = page->entries.front();
     if (!proven.entry.decides(id_, id)) return Query::Finding::lie;
-    // After a renewal, it may be an honest reply about the earlier header.
-    if (!is_included(proven, search->attested->header))
-      return search->is_renewed ? Query::Finding::not_here : Query::Finding::lie;
-    found(proven, *search->attested);
-    return Query::Finding::answered;
+    for (const Attested& under : search->headers) {
+      if (!is_included(proven, under->header)) continue;
+      found(proven, *under);
+      return Query::Finding::answered;
+    }
+    // It may be an honest reply about a header that is no longer kept.
+    return search->headers.size() == headers_kept ? Query::Finding::not_here : Query::Finding::lie;
   };
   search->query = router_.ask({question_of(*search), std::move(examine), std::move(is_wanted)});
 }
@@ -369,9 +373,10 @@ void Gateway::renew(const std::shared_ptr<EntrySearch>& search, std::function<bo
   auto on_result = [this, search](const OperationResult& /*result*/, const Attested& attested) {
     const Time now = runtime_.now();
     search->renew_at = now + std::min(now - search->began, renewal_gap_max);
-    if (attested->header.journal_size <= search->attested->header.journal_size) return;
-    search->attested = attested;
-    search->is_renewed = true;
+    std::vector<Attested>& headers = search->headers;
+    if (attested->header.journal_size <= headers.back()->header.journal_size) return;
+    if (headers.size() == headers_kept) headers.erase(headers.begin());
+    headers.push_back(attested);
     router_.amend(search->query, question_of(*search));
   };
   ask({ReadNextId{}, std::move(on_result), std::move(is_wanted)});
@@ -413,20 +418,30 @@ Expected<> Gateway::statement(AccountId account, std::size_t lines, Time deadlin
 void Gateway::continue_walk(AccountId account, std::shared_ptr<StatementWalk> walk,
                             std::shared_ptr<Waiter<std::optional<AccountReply>>> waiter) {
   if (walk->is_finished()) return waiter->tell(walk->finish());
-  const WalkAccount question{.gateway = id_,
-                             .account = account,
-                             .start = walk->next(),
-                             .count = walk->page_size(),
-                             .journal_size = walk->journal_size()};
-  auto examine = [=, this](const FromDoor& reply) {
-    const auto* page = std::get_if<Entries>(&reply);
-    if (page == nullptr || !walk->take(page->entries)) return Query::Finding::lie;
-    if (page->entries.empty()) return Query::Finding::not_here;
-    const bool is_short = page->entries.size() < question.count && !walk->is_finished();
-    continue_walk(account, walk, waiter);
-    return is_short ? Query::Finding::in_part : Query::Finding::answered;
+  const auto rest = [=, this] {
+    return WalkAccount{.gateway = id_,
+                       .account = account,
+                       .start = walk->next(),
+                       .count = walk->page_size(),
+                       .journal_size = walk->journal_size()};
   };
-  router_.ask({question, std::move(examine), [waiter] { return waiter->is_waiting(); }});
+  // One query lasts until a whole page has come, in however many parts. If each part began a new one, a quick
+  // door's single entries would make every honest page arrive too late.
+  const auto query = std::make_shared<u64>();
+  auto examine = [=, this, start = walk->next(),
+                  whole = walk->entries_taken() + walk->page_size()](const FromDoor& reply) {
+    const auto* page = std::get_if<Entries>(&reply);
+    const std::size_t taken = walk->entries_taken();
+    if (page == nullptr || !walk->take(page->entries, start)) return Query::Finding::lie;
+    if (walk->entries_taken() == taken) return Query::Finding::not_here;
+    if (walk->entries_taken() < whole && !walk->is_finished()) {
+      router_.amend(*query, rest());
+      return Query::Finding::in_part;
+    }
+    continue_walk(account, walk, waiter);
+    return Query::Finding::answered;
+  };
+  *query = router_.ask({rest(), std::move(examine), [waiter] { return waiter->is_waiting(); }});
 }
 
 Expected<> Gateway::fresh_header(Time deadline, OnHeader done) {

@@ -120,11 +120,10 @@ class Gateway final : public DoorLogic {
   // The search for one id's entry in the journal.
   struct EntrySearch {
     TransferId id = 0;
-    Attested attested;
+    std::vector<Attested> headers;  // that it has been sought under, newest last
     Time began;
     Time renew_at;  // from when an empty reply leads to a newer header
     u64 query = 0;
-    bool is_renewed = false;
   };
 
   struct Unsettled {

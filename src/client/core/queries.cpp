@@ -12,6 +12,7 @@ constexpr Duration longest_wait_for_turn = most_in_flight * longest_pause;
 constexpr u32 failures_to_widen = 4;
 constexpr u32 failures_to_take_turns = 8;
 constexpr u32 tries_out_of_turn = 4;
+constexpr Duration overtaken_retry_gap = 4s;
 // Honest replicas send short pages too.
 constexpr Duration dripping_time_min = 300ms;
 
@@ -36,17 +37,16 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   if (found == asking_.end()) return;
   Asking& asking = found->second;
   // A door that was given up on may still be the first with a good answer.
-  const u64 rest = last_number_ + 1;
   const Query::Finding finding = asking.query.examine(reply);
-  if (finding == Query::Finding::in_part && asking_.contains(rest)) {
-    asking_.at(rest).first_sent = std::min(asking.first_sent, runtime_.now());
-    on_short_page(door, asking_.at(rest).first_sent);
-  }
+  const bool was_stuck = asking.failures >= failures_to_take_turns;
   if (finding == Query::Finding::answered && asking.visit != 0 && pool_.visited_door() == door)
     pool_.favour_visited();
   if (finding == Query::Finding::answered || finding == Query::Finding::in_part) {
-    const bool was_stuck = asking.failures >= failures_to_take_turns;
-    asking_.erase(found);
+    if (finding == Query::Finding::in_part) {
+      on_short_page(door, asking);
+    } else {
+      asking_.erase(found);
+    }
     if (was_stuck) retry_at_once();
     return;
   }
@@ -54,10 +54,15 @@ void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
   if (finding == Query::Finding::lie) pool_.dismiss(door);
 }
 
-void Queries::on_short_page(DoorId door, Time first_sent) {
-  last_to_fail_ = door;
+void Queries::on_short_page(DoorId door, Asking& asking) {
+  // A page that comes out of turn has no say in which door is next.
+  if (asking.door == door) last_to_fail_ = std::exchange(asking.door, std::nullopt);
+  if (!asking.door) asking.next_try = {};
+  if (pool_.visited_door() == door) asking.visit = 0;
+  asking.failures = asking.silences = 0;
+  asking.first_sent = std::min(asking.first_sent, runtime_.now());
   const Duration wait = std::max(dripping_time_min, pool_.budget().required_wait(0));
-  if (runtime_.now() - first_sent >= wait) pool_.widen();
+  if (runtime_.now() - asking.first_sent >= wait) pool_.widen();
 }
 
 void Queries::for_each_tried(const std::function<void(Asking&)>& act) {
@@ -130,7 +135,8 @@ void Queries::send(Asking& asking) {
   const auto visited = pool_.visited_door();
   const bool tries_visited = visited && asking.failures > 0 && std::exchange(asking.visit, visit_) != visit_;
   asking.door = tries_visited ? *visited : next_door();
-  asking.first_sent = std::min(asking.first_sent, runtime_.now());
+  asking.last_sent = runtime_.now();
+  asking.first_sent = std::min(asking.first_sent, asking.last_sent);
   const Duration timeout = std::min(pool_.timeout(), longest_first_timeout);
   const auto rounds = static_cast<u32>(asking.silences / pool_.routes().size());
   asking.next_try = runtime_.now() + doubled(timeout, rounds, longest_timeout);
@@ -155,7 +161,33 @@ void Queries::poll(WakeTime& wake) {
     ++active;
     ++next;
   }
-  if (next != asking_.end()) overtake(next->first, wake);
+  if (next == asking_.end()) return;
+  const u64 first_in_line = next->first;
+  overtake(first_in_line, wake);
+  retry_overtaken(first_in_line, wake);
+}
+
+// Those whose tries out of turn have all failed get one more each, slowly, round and round.
+void Queries::retry_overtaken(u64 first_in_line, WakeTime& wake) {
+  if (runtime_.now() < next_retry_) return wake.offer(next_retry_);
+  next_retry_ = runtime_.now() + overtaken_retry_gap;
+  wake.offer(next_retry_);
+  const auto end = asking_.upper_bound(std::max(first_in_line, overtaker_));
+  auto next = asking_.lower_bound(first_in_line);
+  Asking* chosen = nullptr;
+  while (next != end) {
+    Asking& asking = next->second;
+    if (!asking.query.is_wanted()) {
+      next = asking_.erase(next);
+      continue;
+    }
+    const bool is_spent = asking.failures >= tries_out_of_turn;
+    if (is_spent && (chosen == nullptr || asking.last_sent < chosen->last_sent)) chosen = &asking;
+    ++next;
+  }
+  if (chosen == nullptr) return;
+  expire(*chosen);
+  send(*chosen);
 }
 
 // The oldest may all be waiting for one lost segment. So each of the rest gets a few tries, one at a time.

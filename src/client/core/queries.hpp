@@ -9,7 +9,7 @@ namespace keelhold {
 // A question that is answered outside execution. Its own `query` number is filled in when it is sent.
 struct Query {
   // After `in_part`, the rest is asked of another door, or one could hand it out an entry at a time.
-  // `examine` asks for that rest, which is as old as the question was.
+  // `examine` amends the question to that rest. So it keeps its age, and replies that are on their way count.
   enum class Finding : u8 { answered, in_part, not_here, lie };
   using Question = std::variant<Probe, WalkAccount, FindVerdict, ReadJournal>;
 
@@ -45,14 +45,16 @@ class Queries {
     u32 failures = 0;
     u32 silences = 0;  // among those
     Time first_sent = never;
+    Time last_sent;
     u64 visit = 0;  // the last whose door was given it
   };
 
   // Sends it if it is due. False if nobody wants it any more.
   bool tend(Asking& asking);
   void overtake(u64 first_in_line, WakeTime& wake);
+  void retry_overtaken(u64 first_in_line, WakeTime& wake);
   void for_each_tried(const std::function<void(Asking&)>& act);
-  void on_short_page(DoorId door, Time first_sent);
+  void on_short_page(DoorId door, Asking& asking);
   DoorId next_door() const;
   void send(Asking& asking);
   void on_failed(Asking& asking);
@@ -65,6 +67,7 @@ class Queries {
   std::map<u64, Asking> asking_;
   std::optional<DoorId> last_to_fail_;
   Time last_turn_;
+  Time next_retry_;  // of a query that has used its tries out of turn
   u64 visit_ = 0;
   u64 overtaker_ = 0;  // the number of the last query that was tried out of turn
 };

@@ -16,8 +16,10 @@ u32 StatementWalk::page_size() const {
   return static_cast<u32>(std::min(lines_wanted_ - reply_.lines.size(), limits::entries_per_query));
 }
 
-bool StatementWalk::take(std::span<const ProvenEntry> page) {
+bool StatementWalk::take(std::span<const ProvenEntry> page, Position asked_from) {
   if (page.size() > limits::entries_per_query) return false;
+  while (!page.empty() && page.front().position > next_ && page.front().position <= asked_from)
+    page = page.subspan(1);
   Position expected = next_;
   for (const ProvenEntry& proven : page) {
     if (proven.position != expected || !is_included(proven, header_)) return false;
@@ -27,6 +29,7 @@ bool StatementWalk::take(std::span<const ProvenEntry> page) {
     if (is_finished()) break;
     if (proven.entry.kind == EntryKind::transfer) reply_.lines.push_back({proven.position, proven.entry});
     next_ = proven.entry.previous_of(account_);
+    ++entries_taken_;
   }
   return true;
 }

@@ -14,9 +14,11 @@ class StatementWalk {
   Position next() const { return next_; }
   u32 page_size() const;
   u64 journal_size() const { return header_.journal_size; }
+  std::size_t entries_taken() const { return entries_taken_; }
 
-  // False, and nothing is taken, unless the whole page carries on from next().
-  bool take(std::span<const ProvenEntry> page);
+  // The page may have been asked for when next() was `asked_from`: what has been taken since is passed over.
+  // False, and nothing is taken, unless all the rest carries on from next().
+  bool take(std::span<const ProvenEntry> page, Position asked_from);
   AccountReply finish();
 
  private:
@@ -24,6 +26,7 @@ class StatementWalk {
   BlockHeader header_;
   std::size_t lines_wanted_;
   Position next_;
+  std::size_t entries_taken_ = 0;
   AccountReply reply_;
 };
 
