@@ -94,6 +94,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What a stolen warden adds, and other late finds](a-stolen-warden.md)
 - [The attacks that won](attacks-that-won.md)
 - [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)
+- [What the fixes cost](what-the-fixes-cost.md)
 
 ## Bugs
 One file for each: how it showed, its cause, its fix and its tests. W is a wrong answer or lost data, C a crash or a security hole, S a stall by hostile seats,

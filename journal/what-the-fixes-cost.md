@@ -1,0 +1,40 @@
+# What the fixes cost
+
+With nobody hostile, the fixes for the [bugs](README.md#bugs) up to 8a673f2 cost about 1% more processor time, and no median or 99th-percentile latency that three runs can show.
+A surge deposes honest leaders as often as it did before. Fixes after 8a673f2 are not in these figures.
+
+## How it was measured
+cfc5235 (before) and 8a673f2 (after) ran in turn, three times each, on 32 cores with nothing else running. Each cluster had 2 million accounts and 6,000 gateways.
+
+```sh
+make all && cmake --build build --target keelhold-check
+# Four seats at peak, with rebuilds
+bench/trial.py --rate 30000 --seconds 40 --rebuild-period 40s --check
+# Seven seats
+bench/trial.py --rate 30000 --seconds 40 --rebuild-period 40s --check --replicas 7
+# A surge: 240,000 a second for 10 s
+bench/trial.py --rate 30000 --seconds 36 --bench-flag=--surge-rate=240000 --bench-flag=--surge-from=4 --bench-flag=--surge-seconds=10
+```
+
+## The numbers
+Medians, with the worst of three in parentheses. In every run all requests were answered, and none was unknown: 1,200,000 at peak, and 3,180,000 with the surge.
+The audit and the checker passed in all twelve runs at peak. The runs with a surge were not checked.
+
+| Case | Commit | p50, ms | p99, ms | Max, ms | Longest gap, ms | Sends | Leaders deposed |
+|---|---|---|---|---|---|---|---|
+| Four seats | cfc5235 | 10.2 (10.2) | 17.7 (18.4) | 48 (55) | 11 (21) | 1,242,003 (1,242,155) | 0 (0) |
+| | 8a673f2 | 10.0 (10.0) | 17.2 (18.2) | 59 (62) | 8 (21) | 1,241,792 (1,241,887) | 0 (0) |
+| Seven seats | cfc5235 | 19.7 (20.5) | 38.9 (39.9) | 94 (159) | 18 (27) | 1,245,998 (1,250,793) | 0 (0) |
+| | 8a673f2 | 18.9 (19.5) | 36.9 (37.9) | 98 (102) | 18 (28) | 1,245,524 (1,245,895) | 0 (0) |
+| Surge | cfc5235 | 114 (127) | 252 (270) | 515 (591) | 20 (28) | 3,283,537 (3,284,957) | 7 (8) |
+| | 8a673f2 | 106 (125) | 223 (270) | 436 (487) | 29 (82) | 3,282,125 (3,283,448) | 7 (9) |
+
+The three cases together took 2,981 (2,997) seconds of processor time before, and 3,012 (3,019) after, with the load generator and the checks.
+
+## What may be worse
+The longest gap in the surge was 13, 29 and 82 ms after, against 20, 20 and 28 before. The slowest answer at four seats took 36, 59 and 62 ms, against 38, 48 and 55.
+Each is the single worst event of a run, and the ranges overlap, so three runs do not tell a cost from chance.
+
+## What is no better
+The surge deposed an honest leader 6 to 9 times in a run, against 7 or 8 before. The target of none is still missed ([performance](../docs/performance.md)).
+The count is `view_changes`, the most that any one replica reported. It does not say which rule deposed the leader.
