@@ -171,6 +171,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R16: A start that outlasts its lease never serves](r16-a-start-outlasts-its-lease.md) (open)
 - [R17: Junk fills the last vault host](r17-junk-fills-the-last-vault-host.md) (open)
 - [R18: Transfers are not refused when the vaults are full](r18-full-vaults-refuse-nothing.md) (open)
+- [R19: A wipe has the replica rebuilt for ever](r19-a-wipe-rebuilds-the-replica-for-ever.md)
+- [R20: A shard is never rebuilt on a slow host](r20-a-slow-host-never-gets-a-shard.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)

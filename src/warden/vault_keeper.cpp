@@ -7,6 +7,8 @@ namespace {
 constexpr Duration catch_up_limit = 5s;
 // A shard that fails this often in a row is moved, in case its disk or its host is the cause.
 constexpr u32 restarts_before_moving = 4;
+// Fewer than the pool counts up to, so that a copy which hangs for ever is still given up.
+constexpr u32 most_slow_starts_borne = 4;
 // For a fault that many seats share to show itself, before a copy is given up on other seats' word.
 constexpr Duration giving_way_delay = 15s;
 // The newest segments may still be on their way to a vault that is complete.
@@ -133,6 +135,7 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   if (!disk.is_ordered_to<Kill>()) {
     retirement.read.reset();
     retirement.stopped_at.reset();
+    retirement.asked_for_replica = false;
     // A disk on which nothing was ever started has no process to stop.
     return caught_up && disk.order.serial != 0 ? pool_.kill(disk) : keep_alive(old);
   }
@@ -149,15 +152,22 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
       return replica.disk.order.serial > retirement.last_serial && is_held_elsewhere(old.shard, &replica);
     };
     if (std::ranges::none_of(state_.replicas, confirms)) {
-      wants_new_replica_ = true;
+      wants_new_replica_ = retirement.asked_for_replica = true;
       return;
     }
   }
+  // Starting the copy again makes the new replica's word worthless, and another would have to be built.
+  const Duration patience = retirement.asked_for_replica ? schedule_.slack() : catch_up_limit;
   if (caught_up && retirement.read && watch_.has_read(*retirement.read)) {
     runtime_.info("wiping the old copy of shard {}", old.shard);
-    if (disk.incarnation < newest.disk.incarnation) ++state_.shard_rebuilds;
+    if (disk.incarnation < newest.disk.incarnation) {
+      ++state_.shard_rebuilds;
+      slow_starts_borne_.erase(old.shard);
+    } else if (starts_too_slowly(old)) {
+      slow_starts_borne_[old.shard] = std::min(disk.slow_starts, most_slow_starts_borne);
+    }
     pool_.wipe(disk);
-  } else if (runtime_.now() > std::max(disk.ordered, retirement.caught_up_at) + catch_up_limit) {
+  } else if (runtime_.now() > std::max(disk.ordered, retirement.caught_up_at) + patience) {
     keep_alive(old);
   }
 }
@@ -168,10 +178,16 @@ bool VaultKeeper::gains_no_more(const Disk& disk) const {
          (condition == Condition::unreachable && runtime_.now() > disk.ordered + schedule_.lease());
 }
 
-// A process that hangs as it starts lasts too long to count as a quick restart.
+// A process that hangs as it starts lasts too long to count as a quick restart. The host may merely be slow,
+// so each copy that is given up for this earns the next one more try, which is twice as long.
+bool VaultKeeper::starts_too_slowly(const ShardDisk& copy) const {
+  const auto borne = slow_starts_borne_.find(copy.shard);
+  return copy.disk.slow_starts > (borne == slow_starts_borne_.end() ? 0 : borne->second);
+}
+
 bool VaultKeeper::keeps_failing(const ShardDisk& copy) const {
   const Disk& disk = copy.disk;
-  return (disk.quick_restarts >= restarts_before_moving || disk.slow_starts > 0) &&
+  return (disk.quick_restarts >= restarts_before_moving || starts_too_slowly(copy)) &&
          (pool_.vault_report(disk) == nullptr || runtime_.now() < disk.ordered + Pool::stable_run);
 }
 

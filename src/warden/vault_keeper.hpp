@@ -27,8 +27,9 @@ class VaultKeeper : Keeper {
   struct Retirement {
     Time caught_up_at;  // when its replacement last was
     std::optional<Time> stopped_at;
-    u64 last_serial = 0;      // of any order that was given by then
-    std::optional<u64> read;  // of the ledger, begun since it gains no more
+    u64 last_serial = 0;             // of any order that was given by then
+    bool asked_for_replica = false;  // since then
+    std::optional<u64> read;         // of the ledger, begun since it gains no more
   };
 
   Copies copies_of(u32 shard) const;
@@ -41,6 +42,7 @@ class VaultKeeper : Keeper {
   void keep_alive(ShardDisk& copy);
   void retire(ShardDisk& old, const ShardDisk& newest);
   bool gains_no_more(const Disk& disk) const;
+  bool starts_too_slowly(const ShardDisk& copy) const;
   bool keeps_failing(const ShardDisk& copy) const;
 
   // It has verified and synced its share of the first `sealed` segments.
@@ -54,6 +56,7 @@ class VaultKeeper : Keeper {
 
   bool has_vault_hosts_ = std::ranges::count(settings_.hosts, Role::vault, &PoolHost::role) > 0;
   std::map<Incarnation, Retirement> retirements_;
+  std::map<u32, u32> slow_starts_borne_;  // by shard, since it was last rebuilt
   bool wants_new_replica_ = false;
 };
 

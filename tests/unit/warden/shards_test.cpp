@@ -187,6 +187,68 @@ TEST(Shards, NoCopyIsWipedOnWordFromBeforeItStopped) {
   EXPECT_FALSE(rig.run_until([&] { return second.disks.empty() || !second.disks.at(0).crashes; }, 20min));
 }
 
+// Neither copy can run, and the wipe of the later one needs the word of a new replica.
+class SpoiledCopies : public testing::Test {
+ protected:
+  void begin(bool kill_first) {
+    rig.emplace([&](WardenSettings& settings) {
+      settings.period = 16min;
+      settings.shard_segments = 100'000;
+      settings.kill_first = kill_first;
+    });
+    rig->sealed = 50;
+    rig->vaults_copy = false;
+    ASSERT_TRUE(rig->run_until([&] { return !host(1).disks.empty() && host(1).disks.at(0).grant; }, 20min));
+    host(0).disks.at(0).crashes = host(1).disks.at(0).crashes = true;
+    rig->run_for(30s);
+    rig->held_elsewhere_below = 50;
+  }
+
+  RigHost& host(HostId index) { return *rig->hosts[rig->settings.first_shard_place(0).host + index]; }
+  bool is_wiped() { return host(1).disks.empty() || !host(1).disks.at(0).crashes; }
+
+  std::optional<SeatRig> rig;
+};
+
+TEST_F(SpoiledCopies, OneRebuildIsEnoughThoughTheReplicaIsKilledFirstAndItsSuccessorFetchesForAWhile) {
+  begin(true);
+  rig->tamper_report = [&](Incarnation own, ReplicaReport& report) {
+    if (rig->scheduler.now() < rig->process_of(own)->granted + 10s)
+      report = {.phase = ReplicaPhase::fetching};
+  };
+  const Incarnation before = rig->seated;
+  EXPECT_TRUE(rig->run_until([&] { return is_wiped(); }, 10min));
+  rig->run_for(1min);
+  EXPECT_EQ(rig->seated.value - before.value, 1U);
+}
+
+// Its word is one of the 2f + 1, and it keeps that from each new replica for a while.
+TEST_F(SpoiledCopies, AHostileSeatCannotHaveTheReplicaRebuiltWithoutPause) {
+  begin(false);
+  std::map<Incarnation, Time> lies_until;
+  rig->tamper_report = [&](Incarnation own, ReplicaReport& report) {
+    const Time now = rig->scheduler.now();
+    const bool is_told = lies_until.contains(own) && now > lies_until.at(own);
+    if (own == rig->seated) lies_until.try_emplace(own, now + 7s);
+    if (!is_told) report.archive.held_elsewhere_below = 0;
+  };
+  const Incarnation before = rig->seated;
+  rig->run_for(10min);
+  EXPECT_LE(rig->seated.value - before.value, 4U);
+}
+
+TEST(Shards, OneIsRebuiltThoughEveryStartTakesFortySeconds) {
+  SeatRig rig([](WardenSettings& settings) { settings.period = 16min; });
+  rig.sealed = 5;
+  RigHost& second = *rig.hosts[rig.settings.first_shard_place(0).host + 1];
+  const auto is_rebuilt = [&] {
+    for (const auto& [bay, process] : second.processes)
+      second.disks.at(bay).hangs = !process.grant || rig.scheduler.now() < process.granted + 40s;
+    return rig.warden->status().shard_rebuilds > 0;
+  };
+  EXPECT_TRUE(rig.run_until(is_rebuilt, 20min));
+}
+
 TEST_F(HostileShard, ANewCopyWhoseDiskHangsEveryProcessIsWiped) {
   rig.sealed = 50;
   RigHost& second = *rig.hosts[rig.settings.first_shard_place(0).host + 1];
