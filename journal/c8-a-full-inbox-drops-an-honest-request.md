@@ -7,6 +7,7 @@
 **Fix.** A full inbox sheds all that the heaviest connection has waiting, and ends that connection. No message that was read is lost while its connection lives.
 That alone let 400 strangers, each with a little less than a gateway's request of 1,000 transfers, have the gateway closed. So the connection is taken from the account that has the
 most waiting. At a door all strangers are one account, and all gateways another. In the mesh each seat is one.
+A gateway that called while the door was joining stayed among the strangers, and was still shed. Its key is now looked up again at each greeting.
 
 **Tests.** `FullInboxes.*`, `FairInboxes.WhenFullItShedsTheHeaviestSourceAndNoOther`.
 

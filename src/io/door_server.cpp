@@ -36,6 +36,7 @@ struct DoorServer::State {
 
   struct Caller {
     PublicKey key{};
+    bool is_gateway = false;
     bool answered = false;
   };
 
@@ -62,12 +63,19 @@ struct DoorServer::State {
     const bool is_gateway = is_known(key);
     if (is_gateway) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
-    callers[caller] = {key};
+    callers[caller] = {key, is_gateway};
     by_key.emplace(key, caller);
     unanswered.insert(caller);
     limit_kernel_buffers(session.socket, kernel_buffer_bytes);
     carrier_of(caller).attach(caller, std::move(session), is_gateway ? gateways_account : strangers_account);
     logic->on_caller_up(caller, key);
+  }
+
+  // A door that is joining knows no gateway. It greets every caller again when it opens.
+  void look_up_again(CallerId id, Caller& caller) {
+    if (caller.is_gateway || !is_known(caller.key)) return;
+    caller.is_gateway = true;
+    carrier_of(id).move_to(id, gateways_account);
   }
 
   // A key's newest connections win, since its oldest may be dead without this end knowing.
@@ -151,6 +159,7 @@ const Address& DoorServer::address() const {
 void DoorServer::send(CallerId caller, FromDoor message) {
   const auto found = state_->callers.find(caller);
   if (found == state_->callers.end()) return;
+  if (std::holds_alternative<Greeting>(message)) state_->look_up_again(caller, found->second);
   if (std::holds_alternative<Answer>(message) && !std::exchange(found->second.answered, true)) {
     state_->unanswered.erase(caller);
     state_->unanswered_but_known.erase(caller);

@@ -45,6 +45,11 @@ class FullInboxes : public testing::Test, public CallerLogic {
       EXPECT_TRUE(
           run_until(loop, [&] { return sessions.size() == dials.size() && callers == dials.size(); }));
     }
+    if (opens_late) {
+      is_known = true;
+      for (CallerId caller = 1; caller <= callers; ++caller) door->send(caller, Greeting{});
+      run_for(loop, 100ms);
+    }
     const auto early = std::span(sessions).subspan(1, strangers - late_strangers);
     for (const Session& stranger : early) send(stranger, message, times);
     std::this_thread::sleep_for(1s);
@@ -64,6 +69,7 @@ class FullInboxes : public testing::Test, public CallerLogic {
   std::size_t late_strangers = 0;  // those of them that send after the gateway
   std::size_t transfers = 40;
   bool is_known = false;
+  bool opens_late = false;  // the door learns of the gateway once all have connected
   std::size_t callers = 0;
   bool has_request = false;
   bool has_marker = false;
@@ -90,6 +96,15 @@ TEST_F(FullInboxes, ShedStrangersThatAreEachLighterThanAGatewayBeforeIt) {
   late_strangers = 200;
   transfers = 1000;
   is_known = true;
+  const std::vector<Operation> reads(950, ReadAccount{});
+  EXPECT_TRUE(is_request_heard_after(1, Submit{GatewayRequest{.order = {.operations = reads}}}));
+}
+
+TEST_F(FullInboxes, ShedStrangersBeforeAGatewayThatCalledWhileTheDoorWasJoining) {
+  strangers = 400;
+  late_strangers = 200;
+  transfers = 1000;
+  opens_late = true;
   const std::vector<Operation> reads(950, ReadAccount{});
   EXPECT_TRUE(is_request_heard_after(1, Submit{GatewayRequest{.order = {.operations = reads}}}));
 }
