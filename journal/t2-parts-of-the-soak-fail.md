@@ -5,3 +5,9 @@
 **Cause.** The first is unknown. The second takes the pid from `status` without waiting for the seat to have a process.
 
 **Open.** Nothing has been tried yet.
+
+`make mutants` also fails on `leader-grace-fresh-in-relay`. Its scenario now deposes both leaders at the same instant with and without that bug, probably by the later rule against
+leaders that are too fast. The check that it breaks needs a test of its own.
+
+In `test_rebuilds_go_on_with_f_seats_silent[7-3]` the wait for rebuilds once timed out on a busy machine, although the logs show every seat rebuilt on schedule. The cause was not found.
+The harness now says what it was waiting for.
