@@ -177,8 +177,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
 - [G4: Overlapping retries of settled batches never finish](g4-retried-batches-never-finish.md)
-- [G5: Added door hosts hide the cluster from new gateways](g5-added-hosts-hide-the-cluster.md) (open)
-- [G6: One key holds up all history with costly look-ups](g6-costly-look-ups.md) (open)
+- [G5: Added door hosts hide the cluster from new gateways](g5-added-hosts-hide-the-cluster.md)
+- [G6: One key holds up all history with costly look-ups](g6-costly-look-ups.md)
 - [G7: A hostile door blocks a member's history at honest doors](g7-a-hostile-door-blocks-history.md)
 - [G8: Two doors drip a statement past its deadline](g8-a-dripped-statement.md)
 - [G9: A receipt that is asked for early is never answered](g9-an-early-receipt-is-never-answered.md)

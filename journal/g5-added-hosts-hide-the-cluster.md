@@ -4,6 +4,9 @@
 
 **Cause.** A gateway that knows no lease dials only the hosts of the genesis file (`endpoint_discovery.cpp`), and a warden places doors without regard to that.
 
-**Open.** No fix has been tried. A warden could keep one door on a host of the genesis file, and raise an alarm when it cannot.
+**Fix.** A successor goes to an address in the genesis file unless another of the seat's doors serves at one, or it has just failed there. While a seat's doors serve and none
+is at such an address, its warden raises `doors_hidden`.
 
-**Tests.** `test_added_hosts_hide_the_cluster.py`, whose case `every_seat` is expected to fail.
+**Tests.** `test_added_hosts_hide_the_cluster.py` and `AddedDoorHost.*`. The first waited for each door to move to the added host, which is the fault. It now waits for the door to be rebuilt.
+
+**Cost.** If the genesis file names one door host for a seat that runs one door, that door is rebuilt in another bay of the same host, as it was before a host was added.

@@ -4,6 +4,9 @@
 
 **Cause.** Such a look-up searches every segment (`vault/shelf.cpp`), and is charged like any other.
 
-**Open.** No fix has been tried. Look-ups should be charged by the segments that they search, and abandoned ones dropped. Capping the search would lose true verdicts.
+**Fix.** Every queue on a look-up's way is now shared by institution: the replica's open queries, its running searches, and the vault's share for each seat, which is divided by effort. A search for an id
+takes turns of 64 indexes, and a look-up that has not begun within 3 s is dropped. No search is cut short at a vault, since that would lose true verdicts.
 
-**Tests.** `CostlyLookUps.*`, with a short journal, and `SoakCostlyLookUps.*`. Their cases with id 4000 are expected to fail.
+**Tests.** `CostlyLookUps.*`, with a short journal, `SoakCostlyLookUps.*`, and `Queries.AnInstitutionWithAnyNumberOfCallersDoesNotShutAnotherOut`.
+
+**Cost.** `LookUp`, between replicas and vaults, names the institution that asked. One institution can have at most 6,144 queries open at a replica, where it had 8,192.

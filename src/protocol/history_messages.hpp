@@ -79,6 +79,7 @@ using Sought = std::variant<ChainFrom, VerdictOn>;
 struct LookUp {
   u64 query = 0;
   Sought sought;
+  InstitutionId payer = 0;  // who asked. The sender's share of a vault is divided equally among those.
 };
 
 // Each path ends at the root of the entry's own segment. It may stop short, or be empty.

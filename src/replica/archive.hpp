@@ -34,12 +34,11 @@ class Archive {
   void on_peer_down(PeerId peer);
   void on_message(PeerId peer, const HistoryMessage& message);
 
-  // ForwardedQueries has checked that the caller may see this. Each gets one Entries in reply; a copy of one
-  // that is still open gets none.
-  void on_query(CallerId caller, const WalkAccount& query) { queries_.add(caller, query); }
-  void on_query(CallerId caller, const FindVerdict& query) { queries_.add(caller, query); }
-  // The same, with a JournalRun.
-  void on_query(CallerId caller, const ReadJournal& query) { queries_.add(caller, query); }
+  // ForwardedQueries has checked that the caller may see this. Each gets one Entries or JournalRun in reply;
+  // a copy of one that is still open gets none. The work is charged to `payer`, the institution that asks.
+  void on_query(CallerId caller, const JournalQueries::Question& query, InstitutionId payer = 0) {
+    queries_.add(caller, payer, query);
+  }
 
   // Cheap when there is nothing to do. Returns when it next wants to be called.
   Time poll();

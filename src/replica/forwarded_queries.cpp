@@ -123,7 +123,7 @@ std::vector<ForwardedQueries::Admitted> ForwardedQueries::take_admitted(const Ex
     const auto institution = institution_of(item, state);
     const auto* walk = std::get_if<WalkAccount>(&item.query);
     if (institution && (walk == nullptr || institution == state.machine().ledger().owner(walk->account))) {
-      admitted.emplace_back(item.caller, item.query);
+      admitted.emplace_back(item.caller, item.query, *institution);
     } else {
       send(item.caller, empty_reply_to(item.query));
     }

@@ -15,7 +15,7 @@ namespace keelhold {
 // To the archive it looks like the callers' connections.
 class ForwardedQueries final : public CallerLinks {
  public:
-  using Admitted = std::pair<CallerId, HistoryQuery>;
+  using Admitted = std::tuple<CallerId, HistoryQuery, InstitutionId>;
 
   ForwardedQueries(const Cluster& cluster, Runtime& runtime, PeerLinks& links)
       : cluster_(cluster), runtime_(runtime), links_(links) {}

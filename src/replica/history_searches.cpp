@@ -26,9 +26,10 @@ HistorySearches::HistorySearches(const Cluster& cluster, Seat own_seat, Runtime&
       store_(store),
       reputations_(cluster, own_seat, untried_source) {}
 
-HistorySearches::Id HistorySearches::start(const Target& target, u64 place, std::function<void(Found)> done) {
-  Search& search = searches_[++last_id_] = {target, place, std::move(done)};
-  waiting_.emplace(place, last_id_);
+HistorySearches::Id HistorySearches::start(const Target& target, InstitutionId payer, u64 place,
+                                           std::function<void(Found)> done) {
+  Search& search = searches_[++last_id_] = {target, payer, place, std::move(done)};
+  payers_[payer].waiting.emplace(place, last_id_);
   wake_at(last_id_, search, runtime_.now() + longest_wait_to_start);
   return last_id_;
 }
@@ -37,7 +38,12 @@ void HistorySearches::cancel(Id id) {
   const auto search = searches_.find(id);
   if (search == searches_.end()) return;
   wakes_.erase({search->second.wake, id});
-  waiting_.erase({search->second.place, id});
+  Payer& payer = payers_.at(search->second.payer);
+  if (payer.waiting.erase({search->second.place, id}) == 0) {
+    --payer.running;
+    --running_;
+  }
+  if (payer.waiting.empty() && payer.running == 0) payers_.erase(search->second.payer);
   searches_.erase(search);
 }
 
@@ -47,29 +53,39 @@ void HistorySearches::finish(Id id, Found found) {
   done(std::move(found));
 }
 
+HistorySearches::Payer* HistorySearches::next_payer() {
+  Payer* next = nullptr;
+  for (auto& [institution, payer] : payers_) {
+    if (payer.waiting.empty() || (running_ >= most_running && payer.running > 0)) continue;
+    if (next == nullptr ||
+        std::pair(payer.running, *payer.waiting.begin()) < std::pair(next->running, *next->waiting.begin()))
+      next = &payer;
+  }
+  return next;
+}
+
 Time HistorySearches::poll(std::size_t most_steps) {
   const Time now = runtime_.now();
-  const auto can_start = [&] {
-    return !waiting_.empty() && searches_.size() - waiting_.size() < most_running;
-  };
   for (std::size_t step = 0; step < most_steps; ++step) {
     if (!wakes_.empty() && wakes_.begin()->first <= now) {
       on_due(wakes_.begin()->second);
-    } else if (can_start()) {
-      const Id id = waiting_.extract(waiting_.begin()).value().second;
+    } else if (Payer* payer = next_payer()) {
+      const Id id = payer->waiting.extract(payer->waiting.begin()).value().second;
+      ++payer->running;
+      ++running_;
       wake_at(id, searches_.at(id), never);
       search_here(id, searches_.at(id));
     } else {
       break;
     }
   }
-  if (can_start()) return now;
+  if (next_payer() != nullptr) return now;
   return wakes_.empty() ? never : wakes_.begin()->first;
 }
 
 void HistorySearches::on_due(Id id) {
   const Search& search = searches_.at(id);
-  if (waiting_.contains({search.place, id})) return finish(id, {});
+  if (payers_.at(search.payer).waiting.contains({search.place, id})) return finish(id, {});
   for (const auto& [peer, asked] : search.asked) {
     if (!asked.answered) reputations_.on_failed(asked.source, next_source_after, runtime_.now());
   }
@@ -89,10 +105,16 @@ void HistorySearches::search_here(Id id, Search& search) {
     store_.read_slice(wanted->segment, wanted->index,
                       [this, id](const Slice& slice) { judge(id, std::nullopt, slice); });
   } else {
-    store_.look_up(std::get<Sought>(search.target), [this, id](Shelf::Findings findings) {
-      judge(id, std::nullopt, std::move(findings.found));
-    });
+    look_up_here(id, {});
   }
+}
+
+void HistorySearches::look_up_here(Id id, std::vector<SegmentNumber> unsearched) {
+  const auto done = [this, id](Shelf::Findings findings) {
+    if (findings.unsearched.empty()) return judge(id, std::nullopt, std::move(findings.found));
+    if (searches_.contains(id)) look_up_here(id, std::move(findings.unsearched));
+  };
+  store_.look_up(std::get<Sought>(searches_.at(id).target), std::move(unsearched), done);
 }
 
 // One source, if it is known which segment is wanted. For an id, every shard of one seat.
@@ -144,7 +166,7 @@ void HistorySearches::move_on(Id id) {
   }
   const auto* slice = std::get_if<SliceOf>(&search.target);
   peers_.send(sources, slice ? HistoryMessage{FetchSlice{id, slice->segment, slice->index}}
-                             : HistoryMessage{LookUp{id, std::get<Sought>(search.target)}});
+                             : HistoryMessage{LookUp{id, std::get<Sought>(search.target), search.payer}});
   search.last_wait = false;
   wake_at(id, search, now + patience());
 }

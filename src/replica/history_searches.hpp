@@ -28,9 +28,10 @@ class HistorySearches {
   HistorySearches(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
                   const Neighbours& neighbours, SegmentStore& store);
 
-  // `done` is called later, once, unless the search is cancelled. In a crowd the lowest `place` starts first,
-  // and a search that has waited long finds nothing: what was begun is finished, and the rest costs no work.
-  Id start(const Target& target, u64 place, std::function<void(Found)> done);
+  // `done` is called later, once, unless the search is cancelled. In a crowd the payer with the fewest
+  // running goes first, and of its searches the one with the lowest `place`. A search that has waited long
+  // finds nothing: what was begun is finished, and the rest costs no work.
+  Id start(const Target& target, InstitutionId payer, u64 place, std::function<void(Found)> done);
   void cancel(Id id);
 
   void on_reply(PeerId peer, const LookedUp& reply);
@@ -38,7 +39,7 @@ class HistorySearches {
   Time poll(std::size_t most_steps);
 
  private:
-  static constexpr std::size_t most_running = 128;
+  static constexpr std::size_t most_running = 128;  // but each payer may always run one
   static constexpr Duration longest_wait_to_start = 1s;
   static constexpr Duration untried_source = 5ms;
   static constexpr Duration next_source_after = 100ms;
@@ -52,6 +53,7 @@ class HistorySearches {
 
   struct Search {
     Target target;
+    InstitutionId payer = 0;
     u64 place = 0;
     std::function<void(Found)> done;
     std::set<PeerId> tried;
@@ -61,9 +63,17 @@ class HistorySearches {
     Time wake = never;
   };
 
+  struct Payer {
+    std::set<std::pair<u64, Id>> waiting;  // by place
+    std::size_t running = 0;
+  };
+
+  // Null if no search may start now.
+  Payer* next_payer();
   void on_due(Id id);
   std::optional<SegmentNumber> segment_of(const Target& target) const;
   void search_here(Id id, Search& search);
+  void look_up_here(Id id, std::vector<SegmentNumber> unsearched);
   std::vector<PeerId> next_sources(const Search& search) const;
   void move_on(Id id);
   Duration patience() const;
@@ -85,7 +95,8 @@ class HistorySearches {
 
   Id last_id_ = 0;
   std::map<Id, Search> searches_;
-  std::set<std::pair<u64, Id>> waiting_;  // by place
+  std::map<InstitutionId, Payer> payers_;
+  std::size_t running_ = 0;
   std::set<std::pair<Time, Id>> wakes_;
 };
 

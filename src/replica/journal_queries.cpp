@@ -46,23 +46,27 @@ bool JournalQueries::is_open(CallerId caller, const Question& question) const {
   return known != callers_.end() && known->second.numbers.contains(number_of(question));
 }
 
-// The second half of the room is kept for callers that ask little.
-bool JournalQueries::admits(CallerId caller) const {
-  if (queries_.size() >= most_queries) return false;
+// The second half of the room is kept for callers that ask little. However many callers a payer has, it
+// leaves a third as much room as it takes.
+bool JournalQueries::admits(CallerId caller, InstitutionId payer) const {
+  const auto open = open_by_payer_.find(payer);
+  if ((open != open_by_payer_.end() ? open->second : 0) >= 3 * (most_queries - queries_.size())) return false;
   const auto known = callers_.find(caller);
   if (known == callers_.end()) return true;
   return known->second.numbers.size() <
          (queries_.size() < most_queries / 2 ? queries_per_caller : started_in_a_crowd);
 }
 
-void JournalQueries::add(CallerId caller, const Question& question) {
+void JournalQueries::add(CallerId caller, InstitutionId payer, const Question& question) {
   if (is_open(caller, question)) return;
-  if (!admits(caller)) return send(caller, question, {}, {});
+  if (!admits(caller, payer)) return send(caller, question, {}, {});
   const Id id = ++last_id_;
   const u64 journal_size = journal_size_for(question);
-  Query& query = queries_.emplace(id, Query{caller, question, journal_size, {segment_entries_, journal_size}})
-                     .first->second;
+  Query& query =
+      queries_.emplace(id, Query{caller, payer, question, journal_size, {segment_entries_, journal_size}})
+          .first->second;
   set_deadline(id, query, runtime_.now() + lifetime);
+  ++open_by_payer_[payer];
   callers_[caller].numbers.insert(number_of(question));
   callers_[caller].waiting.insert(id);
   start_waiting(caller);
@@ -96,6 +100,7 @@ void JournalQueries::reply(Id id) {
   deadlines_.erase({query.deadline, id});
   ahead_.erase({query.journal_size, id});
   if (query.search) searches_.cancel(*query.search);
+  if (--open_by_payer_.at(query.payer) == 0) open_by_payer_.erase(query.payer);
   Caller& caller = callers_.at(query.caller);
   caller.numbers.erase(number_of(query.question));
   caller.waiting.erase(id);
@@ -228,14 +233,14 @@ JournalQueries::Next JournalQueries::search(Id id, const HistorySearches::Target
   // One that has something to show loses nothing by waiting. Long walks would otherwise hold every place.
   if (!asking.proved.empty() && std::holds_alternative<WalkAccount>(asking.question))
     asking.place = ++last_place_;
-  asking.search =
-      searches_.start(target, *asking.place, [this, id, use = std::move(use)](HistorySearches::Found found) {
-        Query& query = queries_.at(id);
-        query.search.reset();
-        if (found.entries.empty() && !found.slice) return reply(id);
-        use(query, std::move(found));
-        ready_.push_back(id);
-      });
+  asking.search = searches_.start(target, asking.payer, *asking.place,
+                                  [this, id, use = std::move(use)](HistorySearches::Found found) {
+                                    Query& query = queries_.at(id);
+                                    query.search.reset();
+                                    if (found.entries.empty() && !found.slice) return reply(id);
+                                    use(query, std::move(found));
+                                    ready_.push_back(id);
+                                  });
   return Next::wait;
 }
 

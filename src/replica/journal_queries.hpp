@@ -16,7 +16,7 @@ class JournalQueries {
   JournalQueries(const Cluster& cluster, Runtime& runtime, CallerLinks& callers, HistorySearches& searches);
 
   void on_state(const Journal& journal) { journal_ = &journal; }
-  void add(CallerId caller, const Question& question);
+  void add(CallerId caller, InstitutionId payer, const Question& question);
 
   void work(std::size_t most_steps);
   Time next_wake();
@@ -38,6 +38,7 @@ class JournalQueries {
 
   struct Query {
     CallerId caller = 0;
+    InstitutionId payer = 0;
     Question question;
     u64 journal_size = 0;  // that the replica must have reached
     JournalProver prover;
@@ -61,7 +62,7 @@ class JournalQueries {
   enum class Next : u8 { step, wait, reply };
 
   bool is_open(CallerId caller, const Question& question) const;
-  bool admits(CallerId caller) const;
+  bool admits(CallerId caller, InstitutionId payer) const;
   void start_waiting(CallerId caller);
   void set_deadline(Id id, Query& query, Time deadline);
   void reply(Id id);
@@ -89,6 +90,7 @@ class JournalQueries {
   u64 last_place_ = 0;
   std::map<Id, Query> queries_;
   std::map<CallerId, Caller> callers_;
+  std::map<InstitutionId, std::size_t> open_by_payer_;
   std::deque<Id> ready_;
   std::set<std::pair<u64, Id>> ahead_;  // of execution, by journal size
   std::set<std::pair<Time, Id>> deadlines_;

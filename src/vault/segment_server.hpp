@@ -6,7 +6,8 @@
 namespace keelhold {
 
 // Serves a store to peers. Each seat has its own share, so a greedy one delays only itself, and has one
-// for copying and one for look-ups, so a statement never waits behind a rebuild.
+// for copying and one for look-ups, so a statement never waits behind a rebuild. The latter is divided
+// by effort among the institutions for which the seat asks, so a greedy one of those delays only itself too.
 class SegmentServer {
  public:
   struct Rates {  // for each seat
@@ -25,22 +26,38 @@ class SegmentServer {
  private:
   static constexpr std::size_t waiting_per_share = 512;
   static constexpr std::size_t jobs_per_share = 3;
+  // By then the query that caused a look-up has had its reply: see JournalQueries.
+  static constexpr Duration abandoned_after = 3s;
 
   struct Waiting {
     PeerId peer = 0;
     std::variant<FetchSlice, LookUp> request;
+    Time arrived;
+    std::vector<SegmentNumber> unsearched;  // of a look-up that has begun
+  };
+
+  // One institution's look-ups, or all of the copying.
+  struct Flow {
+    std::deque<Waiting> waiting;
+    std::size_t jobs = 0;
+    u64 spent = 0;  // effort, counted on from where the share's clock stood when the flow began
   };
 
   struct Share {
     Pace pace;
-    std::deque<Waiting> waiting;
+    std::map<InstitutionId, Flow> flows;
+    std::size_t waiting = 0;
     std::size_t jobs = 0;
+    u64 clock = 0;  // what the flow that was served last had spent before
   };
 
-  bool enqueue(std::vector<Share>& shares, const Waiting& waiting);
+  void enqueue(std::vector<Share>& shares, InstitutionId payer, Waiting waiting);
+  void shed(Share& share);
+  void refuse(const Waiting& waiting);
+  void end_job(Share& share, InstitutionId payer);
   Time serve_all(std::vector<Share>& shares);
-  void serve(Share& share, PeerId peer, const FetchSlice& request);
-  void serve(Share& share, PeerId peer, const LookUp& request);
+  void serve(Share& share, const Waiting& waiting, const FetchSlice& request);
+  void serve(Share& share, const Waiting& waiting, const LookUp& request);
 
   Seat seat_;
   u64 price_for_replicas_;
@@ -50,7 +67,6 @@ class SegmentServer {
   SegmentStore& store_;
   std::vector<Share> copying_;  // by seat
   std::vector<Share> looking_up_;
-  std::size_t waiting_ = 0;
 };
 
 }  // namespace keelhold

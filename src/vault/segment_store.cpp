@@ -173,9 +173,13 @@ void SegmentStore::suspect(SegmentNumber number) {
   unchecked_.insert(number);
 }
 
-void SegmentStore::look_up(const Sought& sought, std::function<void(Shelf::Findings)> done) {
+void SegmentStore::look_up(const Sought& sought, std::vector<SegmentNumber> unsearched,
+                           std::function<void(Shelf::Findings)> done) {
   runtime_.run(
-      settings_.look_up_queue, [shelf = shelf_, sought] { return shelf->look_up(sought); },
+      settings_.look_up_queue,
+      [shelf = shelf_, sought, unsearched = std::move(unsearched)] {
+        return shelf->look_up(sought, unsearched);
+      },
       [this, done = std::move(done)](Shelf::Findings findings) {
         const auto wrong = std::ranges::find_if(findings.found, [&](const Finding& finding) {
           const auto root = root_of_(finding.proven.position / layout().entries);

@@ -53,8 +53,9 @@ class SegmentStore {
   // No longer held, until it has been checked again.
   void suspect(SegmentNumber number);
 
-  // Stops short of any entry that contradicts a known root.
-  void look_up(const Sought& sought, std::function<void(Shelf::Findings)> done);
+  // Stops short of any entry that contradicts a known root. One turn: see Shelf::look_up().
+  void look_up(const Sought& sought, std::vector<SegmentNumber> unsearched,
+               std::function<void(Shelf::Findings)> done);
   // Unchecked. Its entries are empty if they cannot be read.
   void read_slice(SegmentNumber number, u32 index, std::function<void(Slice)> done);
   // The same, with checksums, and also from a damaged file.

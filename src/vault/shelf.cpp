@@ -147,8 +147,10 @@ Expected<Slice> Shelf::slice_as_is(SegmentNumber number, u32 index) {
   return open(number).map([&](const SegmentReader& reader) { return reader.slice_as_is(index); });
 }
 
-Shelf::Findings Shelf::look_up(const Sought& sought) {
-  return std::visit([&](const auto& what) { return seek(what); }, sought);
+Shelf::Findings Shelf::look_up(const Sought& sought, std::vector<SegmentNumber> unsearched) {
+  const auto* wanted = std::get_if<VerdictOn>(&sought);
+  if (wanted == nullptr) return seek(std::get<ChainFrom>(sought));
+  return seek(*wanted, unsearched.empty() ? candidates_for(*wanted) : std::move(unsearched));
 }
 
 bool Shelf::prove_into(Findings& findings, Position position) {
@@ -174,7 +176,7 @@ Shelf::Findings Shelf::seek(const ChainFrom& chain) {
   return findings;
 }
 
-Shelf::Findings Shelf::seek(const VerdictOn& wanted) {
+std::vector<SegmentNumber> Shelf::candidates_for(const VerdictOn& wanted) {
   for (const SegmentNumber number : newest_staged()) staged_image(number);
   // In this order, so that a file which moves from the one directory to the other meanwhile is not missed.
   const std::vector<SegmentNumber> unchecked = skimmed_.candidates(wanted);
@@ -182,8 +184,16 @@ Shelf::Findings Shelf::seek(const VerdictOn& wanted) {
   for (const SegmentNumber number : unchecked) {
     if (std::ranges::count(candidates, number) == 0) candidates.push_back(number);
   }
+  return candidates;
+}
+
+Shelf::Findings Shelf::seek(const VerdictOn& wanted, std::vector<SegmentNumber> candidates) {
   Findings findings;
   for (const SegmentNumber number : candidates) {
+    if (findings.effort == searched_per_turn) {
+      findings.unsearched.assign(candidates.begin() + searched_per_turn, candidates.end());
+      break;
+    }
     ++findings.effort;
     const auto offset =
         open(number).and_then([&](const SegmentReader& reader) { return reader.find(wanted); });

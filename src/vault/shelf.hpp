@@ -19,7 +19,8 @@ class Shelf {
   struct Findings {
     std::vector<Finding> found;
     std::optional<SegmentNumber> unreadable;
-    u64 effort = 0;  // entries proved and indexes searched
+    u64 effort = 0;                         // entries proved and indexes searched
+    std::vector<SegmentNumber> unsearched;  // the search for an id is not over: these are left
   };
 
   struct Checked {
@@ -51,13 +52,16 @@ class Shelf {
   // What remove() recorded, if this is the name of that file.
   static std::optional<SegmentNumber> dropped_below(std::string_view name);
 
-  Findings look_up(const Sought& sought);
+  // A search for an id takes turns, so that a long one holds up no other. To go on, pass what the last turn
+  // left unsearched.
+  Findings look_up(const Sought& sought, std::vector<SegmentNumber> unsearched = {});
   Expected<Slice> slice(SegmentNumber number, u32 index);
   Expected<Slice> slice_as_is(SegmentNumber number, u32 index);
 
  private:
   // A search waits for no more of the staged segments than this, however far the disk has fallen behind.
   static constexpr std::size_t staged_searched = 4;
+  static constexpr std::size_t searched_per_turn = 64;
   // An unchecked file may name any number of gateways.
   static constexpr std::size_t most_skimmed_rows = 2'000'000;
 
@@ -74,7 +78,8 @@ class Shelf {
   Expected<SegmentReader> open(SegmentNumber number);
   bool prove_into(Findings& findings, Position position);
   Findings seek(const ChainFrom& chain);
-  Findings seek(const VerdictOn& wanted);
+  std::vector<SegmentNumber> candidates_for(const VerdictOn& wanted);
+  Findings seek(const VerdictOn& wanted, std::vector<SegmentNumber> candidates);
 
   SegmentLayout layout_;
   Files& files_;

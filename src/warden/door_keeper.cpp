@@ -17,6 +17,9 @@ void DoorKeeper::decide() {
   std::erase_if(bays, [&](const DoorBay& bay) { return pool_.condition(bay.disk) == Condition::wiped; });
   wipe_leftovers();
   for (u16 door = 0; door < settings_.doors; ++door) tend(door);
+  const bool is_hidden = std::ranges::any_of(bays, [&](const DoorBay& bay) { return serves(bay); }) &&
+                         std::ranges::none_of(bays, [&](const DoorBay& bay) { return is_found(bay); });
+  if (!is_hidden) last_unhidden_ = runtime_.now();
   for (DoorBay& bay : bays) {
     if (bay.disk.is_ordered_to<Wipe>() || bay.door >= settings_.doors) pool_.wipe(bay.disk);
     pool_.grant(bay.disk, Role::door);
@@ -34,6 +37,11 @@ DoorKeeper::Processes DoorKeeper::processes_of(u16 door) const {
 bool DoorKeeper::serves(const DoorBay& bay) const {
   const DoorReport* report = pool_.door_report(bay.disk);
   return report != nullptr && report->serving;
+}
+
+// By a gateway that knows no lease.
+bool DoorKeeper::is_found(const DoorBay& bay) const {
+  return !bay.disk.is_ordered_to<Wipe>() && serves(bay) && is_in_genesis(bay.disk.place);
 }
 
 // Such as an earlier warden's doors leave. Nothing on a door host is worth keeping.
@@ -135,11 +143,14 @@ void DoorKeeper::start(u16 door) {
                 settings_.hosts[place->host].name);
 }
 
-// Where this door has not failed, or did longest ago; then not beside its predecessor; then on the host with
-// the fewest doors.
+// Where this door has not failed, or did longest ago; then where the seat keeps a door at an address in the
+// genesis file; then not beside its predecessor; then on the host with the fewest doors.
 std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
   std::optional<Place> best;
-  std::tuple<std::ptrdiff_t, bool, std::ptrdiff_t> best_rank;
+  std::tuple<std::ptrdiff_t, bool, bool, std::ptrdiff_t> best_rank;
+  const bool another_is_found = std::ranges::any_of(state_.doors.bays, [&](const DoorBay& bay) {
+    return bay.door != door && is_found(bay) && processes_of(bay.door).back() == &bay;
+  });
   const std::vector<HostId>& failed_on = health_[door].failed_on;
   for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
     const std::optional<Place> place = pool_.free_place(host, Role::door);
@@ -149,6 +160,7 @@ std::optional<Place> DoorKeeper::fresh_place(u16 door) const {
     };
     const auto is_predecessor = [&](const DoorBay& bay) { return is_here(bay) && bay.door == door; };
     const std::tuple rank(failed_on.end() - std::ranges::find(failed_on, host),
+                          !another_is_found && !is_in_genesis(*place),
                           std::ranges::any_of(state_.doors.bays, is_predecessor),
                           std::ranges::count_if(state_.doors.bays, is_here));
     if (best && rank >= best_rank) continue;
@@ -171,6 +183,8 @@ void DoorKeeper::send_drains(WardenLinks& links) {
 
 void DoorKeeper::describe(WardenStatus& status) const {
   const Time now = runtime_.now();
+  if (now > last_unhidden_ + alarm_delay)
+    status.alarms.push_back({"doors_hidden", "no door serves at an address in the genesis file"});
   for (u16 door = 0; door < settings_.doors; ++door) {
     const Processes processes = processes_of(door);
     const auto alarm = [&](const char* name, std::string_view detail) {

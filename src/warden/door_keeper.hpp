@@ -36,6 +36,7 @@ class DoorKeeper : Keeper {
 
   Processes processes_of(u16 door) const;
   bool serves(const DoorBay& bay) const;
+  bool is_found(const DoorBay& bay) const;
   void wipe_leftovers();
   void tend(u16 door);
   std::optional<std::string> fault_of(const DoorBay& bay, bool is_newest) const;
@@ -45,6 +46,7 @@ class DoorKeeper : Keeper {
   std::optional<Place> fresh_place(u16 door) const;
 
   Time opened_ = runtime_.now();
+  Time last_unhidden_ = opened_;
   std::vector<Health> health_ = std::vector<Health>(settings_.doors, Health{.served = opened_});
   std::vector<Time> last_in_service_ = std::vector<Time>(settings_.doors, opened_);
 };

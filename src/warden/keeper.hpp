@@ -17,12 +17,19 @@ class Keeper {
         pool_(pool),
         watch_(watch),
         schedule_(settings, cluster.seats()),
-        faults_(cluster.f()) {}
+        faults_(cluster.f()),
+        charter_(cluster.genesis().seats.at(settings.seat)) {}
 
  protected:
   // Other seats may have more than this one has found bays for.
   u32 shards_of_a_seat() const {
     return std::max(state_.shard_count, static_cast<u32>(watch_.sealed() / settings_.shard_segments + 1));
+  }
+
+  // A gateway that has nothing but the genesis file looks for the seat there.
+  bool is_in_genesis(Place place) const {
+    const Address door = settings_.hosts[place.host].addresses_of(place.bay).door;
+    return std::ranges::count(charter_.entry_hosts(), door, &HostAddresses::door) > 0;
   }
 
   const WardenSettings& settings_;
@@ -32,6 +39,7 @@ class Keeper {
   RosterWatch& watch_;
   const Schedule schedule_;
   const std::size_t faults_;  // f
+  const SeatCharter& charter_;
 };
 
 }  // namespace keelhold

@@ -230,6 +230,26 @@ TEST_F(Queries, DamageMetByAQueryIsBypassedAndRepairedAtOnce) {
   EXPECT_EQ(vaults[0]->vault.report().repaired, 1U);
 }
 
+TEST_F(Queries, AnInstitutionWithAnyNumberOfCallersDoesNotShutAnotherOut) {
+  settle(30 * segment_entries + 3);
+  ReplicaProcess& door = *replicas[0];
+  constexpr u64 flood = 20'000;
+  for (u64 query = 0; query < flood; ++query)
+    door.archive.on_query(100 + query, FindVerdict{query, 0, u64{1} << 60, entries.size()}, 7);
+  door.runtime.wake();
+  scheduler.run_for(50ms);
+  for (u64 query = 0; query < flood; ++query)
+    door.archive.on_query(100 + flood + query, FindVerdict{query, 0, u64{1} << 60, entries.size()}, 7);
+  door.replies.clear();
+  door.archive.on_query(1, FindVerdict{flood, entries[0].gateway, entries[0].id, entries.size()}, 8);
+  door.runtime.wake();
+  scheduler.run_for(4s);
+  const auto honest = std::ranges::find(door.replies, flood,
+                                        [](const FromDoor& one) { return std::get<Entries>(one).query; });
+  ASSERT_NE(honest, door.replies.end());
+  EXPECT_EQ(std::get<Entries>(*honest).entries.size(), 1U);
+}
+
 TEST_F(Queries, AFloodGetsOneReplyEachAndDoesNotShutOthersOut) {
   settle(30 * segment_entries + 3);
   ReplicaProcess& door = *replicas[0];

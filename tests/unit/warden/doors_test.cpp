@@ -60,6 +60,45 @@ TEST_F(DoorKeeping, EachMovesToAnotherHostAndVariantEveryPeriodAndNeverStopsServ
   }
 }
 
+// The genesis file names two hosts with one bay each, and a third has been added.
+class AddedDoorHost : public testing::TestWithParam<u16> {
+ protected:
+  static constexpr HostId named = 6;
+
+  bool serves_where_named() const {
+    return std::ranges::any_of(rig.warden->status().doors, [](const DoorStatus& door) {
+      return door.process.door && door.process.door->serving && door.process.place.host <= named + 1;
+    });
+  }
+
+  SeatRig rig{[](WardenSettings& settings) {
+                settings.doors = GetParam();
+                settings.hosts[named].bays = settings.hosts[named + 1].bays = 1;
+                settings.hosts.push_back({"added", Role::door, {{0x0a636363, 7400}, {0x0a636363, 7500}}, 3});
+              },
+              2};
+};
+
+TEST_P(AddedDoorHost, OneDoorAlwaysStaysAtAnAddressInTheGenesisFile) {
+  ASSERT_TRUE(rig.run_until([&] { return serves_where_named(); }, 1s));
+  EXPECT_FALSE(rig.run_until([&] { return !serves_where_named(); }, 130s));
+  EXPECT_GE(rig.warden->status().door_rebuilds, 6U * GetParam());
+  EXPECT_TRUE(rig.warden->status().alarms.empty());
+}
+
+TEST_P(AddedDoorHost, WhileNoneCanAnAlarmSaysSo) {
+  rig.run_for(1s);
+  for (const HostId host : {named, HostId{named + 1}}) rig.hosts[host]->power_off();
+  EXPECT_TRUE(rig.run_until([&] { return rig.has_alarm("doors_hidden"); }, 15s));
+  rig.run_for(40s);
+  EXPECT_FALSE(rig.has_alarm("door_down"));
+  EXPECT_TRUE(rig.has_alarm("doors_hidden"));
+  rig.hosts[named]->power_on();
+  EXPECT_TRUE(rig.run_until([&] { return serves_where_named() && !rig.has_alarm("doors_hidden"); }, 25s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Doors, AddedDoorHost, testing::Values(1, 2, 3));
+
 TEST_F(DoorKeeping, APredecessorIsToldItsSuccessorWhichHasAnotherSlot) {
   const DoorStatus old = status()[0];
   ASSERT_TRUE(rig.run_until([&] { return process_of(old).draining; }, 10s));
