@@ -10,7 +10,8 @@ struct RunOptions {
   std::filesystem::path timeline;
   std::size_t threads = 0;      // at least; zero: enough for the calls, within the cores
   double calls_per_second = 0;  // at most, if that is known
-  bool is_impatient = false;    // see Impatience
+  // See Impatience, and `--impatient` in src/cli/bench.cpp for why it is off and when to turn it on.
+  bool is_impatient = false;
   Part part;
   std::optional<Time> start;  // if none, as soon as the gateways are connected
 };

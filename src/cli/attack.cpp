@@ -300,15 +300,27 @@ Action attack_command(CLI::App& command) {
   auto options = std::make_shared<Options>();
   command.add_option("--dir", options->directory, "The directory of a cluster that was made with --drill");
   command.add_option("--seat", options->seat, "A seat's number, or `leader`");
+  // Keeps one seat hostile through its rebuilds. Off, so that a drill shows a rebuild ending the attack; turn
+  // it on to play an attacker who owns a seat for long. No gain was measured. See
+  // journal/attacks-that-won.md.
   command.add_flag("--persist", options->persist,
                    "Keep running, and take over each successor once it votes or serves");
+  // Plays the attacker who collects one seat's keys after another. Off, because it runs until it is stopped;
+  // turn it on to test the window of vulnerability. No gain was measured. See
+  // journal/an-attacker-who-moves.md.
   command
       .add_flag("--roam", options->roam,
                 "Keep running, and move to the next seat as soon as the window of vulnerability allows")
       ->excludes("--persist")
       ->needs("--seat");
+  // Lets more than f seats' doors be hostile while their replicas stay honest. Off, because a seat's attacker
+  // has both; turn it on to test that doors need no trust. No gain was measured. See
+  // journal/a-lane-for-every-door.md.
   command.add_flag("--only-doors", options->only_doors, "Take the seat's doors, and leave its replica alone")
       ->needs("--seat");
+  // These three only print: whether an attack really acts, and which kinds there are. They are off because
+  // the command is there to attack; turn one on to see that. No gain was measured, and no journal entry is
+  // about them.
   command.add_flag("--acts", options->acts, "Only count the hostile acts of the seat's present processes");
   command.add_flag("--list", options->list, "Print the kinds for a seat");
   command
@@ -319,9 +331,13 @@ Action attack_command(CLI::App& command) {
       .add_option("--from-gateway", options->from_gateway,
                   "Instead of a seat, steal the gateway keys from this one on")
       ->excludes("--seat");
+  // Only prints: see `--acts`.
   command.add_flag("--list-gateways", options->list_gateways, "Print the kinds for stolen gateway keys");
   std::vector<std::string> defences;
   for (const attack::Kind& design : attack::all_textbook_designs()) defences.emplace_back(design.name);
+  // Shows what a defence is worth, by taking it away, so it is off except in such a drill. Without
+  // `early-votes` answers stopped for 22 s, against 45 ms; without `leader-watch` p99 was 860 ms, and without
+  // `lanes` 28 s, against 23 ms. See docs/internals/drills.md, and journal/lanes-or-through-the-leader.md.
   command
       .add_option(
           "--without", options->without,

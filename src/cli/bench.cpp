@@ -205,6 +205,10 @@ Action bench_command(CLI::App& command) {
           ->needs(start);
   parts->needs(
       command.add_option("--part", options->run.part.index, "Which of them this is, from 0")->needs(parts));
+  // Shows what the gateways' restraint is worth, and gains nothing. It is off because resending adds load in
+  // a stall: 1.23 sends a request and a p99 of 573 ms in the drill, against 1.07 and 118 ms for Keelhold with
+  // all its defences. Turn it on only for that drill. See docs/internals/drills.md, and
+  // journal/choosing-a-door.md.
   command.add_flag("--impatient", options->run.is_impatient,
                    "For a drill: resend to every seat on a fixed timer, as PBFT's clients do");
   return [options](Output& output) { return run(*options, output); };

@@ -23,6 +23,8 @@ struct Command {
 };
 
 void add_json_flag(CLI::App& command) {
+  // Gives output that a program can read. Off, because people read prose more easily; turn it on in a script.
+  // No gain was measured, and no journal entry is about it.
   command.add_flag("--json")->description("Print one JSON object, and nothing else, on standard output");
   for (CLI::App* nested : command.get_subcommands({})) add_json_flag(*nested);
 }

@@ -135,6 +135,9 @@ Action outbox_command(CLI::App& command) {
     if (verb == Verb::list) return;
     auto* which = sub->add_option_group("Which payments")->require_option(1);
     which->add_option("--id", options->ids, "As `keelhold outbox list` shows them");
+    // Saves naming each id. Off, because each held payment needs a decision; turn it on when `outbox list`
+    // has been checked, and one decision fits all. No gain was measured. See
+    // journal/one-gateway-one-outbox.md.
     which->add_flag("--all", options->all, "Every one that is held back");
   };
   add(Verb::list, "list", "Show the payments that are held back");

@@ -191,6 +191,9 @@ Action recover_command(CLI::App& command) {
       .add_option("--vault", options->vaults,
                   "The same for a vault host's disks, of which only segments are read")
       ->type_name("SEAT=DIR");
+  // Lets a recovery go on where the disks prove too little. How often that is needed was not measured. It is
+  // off because a trusted liar can mint money. Turn it on when `recover` asks, for a seat that is known not
+  // to have been broken into. See journal/what-recover-promises.md.
   command.add_option("--trust-seat", options->trusted, "Believe this seat where nothing can be proved");
   command.add_option("--ignore-seat", options->ignored, "Leave this seat's disks out; repeat it");
   CLI::Option* into =
@@ -198,9 +201,14 @@ Action recover_command(CLI::App& command) {
   into->needs(
       command.add_option("--plan", options->plan, "The new cluster's machines and keys, as for `deploy`")
           ->needs(into));
+  // Shows the findings and changes nothing. Off, because the command is there to recover; turn it on first,
+  // and before signing a founding motion. No gain was measured. See journal/recovering.md.
   command.add_flag("--examine", options->only_examine, "Only say what would be recovered")->excludes(into);
   command.add_option("--motion", options->motion, "Fail unless this founding motion has the same findings")
       ->needs("--examine");
+  // Lets a recovery use a damaged log, which may be the last copy. How much that saves was not measured. It
+  // is off because the damage may hide a saved transfer. Turn it on when no better copy of the disk can be
+  // had, and `--examine` has been read. See journal/recovering-from-damaged-logs.md.
   command.add_flag("--accept-damage", options->accept_damage,
                    "Go on although a damaged log may hide a saved transfer");
   command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");

@@ -204,12 +204,21 @@ Action up_command(CLI::App& command) {
                      "Bytes a second that a vault shard copies (50MB, less with many shards); 0 is no limit");
   command.add_option("--segment-bits", options->segment_bits, "A segment has 2^this entries (16)")
       ->check(CLI::Range(4, 18));
+  // Gets an intruder out a second or two sooner. Off, because the seat is empty meanwhile; turn it on only to
+  // compare. The figures are at WardenSettings::kill_first, and in journal/successor-first.md.
   command.add_flag("--kill-first,!--successor-first", options->kill_first,
                    "Kill a replica before its successor starts, for comparison");
   command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");
+  // Lets `attack` take seats over. Off, because these images have a back door; turn it on only for a drill.
+  // No gain was measured. See ClusterPlan::drill, and journal/attacks-that-won.md.
   command.add_flag("--drill", options->drill, "Use images that `attack` can take over");
+  // This lets a trial run where bubblewrap does not work. Off, because an intruder could then outlast a
+  // rebuild; turn it on only for such a trial. No gain was measured. See AgentConfig::allow_no_sandbox, and
+  // journal/sandbox.md.
   command.add_flag("--allow-no-sandbox", options->allow_no_sandbox,
                    "Serve even if bubblewrap does not work here. For trials only");
+  // Frees the terminal. Off, so that no cluster is left running unawares; turn it on in a script. No gain was
+  // measured, and no journal entry is about it.
   command.add_flag("--detach", options->detach, "Return once the cluster serves, and leave it running");
   return [options](Output& output) { return up(*options, output); };
 }

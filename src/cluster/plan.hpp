@@ -45,14 +45,25 @@ struct ClusterPlan {
   u64 history_bytes = 0;
   Time created;  // whole seconds
 
-  bool one_machine = false;  // so `up` may run all of it
+  // Lets `up` run the whole cluster, and makes its shards share one machine's copy rate. The gain was not
+  // measured. It is off because seats on one machine fail together. `up` and `demo` turn it on; do not set it
+  // in a deployment's plan. No journal entry is about it; journal/copying-history.md is about the copy rate.
+  bool one_machine = false;
+  // Approves images that `keelhold attack` can take over, so that attacks are played with a replica's real
+  // keys. That is a means of testing, with no gain to measure. It is off because those images have a back
+  // door. Turn it on for a drill, never for real money. See journal/attacks-that-won.md.
   bool drill = false;
-  bool allow_no_sandbox = false;  // goes into every agent's configuration
+  // Goes into every agent's configuration, and lets a trial run where bubblewrap does not work. Off, because
+  // an intruder could then outlast a rebuild; turn it on only for such a trial. No gain was measured. See
+  // AgentConfig::allow_no_sandbox, and journal/sandbox.md.
+  bool allow_no_sandbox = false;
 
   // These may change in a cluster's life.
   Duration rebuild_period = 16min;
   // By default, enough to copy a shard in half the time there is; on one machine, what transfers can spare.
   std::optional<u64> copy_bytes_per_second;
+  // Gets an intruder out a second or two sooner. Off, because the seat is empty meanwhile; turn it on only to
+  // compare. The figures are at WardenSettings::kill_first, and in journal/successor-first.md.
   bool kill_first = false;
 };
 

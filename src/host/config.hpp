@@ -15,7 +15,10 @@ struct NetworkConfig {
   std::vector<Address> more_vaults;    // likewise, of their first bays
   std::vector<Address> more_doors;     // likewise, of each bay
   std::vector<Address> archive;        // this seat's S3 service
-  bool drill = false;                  // attacks call the doors, and listen on a port of their own
+  // Lets a process call the doors and listen on a port of its own, as a drill's attacks must. No gain was
+  // measured. It is off because an intruder could do the same. Turn it on only with drill images, as
+  // ClusterPlan::drill does. See journal/attacks-that-won.md and journal/limits-without-privileges.md.
+  bool drill = false;
 };
 
 // An agent's configuration file. Its key and the host's disks are in the same directory.
@@ -27,8 +30,12 @@ struct AgentConfig {
   Address listen;
   std::filesystem::path genesis;
   std::filesystem::path images;
-  bool allow_no_sandbox = false;  // otherwise the agent does not start where the sandbox does not work
-  ResourceLimits limits;          // of each process
+  // Lets the agent serve where bubblewrap does not work, and where it would otherwise not start. What that
+  // saves was not measured. It is off because a replica that is broken into would have all its agent's
+  // rights, and could outlast its rebuild. Turn it on only for a trial on a machine without unprivileged user
+  // namespaces. See journal/sandbox.md.
+  bool allow_no_sandbox = false;
+  ResourceLimits limits;  // of each process
   NetworkConfig network;
 };
 

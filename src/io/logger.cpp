@@ -53,6 +53,9 @@ Logger::Logger(LogSource source) : state_(new State{std::move(source)}) {
                                              state_->writer, spdlog::async_overflow_policy::overrun_oldest);
   state_->logger->set_pattern(state_->source.through_agent ? "%l %v" : json_pattern,
                               spdlog::pattern_time_type::utc);
+  // Adds debug lines. Off, because they bury the others, and a full queue drops the oldest; turn it on while
+  // looking for a fault. Neither gain nor cost was measured. No journal entry is about it;
+  // journal/monitoring.md is the nearest.
   if (std::getenv("KEELHOLD_DEBUG") != nullptr) state_->logger->set_level(spdlog::level::debug);
 }
 

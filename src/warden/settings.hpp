@@ -32,7 +32,10 @@ struct WardenSettings {
   Duration period = 16min;
   Time origin;  // seat s has its first turn (s + 1) / seats of a period after this
 
-  // Kills a replica before its successor starts. That uses up one of the f faults while it lasts.
+  // Kills a replica before its successor starts. That gets an intruder out a second or two sooner: at peak
+  // the successor voted after 1.1 s, against 2.2 s. It is off because the empty seat uses up one of the f
+  // faults: with another seat silent, answers stopped for 1,417 ms, against 99 ms. Turn it on only to compare
+  // the two orders. See journal/successor-first.md.
   bool kill_first = false;
 
   SegmentNumber shard_segments = 400;  // shard i keeps [i, i + 1) times this; fixed for a cluster's life

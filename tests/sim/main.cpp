@@ -81,7 +81,13 @@ int run(int argc, char** argv) {
   CLI::Option* one = what->add_option("--seed", seed, "Replay one seed, with its log");
   what->add_option("--seeds", range, "Run every seed of A..B");
   CLI::Option* day = what->add_option("--day", seed, "An attacker holds one seat for a day; from this seed");
+  // Shows all that was sent. Off, because the log gets very long; turn it on when a seed's log is not enough.
+  // No gain was measured. See journal/simulator.md.
   app.add_flag("--messages", messages, "Log every message too")->needs(one);
+  // Each of these spends a search on one kind of run, and so finds its faults sooner; by how much was not
+  // measured. They are off because they leave the other kinds unchecked. Turn one on to hunt such a fault or
+  // a mutant. See journal/the-moving-attacker.md, wrong-clocks.md, what-recover-promises.md and
+  // a-stolen-warden.md, in that order.
   app.add_flag("--only-moving", campaign.only_moving, "Skip the seeds that have no moving attacker");
   app.add_flag("--only-clocks", campaign.only_clocks, "Skip the seeds in which no clock steps");
   app.add_flag("--only-drills", campaign.only_drills, "Skip the seeds that never run `recover`");

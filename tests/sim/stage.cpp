@@ -5,6 +5,8 @@
 namespace keelhold::sim {
 
 Verbosity verbosity_from_environment() {
+  // Shows a scenario's log, and at 2 its messages. Off, because that is long; turn it on when a scenario
+  // fails. No gain was measured. See journal/simulator.md.
   const char* level = std::getenv("KEELHOLD_LOG");
   return level == nullptr                 ? Verbosity::quiet
          : level == std::string_view("2") ? Verbosity::messages

@@ -304,6 +304,8 @@ T decode_hex(const std::string& text) {
 
 TEST(ReceiptVectors, EachGetsItsVerdict) {
   const Json fresh = VectorWriter().write();
+  // Saves writing the vectors by hand. Off, or the test would bless any change; turn it on once after
+  // changing the receipt's format on purpose. No gain was measured. See journal/receipts-expire.md.
   if (std::getenv("KEELHOLD_WRITE_VECTORS") != nullptr)
     std::ofstream(RECEIPT_VECTORS) << fresh.dump(1) << '\n';
   const Json vectors = Json::parse(std::ifstream(RECEIPT_VECTORS));
