@@ -124,6 +124,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W22: A recovery makes a good outbox read as behind](w22-a-recovery-makes-a-good-outbox-read-as-behind.md)
 - [W23: A release after `recover` pays a key twice](w23-a-release-after-recover-pays-a-key-twice.md)
 - [W24: A new directory is not synced](w24-a-new-directory-is-not-synced.md)
+- [W26: A door's word names a flooder](w26-a-door-names-a-flooder.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -173,6 +174,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R18: Transfers are not refused when the vaults are full](r18-full-vaults-refuse-nothing.md) (open)
 - [R19: A wipe has the replica rebuilt for ever](r19-a-wipe-rebuilds-the-replica-for-ever.md)
 - [R20: A shard is never rebuilt on a slow host](r20-a-slow-host-never-gets-a-shard.md)
+- [R21: A public file comes back private](r21-a-public-file-comes-back-private.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
@@ -186,6 +188,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G11: One quick door makes every honest page of a statement too late](g11-a-quick-door-spoils-honest-pages.md)
 - [G12: A newer header spoils the proof that is on its way](g12-a-newer-header-spoils-the-proof.md)
 - [G13: A look-up behind sixteen stuck ones is never tried again](g13-an-overtaken-look-up-is-never-retried.md)
+- [G14: A member claims another's key, and gets it throttled](g14-a-member-claims-anothers-key.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

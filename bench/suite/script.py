@@ -114,8 +114,8 @@ class Script:
 
     def _do_stop_quorum(self):
         """With their wardens, or those would simply replace them."""
-        seats = self.cluster.seats()[:self.cluster.f + 1]
-        self._pause([Process.of(seat[role]) for seat in seats for role in ("warden_pid", "pid")])
+        seats = range(self.cluster.f + 1)
+        self._pause([find(seat) for seat in seats for find in (self.cluster.warden, self.cluster.replica)])
 
     def _pause(self, processes):
         with paused(processes):

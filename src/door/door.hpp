@@ -25,7 +25,7 @@ class Door final : public PeerLogic, public CallerLogic {
 
   Time poll() override;
 
-  bool is_gateway(const PublicKey& key) const { return registry_.find(key).has_value(); }
+  bool is_gateway(const PublicKey& key) const { return !registry_.find(key).empty(); }
   void drain(const Drain& drain) { ingress_.drain(drain); }
   DoorReport report() const { return ingress_.report(); }
 

@@ -23,9 +23,23 @@ std::optional<AdmittedGateway> GatewayRegistry::find(GatewayId gateway) const {
   return gateway % gateways_per_page < gateways.size() ? gateways[gateway % gateways_per_page] : std::nullopt;
 }
 
-std::optional<GatewayId> GatewayRegistry::find(const PublicKey& key) const {
+std::span<const GatewayId> GatewayRegistry::find(const PublicKey& key) const {
   const auto found = keys_.find(key);
-  return found != keys_.end() ? std::optional(found->second.latest) : std::nullopt;
+  return found != keys_.end() ? found->second.one_of_each : std::span<const GatewayId>();
+}
+
+void GatewayRegistry::note_key(const AdmittedGateway& admitted, GatewayId gateway, bool has_it) {
+  KeyUse& use = keys_[admitted.key];
+  if (has_it) {
+    use.gateways.emplace(admitted.institution, gateway);
+  } else {
+    use.gateways.erase({admitted.institution, gateway});
+  }
+  use.one_of_each.clear();
+  for (auto next = use.gateways.begin(); next != use.gateways.end();
+       next = use.gateways.upper_bound({next->first, ~GatewayId{0}}))
+    use.one_of_each.push_back(next->second);
+  if (use.gateways.empty()) keys_.erase(admitted.key);
 }
 
 void GatewayRegistry::on_index(PeerId from, Seat seat, RegistryIndex index) {
@@ -40,16 +54,16 @@ void GatewayRegistry::on_page(PeerId from, RegistryPage page) {
   if (asked == fetches_.end() || std::erase(asked->second.peers, from) == 0) return;
   Page& own = pages_[page.number];
   if (digest_of(page) != own.agreed) return;
-  for (const auto& gateway : own.gateways) {
-    if (gateway && --keys_[gateway->key].gateways == 0) keys_.erase(gateway->key);
-  }
+  const auto note_keys = [&](bool have_them) {
+    for (std::size_t index = 0; index < own.gateways.size(); ++index) {
+      const auto gateway = static_cast<GatewayId>(page.number * gateways_per_page + index);
+      if (own.gateways[index]) note_key(*own.gateways[index], gateway, have_them);
+    }
+  };
+  note_keys(false);
   own.gateways = std::move(page.gateways);
   own.held = own.agreed;
-  for (std::size_t index = 0; index < own.gateways.size(); ++index) {
-    if (!own.gateways[index]) continue;
-    KeyUse& use = keys_[own.gateways[index]->key];
-    use = {use.gateways + 1, static_cast<GatewayId>(page.number * gateways_per_page + index)};
-  }
+  note_keys(true);
   fetches_.erase(asked);
   fetch_at_ = runtime_.now();
 }

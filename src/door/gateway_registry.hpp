@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "base/runtime.hpp"
 #include "protocol/links.hpp"
@@ -21,8 +22,8 @@ class GatewayRegistry {
 
   // Nothing if unknown or revoked.
   std::optional<AdmittedGateway> find(GatewayId gateway) const;
-  // One of the gateways that have had this key, while any has it.
-  std::optional<GatewayId> find(const PublicKey& key) const;
+  // For each institution that has a gateway with this key, one of those.
+  std::span<const GatewayId> find(const PublicKey& key) const;
   // It has had every page at some time. It may be a few round trips behind the ledger.
   bool is_loaded() const { return is_loaded_; }
 
@@ -44,8 +45,8 @@ class GatewayRegistry {
   };
 
   struct KeyUse {
-    u32 gateways = 0;
-    GatewayId latest = 0;
+    std::set<std::pair<InstitutionId, GatewayId>> gateways;
+    std::vector<GatewayId> one_of_each;
   };
 
   struct Fetch {
@@ -53,6 +54,7 @@ class GatewayRegistry {
     Time deadline;
   };
 
+  void note_key(const AdmittedGateway& admitted, GatewayId gateway, bool has_it);
   void agree();
   void agree_on(u32 number, Page& page) const;
   Time fetch();
@@ -64,8 +66,8 @@ class GatewayRegistry {
   std::map<PeerId, Index> indexes_;
   std::vector<Page> pages_;
   boost::unordered_flat_map<PublicKey, KeyUse, DigestHash> keys_;
-  std::map<u32, Fetch> fetches_;                                // by page
-  Seat source_;                                                 // moves on when one does not answer
+  std::map<u32, Fetch> fetches_;  // by page
+  Seat source_;                   // moves on when one does not answer
   bool has_new_index_ = false;
   Time agreed_last_;
   Time fetch_at_ = never;

@@ -20,7 +20,7 @@ class Ingress {
   // Nothing for a gateway that is not to be served here.
   using GatewayLookup = std::function<std::optional<AdmittedGateway>(GatewayId)>;
   // Without one, a caller's messages count as a stranger's until it has named its gateway.
-  using KeyLookup = std::function<std::optional<GatewayId>(const PublicKey&)>;
+  using KeyLookup = std::function<std::span<const GatewayId>(const PublicKey&)>;
 
   // Everything passed by reference outlives it.
   Ingress(const Lease& own, Verifier& verifier, Runtime& runtime, PeerLinks& peers, CallerLinks& callers,

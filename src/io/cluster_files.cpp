@@ -39,11 +39,13 @@ Expected<Bytes> load_file(const std::filesystem::path& path, std::size_t max_byt
 Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers) {
   const auto files = open_disk_files(path.has_parent_path() ? path.parent_path() : ".");
   KEELHOLD_TRY(files);
-  KEELHOLD_TRY(write_atomically(**files, path.filename(), bytes));
-  if (readers == Readers::everyone && chmod(path.c_str(), 0644) != 0) {
+  const auto file = (*files)->create(path.filename().string() + std::string(partial_suffix));
+  KEELHOLD_TRY(file);
+  KEELHOLD_TRY((*file)->write(0, bytes));
+  // Before the file has its name, which is synced, so that it never has that name with the wrong mode.
+  if (readers == Readers::everyone && chmod((path.string() + std::string(partial_suffix)).c_str(), 0644) != 0)
     return system_failure("cannot let others read", path.native());
-  }
-  return {};
+  return publish(**files, **file, path.filename());
 }
 
 Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directory) {

@@ -23,14 +23,14 @@ bool is_starting(const ProcessReport& process) {
   return !process.granted || (!process.replica && !process.vault && !process.door);
 }
 
-std::optional<u32> flood_source_in(const AgentReport& report) {
+std::optional<u32> flood_claimed_in(const AgentReport& report) {
   for (const BayReport& bay : report.bays) {
     const auto& process = bay.process;
     if (process && process->replica && process->replica->flooded_from) return process->replica->flooded_from;
     if (process && process->vault && process->vault->flooded_from) return process->vault->flooded_from;
     if (process && process->door && process->door->flooded_from) return process->door->flooded_from;
   }
-  return report.host.flooded_from;
+  return {};
 }
 
 }  // namespace
@@ -306,8 +306,17 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
     });
   };
   for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {
-    if (const auto source = report(host) != nullptr ? flood_source_in(*report(host)) : std::nullopt)
-      add_flood_alarm(alarms, *source, settings_.hosts[host].name);
+    const AgentReport* said = report(host);
+    if (said == nullptr) continue;
+    const std::string& name = settings_.hosts[host].name;
+    if (said->host.flooded_from) {
+      add_flood_alarm(alarms, *said->host.flooded_from, name);
+    } else if (const auto source = flood_claimed_in(*said)) {
+      // A process that has been broken into can name any address, so that operators block it.
+      alarms.push_back({"connection_flood",
+                        fmt::format("a process on {} claims that {} floods it with connections: unconfirmed",
+                                    name, ip_to_string(*source))});
+    }
   }
   raise_for_hosts("host_silent", "the agent does not answer", [&](HostId host) { return is_silent(host); });
   for (HostId host = 0; host < static_cast<HostId>(hosts_.size()); ++host) {

@@ -221,6 +221,23 @@ TEST_F(OpenDoor, ThrottlesAnOperatorsKeyThatFloodsItsReplicaWithQueries) {
   EXPECT_GT(throttled, 0U);
 }
 
+// Institution 1 has another's public key admitted as its own gateway, and then uses up its quota.
+TEST_F(OpenDoor, ThrottlesNoKeyForAMemberThatClaimsIt) {
+  const std::vector<SigningKey> victims{keys.warden_key(2), keys.operator_key(0), keys.gateway_key(0)};
+  RegistryPage page = first_page();
+  for (const SigningKey& key : victims) page.gateways.emplace_back(AdmittedGateway{1, key.public_key()});
+  for (Seat seat = 0; seat < seats; ++seat) serve_registry(member(seat), page, Height{1});
+  ASSERT_TRUE(door.is_gateway(victims[0].public_key()));
+
+  for (int count = 0; count < 100'000; ++count) call(keys.gateway_key(1));
+  ASSERT_GT(throttled, 0U);
+  for (const SigningKey& key : victims) {
+    throttled = 0;
+    for (int count = 0; count < 10; ++count) door.on_caller_message(call(key), Probe{});
+    EXPECT_EQ(throttled, 0U);
+  }
+}
+
 TEST_F(OpenDoor, ShowsTheNewestHeaderAndTheDoorsThatItsOwnReplicaKnows) {
   const Executed old{header};
   ++header.height;

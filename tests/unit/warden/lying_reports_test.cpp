@@ -32,6 +32,16 @@ TEST(LyingReports, OneReplicaCannotDeclareThatTheClusterHasStopped) {
   EXPECT_FALSE(raises_votes_lost_for_a_minute(3));
 }
 
+TEST(LyingReports, AFlooderThatOnlyAProcessNamesIsCalledUnconfirmed) {
+  SeatRig rig;
+  rig.tamper_report = [](Incarnation /*own*/, ReplicaReport& report) { report.flooded_from = 0x0a000001; };
+  rig.run_for(2s);
+  const std::vector<Alarm> alarms = rig.warden->status().alarms;
+  const auto flood = std::ranges::find(alarms, "connection_flood", &Alarm::name);
+  ASSERT_NE(flood, alarms.end());
+  EXPECT_TRUE(flood->detail.ends_with("unconfirmed")) << flood->detail;
+}
+
 TEST(LyingReports, AnIdleClusterHasNotStoppedButOneThatOrdersNoReadHas) {
   SeatRig rig;
   rig.handovers_commit = false;
