@@ -125,6 +125,12 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W23: A release after `recover` pays a key twice](w23-a-release-after-recover-pays-a-key-twice.md)
 - [W24: A new directory is not synced](w24-a-new-directory-is-not-synced.md)
 - [W26: A door's word names a flooder](w26-a-door-names-a-flooder.md)
+- [W27: A withdrawal of images undoes a later upgrade](w27-a-withdrawal-undoes-an-upgrade.md)
+- [W28: Half a key passes for the whole](w28-half-a-key-passes-for-the-whole.md)
+- [W29: `status` says that the journal is empty](w29-status-says-the-journal-is-empty.md)
+- [W30: The end of a copy is not audited](w30-the-end-of-a-copy-is-not-audited.md)
+- [W31: `up` counts a seat that is dead](w31-up-counts-a-dead-seat.md)
+- [W32: A revocation fails the audit of a true journal](w32-a-revocation-fails-the-audit.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)

@@ -17,6 +17,6 @@ but it can lose: a liar leaves out a saved transfer and puts in the same gateway
 any other. Two honest survivors never need it, since one of them locked every decided block. Requests outside blocks are
 [listed and not executed](requests-outside-blocks.md).
 
-**Working the ledger out again.** A survivor's checkpoint gives only the journal and admitted gateways' keys. Balances and spent ids come
+**Working the ledger out again.** A survivor's checkpoint gives only the journal. Balances and spent ids come
 from executing every entry again. That takes longer than restoring pages, but a trusted seat cannot hide a changed balance or a cleared id
 outside the journal, and the same code recovers from vaults alone.

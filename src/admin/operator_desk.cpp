@@ -3,6 +3,7 @@
 #include "admin/roster_poll.hpp"
 #include "audit/slices.hpp"
 #include "base/overloaded.hpp"
+#include "protocol/admitted_key.hpp"
 
 namespace keelhold {
 namespace {
@@ -21,8 +22,7 @@ bool records(const JournalEntry& entry, const OperatorAction& action) {
                  },
                  [&](const AdmitGateway& admit) {
                    return entry.kind == EntryKind::admission && entry.gateway == admit.gateway &&
-                          entry.debit == admit.institution &&
-                          std::equal(entry.reference.begin(), entry.reference.end(), admit.key.begin());
+                          entry.debit == admit.institution && admitted_key(entry) == admit.key;
                  },
                  [&](const RevokeGateway& revoke) {
                    return entry.kind == EntryKind::revocation && entry.gateway == revoke.gateway;

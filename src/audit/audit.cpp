@@ -22,10 +22,14 @@ class Auditor {
         slice_entries_(slice_entries(cluster)),
         replay_(cluster.genesis().opening) {}
 
-  // A last slice that is not whole is left to be fetched.
+  // A last slice that is not whole stays open, and is compared with what is fetched.
   Expected<> replay_copy(std::istream& copy) {
+    has_copy_ = true;
     HashedSlice slice{Bytes(slice_entries_ * entry_bytes)};
-    while (copy.read(reinterpret_cast<char*>(slice.entries.data()), std::ssize(slice.entries))) {
+    while (copy.read(reinterpret_cast<char*>(slice.entries.data()), std::ssize(slice.entries)).gcount() > 0) {
+      slice.entries.resize(static_cast<std::size_t>(copy.gcount()));
+      if (copy.bad()) break;
+      if (slice.entries.size() % entry_bytes != 0) return failure("the copy ends in the middle of an entry");
       slice.root = root_of_run(slice.entries);
       if (const auto replayed = replay(slice); !replayed)
         return failure("in the copy, {}", replayed.error().message);
@@ -81,7 +85,8 @@ class Auditor {
 
   Expected<> replay(const HashedSlice& slice) {
     if (std::ranges::mismatch(open_slice_, slice.entries).in1 != open_slice_.end()) {
-      return failure("the journal has been rewritten before position {}", replay_.position());
+      return failure("the journal has been rewritten before position {}{}", replay_.position(),
+                     has_copy_ ? ", or the copy is wrong" : "");
     }
     KEELHOLD_TRY(check_recovered_root(slice));
     KEELHOLD_TRY(replay_entries(ByteView(slice.entries).subspan(open_slice_.size())));
@@ -133,9 +138,16 @@ class Auditor {
   }
 
   Expected<> read_live(AccountId first, AccountId end) {
-    const std::vector<AuditSource::Reads> orders = plan_reads(first, end);
-    const auto results = source_.read_accounts(orders);
-    KEELHOLD_TRY(results);
+    std::vector<AuditSource::Reads> orders = plan_reads(first, end);
+    auto results = source_.read_accounts(orders);
+    while (!results) {
+      // Since the replay's header, the operators may have revoked one of those gateways, or changed its key.
+      const auto is_spoiled = [&](const AuditSource::Reads& order) { return !can_read_as(order.gateway); };
+      KEELHOLD_TRY(catch_up());
+      if (std::ranges::none_of(orders, is_spoiled)) return tl::unexpected(results.error());
+      orders = plan_reads(first, end);
+      results = source_.read_accounts(orders);
+    }
     for (const AuditSource::Reads& order : orders) {
       for (const AccountId account : order.accounts) reads_.push_back({account, results->at(reads_.size())});
     }
@@ -168,8 +180,7 @@ class Auditor {
   bool can_read_as(GatewayId number) {
     const Replay::Gateway& gateway = replay_.gateways()[number];
     const auto key = gateway.admitted ? source_.key_of(number) : std::nullopt;
-    const auto& start = gateway.key_start;
-    return key && (!start || std::equal(start->begin(), start->end(), key->begin()));
+    return key && (!gateway.key || gateway.key == key);
   }
 
   const Cluster& cluster_;
@@ -183,6 +194,7 @@ class Auditor {
   std::vector<JournalEntry> decoded_;
   std::deque<LiveRead> reads_;  // by position
   u64 compared_ = 0;
+  bool has_copy_ = false;
 };
 
 }  // namespace

@@ -82,7 +82,10 @@ Expected<std::vector<OperationResult>> DoorSource::read_accounts(const std::vect
   for (std::span<const Reads> rest = orders; !rest.empty();) {
     if (readers_.size() >= most_readers) readers_.clear();
     const std::size_t count = std::min(rest.size(), orders_at_once);
-    KEELHOLD_TRY(read_together(rest.first(count), results));
+    if (const auto read = read_together(rest.first(count), results); !read) {
+      readers_.clear();  // with the reads that they still wait for
+      return tl::unexpected(read.error());
+    }
     rest = rest.subspan(count);
   }
   return results;

@@ -1,5 +1,6 @@
 #include "audit/replay.hpp"
 
+#include "protocol/admitted_key.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -174,7 +175,7 @@ Expected<> Replay::follow_admission(const JournalEntry& entry) {
     return expect(entry, Outcome::invalid);
   }
   gateways_[entry.gateway].admitted = true;
-  gateways_[entry.gateway].key_start = entry.reference;
+  gateways_[entry.gateway].key = admitted_key(entry);
   return expect(entry, Outcome::ok);
 }
 

@@ -28,7 +28,7 @@ class Replay {
   struct Gateway {
     InstitutionId institution = 0;
     bool admitted = true;
-    std::optional<Reference> key_start;  // once operators have changed the key
+    std::optional<PublicKey> key;  // once operators have changed the key
     TransferId lowest_undecided = 1;
     std::set<TransferId> decided_above;  // fewer than limits::id_window
   };

@@ -42,10 +42,10 @@ class Narrator {
       if (seat.answered) tell_of(seat, seen_[seat.status.seat]);
     }
     leader_ = survey.leader();
-    if (clock_.now() < next_tally_) return;
+    if (clock_.now() < next_tally_ || !survey.journal_size()) return;
     next_tally_ += tally_beat;
-    tell(fmt::format("{} transfers decided, {} of {} replicas voting", survey.journal_size(), survey.voting(),
-                     survey.seats.size()));
+    tell(fmt::format("{} transfers decided, {} of {} replicas voting", *survey.journal_size(),
+                     survey.voting(), survey.seats.size()));
   }
 
   u64 rebuilds() const {

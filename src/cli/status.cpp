@@ -39,9 +39,9 @@ class Describer {
   bool is_down() const { return one_machine_ && !supervisor_; }
 
   Json cluster(const Survey& survey) const {
-    Json all{{"epoch", survey.epoch().value},
+    Json all{{"epoch", survey.epoch() ? Json(survey.epoch()->value) : Json()},
              {"leader", or_null(survey.leader())},
-             {"journal_size", survey.journal_size()},
+             {"journal_size", or_null(survey.journal_size())},
              {"rebuild_period_s", in_seconds(survey.seats[0].config.settings.period)},
              {"supervisor_pid", or_null(supervisor_)}};
     for (const SeatSurvey& one : survey.seats) all["seats"].push_back(seat(one));

@@ -1,6 +1,7 @@
 #include "cli/options.hpp"
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
+#include "cluster/survey.hpp"
 #include "host/sandbox.hpp"
 #include "io/threads.hpp"
 #include "io/units.hpp"
@@ -172,9 +173,16 @@ Expected<> up(const UpOptions& options, Output& output) {
 
   output.json = {
       {"dir", directory.root()}, {"replicas", plan->seats.size()}, {"supervisor_pid", supervisor->pid()}};
-  output.say("{} replicas serve in {}, and each is rebuilt every {}. {} stops them.", plan->seats.size(),
+  // A quorum was enough to go on.
+  const auto surveyor = Surveyor::open(directory);
+  KEELHOLD_TRY(surveyor);
+  const std::size_t voting = surveyor->survey(1s).voting();
+  output.json["voting"] = voting;
+  output.say("{} replicas serve in {}, and each is rebuilt every {}. {} stops them.", voting,
              directory.root().string(), format_duration(plan->rebuild_period),
              options.detach ? "`keelhold down`" : "Ctrl-C");
+  if (voting < plan->seats.size())
+    output.say("That is not all {}: `keelhold status` says what ails the rest.", plan->seats.size());
   if (options.detach) return {};
   while (!supervisor->wait(0s)) {
     if (interruptions.take(100ms)) KEELHOLD_TRY(stop_local(directory));

@@ -13,13 +13,19 @@ void make_printable(std::string& text) {
   std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
 }
 
-// Leaves out the f highest claims. A silent warden claims no more than it last saved.
+// Leaves out the f highest claims. With fewer than 2f + 1, the rest could all be lies. A warden that is
+// silent, or has seen no header, claims nothing.
 template <class Figure>
-Figure reached_by_an_honest_seat(const std::vector<SeatSurvey>& seats, Figure WardenStatus::* figure) {
+std::optional<Figure> reached_by_an_honest_seat(const std::vector<SeatSurvey>& seats,
+                                                Figure WardenStatus::* figure) {
   std::vector<Figure> claims;
   claims.reserve(seats.size());
-  for (const SeatSurvey& seat : seats) claims.push_back(seat.status.*figure);
-  return claims.empty() ? Figure{} : nth_highest(std::move(claims), (seats.size() - 1) / 3 + 1);
+  for (const SeatSurvey& seat : seats) {
+    if (seat.answered && seat.status.block_time != Time{}) claims.push_back(seat.status.*figure);
+  }
+  const std::size_t f = (seats.size() - 1) / 3;
+  if (claims.size() <= 2 * f) return {};
+  return nth_highest(std::move(claims), f + 1);
 }
 
 }  // namespace
@@ -56,11 +62,11 @@ std::size_t Survey::voting() const {
   return std::ranges::count_if(seats, &SeatSurvey::is_voting);
 }
 
-Epoch Survey::epoch() const {
+std::optional<Epoch> Survey::epoch() const {
   return reached_by_an_honest_seat(seats, &WardenStatus::epoch);
 }
 
-u64 Survey::journal_size() const {
+std::optional<u64> Survey::journal_size() const {
   return reached_by_an_honest_seat(seats, &WardenStatus::journal_size);
 }
 
@@ -71,9 +77,10 @@ std::optional<Seat> Survey::leader() const {
     if (seat.is_voting() && report->leader < seats.size())
       claims.emplace_back(report->epoch, report->view, report->leader);
   }
-  if (claims.empty()) return {};
+  const std::size_t f = (seats.size() - 1) / 3;
+  if (claims.size() <= f) return {};
   std::ranges::sort(claims, std::greater{});
-  return std::get<Seat>(claims[std::min((seats.size() - 1) / 3, claims.size() - 1)]);
+  return std::get<Seat>(claims[f]);
 }
 
 Expected<Surveyor> Surveyor::open(const ClusterDirectory& directory,

@@ -23,8 +23,8 @@ struct Survey {
 
   std::size_t voting() const;
   // No f wardens can raise these two.
-  Epoch epoch() const;
-  u64 journal_size() const;
+  std::optional<Epoch> epoch() const;
+  std::optional<u64> journal_size() const;
   // As the voting replicas see it, leaving out the f that claim the latest view.
   std::optional<Seat> leader() const;
 };

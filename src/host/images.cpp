@@ -172,7 +172,7 @@ Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, 
   KEELHOLD_TRY(compilations);
   const auto last = list_in_force(cluster, store);
   KEELHOLD_TRY(last);
-  const ImageList list{last->version + 1, *compilations};
+  const ImageList list{last->version + 1, *compilations, last->version};
   KEELHOLD_TRY(check_diversity(list));
   return list;
 }
@@ -197,7 +197,7 @@ Expected<> install_approval(const Cluster& cluster, const Approval& approval, co
   if (!lock || ::flock(lock.get(), LOCK_EX) != 0) return system_failure("cannot lock", store.string());
   const auto last = list_in_force(cluster, store);
   KEELHOLD_TRY(last);
-  if (list.version <= last->version && encode(list) != encode(*last)) {
+  if ((list.version <= last->version || list.replaces < last->version) && encode(list) != encode(*last)) {
     return failure("list {} has been approved since this was proposed: propose it again", last->version);
   }
   KEELHOLD_TRY(check_diversity(list));

@@ -1,5 +1,7 @@
 #include "ledger/ledger.hpp"
 
+#include "protocol/admitted_key.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -188,7 +190,7 @@ void Ledger::perform(const AdmitGateway& action, JournalEntry& entry) {
   entry.kind = EntryKind::admission;
   entry.gateway = action.gateway;
   entry.debit = action.institution;
-  std::copy_n(action.key.begin(), entry.reference.size(), entry.reference.begin());
+  set_admitted_key(entry, action.key);
   entry.outcome = gateways_.admit(action, entry.time);
 }
 

@@ -1,5 +1,6 @@
 #include "salvage/reenactment.hpp"
 
+#include "protocol/admitted_key.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -38,7 +39,7 @@ void Reenactment::execute(const JournalEntry& entry) {
     case EntryKind::opening:
       return order(OpenAccounts{institution, static_cast<u32>(entry.amount), entry.reference});
     case EntryKind::admission:
-      return order(AdmitGateway{entry.gateway, institution, key_admitted_by(entry)});
+      return order(AdmitGateway{entry.gateway, institution, admitted_key(entry)});
     case EntryKind::revocation:
       return order(RevokeGateway{entry.gateway});
     case EntryKind::set_time:
@@ -55,15 +56,6 @@ void Reenactment::execute_as_gateway(const JournalEntry& entry, TransferId floor
                                .floor = floor,
                                .operations = std::move(operations)},
                   entry.time);
-}
-
-PublicKey Reenactment::key_admitted_by(const JournalEntry& entry) const {
-  const auto seen = last_seen_ != nullptr ? last_seen_->gateway(entry.gateway) : std::nullopt;
-  PublicKey key = seen ? seen->key : PublicKey{};
-  if (std::equal(entry.reference.begin(), entry.reference.end(), key.begin())) return key;
-  key = {};
-  std::ranges::copy(entry.reference, key.begin());
-  return key;
 }
 
 }  // namespace keelhold

@@ -63,7 +63,7 @@ class Salvager {
         trail_(trail),
         proved_(proved),
         stragglers_(cluster, remains, trail.certain),
-        reenactment_(cluster, orders.opening_keys, trail.state ? &trail.state->ledger() : nullptr) {}
+        reenactment_(cluster, orders.opening_keys) {}
 
   Expected<> run() {
     if (trail_.state) KEELHOLD_TRY(take_journal(trail_.state->ledger().journal()));

@@ -55,6 +55,14 @@ def test_an_order_under_a_spent_serial_is_not_reported_as_in_force_once_it_is_un
     assert undone["outcome"] == "undone" and "not in force" in undone["error"]
 
 
+def test_an_admission_of_nearly_the_same_key_is_not_reported_as_done(cluster):
+    slip = PUBLIC_KEY[:-1] + ("1" if PUBLIC_KEY.endswith("0") else "0")
+    admit = ["admit-gateway", "--gateway", 0, "--institution", 0, "--public-key"]
+    serial = admin(cluster, *admit, slip)["serial"]
+    assert "error" not in admin(cluster, *admit, slip, "--serial", serial)
+    assert "error" in admin(cluster, *admit, PUBLIC_KEY, "--serial", serial, check=False)
+
+
 def test_operators_who_race_are_each_told_the_truth(cluster):
     def fund(_):
         return admin(cluster, "fund", "--account", 0, "--amount", 1, check=False)

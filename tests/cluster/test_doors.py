@@ -16,7 +16,7 @@ def doors_of(cluster):
 def test_doors_and_replicas_come_and_go_without_each_other(new_cluster):
     cluster = new_cluster(doors=2)
     load = cluster.start_load()
-    doors, epoch = doors_of(cluster), cluster.status()["epoch"]
+    doors, epoch = doors_of(cluster), cluster.epoch()
     assert len(doors) == 8 and {door.program() for door in doors} == {"keelhold-door"}
 
     for door in doors:
@@ -24,7 +24,7 @@ def test_doors_and_replicas_come_and_go_without_each_other(new_cluster):
     wait_until("every door is replaced",
                lambda: not doors_of(cluster) & doors and all(seat["doors_serving"] == 2 for seat in cluster.seats()))
     cluster.wait_for_progress()
-    assert cluster.status()["epoch"] == epoch
+    assert cluster.epoch() == epoch
 
     doors, leader = doors_of(cluster), cluster.leader()
     cluster.replica(leader).kill()

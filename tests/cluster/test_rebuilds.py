@@ -93,7 +93,7 @@ def test_no_disk_is_wiped_while_no_handover_can_commit(new_cluster):
 def test_everything_off_for_longer_than_a_lease(new_cluster):
     cluster = new_cluster(rebuild_period=SHORT_PERIOD)
     load = cluster.start_load()
-    wait_until("a handover has passed", lambda: cluster.status()["epoch"] > 0)
+    wait_until("a handover has passed", lambda: (cluster.status()["epoch"] or 0) > 0)
     lease = lease_s(cluster)
     cluster.kill_everything()
     time.sleep(lease + KILL_SLACK_S)

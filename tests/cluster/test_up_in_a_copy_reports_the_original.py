@@ -45,3 +45,12 @@ def test_a_stray_mark_of_an_unfinished_cluster_wipes_nothing(cluster):
     (cluster.dir / "unfinished").unlink()
     cluster.up()
     assert cluster.json("balance", 0)["balance"] == cluster.shape.opening_balance - 500
+
+
+def test_up_does_not_count_a_seat_that_cannot_start(new_cluster):
+    """W31."""
+    cluster = new_cluster(doors=0)
+    cluster.down()
+    (cluster.dir / "wardens" / "seat2" / "key").unlink()
+    said = cluster.run("up", "--detach").stdout
+    assert "4 replicas serve" not in said and "not all 4" in said

@@ -329,7 +329,7 @@ TEST_F(SalvagedStragglers, AnOrderToSetTheTimeIsListedAndTheLedgerIsComplete) {
 // Such an entry would fail every later audit, so a journal that has one must give another root.
 TEST_F(SalvagedStragglers, AnOrderToSetTheTimeIsNeverDatedBeforeThatTime) {
   const Time time = stage().now();
-  Reenactment reenactment(stage().cluster(), stage().keys.gateway_keys(), nullptr);
+  Reenactment reenactment(stage().cluster(), stage().keys.gateway_keys());
   reenactment.execute(OperatorOrder{1, SetTime{time}});
   EXPECT_EQ(reenactment.ledger().journal().entry(0).time, time);
 }

@@ -1,6 +1,7 @@
 #include "sim/operator_record.hpp"
 
 #include "base/overloaded.hpp"
+#include "protocol/admitted_key.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -11,22 +12,19 @@ bool is_order(const JournalEntry& entry) {
   return entry.kind != EntryKind::transfer && entry.kind != EntryKind::void_ids;
 }
 
-// The action that an entry records. It has only the first half of a key.
+// The action that an entry records.
 std::optional<OperatorAction> action_in(const JournalEntry& entry) {
   const auto institution = static_cast<InstitutionId>(entry.debit);
-  PublicKey key{};
-  std::ranges::copy(entry.reference, key.begin());
   if (entry.kind == EntryKind::opening)
     return OpenAccounts{institution, static_cast<u32>(entry.amount), entry.reference};
   if (entry.kind == EntryKind::funding) return FundAccount{entry.credit, entry.amount, entry.reference};
-  if (entry.kind == EntryKind::admission) return AdmitGateway{entry.gateway, institution, key};
+  if (entry.kind == EntryKind::admission)
+    return AdmitGateway{entry.gateway, institution, admitted_key(entry)};
   if (entry.kind == EntryKind::revocation) return RevokeGateway{entry.gateway};
   return std::nullopt;
 }
 
-bool does(const JournalEntry& entry, OperatorAction action) {
-  if (auto* admission = std::get_if<AdmitGateway>(&action))
-    std::fill(admission->key.begin() + sizeof(Reference), admission->key.end(), 0);
+bool does(const JournalEntry& entry, const OperatorAction& action) {
   const auto done = action_in(entry);
   return done && encode(*done) == encode(action);
 }

@@ -53,6 +53,9 @@ class Cluster:
     def leader(self):
         return wait_until("there is a leader", lambda: {self.status()["leader"]} - {None}).pop()
 
+    def epoch(self):
+        return wait_until("2f+1 wardens know the epoch", lambda: {self.status()["epoch"]} - {None}).pop()
+
     def followers(self):
         leader = self.leader()
         return [seat for seat in range(self.replicas) if seat != leader]

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <sstream>
+
 #include "ledger/ledger.hpp"
 #include "unit/ledger/random_orders.hpp"
 
@@ -53,6 +55,7 @@ struct BusyCluster final : AuditSource {
   }
 
   Expected<std::vector<OperationResult>> read_accounts(const std::vector<Reads>& orders) override {
+    if (const auto refuse = std::exchange(refuse_once, nullptr)) return refuse(orders.at(0).gateway);
     std::vector<OperationResult> results;
     for (const auto& [gateway, accounts] : orders) {
       work(3);
@@ -94,6 +97,7 @@ struct BusyCluster final : AuditSource {
   bool attests_changes = true;
   bool has_every_key = true;
   std::function<void(std::vector<OperationResult>&)> after_reads;
+  std::function<Expected<std::vector<OperationResult>>(GatewayId)> refuse_once;
 };
 
 TEST(Audit, PassesEveryHonestLedgerAndSeesEachEntryOnce) {
@@ -128,6 +132,39 @@ TEST(Audit, HoldsARecoveredJournalToTheRootInItsGenesisFile) {
     EXPECT_FALSE(passes());
     genesis.descent->journal_size = 1'000'000;
     EXPECT_FALSE(passes());
+  }
+}
+
+TEST(Audit, ChecksACopyToItsLastByte) {
+  for (const std::size_t size : {5, 16, 37}) {
+    const auto passes = [&](const std::function<void(Bytes&)>& change) {
+      BusyCluster cluster;
+      Bytes entries;
+      for (Position position = 0; position < size; ++position)
+        append_encoded(entries, cluster.journal.at(position));
+      change(entries);
+      std::istringstream copy(std::string(entries.begin(), entries.end()));
+      return audit(cluster.world.cluster(), cluster, {}, &copy).has_value();
+    };
+    EXPECT_TRUE(passes([](Bytes& /*as it is*/) {})) << size;
+    EXPECT_FALSE(passes([](Bytes& entries) { entries.back() ^= 1; })) << size;
+    EXPECT_FALSE(passes([](Bytes& entries) { entries.push_back(0); })) << size;
+  }
+}
+
+TEST(Audit, GoesOnIfAGatewayThatItReadsAsHasBeenRevoked) {
+  for (const bool is_revoked : {false, true}) {
+    BusyCluster cluster;
+    cluster.refuse_once = [&](GatewayId gateway) -> Expected<std::vector<OperationResult>> {
+      const auto orders = std::ranges::count_if(cluster.journal, [](const JournalEntry& entry) {
+        return entry.kind != EntryKind::transfer && entry.kind != EntryKind::void_ids;
+      });
+      if (is_revoked)
+        cluster.ledger.execute(OperatorOrder{static_cast<u64>(orders) + 1, RevokeGateway{gateway}},
+                               cluster.time);
+      return failure("no answer");
+    };
+    EXPECT_EQ(cluster.run_audit().has_value(), is_revoked);
   }
 }
 

@@ -186,7 +186,7 @@ class Search {
     std::ranges::for_each(machines_, &Machine::crash);
     run_for(200ms);
     const std::array keys{TestCluster::gateway_key(0).public_key(), TestCluster::gateway_key(1).public_key()};
-    Reenactment again(service_.cluster(), keys, &service_.ledger);
+    Reenactment again(service_.cluster(), keys);
     const Journal& journal = service_.ledger.journal();
     for (Position position = 0; position < journal.size(); ++position)
       ASSERT_TRUE(again.apply(encode(journal.entry(position))));

@@ -49,6 +49,17 @@ class ImagesTest : public testing::Test {
   fs::path store_ = scratch_.path / "store";
 };
 
+TEST_F(ImagesTest, AWithdrawalDoesNotUndoAnUpgradeThatOvertookIt) {
+  ASSERT_TRUE(approve("one"));
+  ImageList withdrawal = propose("one");
+  ++withdrawal.version;
+  ASSERT_TRUE(approve("two"));
+  propose("one");  // its programs are there again
+  const auto installed = install(sign(withdrawal));
+  ASSERT_FALSE(installed);
+  EXPECT_EQ(installed.error().message, "list 2 has been approved since this was proposed: propose it again");
+}
+
 TEST_F(ImagesTest, AChangedImageIsNotStarted) {
   ASSERT_TRUE(approve("one"));
   ApprovedImages images = start_host();

@@ -196,6 +196,8 @@ class NaiveLedger {
     }
     JournalEntry entry{EntryKind::admission, ok_if(valid), action.gateway, 0, action.institution};
     std::copy_n(action.key.begin(), entry.reference.size(), entry.reference.begin());
+    std::memcpy(&entry.credit, &action.key[16], 8);
+    std::memcpy(&entry.amount, &action.key[24], 8);
     return entry;
   }
 

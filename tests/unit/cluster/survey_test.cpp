@@ -1,0 +1,28 @@
+// W29: `status` gives no figure that too few wardens vouch for.
+
+#include "cluster/survey.hpp"
+
+#include <gtest/gtest.h>
+
+namespace keelhold {
+namespace {
+
+TEST(Surveys, GiveNoJournalSizeUnlessAQuorumOfWardensHasSeenAHeader) {
+  Survey survey;
+  survey.seats.resize(4);
+  for (SeatSurvey& seat : survey.seats) {
+    seat.answered = true;
+    seat.status = {.epoch = Epoch{3}, .journal_size = 843, .block_time = Time{1s}};
+  }
+  survey.seats[0] = {};
+  EXPECT_EQ(survey.journal_size(), 843U);
+  EXPECT_EQ(survey.epoch(), Epoch{3});
+  survey.seats[1].status = {};  // it has just started
+  EXPECT_FALSE(survey.journal_size());
+  survey.seats[1] = survey.seats[2] = {};
+  EXPECT_FALSE(survey.journal_size());
+  EXPECT_FALSE(survey.epoch());
+}
+
+}  // namespace
+}  // namespace keelhold
