@@ -181,6 +181,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R19: A wipe has the replica rebuilt for ever](r19-a-wipe-rebuilds-the-replica-for-ever.md)
 - [R20: A shard is never rebuilt on a slow host](r20-a-slow-host-never-gets-a-shard.md)
 - [R21: A public file comes back private](r21-a-public-file-comes-back-private.md)
+- [R26: A replica that is stuck is said to vote](r26-a-stuck-replica-is-said-to-vote.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)

@@ -14,6 +14,10 @@ constexpr Duration least_ready_limit = 15s;
 constexpr Duration segments_patience = 5s;
 // For any new block, before an abandoned successor is resumed.
 constexpr Duration standstill_patience = 10s;
+// For a replica that is behind to get any further.
+constexpr Duration lag_patience = 10s;
+// A warden that has not looked for this long may have stood still itself.
+constexpr Duration lag_look_gap = 2s;
 
 }  // namespace
 
@@ -70,6 +74,7 @@ void ReplicaKeeper::follow_roster() {
 void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   const Time now = runtime_.now();
   if (incumbent.order.serial == 0 && pool_.restart(incumbent)) return;
+  watch_progress(incumbent);
   if (auto fault = fault_of(incumbent)) begin_rebuild(std::move(*fault));
   if (incumbent.order.serial != 0 && now >= next_turn(incumbent)) begin_rebuild("its turn has come");
 
@@ -88,12 +93,32 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   if (lease_ran_out || now >= *incumbent_lost_ + patience_for_handover()) resume(incumbent);
 }
 
+bool ReplicaKeeper::Lag::is_stuck() const {
+  return seen > since + lag_patience;
+}
+
+// A replica whose disk hangs, or that reaches no peer, goes on reporting that it votes.
+void ReplicaKeeper::watch_progress(const Disk& incumbent) {
+  const Time now = runtime_.now();
+  const ReplicaReport* report = pool_.replica_report(incumbent);
+  if (report == nullptr || report->phase != ReplicaPhase::voting || !watch_.header() ||
+      report->executed >= watch_.header()->height)
+    return lag_.reset();
+  if (!lag_ || lag_->incarnation != incumbent.incarnation || lag_->executed != report->executed ||
+      lag_->pieces_fetched != report->pieces_fetched ||
+      (now > lag_->seen + lag_look_gap && !lag_->is_stuck()))
+    lag_ = {incumbent.incarnation, report->executed, report->pieces_fetched, now};
+  lag_->seen = now;
+}
+
 std::optional<std::string> ReplicaKeeper::fault_of(const Disk& incumbent) const {
   const Condition condition = pool_.condition(incumbent);
   if (is_lost(condition) || condition == Condition::unreachable) return pool_.trouble(incumbent);
   const ReplicaReport* report = pool_.replica_report(incumbent);
   if (report != nullptr && report->phase == ReplicaPhase::unfit) return "it is unfit to vote";
   if (watch_.has_evidence_against(incumbent.incarnation)) return "it is proved to have voted twice";
+  if (lag_ && lag_->incarnation == incumbent.incarnation && lag_->is_stuck())
+    return "it is behind the others, and executes nothing";
   return {};
 }
 
@@ -370,6 +395,8 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   if (const ReplicaDisk* incumbent = state_.replica(state_.seated)) {
     status.next_turn = next_turn(incumbent->disk);
     if (const auto fault = fault_of(incumbent->disk)) alarm("replica_faulty", *fault);
+    if (lag_ && lag_->is_stuck() && status.incumbent.replica)
+      status.incumbent.replica->phase = ReplicaPhase::catching_up;
     if (const ReplicaReport* report = pool_.replica_report(incumbent->disk)) {
       const DiskReport& disk = report->disk;
       if (disk.bad_files > 0)

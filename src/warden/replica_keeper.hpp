@@ -29,6 +29,7 @@ class ReplicaKeeper : Keeper {
  private:
   void follow_roster();
   void tend_incumbent(Disk& incumbent);
+  void watch_progress(const Disk& incumbent);
   std::optional<std::string> fault_of(const Disk& incumbent) const;
   Duration patience_for_handover() const;
   void resume(Disk& disk);
@@ -58,6 +59,18 @@ class ReplicaKeeper : Keeper {
   std::optional<Time> incumbent_lost_;
   Time abandoned_starting_;           // when an abandoned successor last was
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
+
+  // How far a voting incumbent has come, while that is short of the attested header.
+  struct Lag {
+    Incarnation incarnation;
+    Height executed;
+    u32 pieces_fetched = 0;
+    Time since;
+    Time seen;
+
+    bool is_stuck() const;
+  };
+  std::optional<Lag> lag_;
 
   // The latest read of the ledger that tests the replica's word that the cluster has stopped.
   u64 test_read_ = 0;

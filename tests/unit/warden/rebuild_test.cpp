@@ -24,6 +24,24 @@ testing::AssertionResult settles(SeatRig& rig, Duration limit) {
                                      << rig.disks_in_use(Role::replica) << " disks are in use";
 }
 
+TEST(Rebuild, AReplicaThatIsBehindIsReplacedOnlyIfItGetsNoFurther) {
+  for (const bool is_stuck : {false, true}) {
+    SeatRig rig(long_period);
+    rig.tamper_report = [&](Incarnation own, ReplicaReport& report) {
+      if (own == first) report.executed = Height{is_stuck ? 0 : rig.sealed / 5};
+    };
+    rig.successors_get_ready = false;
+    for (int second_of = 0; second_of < 14; ++second_of) {
+      ++rig.sealed;
+      rig.run_for(1s);
+    }
+    EXPECT_EQ(rig.has_alarm("replica_faulty"), is_stuck);
+    EXPECT_EQ(rig.warden->status().incumbent.replica.value().phase != ReplicaPhase::voting, is_stuck);
+    rig.successors_get_ready = true;
+    EXPECT_EQ(static_cast<bool>(settles(rig, 3s)), is_stuck);
+  }
+}
+
 TEST(Rebuild, EachPeriodBringsAnotherHostAndVariantAndTheSeatIsNeverEmpty) {
   SeatRig rig;
   rig.run_for(1s);
