@@ -29,7 +29,11 @@ def parse_options():
     parser.add_argument("names", nargs="*", metavar="SECTION[/CASE]",
                         help="`*` matches anything, and `drills` the three drills (default: all)")
     parser.add_argument("--runs", type=int, help="of each case (3, or 1 with --quick)")
+    # Saves time. Off, because the documents' figures need every case; turn it on for a first look. How much it saves was not
+    # measured, and no journal entry is about it.
     parser.add_argument("--quick", action="store_true", help="only the most telling cases")
+    # Shows the commands and runs none. Off, because this is there to measure; turn it on to run one case by hand. No gain
+    # was measured, and no journal entry is about it.
     parser.add_argument("--list", action="store_true", help="print each case's command instead")
     parser.add_argument("--rate", type=int, help="instead of the peak, for a smaller machine")
     parser.add_argument("--highest-rate", type=int, help="for `overload` to double (default: what `rate` found)")

@@ -42,9 +42,13 @@ def parse_options():
     parser.add_argument("--fault-every", type=int, default=12, metavar="SECONDS")
     parser.add_argument("--attack", metavar="KIND", help="from the start, and on every successor in its seats")
     parser.add_argument("--attack-seats", default="1", metavar="N,N")
+    # Shows that the answers were right, as well as quick. Off, because recording and auditing take time; turn it on for any
+    # run with faults. That time was not measured here. See journal/checking-records.md.
     parser.add_argument("--check", action="store_true", help="audit, and check every answer against the model")
     parser.add_argument("--timeline", type=Path, metavar="FILE")
     parser.add_argument("--logs", type=Path, metavar="DIR", help="keep the cluster's logs here")
+    # Shows the run as it goes. Off, because scripts read the output; turn it on when watching. No gain was measured, and no
+    # journal entry is about it.
     parser.add_argument("--progress", action="store_true")
     parser.add_argument("--only", metavar="NAME,NAME", help="print just these figures")
     options, options_of_up = parser.parse_known_args()
