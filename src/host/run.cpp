@@ -391,6 +391,7 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   if (!listener)
     return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
                    config_file.string());
+  (*listener)->log_failures_to(loop);
   loop.run([&] { return host.poll(); });
   return {};
 }

@@ -40,6 +40,8 @@ struct DoorServer::State {
     bool answered = false;
   };
 
+  Time next_complaint;
+
   State(LogicLoop& logic_loop, DoorLimits door_limits)
       : loop(logic_loop), limits(door_limits), handshaker(limits.threads) {
     const std::size_t descriptors = raise_open_file_limit();
@@ -49,7 +51,13 @@ struct DoorServer::State {
         [this](CallerId caller, ToDoor message) {
           if (callers.contains(caller)) logic->on_caller_message(caller, std::move(message));
         },
-        [this](CallerId caller, const Error& /*reason*/) { drop(caller); }};
+        [this](CallerId caller, const Error& reason) {
+          if (const Time now = loop.now(); now >= next_complaint) {
+            next_complaint = now + 1min;
+            loop.info("a caller's connection ended, and others may in the next minute: {}", reason.message);
+          }
+          drop(caller);
+        }};
     do {
       carriers.push_back(std::make_unique<CallerCarrier>("door", loop, caller_rules, handlers));
     } while (carriers.size() < limits.threads);
@@ -140,6 +148,7 @@ Expected<std::unique_ptr<DoorServer>> DoorServer::open(LogicLoop& loop, const Ad
                                  [door = state.get()](Session session) { door->admit(std::move(session)); });
   KEELHOLD_TRY(listener);
   state->listener = std::move(*listener);
+  state->listener->log_failures_to(loop);
   return std::unique_ptr<DoorServer>(new DoorServer(std::move(state)));
 }
 

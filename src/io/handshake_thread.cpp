@@ -192,7 +192,8 @@ class HandshakeThread::Acceptor {
     arrival.stages.proving.insert(arrival.peer.ip, id);
     arrival.deadline.reset();
     arrival.handshake_began = loop().now();
-    auto on_done = [this, id](Expected<Session> result) {
+    auto on_done = [this, id, peer = arrival.peer](Expected<Session> result) {
+      if (!result) result.error().message.insert(0, to_string(peer) + ": ");
       remove(id);
       next_start_.set(loop().now());
       on_done_(std::move(result));

@@ -98,6 +98,7 @@ struct Listener::State {
   std::shared_ptr<const Descriptor> socket;
   std::shared_ptr<Delivery> delivery;
   std::shared_ptr<KnownSources> known = std::make_shared<KnownSources>();
+  Runtime* log = nullptr;
 };
 
 Expected<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, Handshaker& handshaker,
@@ -110,15 +111,26 @@ Expected<std::unique_ptr<Listener>> Listener::open(EventLoop& loop, Handshaker& 
       State{*handshaker.state_, handshaker.state_->next_id++, local_address(*socket)});
   state->socket = std::make_shared<const Descriptor>(std::move(*socket));
   state->delivery = std::make_shared<Delivery>(
-      loop,
-      [on_session = std::move(on_session)](Expected<Session> session) { on_session(std::move(*session)); });
+      loop, [&log = state->log, on_session = std::move(on_session)](Expected<Session> session) {
+        if (session) return on_session(std::move(*session));
+        if (log != nullptr)
+          log->info("a caller's handshake failed, and others may in the next minute: {}",
+                    session.error().message);
+      });
+  const auto next_complaint = std::make_shared<std::atomic<std::chrono::steady_clock::time_point>>();
   const auto& threads = state->handshaker.threads;
   const HandshakeThread::Listening listening{state->socket, for_call_to(state->address, credentials),
                                              state->known, unproved_connections_max / threads.size() + 1};
   for (const auto& thread : threads) {
-    thread->listen(state->id, listening, [delivery = state->delivery](Expected<Session> result) {
-      if (result) delivery->send(std::move(result));
-    });
+    thread->listen(state->id, listening,
+                   [delivery = state->delivery, next_complaint](Expected<Session> result) {
+                     if (!result) {
+                       const auto now = std::chrono::steady_clock::now();
+                       auto next = next_complaint->load();
+                       if (now < next || !next_complaint->compare_exchange_strong(next, now + 1min)) return;
+                     }
+                     delivery->send(std::move(result));
+                   });
   }
   return std::unique_ptr<Listener>(new Listener(std::move(state)));
 }
@@ -128,6 +140,10 @@ Listener::~Listener() {
   // Frees the port now. The descriptor closes when the last thread has let go of it.
   shutdown(state_->socket->get(), SHUT_RDWR);
   for (const auto& thread : state_->handshaker.threads) thread->cancel(state_->id);
+}
+
+void Listener::log_failures_to(Runtime& log) {
+  state_->log = &log;
 }
 
 void Listener::reserve_room_for(u32 ip) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/runtime.hpp"
 #include "io/event_loop.hpp"
 #include "io/session.hpp"
 
@@ -47,6 +48,8 @@ class Listener {
   static Expected<std::unique_ptr<Listener>> open(EventLoop& loop, Handshaker& handshaker,
                                                   const Address& address, const Credentials& credentials,
                                                   std::function<void(Session)> on_session);
+  // One failed handshake a minute, at most. `log` belongs to the listener's loop.
+  void log_failures_to(Runtime& log);
   Listener(const Listener&) = delete;
   ~Listener();
 

@@ -237,6 +237,7 @@ Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& clust
                      [mesh = state.get()](Session session) { mesh->admit(std::move(session), false); });
   KEELHOLD_TRY(listener);
   state->listener = std::move(*listener);
+  state->listener->log_failures_to(loop);
   for (const SeatCharter& seat : cluster.genesis().seats) {
     for (const HostAddresses& host : seat.replica_hosts) state->listener->reserve_room_for(host.peers.ip);
     for (const Address& host : seat.vault_hosts) state->listener->reserve_room_for(host.ip);

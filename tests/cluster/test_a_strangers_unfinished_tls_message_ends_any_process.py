@@ -88,3 +88,4 @@ def test_half_a_handshake_message_behind_the_proof_ends_no_process(cluster, scra
     assert tail != "control" or said == "answered\n", "the control gets a session"
     time.sleep(3)
     assert process.alive(), [line for line in cluster.log(0).splitlines() if "encrypt" in line]
+    assert tail == "control" or "a caller's handshake failed" in cluster.log(0)

@@ -47,6 +47,7 @@ Expected<> run_warden(const std::filesystem::path& config_file) {
   if (!listener)
     return failure("{}: set `listen` in {} to a free port of this machine", listener.error().message,
                    config_file.string());
+  (*listener)->log_failures_to(loop);
   for (const Address& other : config->wardens) (*listener)->reserve_room_for(other.ip);
   AlarmLog alarm_log(**warden, loop.logger());
 
