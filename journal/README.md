@@ -131,6 +131,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W30: The end of a copy is not audited](w30-the-end-of-a-copy-is-not-audited.md)
 - [W31: `up` counts a seat that is dead](w31-up-counts-a-dead-seat.md)
 - [W32: A revocation fails the audit of a true journal](w32-a-revocation-fails-the-audit.md)
+- [W50: A checkpoint can follow a segment that was not written](w50-a-checkpoint-follows-a-failed-segment.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)

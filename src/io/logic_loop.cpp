@@ -18,7 +18,24 @@ u64 LogicLoop::random() {
 }
 
 void LogicLoop::submit(Queue queue, std::function<void()> work, std::function<void()> done) {
-  pool_of(queue).submit([this, work = std::move(work), done = std::move(done)]() mutable {
+  if (queue != Queue::bulk_write) return start(queue, {std::move(work), std::move(done)});
+  bulk_writes_.push_back({std::move(work), std::move(done)});
+  if (bulk_writes_.size() == 1) start_bulk_write();
+}
+
+// Each begins only when the logic has heard how the last one ended, and has not halted. Otherwise a
+// checkpoint could reach the disk although the segment before it did not.
+void LogicLoop::start_bulk_write() {
+  Job job = std::exchange(bulk_writes_.front(), {});
+  start(Queue::bulk_write, {std::move(job.work), [this, done = std::move(job.done)] {
+                              if (done) done();
+                              bulk_writes_.pop_front();
+                              if (!bulk_writes_.empty()) start_bulk_write();
+                            }});
+}
+
+void LogicLoop::start(Queue queue, Job job) {
+  pool_of(queue).submit([this, work = std::move(job.work), done = std::move(job.done)]() mutable {
     work();
     work = nullptr;  // what it captured is freed here, and before `done` can look
     if (done) post(std::move(done));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/runtime.hpp"
 #include "io/event_loop.hpp"
 #include "io/logger.hpp"
@@ -33,11 +35,19 @@ class LogicLoop final : public EventLoop, public Runtime {
   static constexpr std::size_t supply_threads = 2;
   static constexpr std::size_t bulk_read_threads = 4;
 
+  struct Job {
+    std::function<void()> work;
+    std::function<void()> done;
+  };
+
   WorkerPool& pool_of(Queue queue);
+  void start(Queue queue, Job job);
+  void start_bulk_write();
 
   Logger logger_;
   std::array<u64, 32> random_words_{};
   std::size_t random_words_left_ = 0;
+  std::deque<Job> bulk_writes_;  // the first has been started
   WorkerPool compute_;
   WorkerPool vote_checkers_;
   WorkerPool log_writer_{"log", Priority::normal, 1};

@@ -112,6 +112,18 @@ TEST(LogicLoops, OrderedQueuesWorkAndFinishInOrder) {
   }
 }
 
+// So a write that fails halts the process before the next one is made.
+TEST(LogicLoops, ABulkWriteBeginsOnlyOnceTheLastHasBeenReported) {
+  LogicLoop loop("test");
+  std::atomic<int> reported = 0;
+  std::vector<int> seen;
+  for (int job = 0; job < 3; ++job)
+    loop.submit(Queue::bulk_write, [&] { seen.push_back(reported); }, [&] { ++reported; });
+  std::this_thread::sleep_for(50ms);
+  ASSERT_TRUE(run_until(loop, [&] { return reported == 3; }));
+  EXPECT_EQ(seen, (std::vector{0, 1, 2}));
+}
+
 TEST(LogicLoops, AStuckJobHoldsUpNeitherTheLogNorOtherComputing) {
   std::promise<void> release;
   LogicLoop loop("test", 2);
