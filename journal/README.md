@@ -145,6 +145,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [C11: A stolen key uses up its gateway's ids](c11-a-stolen-key-uses-up-the-ids.md)
 - [C12: A member works out another's payment](c12-a-member-works-out-anothers-payment.md) (open)
 - [C13: A chunked body trips an assertion in Beast](c13-a-chunked-body-trips-an-assertion.md)
+- [C14: A list of wardens may name a key twice](c14-a-list-of-wardens-repeats-a-key.md)
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
 - [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
 - [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)
@@ -168,7 +169,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R5: A lost vault host holds up its shard's rebuilds](r5-a-lost-vault-host-holds-up-rebuilds.md)
 - [R6: A vault that hangs up starves an emptied one](r6-a-vault-that-hangs-up-starves-another.md)
 - [R7: One agent's word, or one flipped bit, ends a warden](r7-one-bad-file-ends-a-warden.md)
-- [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md) (open)
+- [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md)
 - [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md) (open)
 - [R11: A later list of wardens stalls a new warden](r11-a-later-list-stalls-a-new-warden.md)
@@ -176,12 +177,15 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R13: Small steps back of a clock add up](r13-small-steps-of-a-clock-add-up.md)
 - [R14: Late word gets a shard wiped](r14-late-word-wipes-a-shard.md)
 - [R15: A new copy of a shard that hangs is never wiped](r15-a-new-copy-that-hangs-is-never-wiped.md)
-- [R16: A start that outlasts its lease never serves](r16-a-start-outlasts-its-lease.md) (open)
-- [R17: Junk fills the last vault host](r17-junk-fills-the-last-vault-host.md) (open)
+- [R16: A start that outlasts its lease never serves](r16-a-start-outlasts-its-lease.md)
+- [R17: Junk fills the last vault host](r17-junk-fills-the-last-vault-host.md)
 - [R18: Transfers are not refused when the vaults are full](r18-full-vaults-refuse-nothing.md) (open)
 - [R19: A wipe has the replica rebuilt for ever](r19-a-wipe-rebuilds-the-replica-for-ever.md)
 - [R20: A shard is never rebuilt on a slow host](r20-a-slow-host-never-gets-a-shard.md)
 - [R21: A public file comes back private](r21-a-public-file-comes-back-private.md)
+- [R22: A warden whose disk hangs raises no alarm](r22-a-wardens-disk-hangs-unnoticed.md)
+- [R23: A shard's copy that reaches no peer is never moved](r23-a-copy-without-peers-is-never-moved.md)
+- [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
 - [R26: A replica that is stuck is said to vote](r26-a-stuck-replica-is-said-to-vote.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)

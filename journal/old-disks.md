@@ -43,7 +43,7 @@ the warden saves the highest that it may have sent to each host. An agent that k
 | Carry on as a new warden does, abandoning every disk | Rejected on paper. If all wardens were restored from one backup, it would give up every intact vote log |
 | **Stop, and have the operators replace the warden** | Chosen. It destroys nothing, but that seat does not heal unaided |
 
-[A majority of the agents has since become the witness](witnessing-a-wardens-state.md). If they are old too, the old warden may issue an incarnation a second time, on an empty disk. A real successor is seated only after it has caught up, so a replica
+[A majority of the agents has since become the witness](witnessing-a-wardens-state.md), and [the warden now catches up from them](r8-an-old-warden-never-catches-up.md). If they are old too, the old warden may issue an incarnation a second time, on an empty disk. A real successor is seated only after it has caught up, so a replica
 that begins with no log and finds itself in the roster already is unfit. Our first version of that check failed its test: the second disk counted as caught up while it was still
 a few blocks before its own handover. It must now first reach the height that its peers had when it came near them.
 
@@ -59,7 +59,7 @@ that went on voting. Two such wardens, and then two old disks, lost a saved tran
 
 ## In the simulator
 `disk_faults.cpp` rolls back any number of disks behind their saved marks, and excuses none of them from the checks on votes and locks. When more than f are old the cluster
-must not answer wrongly; 10 s after the storm the real disks are put back, so the run is audited like any other. Old wardens are covered only by scenarios.
+must not answer wrongly; 10 s after the storm the real disks are put back, so the run is audited like any other. `warden_thief.cpp` rolls wardens back.
 With the comparison against the mark taken out, seed 31 found a replica that had forgotten its lock.
 
 **A test that passed without the fix.** The scenario of a disk that lacks only a lock still passed when the warden saved no marks. The view had changed meanwhile, so

@@ -10,4 +10,4 @@ resumed also keeps its turn until it has started. Reports of progress were the r
 **Tests.** The scenarios `SlowStarts.*`.
 
 **Cost.** The starts that are given up take at most twice as long as the one that succeeds. The warden's state has a new field.
-A resumed replica's lease may be as short as the slack, 4 minutes by default, and a disk that takes longer than that to read still never serves ([R16](r16-a-start-outlasts-its-lease.md)). A longer lease would widen the window of vulnerability.
+A resumed replica's lease may be as short as the slack, 4 minutes by default, and a disk that takes longer than that to read still never served ([R16](r16-a-start-outlasts-its-lease.md)).

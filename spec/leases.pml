@@ -53,16 +53,23 @@
 #define LOCKS_COUNT (age < LEASE)
 #endif
 
-/* A resumed replica's lease ends with the disk's earlier ones, or after the slack. */
+/* A resumed replica's lease ends with the disk's earlier ones, or after the slack. After a slow start it is longer. */
 #ifndef BREAK_short_lease
-#define RESUMED_LEASE(earlier) MAX(earlier, SLACK)
+#define RESUMED_LEASE(earlier) MAX(earlier, least_lease)
 #else
 #define RESUMED_LEASE(earlier) LEASE
 #endif
 
+/* The window covers a lease that was lengthened. */
+#ifndef BREAK_slow_start
+#define SPAN span
+#else
+#define SPAN 0
+#endif
+
 /* The window stretches with the age of the disk at its wipe. */
 #ifndef BREAK_window
-#define WINDOW MAX(LEASE, wiped_at + SLACK)
+#define WINDOW MAX(MAX(LEASE, wiped_at + SLACK), SPAN)
 #else
 #define WINDOW LEASE
 #endif
@@ -84,6 +91,8 @@ byte held;     /* the attacker's seat */
 byte age;      /* of that seat's disk */
 bool is_wiped;
 byte wiped_at; /* that disk's age then */
+byte least_lease = SLACK;
+byte span;     /* that disk's age when the last lengthened lease ends */
 
 #define IS_TAINTED(seat) ((seat) <= held)
 #define CAN_VOTE(seat) (members[seat].stolen_lease > 0)
@@ -184,7 +193,11 @@ active proctype attacker() {
     }
   :: d_step { /* It forges its disk and crashes, and the warden resumes a clean process there. */
       is_decided && !is_wiped ->
-      members[held].resumed_lease = RESUMED_LEASE(MAX(members[held].stolen_lease, members[held].resumed_lease))
+      members[held].resumed_lease = RESUMED_LEASE(MAX(members[held].stolen_lease, members[held].resumed_lease));
+      span = (least_lease > SLACK -> age + least_lease : span)
+    }
+  :: d_step { /* It makes that disk slow to read. */
+      is_decided && !is_wiped && least_lease < LEASE -> least_lease++
     }
   :: d_step { /* The seat's handover is in the decided block or a later one, and the disk is wiped. */
       is_decided && !is_wiped -> is_wiped = true; wiped_at = age
@@ -195,6 +208,8 @@ active proctype attacker() {
       age = 0;
       is_wiped = false;
       wiped_at = 0;
+      least_lease = SLACK;
+      span = 0;
       members[held].stolen_lease = LEASE;
       members[held].view = 0;
       members[held].lock = 0;

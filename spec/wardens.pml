@@ -27,6 +27,20 @@
 #define LEFT_BY_SUCCESSOR(s) recorded[s]
 #endif
 
+/* A successor whose first state lacks the news may learn it, and have that state recorded together with the later list. */
+#ifdef BREAK_later_list_kept
+#define WITH_LATER_LIST(s) (recorded[s] > 0 -> recorded[s] - 1 : 0)
+#else
+#define WITH_LATER_LIST(s) recorded[s]
+#endif
+
+/* A state that is witnessed in that way only lets the next be written. */
+#ifdef BREAK_later_list_unsaved
+#define AFTER_LATER_LIST WITHOUT
+#else
+#define AFTER_LATER_LIST NOTHING
+#endif
+
 #ifdef BREAK_last_reading
 #define WAIT LEASE
 #else
@@ -54,6 +68,9 @@ active [OTHERS] proctype warden() {
   :: d_step { saved[_pid] == WITHOUT -> on_disk[_pid] = 1 }
   :: d_step { on_disk[_pid] && recorded[_pid] < AGENTS -> recorded[_pid]++ }
   :: d_step { IS_WITNESSED(_pid) -> saved[_pid] = (on_disk[_pid] -> WITH : WITHOUT) }
+  :: d_step { saved[_pid] == NOTHING && !on_disk[_pid] -> recorded[_pid] = WITH_LATER_LIST(_pid) }
+  :: d_step { saved[_pid] == NOTHING && !on_disk[_pid] && recorded[_pid] > 0 -> saved[_pid] = AFTER_LATER_LIST }
+  :: d_step { saved[_pid] == NOTHING && recorded[_pid] > 0 -> on_disk[_pid] = 1 }
   :: d_step { saved[_pid] == WITH -> vouched[_pid] = 1 }
   :: d_step { CONFIRMS_WITHOUT_NEWS(_pid) -> reading[_pid] = READING }
   :: d_step { /* it signs */

@@ -161,13 +161,23 @@ Expected<> check_forgets_nothing(const Cluster& cluster, const WardenList& list,
                                  const AdminOptions& options) {
   SocketShell shell;
   OperatorDesk desk(cluster, shell, key_to_ask_for_roster(cluster, options), longest_wait_for_roster);
-  const Roster roster = desk.roster().value_or(Roster(cluster.seats()));
+  const Expected<Roster> attested = desk.roster();
+  const Roster roster = attested.value_or(Roster(cluster.seats()));
+  std::size_t unseated = 0;
   const WardenList heard = desk.wardens();
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     const Appointment known = warden_of(cluster, heard, seat);
     const Appointment moved = warden_of(cluster, list, seat);
     if (combine(moved, known) != moved || moved.term < term_of(roster.at(seat)))
       return failure("seat {}'s warden was replaced after this was proposed: propose it again", seat);
+    if (moved.term > term_of(roster.at(seat))) ++unseated;
+  }
+  // A new warden never resumes an old replica, and its own is seated by 2f + 1 other seats.
+  if (attested && unseated > cluster.f()) {
+    return failure(
+        "{} seats would be waiting for a new warden's replica, which stops the cluster for good: submit this "
+        "again once the seat that was replaced before votes",
+        unseated);
   }
   return {};
 }

@@ -51,7 +51,8 @@ void Agent::on_new_warden() {
 void Agent::on_warden_message(const ToAgent& message) {
   std::visit(Overloaded{[&](const BayOrder& order) { on_order(order); },
                         [&](const Relay& relay) { on_relay(relay); },
-                        [&](const WardenRecord& record) { on_record(record); }},
+                        [&](const WardenRecord& record) { on_record(record); },
+                        [&](const AskState& /*ask*/) { news_ = is_asked_for_state_ = true; }},
              message);
 }
 
@@ -88,15 +89,17 @@ void Agent::on_relay(const Relay& relay) {
 void Agent::on_record(const WardenRecord& record) {
   // A warden that could name a later term would keep its successor from ever saving a state.
   if (record.term != machine_.warden_term()) return;
-  const WardenRecord latest = records_being_saved_ > 0 ? last_record_ : machine_.saved_record();
+  const WardenRecord latest = unsaved_records_.empty() ? machine_.saved_record() : unsaved_records_.back();
   if (record.term == latest.term && record.generation <= latest.generation) return;
-  ++records_being_saved_;
-  last_record_ = record;
-  machine_.save_record(record);
+  // A record can be large, so only the latest waits behind a slow disk.
+  if (unsaved_records_.size() > 1) unsaved_records_.pop_back();
+  unsaved_records_.push_back(record);
+  if (unsaved_records_.size() == 1) machine_.save_record(record);
 }
 
 void Agent::on_record_saved(const Expected<>& outcome) {
-  --records_being_saved_;
+  unsaved_records_.pop_front();
+  if (!unsaved_records_.empty()) machine_.save_record(unsaved_records_.front());
   if (!outcome) runtime_.warn("cannot record the warden's state: {}", outcome.error().message);
   news_ = true;
 }
@@ -225,6 +228,7 @@ void Agent::carry_out(Bay bay, BayState& state) {
 AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}, {.clock = now}};
   report.record = machine_.saved_record();
+  if (!std::exchange(is_asked_for_state_, false)) report.record.contents = {};
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(BayReport{
         bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/runtime.hpp"
@@ -32,7 +33,7 @@ class Machine {
   virtual Term warden_term() = 0;
   // The one on the host's disk, which may be an earlier warden's.
   virtual WardenRecord saved_record() = 0;
-  // Records are saved in order. Agent::on_record_saved follows.
+  // One is saved at a time. Agent::on_record_saved follows.
   virtual void save_record(const WardenRecord& record) = 0;
 
   // Lost if the warden is not connected.
@@ -95,8 +96,8 @@ class Agent {
   Runtime& runtime_;
   Machine& machine_;
   std::map<Bay, BayState> bays_;
-  std::size_t records_being_saved_ = 0;
-  WardenRecord last_record_;  // of those
+  std::deque<WardenRecord> unsaved_records_;  // the first is being saved
+  bool is_asked_for_state_ = false;
   bool news_ = true;
   Time next_report_;
   Time last_poll_;

@@ -32,7 +32,8 @@ constexpr Duration measuring_beat = 1s;
 // The watchdog waits this long after a lease's end, so that an agent that runs kills first, and logs why.
 constexpr Duration watchdog_grace = 500ms;
 constexpr Duration refusal_remembered = 10min;
-constexpr FrameLimits warden_limits{.frame_bytes = 4 * kib, .send_queue_bytes = 1 * mib};
+constexpr FrameLimits warden_limits{.frame_bytes = WardenRecord::contents_bytes_max + 4 * kib,
+                                    .send_queue_bytes = 1 * mib};
 
 // The real host under an Agent.
 class Host final : public Machine {

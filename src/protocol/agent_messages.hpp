@@ -44,20 +44,27 @@ struct Relay {
   ToProcess message;
 };
 
-// Stands for one state of a warden. Agents keep the latest on their own disks, which is what shows a warden
-// that its state is an old copy: see StateStore.
+// One state of a warden. Agents keep the latest on their own disks, which shows a warden that its state is an
+// old copy, and lets it catch up: see StateStore.
 struct WardenRecord {
+  static constexpr std::size_t contents_bytes_max = 4 * mib;
+
   Term term = 0;
   u64 generation = 0;  // counts that warden's states
   Digest state{};
   SignedWardenList wardens;  // from that state or later, for the warden's successor
   Seat seat = 0;
   Signature signature{};  // the warden's, so that no agent can make up a later state
+  // What `state` is the digest of. A report has it only in answer to AskState, and if the host had room for
+  // it.
+  Bytes contents;
 
   bool operator==(const WardenRecord&) const = default;
 };
 
-using ToAgent = std::variant<BayOrder, Relay, WardenRecord>;
+struct AskState {};
+
+using ToAgent = std::variant<BayOrder, Relay, WardenRecord, AskState>;
 
 // What a process has cost, by the kernel's word. Nothing acts on it.
 struct Usage {

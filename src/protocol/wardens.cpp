@@ -36,7 +36,14 @@ Appointment warden_of(const Cluster& cluster, const WardenList& list, Seat seat)
 bool is_authentic(const Cluster& cluster, const SignedWardenList& wardens) {
   if (wardens.list.appointments.empty()) return wardens.signatures.empty();
   if (encoded_size(wardens) > limits::warden_list_bytes) return false;
-  const auto is_sound = [&](const Appointment& one) { return one.seat < cluster.seats() && one.term != 0; };
+  // Whoever stole a key that is named twice would hold two seats, or keep the one that it was to lose.
+  const auto is_new = [&](const PublicKey& key) {
+    return std::ranges::count(cluster.genesis().seats, key, &SeatCharter::warden) == 0 &&
+           std::ranges::count(wardens.list.appointments, key, &Appointment::key) == 1;
+  };
+  const auto is_sound = [&](const Appointment& one) {
+    return one.seat < cluster.seats() && one.term != 0 && (one.key == nobody || is_new(one.key));
+  };
   return is_increasing(wardens.list.appointments, &Appointment::seat) &&
          std::ranges::all_of(wardens.list.appointments, is_sound) &&
          is_signed_by_operators(cluster, digest_of(wardens.list), wardens.signatures);

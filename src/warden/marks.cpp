@@ -39,6 +39,7 @@ Expected<Marks> Marks::load(Runtime& runtime, Files& files, const WardenState& s
   }
   if (file->needs_repair) runtime.warn("one copy of the marks is damaged, and is repaired from the other");
   for (const SavedMark& one : *saved) marks.marks_[one.incarnation] = one.mark;
+  marks.copy_from(state);
   return marks;
 }
 
@@ -46,6 +47,14 @@ void Marks::note(Incarnation incarnation, VoteMark mark) {
   if (mark <= of(incarnation)) return;
   marks_[incarnation] = mark;
   changed_ = true;
+}
+
+void Marks::copy_to(WardenState& state) const {
+  for (ReplicaDisk& replica : state.replicas) replica.mark = of(replica.disk.incarnation);
+}
+
+void Marks::copy_from(const WardenState& state) {
+  for (const ReplicaDisk& replica : state.replicas) note(replica.disk.incarnation, replica.mark);
 }
 
 VoteMark Marks::of(Incarnation incarnation) const {

@@ -11,7 +11,8 @@ namespace keelhold {
 // other, so a replica that lies about its mark harms only its own incarnation.
 //
 // Marks change with every block. So they are kept apart from WardenState, which must be on disk before the
-// warden acts, and are saved in the background about once a second.
+// warden acts, and are saved in the background about once a second. Each state that is written takes a copy
+// along, which is at most 10 s old, for a warden that must catch up from its agents.
 class Marks {
  public:
   // For a warden that has no disks yet.
@@ -21,6 +22,9 @@ class Marks {
   static Expected<Marks> load(Runtime& runtime, Files& files, const WardenState& state);
 
   void note(Incarnation incarnation, VoteMark mark);
+  void copy_to(WardenState& state) const;
+  // Lowers none.
+  void copy_from(const WardenState& state);
   VoteMark of(Incarnation incarnation) const;
 
   // Forgets the disks that `state` no longer has, and saves if that is due.

@@ -23,6 +23,15 @@ bool is_starting(const ProcessReport& process) {
   return !process.granted || (!process.replica && !process.vault && !process.door);
 }
 
+// A replica reads its disk under its lease. If that takes over half of it, the next is twice as long.
+void allow_for_slow_start(Disk& disk, const ProcessReport& process) {
+  if (!disk.grant || !process.granted || !is_starting(process)) return;
+  const LeaseTerms& terms = disk.grant->lease.terms;
+  const Duration length = terms.expires - terms.starts;
+  if (process.key == terms.key && process.silent_for > length / 2)
+    disk.least_lease = std::max(disk.least_lease, 2 * length);
+}
+
 std::optional<u32> flood_claimed_in(const AgentReport& report) {
   for (const BayReport& bay : report.bays) {
     const auto& process = bay.process;
@@ -52,8 +61,9 @@ void Pool::on_report(HostId host, AgentReport report) {
   hosts_[host] = {std::move(report), runtime_.now(), runtime_.now()};
   count_crashes(host);
   // Whatever runs on a disk may be voting, even if this warden's clock or orders say that it has ended.
-  for (const ReplicaDisk& replica : state_.replicas) {
+  for (ReplicaDisk& replica : state_.replicas) {
     const BayReport* said = replica.disk.leased ? bay(replica.disk.place) : nullptr;
+    if (said != nullptr && said->process) allow_for_slow_start(replica.disk, *said->process);
     if (said != nullptr && said->process && said->process->replica)
       marks_.note(replica.disk.incarnation, said->process->replica->disk.mark);
   }

@@ -68,12 +68,7 @@ Expected<bool> repair_state(Files& files) {
   return file->needs_repair;
 }
 
-Expected<WardenState> load_state(const WardenSettings& settings, Files& files) {
-  const auto file = read_mirrored(files, file_name, max_file_bytes);
-  if (is_unreadable(file)) return in_context("cannot read the warden's state", file.error());
-  auto stored = file.and_then([](const Mirrored& read) { return decode<WardenState>(read.contents); });
-  if (!stored) return in_context("the warden's state is damaged", stored.error());
-  WardenState& state = *stored;
+Expected<> check_belongs(const WardenState& state, const WardenSettings& settings) {
   if (state.seat != settings.seat) return failure("this is the state of seat {}'s warden", state.seat);
   if (state.shard_segments != settings.shard_segments) {
     return failure("this seat's shards keep {} segments each, which cannot be changed", state.shard_segments);
@@ -85,7 +80,22 @@ Expected<WardenState> load_state(const WardenSettings& settings, Files& files) {
     in_pool = in_pool && host < settings.hosts.size() && bay < settings.hosts[host].bays;
   });
   if (!in_pool) return failure("a host or bay that holds one of the seat's disks has left the configuration");
-  return std::move(state);
+  return {};
+}
+
+Expected<bool> has_state(Files& files) {
+  const auto file = read_mirrored(files, file_name, max_file_bytes);
+  if (is_unreadable(file)) return in_context("cannot read the warden's state", file.error());
+  return file.has_value();
+}
+
+Expected<WardenState> load_state(const WardenSettings& settings, Files& files) {
+  const auto file = read_mirrored(files, file_name, max_file_bytes);
+  if (is_unreadable(file)) return in_context("cannot read the warden's state", file.error());
+  auto stored = file.and_then([](const Mirrored& read) { return decode<WardenState>(read.contents); });
+  if (!stored) return in_context("the warden's state is damaged", stored.error());
+  KEELHOLD_TRY(check_belongs(*stored, settings));
+  return stored;
 }
 
 }  // namespace keelhold

@@ -19,6 +19,7 @@ struct Disk {
   Time first_leased;
   Time leased_until;       // the latest end of any lease on it
   Duration leases_span{};  // the longest that its leases can outlast a break-in
+  Duration least_lease{};  // of a resumed replica, if reading the disk has taken much of an earlier one
 
   // The standing order, repeated until the agent has taken it. Serial 0 is none yet.
   BayOrder order{.action = Kill{}};
@@ -42,6 +43,7 @@ struct ReplicaDisk {
   bool offered = false;  // a handover to it is signed, and may commit at any later time
   bool seated = false;   // it has been in the roster
   bool heir = false;     // an older disk was wiped on the word that this one holds the same
+  VoteMark mark;         // as of this state's writing: see Marks
 
   // Once a later incarnation fills the seat:
   std::optional<Epoch> passed_by;  // an epoch that is no older than that handover
@@ -101,9 +103,9 @@ struct WardenState {
   u64 last_serial = 0;
 
   // See StateStore.
-  u64 generation = 1;
-  HostId hosts = 0;     // in the pool
-  bool is_old = false;  // an agent has witnessed a later state
+  u64 generation = 1;     // 0 stands in for a state that is lost
+  HostId hosts = 0;       // in the pool
+  HostId configured = 0;  // hosts in the configuration when it was written, which may be more
 
   Term term = 0;
   SignedWardenList wardens;           // for its leases; it names this warden
@@ -128,6 +130,7 @@ struct WardenState {
 
   std::vector<ShardDisk> shards;  // by incarnation
   u32 shard_count = 0;
+  std::vector<u32> missing_shards;  // their earliest copies were wiped, and no other has been whole since
   Incarnation last_shard_incarnation;
   u64 shard_rebuilds = 0;
 
@@ -168,6 +171,11 @@ Expected<> save_state(const WardenState& state, Files& files);
 
 // The file holds the state twice. True if one copy was bad, and has been written again.
 Expected<bool> repair_state(Files& files);
+
+Expected<> check_belongs(const WardenState& state, const WardenSettings& settings);
+
+// Fails unless the file can be read. False if it is missing, or both copies are damaged.
+Expected<bool> has_state(Files& files);
 
 // Also checks that the state belongs with `settings`.
 Expected<WardenState> load_state(const WardenSettings& settings, Files& files);

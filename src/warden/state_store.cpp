@@ -24,11 +24,16 @@ Digest subject_of(const WardenRecord& record) {
   return digest_of(SavedState{record.seat, record.term, record.generation, record.state});
 }
 
+bool is_same_state(const WardenRecord& one, const WardenRecord& other) {
+  return one.term == other.term && one.generation == other.generation && one.state == other.state;
+}
+
 }  // namespace
 
 StateStore::StateStore(const WardenSettings& settings, const SigningKey& key, Runtime& runtime, Files& files,
                        WardenLinks& links, Verifier& verifier, WardenState& state, OnSaved on_saved)
-    : key_(key),
+    : settings_(settings),
+      key_(key),
       runtime_(runtime),
       files_(files),
       links_(links),
@@ -41,27 +46,69 @@ StateStore::StateStore(const WardenSettings& settings, const SigningKey& key, Ru
   on_written(state);
 }
 
-void StateStore::on_report(HostId host, const WardenRecord& record) {
-  if (host >= witnesses_.size()) return;
-  if (is_later(record) && !std::exchange(state_.is_old, true))
-    runtime_.warn("host {} has witnessed a later state than this warden's", host);
+bool StateStore::on_report(HostId host, const WardenRecord& record) {
+  if (host >= witnesses_.size()) return false;
   Witness& witness = witnesses_[host];
   witness.record = record;
+  witness.record->contents = {};
   witness.wardens = verifier_.learn(record.wardens) ? record.wardens.list : WardenList{};
-  if (is_witnessed_ || is_writing_ || state_.is_old || !has_majority()) return;
-  is_witnessed_ = true;
+  if (supersedes(record)) {
+    latest_generation_ = std::max(latest_generation_, record.generation);
+    if (was_witnessed_) {
+      // What it has gathered in memory since then was for the state that it had.
+      obstacle_ = Error{
+          fmt::format("host {} has a later state than this warden's: start it again to catch up", host)};
+    } else if (!is_writing_ && sha256({record.contents}) == record.state) {
+      return adopt(record);
+    } else if (runtime_.now() >= witness.next_ask) {
+      witness.next_ask = runtime_.now() + resend_interval;
+      links_.send_to_agent(host, AskState{});
+    }
+  }
+  // The very next state may never have been saved. One beyond that shows that it was.
+  const bool is_old = state_.generation == 0 || latest_generation_ > state_.generation + 1;
+  if (is_witnessed_ || is_writing_ || adopted_ || is_old || obstacle_) return false;
+  if (!has_majority([this](const Witness& one) { return holds_record(one); })) return false;
+  is_witnessed_ = was_witnessed_ = true;
   const auto has_news = [&](const Witness& one) {
     return holds_record(one) && !carries_news_of(record_.wardens.list, one.wardens);
   };
-  if (std::ranges::any_of(witnesses_, has_news)) return;
+  if (std::ranges::any_of(witnesses_, has_news)) return false;
   saved_ = decode<WardenState>(written_).value();
   on_saved_(*saved_, written_at_);
+  return false;
 }
 
 // One agent's word is enough, since only this warden can have signed it.
-bool StateStore::is_later(const WardenRecord& record) const {
-  return record.seat == state_.seat && record.term == state_.term && record.generation > state_.generation &&
+bool StateStore::is_own(const WardenRecord& record) const {
+  return record.seat == state_.seat && record.term == state_.term &&
          verifier_.cluster().verify(key_.public_key(), subject_of(record), record.signature);
+}
+
+// After a rollback two states can have one generation. At most one of them has a majority.
+bool StateStore::supersedes(const WardenRecord& record) const {
+  if (record.generation != state_.generation) return record.generation > state_.generation && is_own(record);
+  const auto holds = [&](const Witness& one) { return one.record && is_same_state(*one.record, record); };
+  return !is_writing_ && !adopted_ && record.state != record_.state && has_majority(holds) && is_own(record);
+}
+
+bool StateStore::adopt(const WardenRecord& record) {
+  auto state = decode<WardenState>(record.contents);
+  Expected<> fits = state.and_then([&](const WardenState& one) { return check_belongs(one, settings_); });
+  // A majority of too few hosts need not meet the one that saved a later state.
+  if (state && state->configured > witnesses_.size()) {
+    fits = failure("it had {} hosts, so add those that the configuration lacks, in their order",
+                   state->configured);
+  }
+  if (!fits) {
+    obstacle_ = Error{"cannot take the warden's state from its agents: " + fits.error().message};
+    return false;
+  }
+  runtime_.warn("the warden's state was old or lost: taking generation {} from an agent", record.generation);
+  state_ = std::move(*state);
+  verifier_.learn(state_.wardens);
+  adopted_ = state_;
+  return true;
 }
 
 // Of replaced wardens, than the next state will.
@@ -70,13 +117,12 @@ bool StateStore::knows_more(const Witness& witness) const {
 }
 
 bool StateStore::holds_record(const Witness& witness) const {
-  const auto name = [](const WardenRecord& one) { return std::tie(one.term, one.generation, one.state); };
-  return witness.record && name(*witness.record) == name(record_) && !knows_more(witness);
+  return witness.record && is_same_state(*witness.record, record_) && !knows_more(witness);
 }
 
 // Hosts may have been added since the state was written. A later state, which this one may be an old copy of,
 // was witnessed by a majority of however many there were at that time.
-bool StateStore::has_majority() const {
+bool StateStore::has_majority(const std::function<bool(const Witness&)>& holds) const {
   std::size_t holders = 0;
   std::size_t counted = 0;
   bool last_holds = false;
@@ -84,7 +130,7 @@ bool StateStore::has_majority() const {
     const Witness& witness = witnesses_[hosts - 1];
     if (witness.counts) {
       ++counted;
-      last_holds = holds_record(witness);
+      last_holds = holds(witness);
       if (last_holds) ++holders;
     }
     // Of an even number, the last breaks a tie. Any two such halves still share an agent.
@@ -94,26 +140,35 @@ bool StateStore::has_majority() const {
   return true;
 }
 
-void StateStore::poll() {
-  if (is_writing_) return;
+void StateStore::poll(const std::function<void()>& before_writing) {
+  if (is_writing_ || obstacle_) return;
+  if (adopted_) return put_on_disk(*std::exchange(adopted_, std::nullopt));
   if (is_witnessed_ && state_.hosts != witnesses_.size()) {
     // An old copy of the disk has the old configuration too, and asks only the hosts of that time. So those
     // must witness a later state before a majority of the new pool is enough.
-    if (!has_written_) return write();
+    if (!has_written_) return write(before_writing);
     state_.hosts = static_cast<HostId>(witnesses_.size());
   }
-  if ((is_witnessed_ || state_.is_old) && encode(state_) != written_) return write();
-  if (is_witnessed_ && runtime_.now() >= written_at_ + save_again_after) return write();
-  if (!state_.is_old) send_record();
+  if (is_witnessed_ && encode(state_) != written_) return write(before_writing);
+  if (is_witnessed_ && runtime_.now() >= written_at_ + save_again_after) return write(before_writing);
+  if (state_.generation > 0) send_record();
 }
 
-void StateStore::write() {
-  is_writing_ = has_written_ = true;
-  is_witnessed_ = false;
+void StateStore::write(const std::function<void()>& before_writing) {
+  before_writing();
+  has_written_ = true;
   ++state_.generation;
+  state_.configured = static_cast<HostId>(witnesses_.size());
+  put_on_disk(state_);
+}
+
+void StateStore::put_on_disk(const WardenState& state) {
+  is_writing_ = true;
+  is_witnessed_ = false;
+  write_began_ = runtime_.now();
   runtime_.run(
-      Queue::log, [&files = files_, state = state_] { return save_state(state, files); },
-      [this, state = state_](const Expected<>& outcome) {
+      Queue::log, [&files = files_, state] { return save_state(state, files); },
+      [this, state](const Expected<>& outcome) {
         if (!outcome) return runtime_.halt(outcome.error());
         on_written(state);
       });
@@ -137,13 +192,25 @@ void StateStore::send_record() {
     witness.sent_generation = record_.generation;
     witness.sent = now;
     WardenRecord record = record_;
+    if (written_.size() <= WardenRecord::contents_bytes_max) record.contents = written_;
     if (!carries_news_of(record.wardens.list, witness.wardens)) record.wardens = state_.wardens;
     links_.send_to_agent(host, record);
   }
 }
 
 void StateStore::add_alarms(std::vector<Alarm>& alarms) const {
+  if (is_writing_ && runtime_.now() >= write_began_ + alarm_delay) {
+    alarms.push_back(
+        {"state_unwitnessed",
+         fmt::format(
+             "the warden does nothing until its own disk has taken its state, and has waited {:.0f} s",
+             in_seconds(runtime_.now() - write_began_))});
+  }
   if (is_witnessed_ || is_writing_ || runtime_.now() < written_at_ + alarm_delay) return;
+  if (state_.generation == 0 || latest_generation_ > state_.generation) {
+    return alarms.push_back(
+        {"state_unwitnessed", "the warden's state is old or lost, and no agent has given it the latest"});
+  }
   const auto holders =
       std::ranges::count_if(witnesses_, [&](const Witness& one) { return one.counts && holds_record(one); });
   alarms.push_back(

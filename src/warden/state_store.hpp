@@ -16,6 +16,9 @@ namespace keelhold {
 // record. Any two majorities share an agent, so an older state can never be saved again. That goes for the
 // state that a start finds on the disk too: it is not saved until the agents say so anew.
 //
+// A warden whose state is old or lost takes a later one from an agent, as if it had found that on its disk.
+// So that too is not saved until a majority holds it, and which agent's it takes matters only to progress.
+//
 // A state that does not change is saved again every few seconds. Agents record nothing more from a warden
 // once its successor has called, so this is how a warden shows that it has not been replaced.
 //
@@ -32,16 +35,18 @@ class StateStore {
   StateStore(const WardenSettings& settings, const SigningKey& key, Runtime& runtime, Files& files,
              WardenLinks& links, Verifier& verifier, WardenState& state, OnSaved on_saved);
 
-  void on_report(HostId host, const WardenRecord& record);
-  // Takes the next step towards saving the state as it stands.
-  void poll();
+  // True if the state has been replaced by the record's. That happens only before any has been witnessed.
+  bool on_report(HostId host, const WardenRecord& record);
+  // Takes the next step towards saving the state as it stands. `before_writing` may add what is not worth a
+  // write.
+  void poll(const std::function<void()>& before_writing = [] {});
 
   // The state as it stands is saved.
   bool is_saved() const { return is_witnessed_ && encode(state_) == written_; }
   // The latest that is known to be saved. Nothing, for a while after a start.
   const std::optional<WardenState>& saved() const { return saved_; }
-  // An agent has shown the state to be an old copy, and a restart would remember that.
-  bool is_old() const { return state_.is_old && encode(state_) == written_; }
+  // Why the warden cannot go on in this run, if it cannot.
+  const std::optional<Error>& obstacle() const { return obstacle_; }
 
   void add_alarms(std::vector<Alarm>& alarms) const;
 
@@ -53,16 +58,21 @@ class StateStore {
     WardenList wardens;                  // that record's, if the operators signed it
     u64 sent_generation = 0;
     Time sent;
+    Time next_ask;
   };
 
-  void write();
+  void write(const std::function<void()>& before_writing);
+  void put_on_disk(const WardenState& state);
   void on_written(const WardenState& state);
-  bool is_later(const WardenRecord& record) const;
+  bool is_own(const WardenRecord& record) const;
+  bool supersedes(const WardenRecord& record) const;
+  bool adopt(const WardenRecord& record);
   bool knows_more(const Witness& witness) const;
   bool holds_record(const Witness& witness) const;
-  bool has_majority() const;
+  bool has_majority(const std::function<bool(const Witness&)>& holds) const;
   void send_record();
 
+  const WardenSettings& settings_;
   const SigningKey& key_;
   Runtime& runtime_;
   Files& files_;
@@ -77,11 +87,16 @@ class StateStore {
   WardenRecord record_;
   std::size_t hosts_when_written_ = 0;
   Time written_at_;
+  Time write_began_;
 
   bool is_writing_ = false;
-  bool has_written_ = false;   // since this warden started
-  bool is_witnessed_ = false;  // never while it is writing
+  bool has_written_ = false;    // a state of its own, since this warden started
+  bool was_witnessed_ = false;  // any state, since this warden started
+  bool is_witnessed_ = false;   // never while it is writing
   std::optional<WardenState> saved_;
+  std::optional<WardenState> adopted_;  // until it is written
+  u64 latest_generation_ = 0;           // that any agent has shown
+  std::optional<Error> obstacle_;
 };
 
 }  // namespace keelhold

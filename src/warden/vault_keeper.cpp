@@ -1,5 +1,7 @@
 #include "warden/vault_keeper.hpp"
 
+#include <utility>
+
 namespace keelhold {
 namespace {
 
@@ -11,8 +13,15 @@ constexpr u32 restarts_before_moving = 4;
 constexpr u32 most_slow_starts_borne = 4;
 // For a fault that many seats share to show itself, before a copy is given up on other seats' word.
 constexpr Duration giving_way_delay = 15s;
+// The cluster counts as running for this long after the warden has heard from it.
+constexpr Duration cluster_heard_within = 5s;
 // The newest segments may still be on their way to a vault that is complete.
 constexpr SegmentNumber segments_in_flight = 2;
+
+// Of two copies of one shard.
+bool is_earlier_twin(const ShardDisk& one, const ShardDisk& other) {
+  return one.disk.place.host == other.disk.place.host && one.disk.incarnation < other.disk.incarnation;
+}
 
 }  // namespace
 
@@ -22,6 +31,8 @@ void VaultKeeper::decide() {
     if (one.disk.is_ordered_to<Wipe>()) retirements_.erase(one.disk.incarnation);
     return pool_.condition(one.disk) == Condition::wiped;
   });
+  std::erase_if(state_.missing_shards, [&](u32 shard) { return is_regained(shard); });
+  notice_cut_off_copies();
   while (state_.shard_count < shards_needed() &&
          (!copies_of(state_.shard_count).empty() || add_copy(state_.shard_count)))
     ++state_.shard_count;
@@ -53,11 +64,50 @@ VaultKeeper::Copies VaultKeeper::copies_of(u32 shard) const {
 void VaultKeeper::tend(u32 shard) {
   if (wants_new_copy(copies_of(shard))) add_copy(shard);
   Copies copies = copies_of(shard);
+  const auto leaves_no_room = [&](const ShardDisk* old) { return crowds_out(*old, *copies.back()); };
   // With no host to move to, a new copy that cannot run on its disk gives way to the old one, and is wiped.
-  if (copies.size() > 1 && keeps_failing(*copies.back())) std::swap(copies.back(), copies[copies.size() - 2]);
+  if (copies.size() > 1 && keeps_failing(*copies.back()) && std::ranges::none_of(copies, leaves_no_room))
+    std::swap(copies.back(), copies[copies.size() - 2]);
   retirements_.erase(copies.back()->disk.incarnation);
   keep_alive(*copies.back());
   for (ShardDisk* old : std::span(copies).first(copies.size() - 1)) retire(*old, *copies.back());
+}
+
+// The earlier copy may have filled the disk that they share. It goes only after a later one has gone in vain.
+bool VaultKeeper::crowds_out(const ShardDisk& earlier, const ShardDisk& later) const {
+  return crowded_.contains(later.shard) && is_earlier_twin(earlier, later) &&
+         later.disk.quick_restarts >= restarts_before_moving &&
+         (is_held_elsewhere(later.shard) || earlier.disk.is_ordered_to<Kill>());
+}
+
+bool VaultKeeper::is_regained(u32 shard) {
+  if (!missing_reads_.contains(shard)) missing_reads_[shard] = watch_.read_ledger();
+  const auto is_full = [&](const ShardDisk* copy) { return holds(*copy, watch_.sealed()); };
+  return watch_.has_read(missing_reads_[shard]) && std::ranges::any_of(copies_of(shard), is_full);
+}
+
+// A copy that was cut off after its start is noticed once its lease has ended, and it has been restarted.
+void VaultKeeper::notice_cut_off_copies() {
+  const Time now = runtime_.now();
+  const auto before = std::exchange(alone_since_, {});
+  if (!watch_.has_heard_since(now - cluster_heard_within)) return;
+  for (const ShardDisk& copy : state_.shards) {
+    const VaultReport* report = pool_.vault_report(copy.disk);
+    if (report == nullptr || report->sealed) continue;
+    const auto known = before.find(copy.disk.incarnation);
+    alone_since_[copy.disk.incarnation] = known != before.end() ? known->second : now;
+    if (is_cut_off(copy)) cut_off_until_[copy.disk.place.host] = now + schedule_.slack();
+  }
+}
+
+bool VaultKeeper::is_cut_off(const ShardDisk& copy) const {
+  const auto since = alone_since_.find(copy.disk.incarnation);
+  return since != alone_since_.end() && runtime_.now() > since->second + schedule_.slack() / 4;
+}
+
+bool VaultKeeper::is_cut_off(HostId host) const {
+  const auto until = cut_off_until_.find(host);
+  return until != cut_off_until_.end() && runtime_.now() < until->second;
 }
 
 bool VaultKeeper::wants_new_copy(const Copies& copies) const {
@@ -87,18 +137,25 @@ bool VaultKeeper::add_copy(u32 shard) {
 // An empty bay on the same host is better than no rebuild. That is not for a host that is only restarting.
 bool VaultKeeper::is_last_host(HostId host) const {
   for (HostId other = 0; other < static_cast<HostId>(settings_.hosts.size()); ++other) {
-    if (other != host && settings_.hosts[other].role == Role::vault &&
+    if (other != host && settings_.hosts[other].role == Role::vault && !is_cut_off(other) &&
         !pool_.is_out_of_use(other, schedule_.slack() / 4))
       return false;
   }
   return true;
 }
 
-// On the least loaded host that has no copy of this shard, or else beside its one copy on the last host.
+// A copy may only pretend to be cut off, so that alone never keeps a shard from being rebuilt.
 std::optional<Place> VaultKeeper::fresh_place(u32 shard) const {
+  const std::optional<Place> place = fresh_place(shard, false);
+  return place ? place : fresh_place(shard, true);
+}
+
+// On the least loaded host that has no copy of this shard, or else beside its one copy on the last host.
+std::optional<Place> VaultKeeper::fresh_place(u32 shard, bool takes_cut_off_hosts) const {
   std::optional<Place> best;
   std::ptrdiff_t best_load = 0;
   for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    if (!takes_cut_off_hosts && is_cut_off(host)) continue;
     const auto is_here = [&](const ShardDisk& copy) { return copy.disk.place.host == host; };
     const auto is_twin = [&](const ShardDisk& copy) { return is_here(copy) && copy.shard == shard; };
     const auto load = std::ranges::count_if(state_.shards, is_here);
@@ -127,8 +184,10 @@ void VaultKeeper::keep_alive(ShardDisk& copy) {
 void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   Disk& disk = old.disk;
   Retirement& retirement = retirements_[disk.incarnation];
-  // If neither can run, the later one makes room on other seats' word. The earlier stays until it is copied.
-  const bool gives_way = disk.incarnation > newest.disk.incarnation && is_held_elsewhere(old.shard);
+  // If neither can run, the later one makes room on other seats' word. The earlier stays until it is copied,
+  // unless it leaves no room for that.
+  const bool is_later = disk.incarnation > newest.disk.incarnation;
+  const bool gives_way = (is_later || crowds_out(old, newest)) && is_held_elsewhere(old.shard);
   const bool is_copied = holds(newest, watch_.sealed());
   const bool caught_up = watch_.header() && (gives_way || is_copied);
   if (caught_up) retirement.caught_up_at = runtime_.now();
@@ -160,11 +219,18 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
   const Duration patience = retirement.asked_for_replica ? schedule_.slack() : catch_up_limit;
   if (caught_up && retirement.read && watch_.has_read(*retirement.read)) {
     runtime_.info("wiping the old copy of shard {}", old.shard);
-    if (disk.incarnation < newest.disk.incarnation) {
+    if (!is_later) {
       ++state_.shard_rebuilds;
       slow_starts_borne_.erase(old.shard);
+      crowded_.erase(old.shard);
+      missing_reads_.erase(old.shard);
+      if (!is_copied && std::ranges::count(state_.missing_shards, old.shard) == 0)
+        state_.missing_shards.push_back(old.shard);
     } else if (starts_too_slowly(old)) {
       slow_starts_borne_[old.shard] = std::min(disk.slow_starts, most_slow_starts_borne);
+    } else if (std::ranges::any_of(copies_of(old.shard),
+                                   [&](const ShardDisk* one) { return is_earlier_twin(*one, old); })) {
+      crowded_.insert(old.shard);
     }
     pool_.wipe(disk);
   } else if (runtime_.now() > std::max(disk.ordered, retirement.caught_up_at) + patience) {
@@ -187,6 +253,7 @@ bool VaultKeeper::starts_too_slowly(const ShardDisk& copy) const {
 
 bool VaultKeeper::keeps_failing(const ShardDisk& copy) const {
   const Disk& disk = copy.disk;
+  if (is_cut_off(copy)) return true;
   return (disk.quick_restarts >= restarts_before_moving || starts_too_slowly(copy)) &&
          (pool_.vault_report(disk) == nullptr || runtime_.now() < disk.ordered + Pool::stable_run);
 }

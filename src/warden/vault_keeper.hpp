@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "warden/keeper.hpp"
 
 namespace keelhold {
@@ -39,6 +41,12 @@ class VaultKeeper : Keeper {
   bool add_copy(u32 shard);
   bool is_last_host(HostId host) const;
   std::optional<Place> fresh_place(u32 shard) const;
+  std::optional<Place> fresh_place(u32 shard, bool takes_cut_off_hosts) const;
+  void notice_cut_off_copies();
+  bool is_cut_off(const ShardDisk& copy) const;
+  bool is_cut_off(HostId host) const;
+  bool crowds_out(const ShardDisk& earlier, const ShardDisk& later) const;
+  bool is_regained(u32 shard);
   void keep_alive(ShardDisk& copy);
   void retire(ShardDisk& old, const ShardDisk& newest);
   bool gains_no_more(const Disk& disk) const;
@@ -57,6 +65,11 @@ class VaultKeeper : Keeper {
   bool has_vault_hosts_ = std::ranges::count(settings_.hosts, Role::vault, &PoolHost::role) > 0;
   std::map<Incarnation, Retirement> retirements_;
   std::map<u32, u32> slow_starts_borne_;  // by shard, since it was last rebuilt
+  std::set<u32>
+      crowded_;  // shards of which a new copy has failed beside the old, since they were last rebuilt
+  std::map<u32, u64> missing_reads_;         // of the ledger, by missing shard
+  std::map<Incarnation, Time> alone_since_;  // copies that have heard from too few replicas
+  std::map<HostId, Time> cut_off_until_;
   bool wants_new_replica_ = false;
 };
 

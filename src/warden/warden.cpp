@@ -57,6 +57,23 @@ WardenStatus describe_state(const WardenState& state, Describe describe) {
   return status;
 }
 
+// A state that is lost, or is an earlier warden's, gives way to one that is never saved.
+Expected<WardenState> load_or_stand_in(const Cluster& cluster, const WardenSettings& settings,
+                                       const PublicKey& key, Files& files) {
+  const Appointment appointed = warden_of(cluster, cluster.wardens().list, settings.seat);
+  const auto is_there = has_state(files);
+  KEELHOLD_TRY(is_there);
+  if (*is_there) {
+    auto state = load_state(settings, files);
+    if (!state || state->term >= appointed.term || key != appointed.key) return state;
+  }
+  return WardenState{.seat = settings.seat,
+                     .shard_segments = settings.shard_segments,
+                     .generation = 0,
+                     .term = appointed.term,
+                     .wardens = cluster.wardens()};
+}
+
 }  // namespace
 
 struct Warden::Parts {
@@ -72,6 +89,7 @@ struct Warden::Parts {
   Time unconfirmed_until = runtime.now();  // when the clock was last seen not to be confirmed
   Time last_poll = runtime.now();
   Time next_submit{};
+  bool owes_rebuild = false;  // an operator has asked for one since this warden started
 
   RosterWatch watch{cluster, settings.seat, runtime, links};
   ClockCheck clocks{watch.verifier(), state.wardens, settings.seat, runtime, links};
@@ -88,11 +106,7 @@ struct Warden::Parts {
   Inheritance inheritance{cluster, settings, runtime, state, pool, watch};
 
   Expected<> check_still_appointed() {
-    // Its standing orders could wipe disks that are in use, and it would issue incarnations a second time.
-    if (store.is_old()) {
-      return failure("the state of seat {}'s warden is an old copy: the operators must replace this warden",
-                     settings.seat);
-    }
+    if (store.obstacle()) return tl::unexpected(*store.obstacle());
     const auto& header = watch.header();
     const Incarnation seated = header ? header->roster[settings.seat] : Incarnation{};
     if (std::max<u64>(watch.verifier().warden(settings.seat).term, term_of(seated)) > state.term) {
@@ -104,7 +118,8 @@ struct Warden::Parts {
           "the operators have signed two wardens for term {} of seat {}: they must replace it again",
           state.term, settings.seat);
     }
-    if (state.last_incarnation == start_of_term(state.term) && seated > state.last_incarnation) {
+    if (store.saved() && state.last_incarnation == start_of_term(state.term) &&
+        seated > state.last_incarnation) {
       return failure(
           "another warden has already served term {} of seat {}: propose the replacement again, with a new "
           "key",
@@ -210,12 +225,12 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
                                                const SigningKey& key, Runtime& runtime, Files& files,
                                                WardenLinks& links) {
   KEELHOLD_TRY(check_settings(cluster, settings));
-  auto state = load_state(settings, files);
+  auto state = load_or_stand_in(cluster, settings, key.public_key(), files);
   KEELHOLD_TRY(state);
   if (key.public_key() != warden_of(cluster, state->wardens.list, settings.seat).key) {
     return failure("this is not the key of seat {}'s warden", settings.seat);
   }
-  const auto repaired = repair_state(files);
+  const auto repaired = state->generation > 0 ? repair_state(files) : false;
   KEELHOLD_TRY(repaired);
   if (*repaired) runtime.warn("one copy of the warden's state was damaged, and is repaired from the other");
   auto marks = Marks::load(runtime, files, *state);
@@ -234,7 +249,11 @@ Warden::Warden(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Warden::~Warden() = default;
 
 void Warden::on_agent_report(HostId host, AgentReport report) {
-  parts_->store.on_report(host, report.record);
+  if (parts_->store.on_report(host, report.record)) {
+    parts_->marks.copy_from(parts_->state);
+    if (parts_->owes_rebuild) rebuild_now();
+  }
+  report.record = {};
   parts_->pool.on_report(host, std::move(report));
 }
 
@@ -273,6 +292,7 @@ WardenHello Warden::hello() const {
 }
 
 void Warden::rebuild_now() {
+  parts_->owes_rebuild = true;
   parts_->replicas.begin_rebuild("an operator asked for it");
   parts_->doors.rebuild_all();
 }
@@ -303,7 +323,7 @@ Time Warden::poll() {
     parts.replicas.make_room(parts.vault);
     if (parts.vault.wants_new_replica()) parts.replicas.begin_rebuild("a shard's wipe needs fresh word");
   }
-  parts.store.poll();
+  parts.store.poll([&] { parts.marks.copy_to(parts.state); });
   parts.marks.poll(parts.state);
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;

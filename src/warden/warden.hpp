@@ -20,9 +20,9 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
 // that, and ignores the doors, while the other wardens do not confirm its clock: see ClockCheck.
 class Warden {
  public:
-  // Fails on bad settings, and on a missing, damaged or old state: a warden that has forgotten what it signed
-  // must not sign. Everything passed by reference outlives the warden. A pool without vault hosts keeps no
-  // history.
+  // Fails on bad settings, and on an unreadable state. If that is missing, damaged or old, the warden does
+  // nothing until it has the latest from its agents. Everything passed by reference outlives the warden. A
+  // pool without vault hosts keeps no history.
   static Expected<std::unique_ptr<Warden>> open(const Cluster& cluster, WardenSettings settings,
                                                 const SigningKey& key, Runtime& runtime, Files& files,
                                                 WardenLinks& links);

@@ -9,7 +9,8 @@ namespace {
 // The warden's clock may be ahead, and that of whoever checks a lease behind.
 constexpr Duration skew_allowance = 2 * limits::clock_skew;
 
-// One disk's term of the formula. `leases_span` matters only if the schedule has been shortened since.
+// One disk's term of the formula. `leases_span` matters only if a lease was lengthened for a slow start, or
+// the schedule has been shortened since.
 Duration exposure_of(const Disk& disk, Role role, const Schedule& schedule, Time now) {
   const Duration age = now - disk.first_leased;
   return std::max(disk.leases_span, role == Role::replica ? age + schedule.slack() : age);
@@ -41,6 +42,8 @@ bool is_takeover_complete(const WardenState& state, Duration max_lease, Time now
 // others.
 bool can_account_for_seat(const WardenState& state, const Verifier& wardens, Time now) {
   const bool has_postdated = state.postdated_until || state.latest_lease_start > now;
+  // The seat's own replica vouched for that wipe, and may have lied.
+  if (!state.missing_shards.empty()) return false;
   return !has_postdated && seats_with_uncarried_news(state, wardens).empty() &&
          (state.term == 0 || is_takeover_complete(state, wardens.cluster().genesis().max_lease, now));
 }
@@ -65,7 +68,8 @@ Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now) {
   if (!disk.leased) disk.first_leased = now;
   const bool is_resumed_replica = disk.leased && role == Role::replica;
   Time expires = now + schedule.lease();
-  if (is_resumed_replica) expires = std::min(expires, std::max(disk.leased_until, now + schedule.slack()));
+  const Duration least = std::max(schedule.slack(), disk.least_lease);
+  if (is_resumed_replica) expires = std::min(expires, std::max(disk.leased_until, now + least));
   disk.leases_span = std::max(disk.leases_span, expires - (is_resumed_replica ? disk.first_leased : now));
   disk.leased_until = std::max(disk.leased_until, expires);
   disk.leased = true;

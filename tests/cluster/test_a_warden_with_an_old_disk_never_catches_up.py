@@ -10,11 +10,9 @@ import pytest
 from harness import paused, wait_until
 
 SEAT = 1
-OPEN = pytest.mark.xfail(strict=True, reason="R8: a warden with an old or lost state never catches up")
 
 
-@pytest.mark.parametrize("disk", [pytest.param("old", marks=OPEN), pytest.param("no-state", marks=[OPEN, pytest.mark.soak]),
-                                  "present"])
+@pytest.mark.parametrize("disk", ["old", pytest.param("no-state", marks=pytest.mark.soak), pytest.param("present", marks=pytest.mark.soak)])
 def test_the_warden_catches_up_and_rebuilds_its_seat(cluster, disk):
     home, backup = cluster.dir / "wardens" / f"seat{SEAT}", cluster.home / "backup"
     with paused([cluster.warden(SEAT)]):

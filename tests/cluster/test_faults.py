@@ -40,7 +40,6 @@ RUNS = {
     "peak_seven_hostile": f"--replicas 7 --hostile persist {PEAK}",
     "peak_power_cuts": f"--doors 0 --power-cuts {PEAK}",
 }
-KNOWN_BUGS = {"old_wardens": pytest.mark.xfail(strict=True, reason="R8: a warden with an old state never catches up")}
 
 
 def run(script, *arguments):
@@ -54,7 +53,7 @@ def play(scratch, flags):
     run("faults.py", "--out", scratch / "run", "--seed", os.environ.get("FAULTS_SEED", "1"), *shlex.split(flags))
 
 
-@pytest.mark.parametrize("name", [pytest.param(name, marks=KNOWN_BUGS.get(name, ())) for name in RUNS])
+@pytest.mark.parametrize("name", RUNS)
 def test_no_promise_is_broken(scratch, name):
     play(scratch, RUNS[name])
 

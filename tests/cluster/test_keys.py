@@ -63,19 +63,20 @@ def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request
     cluster.verify()
 
 
-def test_a_warden_that_lost_its_state_signs_nothing_until_it_is_replaced(new_cluster):
+def test_a_warden_that_lost_its_key_and_state_signs_nothing_until_it_is_replaced(new_cluster):
     cluster = new_cluster(rebuild_period="20s", shard_size="40KB")
     load = cluster.start_load()
     wait_until("there are several shards", lambda: len({shard["shard"] for shard in cluster.seat(1)["shards"]}) > 1)
     home, warden = cluster.dir / "wardens" / "seat1", cluster.warden(1)
     old = cluster.seat(1)
     warden.pause()
+    old_key = admin("show", home / "key")["public_key"]
     (home / "state").unlink()
+    (home / "key").unlink()
     warden.kill()
     wait_until("it says what to do", lambda: "admin replace-warden" in cluster.log(1))
     assert "window of vulnerability -\n" in cluster.run("status", check=False).stdout
 
-    old_key = admin("show", home / "key")["public_key"]
     replace = ["replace-warden", "--dir", cluster.dir, "--seat", 1]
     assert "make a new one" in admin(*replace, "--public-key", old_key, check=False)["error"]
     assert admin(*replace)["wardens"][0]["term"] == 1
@@ -119,6 +120,15 @@ def test_two_replacements_that_are_proposed_at_once_cannot_leave_an_old_key_coun
     assert [(one["seat"], one["term"]) for one in admin("replace-warden", "--dir", cluster.dir, "--seat", 2)["wardens"]] == [(1, 1), (2, 2)]
     takes_over(2)
     wait_until("the alarm ends", lambda: not lists_differ())
+
+
+def test_a_second_warden_is_not_replaced_while_the_first_seat_is_still_empty(new_cluster, scratch):
+    cluster = new_cluster()
+    first, second = (admin("make-key", scratch / name)["public_key"] for name in ("first", "second"))
+    admin("replace-warden", "--dir", cluster.dir, "--seat", 1, "--public-key", first)
+    refused = admin("replace-warden", "--dir", cluster.dir, "--seat", 2, "--public-key", second, check=False)
+    assert "stops the cluster for good" in refused.get("error", "")
+    assert bytes.fromhex(second) not in (cluster.dir / "warden-list").read_bytes()
 
 
 def test_bad_motions_and_keys_say_what_to_change(new_cluster, scratch):

@@ -388,7 +388,7 @@ TEST_F(BadDisks, EveryWardenSurvivesOneFlippedBitAfterAnother) {
 }
 
 // The old state has a standing order to wipe the bay where the seat's replica now is.
-TEST_F(BadDisks, AWardenWithAnOldStateStopsBeforeItWipesAnything) {
+TEST_F(BadDisks, AWardenWithAnOldStateCatchesUpBeforeItWipesAnything) {
   begin_with_accounts();
   const Host* first_host = machines(1).incumbent()->host;
   MemoryFiles old;
@@ -407,16 +407,19 @@ TEST_F(BadDisks, AWardenWithAnOldStateStopsBeforeItWipesAnything) {
   stage().run_for(2s);
 
   machines(1).cut_power();
-  MemoryFiles newest;
-  newest.copy_from(machines(1).warden_disk());
+  const Incarnation before = seated(1);
   machines(1).warden_disk().copy_from(old);
+  machines(1).on_lease = [&](const Lease& lease) {
+    if (lease.terms.role == Role::replica) {
+      EXPECT_GE(lease.terms.incarnation, before);
+    }
+  };
   machines(1).boot();
-  stage().run_for(2s);
-  ASSERT_TRUE(machines(1).warden_runtime()->halted());
-
-  machines(1).cut_power();
-  machines(1).warden_disk().copy_from(newest);
-  machines(1).boot();
+  ASSERT_TRUE(eventually([&] {
+    EXPECT_TRUE(machines(1).incumbent());
+    return seated(1) > before;
+  }));
+  machines(1).on_lease = nullptr;
   EXPECT_TRUE(heals());
 }
 

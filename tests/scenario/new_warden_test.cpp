@@ -308,10 +308,28 @@ TEST_F(NewWardens, WithinALeaseNoReplicasKeyHelpsAnOldWardensToFoolAStranger) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(NewWardens, OneThatIsGivenATermForTheSecondTimeSignsNothing) {
+TEST_F(NewWardens, OneThatIsGivenATermForTheSecondTimeGoesOnFromTheFirstOnesState) {
   begin();
   replace(1);
   ASSERT_TRUE(takes_over(1));
+  const Incarnation before = seated(1);
+  machines(1).on_lease = [before](const Lease& lease) {
+    EXPECT_TRUE(lease.terms.role != Role::replica || lease.terms.incarnation > before) << "it is used again";
+  };
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), wardens);
+  rebuild(1);
+  EXPECT_TRUE(eventually([&] { return seated(1) > before && machines(1).is_voting(); }));
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(NewWardens, OneThatIsGivenATermForTheSecondTimeSignsNothingIfItsAgentsHaveForgottenTheFirst) {
+  begin();
+  replace(1);
+  ASSERT_TRUE(takes_over(1));
+  machines(1).stop_warden();
+  stage().run_for(1s);
+  for (const auto& host : machines(1).hosts()) host->lose_record();
+  stage().run_for(1s);
   machines(1).replace_warden(TestCluster::later_warden_key(1, 1), wardens);
   EXPECT_TRUE(eventually([&] { return machines(1).warden_runtime()->halted().has_value(); }));
   EXPECT_EQ(machines(1).rooms().size(), 2);

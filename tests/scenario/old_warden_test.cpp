@@ -102,7 +102,8 @@ TEST_F(ForgottenNews, AnOldStateSignsNothingAndConfirmsNobody) {
   EXPECT_TRUE(has_alarm(3, "clock_unconfirmed"));
   machines(1).boot();
   stage().run_for(10s);
-  EXPECT_TRUE(machines(1).warden_runtime()->halted());
+  EXPECT_EQ(warden_of(stage().cluster(), machines(1).warden()->wardens().list, 0).term, 1);
+  EXPECT_FALSE(has_alarm(1, "state_unwitnessed"));
 }
 
 TEST_F(ForgottenNews, NorDoesASuccessorWhoseMotionWasWrittenBeforeTheNews) {
@@ -171,14 +172,70 @@ TEST_F(OldWardens, AreFoundOutWhileTheHostsThatHadLaterOrdersAreDown) {
   rebuild_fully(1);
   Host* second = machines(1).incumbent()->host;
   machines(1).stop_warden();
+  const WardenState latest = load_state(machines(1).settings(), machines(1).warden_disk()).value();
   for (Host* host : {first, second}) host->cut_power();
   machines(1).warden_disk().copy_from(old);
-  machines(1).on_lease = [](const Lease& lease) {
-    ADD_FAILURE() << name_of(lease) << " is leased on an old state";
+  machines(1).on_lease = [latest](const Lease& lease) {
+    EXPECT_GT(lease.terms.number, latest.last_serial) << name_of(lease) << " is leased on an old state";
+    if (lease.terms.role == Role::replica) {
+      EXPECT_GE(lease.terms.incarnation, latest.seated);
+    }
   };
   machines(1).boot_warden();
-  stage().run_for(10s);
-  EXPECT_TRUE(machines(1).warden_runtime()->halted());
+  EXPECT_TRUE(eventually([&] { return seated(1) > latest.seated && machines(1).is_voting(); }));
+}
+
+TEST_F(OldWardens, AllCatchUpFromLostDisksAfterEveryLeaseHasEnded) {
+  begin(4, 60s);
+  pay();
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 4; ++seat) {
+    machines(seat).cut_power();
+    machines(seat).warden_disk().wipe();
+  }
+  stage().run_for(2 * lease());
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+  pay();
+  EXPECT_TRUE(settles());
+}
+
+// The disk is as old as the marks that came back with the warden's state.
+TEST_F(OldWardens, OneThatCatchesUpDoesNotBelieveItsOldMarksEvenAfterARestart) {
+  begin();
+  stage().run_for(2s);
+  MemoryFiles old_replica;
+  MemoryFiles old_warden;
+  old_replica.copy_from(machines(1).incumbent()->disk().files);
+  old_warden.copy_from(machines(1).warden_disk());
+  const u64 generation = load_state(machines(1).settings(), old_warden)->generation;
+  pay();
+  ASSERT_TRUE(settles());
+  stage().run_for(12s);
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  machines(1).incumbent()->disk().files.copy_from(old_replica);
+  machines(1).warden_disk().copy_from(old_warden);
+  machines(1).boot();
+  ASSERT_TRUE(stage().scheduler.run_until(
+      [&] { return load_state(machines(1).settings(), machines(1).warden_disk())->generation > generation; },
+      5s));
+  machines(1).stop_warden();
+  machines(1).boot_warden();
+  for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
+  ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
+  stage().run_for(1s);
+  EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
+}
+
+TEST_F(OldWardens, OneIsReplacedAfterEveryLeaseHasEnded) {
+  begin(4, 60s);
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  stage().run_for(2 * lease());
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), stage().keys.replace_warden(1));
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+  pay();
+  EXPECT_TRUE(eventually([&] { return term_of(seated(1)) == 1 && machines(1).is_voting(); }));
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(OldWardens, EverySeatComesBackFromAPowerCutWithOneDeadHost) {

@@ -1,6 +1,5 @@
 // A replica that is slow to read its disk must not be killed and started again for ever.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -66,7 +65,6 @@ TEST_F(SlowStarts, ControlAfterALongOutageItComesBackIfReadingFitsInALease) {
 TEST_F(SlowStarts, SoItDoesIfReadingTakesLongerThanALease) {
   period = 1min;
   outage = 2min;
-  const KnownBug known("R16");
   EXPECT_TRUE(comes_back_if_reading_takes(20s, {0, 1, 2, 3}, false));
 }
 

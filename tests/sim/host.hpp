@@ -33,6 +33,7 @@ class Host final : Machine {
   void cut_power();
   // As stop(), from inside one of its processes.
   void freeze();
+  void lose_record() { record_ = {}; }
   // From true time. If the clock is set far back, the agent ends with its processes, and is started again.
   void set_clock(Duration skew);
   bool is_up() const { return agent_ != nullptr; }

@@ -79,10 +79,16 @@ void SeatMachines::boot_warden() {
         if (cuts == power_cuts_) boot_warden();
       });
     }
-    if (may_have_old_state && load_state(settings_, warden_disk_).value().is_old) return;
     return stage_.fail("warden {} cannot start: {}", seat(), warden.error().message);
   }
   running_->warden = std::move(*warden);
+  running_->runtime.options().on_halt = [this] {
+    const bool is_behind = running_ && running_->runtime.halted() &&
+                           running_->runtime.halted()->message.ends_with("to catch up");
+    if (!is_behind) return;
+    stop_warden();
+    boot_warden();
+  };
   running_->runtime.drive([this] { return running_->warden->poll(); });
 }
 

@@ -31,8 +31,6 @@ class SeatMachines final : WardenLinks {
 
   // Sees each lease that the warden sends out.
   std::function<void(const Lease&)> on_lease;
-  // So the warden may have reason to refuse to start.
-  bool may_have_old_state = false;
 
   Seat seat() const { return settings_.seat; }
   const WardenSettings& settings() const { return settings_; }

@@ -50,7 +50,6 @@ WardenThief::WardenThief(World& world)
   if (world.plan.warden_thefts == 0) return;
   for (const auto& seat : world.seats) {
     seat->on_lease = [this](const Lease& lease) { leases_.push_back(lease); };
-    seat->may_have_old_state = true;
   }
   for (u64 theft = 0; theft < world.plan.warden_thefts; ++theft)
     in_storm(random_.between(1s, 10s), [this] { steal(); });
@@ -230,18 +229,20 @@ void WardenThief::roll_back(Seat seat, Duration length) {
   const auto old = random_.pick(record.old_states);
   const auto true_state = snapshot_of(machines.warden_disk());
   const auto generation_of = [&](MemoryFiles& files) {
-    return load_state(machines.settings(), files).value().generation;
+    return load_state(machines.settings(), files).map(&WardenState::generation).value_or(0);
   };
   if (generation_of(*old) == generation_of(*true_state)) return;
   stage_.note("warden {} comes back on an old state", seat);
   stage_.count("wardens rolled back");
-  record.true_state = true_state;
+  // Half of them have to catch up for good.
+  if (random_.percent(50)) record.true_state = true_state;
   machines.stop_warden();
   const u64 percent_down = random_.one_of<u64>({0, 50, 100, 100});
   for (const auto& host : machines.hosts()) {
     if (random_.percent(percent_down)) host->cut_power();
   }
   machines.warden_disk().copy_from(*old);
+  if (term(seat) == 0 && random_.percent(30)) machines.warden_disk().wipe();
   machines.boot_warden();
   in_storm(length, [this, seat] { restore(seat); });
 }

@@ -150,7 +150,11 @@ function isGenuine(genesis: Genesis, { lease, wardenSignature, signature }: Endo
 
 function isAuthentic(genesis: Genesis, { appointments, signatures, digest, byteLength }: Wardens): boolean {
   if (appointments.length === 0) return signatures.length === 0;
+  // No key is named twice, except that of nobody, which is all zeros.
+  const keys = [...genesis.seats.map(({ warden }) => toHex(warden)), ...appointments.map(({ key }) => toHex(key))];
+  const isNew = (key: string) => keys.indexOf(key) === keys.lastIndexOf(key) || /^0+$/.test(key);
   return (
+    appointments.every(({ key }) => isNew(toHex(key))) &&
     byteLength <= MOST_WARDEN_LIST_BYTES &&
     isIncreasing(appointments.map(({ seat }) => seat)) &&
     appointments.every(({ seat, term }) => seat < genesis.seats.length && term > 0) &&

@@ -52,11 +52,11 @@ Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& con
           (home / unused_key_name).string(), seat);
     }
   }
-  if (!used || !fs::exists(home / "state")) {
+  if (!used) {
     return failure(
-        "{} has lost its {}, so the operators must replace this warden: see `keelhold admin replace-warden "
+        "{} has lost its key, so the operators must replace this warden: see `keelhold admin replace-warden "
         "--help`",
-        home.string(), used ? "state" : "key");
+        home.string());
   }
   return used;
 }

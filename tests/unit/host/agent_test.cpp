@@ -186,7 +186,16 @@ TEST_F(Agents, EndWhatAReplacedWardenStarted) {
 TEST_F(Agents, SaveOnlyEverLaterRecordsOfTheWardenThatTheyObey) {
   for (const u64 generation : {2, 2, 1, 3}) after(WardenRecord{.generation = generation});
   after(WardenRecord{.term = 1, .generation = 4});
+  EXPECT_EQ(records, std::vector<u64>{2});
+  agent.on_record_saved({});
   EXPECT_EQ(records, (std::vector<u64>{2, 3}));
+}
+
+TEST_F(Agents, KeepOnlyTheLatestRecordWaitingBehindASlowDisk) {
+  for (const u64 generation : {1, 2, 3, 4}) after(WardenRecord{.generation = generation});
+  agent.on_record_saved({});
+  agent.on_record_saved({});
+  EXPECT_EQ(records, (std::vector<u64>{1, 4}));
 }
 
 }  // namespace

@@ -82,6 +82,18 @@ TEST_F(Masters, AFullDiskDoesNotKeepAHostFromWitnessingItsWardensState) {
   EXPECT_EQ(load_warden_record(full, cluster).value(), record);
 }
 
+TEST_F(Masters, AStateOfAnySizeIsKeptAndOnAFullDiskAtLeastItsRecord) {
+  const Digest cluster = keys.cluster().id();
+  WardenRecord record{.generation = 1, .contents = Bytes(300 * kib, 1)};
+  ASSERT_TRUE(save_warden_record(files, cluster, record));
+  FullDisk full(files);
+  record = {.generation = 2, .contents = Bytes(400 * kib, 2)};
+  ASSERT_TRUE(save_warden_record(full, cluster, record));
+  EXPECT_TRUE(load_warden_record(full, cluster).value() == record);
+  ASSERT_TRUE(save_warden_record(full, cluster, {.generation = 3, .contents = Bytes(1 * mib, 3)}));
+  EXPECT_TRUE(load_warden_record(full, cluster).value() == WardenRecord{.generation = 3});
+}
+
 TEST_F(Masters, AFullDiskDoesNotKeepAReplacedWardenInOffice) {
   start(files);
   FullDisk full(files);

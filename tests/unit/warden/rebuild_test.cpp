@@ -352,17 +352,60 @@ TEST(Warden, DoesNotWaitForTimesThatItSavedWhileItsClockWasAhead) {
   EXPECT_GE(rig.warden->status().shard_rebuilds, state.shard_rebuilds + 2);
 }
 
-TEST(Warden, WillNotRunOnADamagedOrMissingState) {
+TEST(Warden, DoesNothingOnADamagedOrMissingStateUntilItHasItsAgents) {
+  for (const bool is_missing : {false, true}) {
+    SeatRig rig;
+    rig.run_for(30s);
+    const Incarnation before = rig.seated;
+    rig.kill_warden();
+    for (const auto& host : rig.hosts) host->power_off();
+    rig.run_for(1s);
+    Bytes state = *rig.files.peek("state");
+    state[10] ^= 1;
+    state[state.size() / 2 + 10] ^= 1;  // the second copy
+    rig.files.put("state", state);
+    if (is_missing) rig.files.wipe();
+    EXPECT_FALSE(has_state(rig.files).value());
+    rig.on_warden_acts = [] { ADD_FAILURE() << "it acts without a state"; };
+    rig.start_warden();
+    rig.run_for(10s);
+    EXPECT_TRUE(rig.has_alarm("state_unwitnessed"));
+    rig.on_warden_acts = nullptr;
+    for (const auto& host : rig.hosts) host->power_on();
+    EXPECT_TRUE(rig.run_until([&] { return rig.seated > before; }, 30s));
+  }
+}
+
+// No handover commits, so the first disk is resumed again and again, with a slack of 15 s.
+TEST(SlowDisks, OneThatTakesLongerToReadThanTheSlackGetsALongerLeaseWhichTheWindowCovers) {
   SeatRig rig;
-  fakes::FakeRuntime runtime(rig.scheduler);
-  const SigningKey key = fakes::TestCluster::warden_key(0);
-  Bytes state = *rig.files.peek("state");
-  state[10] ^= 1;
-  state[state.size() / 2 + 10] ^= 1;  // the second copy
-  rig.files.put("state", state);
-  EXPECT_FALSE(Warden::open(rig.cluster.cluster(), rig.settings, key, runtime, rig.files, rig));
-  rig.files.wipe();
-  EXPECT_FALSE(Warden::open(rig.cluster.cluster(), rig.settings, key, runtime, rig.files, rig));
+  rig.handovers_commit = false;
+  rig.run_for(1min);
+  const auto length = [](const Grant& grant) { return grant.lease.terms.expires - grant.lease.terms.starts; };
+  RigHost::Disk& disk = rig.hosts[0]->disks.at(0);
+  EXPECT_EQ(length(*disk.grant), 15s);
+  rig.crash({1});
+  ASSERT_TRUE(rig.run_until(
+      [&] {
+        const RigHost::Process* process = rig.process_of({1});
+        disk.hangs = process == nullptr || rig.scheduler.now() < process->granted + 20s;
+        return !disk.hangs;
+      },
+      1min));
+  const Time ends = disk.grant->lease.terms.expires;
+  rig.handovers_commit = true;
+  ASSERT_TRUE(rig.run_until([&] { return rig.host_of({1}) == nullptr; }, 1min));
+  EXPECT_FALSE(
+      rig.warden->window_of_vulnerability().has_passed(ends - rig.replica_grants.front().lease.terms.starts));
+}
+
+TEST(HungDisks, AWardenWhoseOwnDiskTakesNothingSaysSo) {
+  SeatRig rig;
+  rig.run_for(2s);
+  rig.stall_saves(1min);
+  EXPECT_TRUE(rig.run_until([&] { return rig.has_alarm("state_unwitnessed"); }, 20s));
+  rig.run_for(1min);
+  EXPECT_FALSE(rig.has_alarm("state_unwitnessed"));
 }
 
 }  // namespace

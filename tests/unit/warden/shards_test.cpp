@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "fakes/known_bug.hpp"
 #include "unit/warden/seat_rig.hpp"
 
 namespace keelhold {
@@ -262,7 +261,6 @@ TEST_F(HostileShard, AnOnlyCopyWhoseJunkFillsTheLastHostIsWiped) {
   rig.hosts[rig.settings.first_shard_place(0).host + 1]->power_off();
   const auto is_wiped = [&] { return !first.disks.contains(0) || !first.disks.at(0).crashes; };
   first.disks.at(0).crashes = true;
-  const KnownBug known("R17");
   EXPECT_TRUE(rig.run_until(
       [&] {
         if (is_wiped()) return true;
@@ -270,6 +268,39 @@ TEST_F(HostileShard, AnOnlyCopyWhoseJunkFillsTheLastHostIsWiped) {
         return false;
       },
       5min));
+}
+
+// The old copy runs, and no new one can beside it.
+TEST_F(HostileShard, AnOnlyCopyGoesOnlyOnOtherSeatsWordAndItsSeatIsNotWholeUntilItHasAnother) {
+  rig.sealed = 50;
+  rig.hosts[rig.settings.first_shard_place(0).host + 1]->power_off();
+  const auto is_wiped = [&] {
+    const bool is_gone = !first.disks.contains(0);
+    for (auto& [bay, disk] : first.disks) disk.crashes = bay != 0 && !is_gone;
+    return is_gone;
+  };
+  EXPECT_FALSE(rig.run_until(is_wiped, 90s));
+  rig.held_elsewhere_below = 50;
+  ASSERT_TRUE(rig.run_until(is_wiped, 2min));
+  rig.vaults_copy = false;
+  EXPECT_FALSE(rig.run_until([&] { return rig.warden->window_of_vulnerability().length.has_value(); }, 30s));
+  rig.vaults_copy = true;
+  EXPECT_TRUE(rig.run_until([&] { return rig.warden->window_of_vulnerability().length.has_value(); }, 30s));
+}
+
+TEST(Shards, OneIsRebuiltThoughTheOtherHostReachesNoPeer) {
+  SeatRig rig;
+  rig.sealed = 5;
+  const HostId first = rig.settings.first_shard_place(0).host;
+  RigHost& second = *rig.hosts[first + 1];
+  rig.tamper_bay = [&](BayReport& bay) {
+    const auto& process = bay.process;
+    if (process && process->vault && second.processes.contains(bay.bay) &&
+        second.processes.at(bay.bay).key == process->key)
+      bay.process->vault = VaultReport{process->vault->range};
+  };
+  EXPECT_TRUE(rig.run_until([&] { return rig.warden->status().shard_rebuilds >= 4; }, 2min));
+  EXPECT_LT(rig.warden->window_of_vulnerability().length.value(), 1min);
 }
 
 TEST(Shards, OneWhoseHostIsLostIsFilledElsewhere) {

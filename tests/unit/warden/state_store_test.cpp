@@ -25,29 +25,42 @@ class StateStores : public testing::Test, WardenLinks {
     StateStore store(settings, key_, runtime, disk, *this, verifier, state,
                      [&](const WardenState& saved, Time /*since*/) { saved_lists.push_back(saved.wardens); });
     for (int step = 0; step < 100; ++step) {
-      for (const HostId host : reporting) store.on_report(host, records_[host]);
+      for (const HostId host : reporting) {
+        WardenRecord record = records_[host];
+        if (asked_.erase(host) == 0 || !gives_state) record.contents.clear();
+        store.on_report(host, record);
+      }
       if (takes_newest_list) state.wardens = verifier.wardens();
-      if (store.is_saved() && changes-- > 0) ++state.last_serial;
+      if (store.is_saved() && changes-- > 0) state.last_serial += step_size;
       store.poll();
       scheduler_.run_for(10ms);
     }
+    is_stopped = store.obstacle().has_value();
     return store.is_saved();
   }
 
   WardenRecord& record_at(HostId host) { return records_[host]; }
-  bool is_old() { return load_state({.hosts = std::vector<PoolHost>(6), .shard_segments = 0}, disk)->is_old; }
+  WardenState on_disk() {
+    return load_state({.hosts = std::vector<PoolHost>(6), .shard_segments = 0}, disk).value();
+  }
 
   fakes::TestCluster keys;
   fakes::MemoryFiles disk;
   bool takes_newest_list = false;
+  u64 step_size = 1;  // of each change
+  std::set<HostId> records_once;
+  bool gives_state = true;
+  bool is_stopped = false;
   std::vector<SignedWardenList> saved_lists;
 
  private:
   void send_to_agent(HostId host, const ToAgent& message) override {
+    if (std::holds_alternative<AskState>(message)) return void(asked_.insert(host));
     const auto& record = std::get<WardenRecord>(message);
     WardenRecord& held = records_[host];
     if (recording_.contains(host) && (record.term > held.term || record.generation > held.generation))
       held = record;
+    if (records_once.contains(host)) recording_.erase(host);
   }
   void send_to_door(const Address& /*door*/, const ToDoor& /*message*/) override {}
   void send_to_warden(Seat /*seat*/, const ClockMessage& /*message*/) override {}
@@ -56,6 +69,7 @@ class StateStores : public testing::Test, WardenLinks {
   SigningKey key_ = fakes::TestCluster::warden_key(0);
   std::map<HostId, WardenRecord> records_;
   std::set<HostId> recording_;
+  std::set<HostId> asked_;
 };
 
 // The configuration is on the same disk as the state, so an old copy does not know of the added host.
@@ -86,11 +100,70 @@ TEST_F(StateStores, OneAgentShowsAStateToBeOldOnlyByARecordThatTheWardenSigned) 
   ASSERT_TRUE(run(6, 1, all, all));
   record_at(0).generation += 100;
   EXPECT_TRUE(run(6, 1, all, all));
-  EXPECT_FALSE(is_old());
+  EXPECT_FALSE(is_stopped);
 
   disk.copy_from(old);
   EXPECT_FALSE(run(6, 0, {1}, {1}));
-  EXPECT_TRUE(is_old());
+  EXPECT_EQ(on_disk().last_serial, 2U);
+}
+
+TEST_F(StateStores, AStateThatTheSignatureDoesNotCoverIsNotTaken) {
+  ASSERT_TRUE(save_state({.hosts = 3}, disk));
+  const std::set<HostId> all{0, 1, 2};
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  ASSERT_TRUE(run(3, 2, all, all));
+  WardenState forged = on_disk();
+  forged.last_serial = 0;
+  record_at(0).contents = encode(forged);
+  disk.copy_from(old);
+  EXPECT_TRUE(run(3, 0, all, all));
+  EXPECT_EQ(on_disk().last_serial, 2U);
+}
+
+TEST_F(StateStores, OfTwoStatesWithOneGenerationOnlyTheOneThatWasSavedIsSavedAgain) {
+  ASSERT_TRUE(save_state({.hosts = 3}, disk));
+  const std::set<HostId> all{0, 1, 2};
+  ASSERT_TRUE(run(3, 0, all, all));
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  ASSERT_FALSE(run(3, 1, all, {0}));
+  disk.copy_from(old);
+  step_size = 5;
+  ASSERT_TRUE(run(3, 1, {1, 2}, {1, 2}));
+
+  disk.copy_from(old);
+  EXPECT_FALSE(run(3, 0, {0, 1}, all));
+  EXPECT_TRUE(run(3, 0, all, all));
+  EXPECT_EQ(on_disk().last_serial, 5U);
+}
+
+// Most agents' disks are as old as the warden's.
+TEST_F(StateStores, AStateThatIsKnownToBeOldIsNotSavedThoughTheLaterOneIsWithheld) {
+  ASSERT_TRUE(save_state({.hosts = 3}, disk));
+  const std::set<HostId> all{0, 1, 2};
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  ASSERT_TRUE(run(3, 2, all, all));
+  disk.copy_from(old);
+  record_at(1) = record_at(2) = {};
+  gives_state = false;
+  EXPECT_FALSE(run(3, 0, all, all));
+}
+
+// That state still says six hosts, and three of those six have no later one.
+TEST_F(StateStores, AStateThatWasWrittenWithAnAddedHostIsNotTakenUnderTheOldConfiguration) {
+  ASSERT_TRUE(save_state({.hosts = 6}, disk));
+  const std::set<HostId> first_six{0, 1, 2, 3, 4, 5};
+  ASSERT_TRUE(run(6, 0, first_six, first_six));
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  records_once = {3, 4, 5};
+  ASSERT_TRUE(run(7, 1, {0, 1, 2, 3, 4, 5, 6}, {0, 1, 2, 3, 4, 5, 6}));
+
+  disk.copy_from(old);
+  EXPECT_FALSE(run(6, 0, {3, 4, 5}, {3, 4, 5}));
+  EXPECT_TRUE(is_stopped);
 }
 
 TEST_F(StateStores, ANewWardenSavesNoStateThatLacksItsAgentsNewsEvenAfterARestart) {
@@ -114,6 +187,16 @@ TEST_F(StateStores, ANewWardenSavesNoStateThatLacksItsAgentsNewsEvenAfterARestar
   takes_newest_list = true;
   EXPECT_TRUE(run(6, 0, all, all));
   EXPECT_EQ(std::ranges::count(saved_lists, first), 0);
+}
+
+TEST(WardenKeys, NoneIsNamedTwice) {
+  const fakes::TestCluster keys;
+  const auto is_taken_beside = [&](const PublicKey& key) {
+    return is_authentic(keys.cluster(), keys.replace_warden(2, WardenList{}.with_next(1, key)));
+  };
+  EXPECT_TRUE(is_taken_beside(fakes::TestCluster::later_warden_key(1, 1).public_key()));
+  EXPECT_FALSE(is_taken_beside(fakes::TestCluster::later_warden_key(2, 1).public_key()));
+  EXPECT_FALSE(is_taken_beside(fakes::TestCluster::warden_key(0).public_key()));
 }
 
 }  // namespace
