@@ -17,9 +17,6 @@ void DoorKeeper::decide() {
   std::erase_if(bays, [&](const DoorBay& bay) { return pool_.condition(bay.disk) == Condition::wiped; });
   wipe_leftovers();
   for (u16 door = 0; door < settings_.doors; ++door) tend(door);
-  const bool is_hidden = std::ranges::any_of(bays, [&](const DoorBay& bay) { return serves(bay); }) &&
-                         std::ranges::none_of(bays, [&](const DoorBay& bay) { return is_found(bay); });
-  if (!is_hidden) last_unhidden_ = runtime_.now();
   for (DoorBay& bay : bays) {
     if (bay.disk.is_ordered_to<Wipe>() || bay.door >= settings_.doors) pool_.wipe(bay.disk);
     pool_.grant(bay.disk, Role::door);
@@ -61,8 +58,6 @@ void DoorKeeper::tend(u16 door) {
   const Time now = runtime_.now();
   Health& health = health_[door];
   Processes processes = processes_of(door);
-  if (std::ranges::any_of(processes, [&](const DoorBay* bay) { return serves(*bay); }))
-    last_in_service_[door] = now;
   if (!watch_.can_commit() || (!processes.empty() && serves(*processes.back()))) health.served = now;
   health.served = std::min(health.served, now);
   health.started = std::min(health.started, now);
@@ -179,6 +174,18 @@ void DoorKeeper::send_drains(WardenLinks& links) {
     pool_.send_drain(oldest.disk, oldest.drain_ends, links,
                      oldest.drain_ends && newest ? std::optional(newest->lease) : std::nullopt);
   }
+}
+
+void DoorKeeper::observe() {
+  const Time now = runtime_.now();
+  for (u16 door = 0; door < settings_.doors; ++door) {
+    if (std::ranges::any_of(processes_of(door), [&](const DoorBay* bay) { return serves(*bay); }))
+      last_in_service_[door] = now;
+  }
+  const std::vector<DoorBay>& bays = state_.doors.bays;
+  const bool is_hidden = std::ranges::any_of(bays, [&](const DoorBay& bay) { return serves(bay); }) &&
+                         std::ranges::none_of(bays, [&](const DoorBay& bay) { return is_found(bay); });
+  if (!is_hidden) last_unhidden_ = now;
 }
 
 void DoorKeeper::describe(WardenStatus& status) const {

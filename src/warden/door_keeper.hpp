@@ -18,6 +18,8 @@ class DoorKeeper : Keeper {
   void rebuild_all() { state_.doors.due_up_to = state_.doors.last_incarnation; }
   // Acts on the state, which must be saved.
   void send_drains(WardenLinks& links);
+  // For the alarms, also while the warden may not decide.
+  void observe();
   void describe(WardenStatus& status) const;
 
  private:

@@ -323,6 +323,7 @@ Time Warden::poll() {
     parts.replicas.make_room(parts.vault);
     if (parts.vault.wants_new_replica()) parts.replicas.begin_rebuild("a shard's wipe needs fresh word");
   }
+  parts.doors.observe();
   parts.store.poll([&] { parts.marks.copy_to(parts.state); });
   parts.marks.poll(parts.state);
   const Time wake = std::min(parts.clocks.poll(), now + beat);

@@ -399,11 +399,18 @@ TEST(SlowDisks, OneThatTakesLongerToReadThanTheSlackGetsALongerLeaseWhichTheWind
       rig.warden->window_of_vulnerability().has_passed(ends - rig.replica_grants.front().lease.terms.starts));
 }
 
-TEST(HungDisks, AWardenWhoseOwnDiskTakesNothingSaysSo) {
-  SeatRig rig;
+TEST(HungDisks, AWardenWhoseOwnDiskTakesNothingSaysSoAndBlamesNoDoor) {
+  SeatRig rig(
+      [](WardenSettings& settings) {
+        settings.period = 16min;
+        settings.doors = 1;
+      },
+      2);
   rig.run_for(2s);
   rig.stall_saves(1min);
-  EXPECT_TRUE(rig.run_until([&] { return rig.has_alarm("state_unwitnessed"); }, 20s));
+  rig.run_for(25s);
+  EXPECT_TRUE(rig.has_alarm("state_unwitnessed"));
+  EXPECT_EQ(rig.warden->status().alarms.size(), 1U);
   rig.run_for(1min);
   EXPECT_FALSE(rig.has_alarm("state_unwitnessed"));
 }
