@@ -21,28 +21,9 @@ using PeerCarrier = Carrier<MeshFrame, SharedBytes>;
 
 constexpr std::size_t max_frame_bytes = limits::peer_message_bytes + 1;
 
-// Well above what an honest peer sends at the highest rates, and well below what would keep a thread busy.
-// Unasked, a replica sends its votes, batches that seem lost, and its own lane's part of the load.
-ReadingPace pace_of_replicas(const Cluster& cluster) {
-  return {.per_frame = 80us,
-          .bytes_per_microsecond = 20 + std::size_t{160} / cluster.seats(),
-          .awaited_bytes_per_microsecond = 120};
-}
-
-constexpr ReadingPace pace_of_history{.per_frame = 40us, .bytes_per_microsecond = 1000};
-
-// For all of one seat's doors together.
-constexpr ReadingPace pace_of_doors{.per_frame = 40us, .bytes_per_microsecond = 160, .is_per_account = true};
 constexpr std::size_t door_carriers = 2;
 // A replica runs an event loop for each of f carriers, and up to 12 others after it is sealed.
 static_assert(limits::seats / 3 + 12 <= spare_epoll_instances);
-
-constexpr Duration bulk_awaited_for = 1s;
-
-bool asks_for_bulk(const PeerMessage& message) {
-  const auto* recovery = std::get_if<RecoveryMessage>(&message);
-  return std::get_if<FetchContents>(recovery) != nullptr || std::get_if<FetchPiece>(recovery) != nullptr;
-}
 
 // For each thread.
 constexpr CarrierRules peer_rules(ReadingPace pace) {

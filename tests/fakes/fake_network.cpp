@@ -63,7 +63,8 @@ void FakeNetwork::link(FakeNode& first, FakeNode& second) {
   const u64 link = ++last_id_;
   for (const auto& [node, other] : directions) {
     FakeNode* const self = node;
-    self->ends_[link] = {.kind = FakeNode::Kind::peer, .other = other->id_};
+    const FakeNode::End& end = self->ends_[link] = self->end_of_link_to(*other);
+    if (end.pace_shared_by) ++self->door_links_[*end.pace_shared_by];
     self->come_up(link, [self, link, lease = other->lease()] { self->mesh_->on_peer_up(link, lease); });
     self->runtime_.post(other->lease().terms.expires - self->runtime_.now() - 1us,
                         [self, link] { self->drop(link, true); });
@@ -103,18 +104,18 @@ void FakeNode::send(std::span<const PeerId> peers, const PeerMessage& message) {
   for (const PeerId link : peers) {
     FakeNode* to = reachable(link);
     if (to == nullptr || (network_.lets_through && !network_.lets_through(*this, *to, message))) continue;
-    if (enqueue(link, bytes->size())) transmit(link, *to, bytes);
+    if (asks_for_bulk(message)) ends_[link].bulk_awaited_until = network_.scheduler_.now() + bulk_awaited_for;
+    transmit(link, *to, bytes);
   }
 }
 
-// As a real link's send queue, which drops what comes while it is full. This one empties at 10 Gbit/s.
-bool FakeNode::enqueue(LinkId link, std::size_t bytes) {
-  constexpr std::size_t bytes_per_microsecond = 1250;
-  const Time now = network_.scheduler_.now();
-  Time& empty_at = ends_[link].queue_empty_at;
-  if (empty_at - now >= Duration(limits::peer_queue_bytes / bytes_per_microsecond)) return false;
-  empty_at = std::max(empty_at, now) + Duration(bytes / bytes_per_microsecond);
-  return true;
+FakeNode::End FakeNode::end_of_link_to(const FakeNode& other) const {
+  const LeaseTerms& peer = other.lease().terms;
+  End end{.kind = Kind::peer, .other = other.id_, .pace = pace_of_history};
+  if (lease().terms.role != Role::replica || peer.role == Role::vault) return end;
+  end.pace = peer.role == Role::replica ? pace_of_replicas(network_.cluster_) : pace_of_doors;
+  if (end.pace.is_per_account) end.pace_shared_by = peer.seat;
+  return end;
 }
 
 void FakeNode::send(CallerId caller, FromDoor message) {
@@ -218,27 +219,64 @@ void FakeNode::transmit(LinkId link, FakeNode& to, const SharedBytes& bytes) {
   if (random.per_mille(weather.lost_per_mille)) return;
   const Time now = network_.scheduler_.now();
   Time& last_arrival = ends_[link].last_arrival;
+  const auto far_end = to.ends_.find(link);
+  if (far_end == to.ends_.end()) return;
+  End& reader = far_end->second;
+  if (reader.unread_bytes >= limits::peer_queue_bytes) return;
   for (int copies = random.per_mille(weather.repeated_per_mille) ? 2 : 1; copies > 0; --copies) {
     Time arrival = now + network_.delay();
     if (random.per_mille(weather.late_per_mille)) arrival += random.between(0us, weather.latest);
     if (weather.in_order) last_arrival = arrival = std::max(arrival, last_arrival);
-    to.runtime_.post(arrival - now, [receiver = &to, link, bytes] { receiver->receive(link, *bytes); });
+    if (reader.kind == Kind::peer) reader.unread_bytes += bytes->size();
+    to.runtime_.post(arrival - now, [receiver = &to, link, bytes] { receiver->receive(link, bytes); });
   }
 }
 
-void FakeNode::receive(LinkId link, ByteView bytes) {
+void FakeNode::receive(LinkId link, const SharedBytes& bytes) {
   const auto found = ends_.find(link);
-  if (found == ends_.end() || !found->second.up) return;
-  switch (found->second.kind) {
+  if (found == ends_.end()) return;
+  End& end = found->second;
+  if (!end.up) {
+    if (end.kind == Kind::peer) end.unread_bytes -= bytes->size();
+    return;
+  }
+  switch (end.kind) {
     case Kind::peer:
-      return mesh_->on_peer_message(link, decode_own<PeerMessage>(bytes));
+      if (end.waiting.empty() && end.allowance.allows(network_.scheduler_.now()))
+        return read_frame(link, end, *bytes);
+      end.waiting.push_back(bytes);
+      return end.waiting.size() == 1 ? read_waiting(link) : void();
     case Kind::caller:
-      found->second.unread.push_back(decode_own<ToDoor>(bytes));
+      end.unread.push_back(decode_own<ToDoor>(*bytes));
       return read_from(link);
     case Kind::door:
       // The handler may hang up, so it is kept alive meanwhile.
-      return std::shared_ptr(found->second.handlers)->on_message(decode_own<FromDoor>(bytes));
+      return std::shared_ptr(end.handlers)->on_message(decode_own<FromDoor>(*bytes));
   }
+}
+
+void FakeNode::read_waiting(LinkId link) {
+  const auto found = ends_.find(link);
+  if (found == ends_.end()) return;
+  End& end = found->second;
+  const Time now = network_.scheduler_.now();
+  if (network_.reads_at_any_pace && network_.reads_at_any_pace(*this))
+    end.allowance = Allowance(ReadingPace::most_saved);
+  while (!end.waiting.empty() && end.allowance.allows(now) && runtime_.running()) {
+    const SharedBytes bytes = std::move(end.waiting.front());
+    end.waiting.pop_front();
+    read_frame(link, end, *bytes);
+  }
+  if (!end.waiting.empty() && runtime_.running())
+    runtime_.post(end.allowance.free_at() - now, [this, link] { read_waiting(link); });
+}
+
+void FakeNode::read_frame(LinkId link, End& end, ByteView bytes) {
+  const Time now = network_.scheduler_.now();
+  const int sharers = end.pace_shared_by ? door_links_[*end.pace_shared_by] : 1;
+  end.allowance.spend(now, sharers * end.pace.cost_of(bytes.size(), now < end.bulk_awaited_until));
+  end.unread_bytes -= bytes.size();
+  mesh_->on_peer_message(link, decode_own<PeerMessage>(bytes));
 }
 
 void FakeNode::come_up(LinkId link, std::function<void()> tell_logic) {
@@ -254,6 +292,7 @@ void FakeNode::drop(LinkId link, bool tell_logic) {
   const auto removed = ends_.extract(link);
   if (removed.empty()) return;
   const End& end = removed.mapped();
+  if (end.pace_shared_by) --door_links_[*end.pace_shared_by];
   if (FakeNode* other = network_.find(end.other); other != nullptr && other->ends_.contains(link)) {
     // What was sent before a close still arrives. Across a partition only a timeout brings the news.
     const Duration in_flight = std::max(end.last_arrival - network_.scheduler_.now(), Duration{});

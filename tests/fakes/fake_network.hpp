@@ -1,7 +1,8 @@
 #pragma once
 
 // The mesh of replicas and vaults, and connections to doors, under a Scheduler. Every message is encoded,
-// held to its size limit and decoded again.
+// held to its size limit and decoded again. Links of the mesh are read at the real pace, and drop what is
+// sent while the real send queue would be full.
 //
 //   FakeNetwork network(scheduler, cluster);
 //   FakeNode node(network, runtime, site);
@@ -10,11 +11,13 @@
 //   node.open_door(logic);
 
 #include <deque>
+#include <list>
 #include <map>
 #include <set>
 
+#include "base/allowance.hpp"
 #include "fakes/fake_runtime.hpp"
-#include "protocol/links.hpp"
+#include "protocol/link_pace.hpp"
 
 namespace keelhold::fakes {
 
@@ -47,6 +50,8 @@ class FakeNetwork {
   // Each may be unset. A link is made only between nodes that can reach each other.
   std::function<bool(const FakeNode& from, const FakeNode& to)> can_reach;
   std::function<bool(const FakeNode& from, const FakeNode& to, const PeerMessage&)> lets_through;
+  // An attacker's process is not held to the pace at which links are read.
+  std::function<bool(const FakeNode& reader)> reads_at_any_pace;
   // These see all that is sent, whether or not it arrives.
   std::function<void(const FakeNode& from, const PeerMessage&)> on_peer_send;
   std::function<void(const FakeNode& door, const FromDoor&)> on_door_send;
@@ -126,7 +131,14 @@ class FakeNode final : public PeerLinks, public CallerLinks {
     FakeNetwork::NodeId other = 0;
     bool up = false;  // the logic has been told
     Time last_arrival;
-    Time queue_empty_at;
+    // Only of a link of the mesh, at the end that reads.
+    ReadingPace pace{};
+    std::optional<Seat> pace_shared_by;  // the links of this seat's doors
+    Allowance allowance{ReadingPace::most_saved};
+    Time bulk_awaited_until;
+    std::size_t unread_bytes = 0;  // on their way, or waiting
+    std::list<SharedBytes> waiting;
+    // Only of a caller's connection.
     Time rests_until;
     std::deque<ToDoor> unread;
     std::shared_ptr<const DoorHandlers> handlers;
@@ -134,9 +146,11 @@ class FakeNode final : public PeerLinks, public CallerLinks {
 
   void connect(ConnectionId connection, const Address& address, const PublicKey& own_key);
   FakeNode* reachable(LinkId link) const;
-  bool enqueue(LinkId link, std::size_t bytes);
+  End end_of_link_to(const FakeNode& other) const;
   void transmit(LinkId link, FakeNode& to, const SharedBytes& bytes);
-  void receive(LinkId link, ByteView bytes);
+  void receive(LinkId link, const SharedBytes& bytes);
+  void read_waiting(LinkId link);
+  void read_frame(LinkId link, End& end, ByteView bytes);
   void read_from(CallerId caller);
   void come_up(LinkId link, std::function<void()> tell_logic);
   // Drops this end, and soon the other.
@@ -150,6 +164,7 @@ class FakeNode final : public PeerLinks, public CallerLinks {
   PeerLogic* mesh_ = nullptr;
   CallerLogic* door_ = nullptr;
   std::map<LinkId, End> ends_;
+  std::map<Seat, int> door_links_;
 };
 
 }  // namespace keelhold::fakes

@@ -1,7 +1,6 @@
 // Hostile seats try to make honest replicas send each other more than the mesh reads. The queues would pass
 // for a slow network and stretch the leader's bound, or depose an honest leader.
 
-#include "base/allowance.hpp"
 #include "ordering/cut.hpp"
 #include "ordering/view_change.hpp"
 #include "protocol/limits.hpp"
@@ -11,8 +10,6 @@
 namespace keelhold::sim {
 namespace {
 
-// FakeNetwork reads at any pace, so this adds pace_of_replicas() and the send queue's limit, from
-// io/mesh.cpp.
 class ChokedLinks : public Scenario {
  protected:
   void begin_paced(Seat seats) {
@@ -20,46 +17,7 @@ class ChokedLinks : public Scenario {
     begin(calm_plan(
         {.seats = seats, .opening = opening, .checkpoint_blocks = 4096, .checkpoint_operations = 300'000}));
     ASSERT_TRUE(settles());
-    for (Seat seat = 0; seat < seats; ++seat) {
-      Process& process = replica(seat);
-      process.hooks.from_peer = [this, &process](PeerId peer, const PeerMessage& message) {
-        return is_read_at_once(process, peer, message);
-      };
-    }
-    stage().on_send = [this](const FakeNode& from, const PeerMessage& message) {
-      if (is<FetchContents>(message) || is<FetchPiece>(message))
-        bulk_awaited_until_[from.lease().terms.seat] = stage().now() + 1s;
-    };
     stage().run_for(1s);
-  }
-
-  void TearDown() override {
-    stage().on_send = nullptr;
-    Scenario::TearDown();
-  }
-
-  // Otherwise later, or never. The attacker reads as fast as it likes.
-  bool is_read_at_once(Process& process, PeerId peer, const PeerMessage& message) {
-    const FakeNode* from = process.node().peer(peer);
-    if (from == nullptr || from->lease().terms.role != Role::replica ||
-        stage().watch.is_stolen(process.lease()))
-      return true;
-    const Time now = stage().now();
-    const Seat reader = process.lease().terms.seat;
-    Line& line = lines_[{reader, peer}];
-    const std::size_t bytes = encoded_size(message);
-    if (line.queued_bytes + bytes > 16 * mib) return false;
-    const Time read_at = std::max(now, line.allowance.free_at());
-    const std::size_t pace =
-        read_at < bulk_awaited_until_[reader] ? 120 : 20 + 160 / stage().cluster().seats();
-    line.allowance.spend(read_at, 80us + Duration(bytes / pace));
-    if (read_at == now && line.queued_bytes == 0) return true;
-    line.queued_bytes += bytes;
-    process.runtime().post(read_at - now, [&process, &line, peer, message, bytes] {
-      line.queued_bytes -= bytes;
-      process.replica()->on_peer_message(peer, message);
-    });
-    return false;
   }
 
   // It claims a slow disk, and to have decided nothing.
@@ -93,15 +51,6 @@ class ChokedLinks : public Scenario {
     std::ranges::sort(waits);
     return waits.empty() ? span : waits[waits.size() / 2];
   }
-
- private:
-  struct Line {
-    Allowance allowance{250ms};
-    std::size_t queued_bytes = 0;
-  };
-
-  std::map<std::pair<Seat, PeerId>, Line> lines_;  // by reader
-  std::map<Seat, Time> bulk_awaited_until_;
 };
 
 // The attacker has the replica processes of the last f seats, and never leads. Every proposal quotes their

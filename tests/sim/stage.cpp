@@ -18,6 +18,7 @@ Stage::Stage(u64 seed, const ClusterShape& shape, Verbosity verbosity)
   network.can_reach = [this](const FakeNode& from, const FakeNode& to) {
     return reaches(from.site(), to.site());
   };
+  network.reads_at_any_pace = [this](const FakeNode& reader) { return watch.is_stolen(reader.lease()); };
   network.on_peer_send = [this](const FakeNode& from, const PeerMessage& message) {
     if (verbosity_ == Verbosity::messages) print(name_of(from.lease()), "sends " + describe(message));
     const auto lag = host_lags_.find(from.site());
