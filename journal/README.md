@@ -186,6 +186,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R22: A warden whose disk hangs raises no alarm](r22-a-wardens-disk-hangs-unnoticed.md)
 - [R23: A shard's copy that reaches no peer is never moved](r23-a-copy-without-peers-is-never-moved.md)
 - [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
+- [R25: A shard with a copy on every host is never rebuilt](r25-a-copy-on-every-host.md)
 - [R26: A replica that is stuck is said to vote](r26-a-stuck-replica-is-said-to-vote.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)

@@ -70,7 +70,12 @@ void VaultKeeper::tend(u32 shard) {
     std::swap(copies.back(), copies[copies.size() - 2]);
   retirements_.erase(copies.back()->disk.incarnation);
   keep_alive(*copies.back());
-  for (ShardDisk* old : std::span(copies).first(copies.size() - 1)) retire(*old, *copies.back());
+  // A copy on a lost host takes over from nobody, so the one before it does.
+  const ShardDisk* heir = copies.back();
+  for (std::size_t index = copies.size() - 1; index-- > 0;) {
+    retire(*copies[index], *heir);
+    if (pool_.condition(heir->disk) == Condition::unreachable) heir = copies[index];
+  }
 }
 
 // The earlier copy may have filled the disk that they share. It goes only after a later one has gone in vain.

@@ -62,6 +62,21 @@ TEST_F(LostVaultHosts, OneOfFourDies) {
   expect_rebuilds_on_time();
 }
 
+// The second copy's host is away for a moment, so a third is begun. Then every host has one.
+TEST_F(LostVaultHosts, TheLastOfThreeDiesWithTheThirdCopy) {
+  begin_with_vault_hosts(3);
+  const auto host_of_copy = [&](std::size_t number) -> Host& {
+    if (!eventually([&] { return status().shards.size() == number; }, 2 * period))
+      throw std::runtime_error("no such copy");
+    return *machines(0).hosts()[status().shards.back().place.host];
+  };
+  Host& second = host_of_copy(2);
+  second.cut_power();
+  host_of_copy(3).cut_power();
+  second.boot();
+  expect_rebuilds_on_time();
+}
+
 // The other host has seven empty bays.
 TEST_F(LostVaultHosts, OneOfTwoDies) {
   begin_with_vault_hosts(2);
