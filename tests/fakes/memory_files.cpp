@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 
 namespace keelhold::fakes {
@@ -66,9 +67,15 @@ struct MemoryFiles::Inode {
     }
   }
 
+  auto bad_sectors_in(u64 offset, std::size_t size) const {
+    const auto first = bad_sectors.lower_bound(offset / sector_bytes);
+    return std::pair(first, size == 0 ? first : bad_sectors.upper_bound((offset + size - 1) / sector_bytes));
+  }
+
   Bytes current;
   Bytes synced;
   std::vector<Change> unsynced;
+  std::set<u64> bad_sectors;
 };
 
 struct MemoryFiles::Fuse {
@@ -109,11 +116,15 @@ class MemoryFiles::OpenFile final : public File {
     if (offset > all.size() || size > all.size() - offset) return failure("read beyond the end of a file");
     const ByteView wanted = all.subspan(offset, size);
     if (fuse_->read_fails && fuse_->read_fails(wanted)) return unreadable(failure("input/output error"));
+    if (const auto [first, end] = inode_->bad_sectors_in(offset, size); first != end)
+      return unreadable(failure("input/output error"));
     return Bytes(wanted.begin(), wanted.end());
   }
 
   Expected<> write(u64 offset, ByteView bytes) override {
     KEELHOLD_TRY(fuse_->spend());
+    const auto [first, end] = inode_->bad_sectors_in(offset, bytes.size());
+    inode_->bad_sectors.erase(first, end);
     if (!bytes.empty()) inode_->change({offset, Bytes(bytes.begin(), bytes.end())});
     return {};
   }
@@ -226,7 +237,7 @@ void MemoryFiles::copy_from(const MemoryFiles& other) {
 void MemoryFiles::put(const std::string& name, Bytes bytes) {
   auto& inode = names_[name];
   if (!inode) inode = std::make_shared<Inode>();
-  *inode = {bytes, std::move(bytes), {}};
+  *inode = {bytes, std::move(bytes), {}, {}};
   synced_names_[name] = inode;
 }
 
@@ -235,6 +246,15 @@ void MemoryFiles::flip_bit(const std::string& name, u64 bit) {
   for (Bytes* contents : {&inode.current, &inode.synced}) {
     if (bit / 8 < contents->size()) (*contents)[bit / 8] ^= static_cast<u8>(1U << bit % 8);
   }
+}
+
+void MemoryFiles::spoil_sector(const std::string& name, u64 offset) {
+  names_.at(name)->bad_sectors.insert(offset / sector_bytes);
+}
+
+bool MemoryFiles::mend_sector(const std::string& name, u64 offset) {
+  const auto found = names_.find(name);
+  return found != names_.end() && found->second->bad_sectors.erase(offset / sector_bytes) > 0;
 }
 
 const Bytes* MemoryFiles::peek(const std::string& name) const {

@@ -45,6 +45,11 @@ class MemoryFiles final : public Files {
   void put(const std::string& name, Bytes bytes);
   // Also for whoever has the file open. What was not synced stays so.
   void flip_bit(const std::string& name, u64 bit);
+  // No read of the sector that holds this byte succeeds, until it is written or mended. A copy has no bad
+  // ones.
+  void spoil_sector(const std::string& name, u64 offset);
+  // False if that sector was not bad.
+  bool mend_sector(const std::string& name, u64 offset);
   // Null if there is no such file.
   const Bytes* peek(const std::string& name) const;
   // What would be left of it after cut_power().

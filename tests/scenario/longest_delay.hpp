@@ -1,13 +1,13 @@
 #pragma once
 
-#include "base/time.hpp"
+#include "sim/siege_watch.hpp"
 
 namespace keelhold::sim {
 
 // The longest that f seats can delay a payment, as docs/internals/protocol.md states it, with a delay of 2
 // ms.
 constexpr Duration longest_delay(int f) {
-  return (2 + 3 * f) * (250ms + 6 * 2ms) + (2 + f) * 100ms;
+  return longest_delay(f, 2ms);
 }
 
 }  // namespace keelhold::sim

@@ -8,7 +8,9 @@
 #include <cstring>
 
 #include "sim/moving_attacker.hpp"
+#include "sim/outages.hpp"
 #include "sim/recovery_drills.hpp"
+#include "sim/stalling_attacker.hpp"
 #include "sim/warden_thief.hpp"
 
 namespace keelhold::sim {
@@ -76,6 +78,8 @@ CampaignResult run_campaign(const Campaign& campaign) {
     if (seed <= campaign.last_seed && children.size() < campaign.jobs) {
       if ((!campaign.only_moving || draw_plan(seed).break_ins > 0) &&
           (!campaign.only_wardens || draw_plan(seed).warden_thefts > 0) &&
+          (!campaign.only_sieges || draw_plan(seed).is_siege) &&
+          (!campaign.only_outages || draw_plan(seed).outages) &&
           (!campaign.only_clocks || draw_plan(seed).has_clock_faults) &&
           (!campaign.only_drills || has_recovery_drills(seed))) {
         children.insert(start_child(seed));
@@ -146,9 +150,14 @@ std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds) {
   if (seeds >= seeds_for_rare_events) {
     missing.insert(missing.end(), moving_attacker_events.begin(), moving_attacker_events.end());
     missing.insert(missing.end(), recovery_drill_events.begin(), recovery_drill_events.end());
+    missing.insert(missing.end(), stalling_attacker_events.begin(), stalling_attacker_events.end());
+    missing.insert(missing.end(), outage_events.begin(), outage_events.end());
   }
-  if (seeds >= seeds_for_warden_thief)
+  if (seeds >= seeds_for_warden_thief) {
     missing.insert(missing.end(), warden_thief_events.begin(), warden_thief_events.end());
+    missing.insert(missing.end(), rare_stalling_attacker_events.begin(), rare_stalling_attacker_events.end());
+    missing.insert(missing.end(), rare_outage_events.begin(), rare_outage_events.end());
+  }
   std::erase_if(missing, [&](std::string_view what) {
     const auto found = counts.find(what);
     return found != counts.end() && found->second > 0;

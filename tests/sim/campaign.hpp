@@ -10,8 +10,10 @@ struct Campaign {
   unsigned jobs = 1;
   bool only_moving = false;  // skips the seeds without a MovingAttacker
   bool only_drills = false;
-  bool only_clocks = false;  // and those without ClockFaults
+  bool only_clocks = false;   // and those without ClockFaults
   bool only_wardens = false;  // and those without a WardenThief
+  bool only_sieges = false;
+  bool only_outages = false;
 };
 
 struct CampaignResult {

@@ -189,6 +189,12 @@ void DiskFaults::flip_replica_bit(const Disk& disk, bool is_dark) {
     if (stays_within_bounds_ && !(had_copies && is_bearable(disk.seat))) return;
     const auto byte = static_cast<u8>((*disk.files().peek(name))[bit / 8] ^ (1U << bit % 8));
     flips_.push_back({disk, name, bit, byte, had_copies});
+    if (world_.plan.outages && world_.plan.outages->has_bad_sectors && random_.percent(70)) {
+      stage_.note("a sector of {} goes bad at replica {}.{}", name, disk.seat, disk.incarnation);
+      stage_.count("bad sectors");
+      disk.room.disk().failing = true;
+      return disk.files().spoil_sector(name, bit / 8);
+    }
   }
   stage_.note("bit {} of {} flips at replica {}.{}", bit, name, disk.seat, disk.incarnation);
   stage_.count("bits flipped at replicas");
@@ -246,6 +252,7 @@ void DiskFaults::undo() {
   for (const Flip& flip : flips_ | std::views::reverse) {
     const Bytes* file = flip.disk.files().peek(flip.name);
     const u64 byte = flip.bit / 8;
+    if (flip.disk.files().mend_sector(flip.name, byte)) restart(flip.disk);
     if (file != nullptr && byte < file->size() && (*file)[byte] == flip.flipped_byte && restart(flip.disk))
       flip.disk.files().flip_bit(flip.name, flip.bit);
   }

@@ -23,7 +23,7 @@ Host::Host(Stage& stage, Site site, const PoolHost& description, Duration skew,
       slots_(description.bays) {}
 
 void Host::boot() {
-  if (is_up()) return;
+  if (is_up() || is_kept_down_) return;
   runtime_ = std::make_unique<FakeRuntime>(stage_.scheduler, stage_.runtime_options(name_, skew_));
   agent_ = std::make_unique<Agent>(bays(), *runtime_, static_cast<Machine&>(*this));
   runtime_->drive([this] { return agent_->poll(); });
@@ -44,6 +44,11 @@ void Host::cut_power() {
     slot.disk.files.repair();
     slot.disk.files.cut_power(stage_.random());
   }
+}
+
+void Host::keep_down(bool is_kept) {
+  is_kept_down_ = is_kept;
+  if (is_kept) cut_power();
 }
 
 void Host::freeze() {
@@ -133,6 +138,7 @@ void Host::wipe(Bay bay) {
       stage_.watch.note_wiped(wiped.last_lease->terms.seat, wiped.last_lease->terms.incarnation);
     }
     if (wiped.last_lease) {
+      if (stage_.on_wipe) stage_.on_wipe(*wiped.last_lease, wiped.files);
       stage_.count(role_ == Role::door      ? "doors replaced"
                    : role_ == Role::replica ? "replica disks wiped"
                                             : "vault disks wiped");
@@ -163,6 +169,8 @@ void Host::launch(Bay bay, const Grant& grant) {
   slot.process =
       std::make_unique<Process>(stage_, *slot.key, grant, slot.disk.files,
                                 Process::Setting{site_, skew_, on_report, [this, bay] { on_halt(bay); }});
+  if (const Duration wait = std::max(start_time, slot.disk.reading_time); wait > 0s)
+    slot.process->runtime().pause_for(wait);
 }
 
 void Host::on_halt(Bay bay) {

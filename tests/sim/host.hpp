@@ -13,11 +13,13 @@ struct BayDisk {
   bool spoiled = false;             // damaged or in an attacker's hands, since it was wiped
   bool forged = false;              // an attacker wrote it, so a clean process on it may sign anything
   bool failing = false;             // a process on it has reason to halt
+  Duration reading_time{};          // of each process that is resumed on it
 
   void empty() {
     files.wipe();
     last_lease.reset();
     spoiled = forged = false;
+    reading_time = {};
   }
 };
 
@@ -31,6 +33,9 @@ class Host final : Machine {
   // The agent dies, and its processes with it.
   void stop();
   void cut_power();
+  // Cuts the power, and boot() does nothing until this is undone.
+  void keep_down(bool is_kept);
+  bool is_kept_down() const { return is_kept_down_; }
   // As stop(), from inside one of its processes.
   void freeze();
   void lose_record() { record_ = {}; }
@@ -42,6 +47,9 @@ class Host final : Machine {
   bool obeys(Term term);
   void deliver(const ToAgent& message, Duration delay);
   void crash(Bay bay, std::string reason);
+
+  // Each process that starts here stands still for this long.
+  Duration start_time{};
 
   Site site() const { return site_; }
   Role role() const { return role_; }
@@ -82,6 +90,7 @@ class Host final : Machine {
   Duration skew_;
   std::string name_;
   Term term_ = 0;
+  bool is_kept_down_ = false;
   std::function<void(const AgentReport&)> to_warden_;
   std::vector<Slot> slots_;
   std::unique_ptr<FakeRuntime> runtime_;

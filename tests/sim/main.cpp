@@ -28,7 +28,8 @@ int run_many(Campaign campaign) {
   CampaignResult result = run_campaign(campaign);
   const u64 asked = result.seeds;
   const bool needs_coverage = asked >= seeds_for_coverage && !campaign.only_moving && !campaign.only_clocks &&
-                              !campaign.only_drills && !campaign.only_wardens;
+                              !campaign.only_drills && !campaign.only_wardens && !campaign.only_sieges &&
+                              !campaign.only_outages;
   const auto missed =
       needs_coverage ? never_exercised(result.counts, asked) : std::vector<std::string_view>{};
   // Further seeds must make up for it: on average, each event happens once in as many as were asked for.
@@ -92,6 +93,8 @@ int run(int argc, char** argv) {
   app.add_flag("--only-clocks", campaign.only_clocks, "Skip the seeds in which no clock steps");
   app.add_flag("--only-drills", campaign.only_drills, "Skip the seeds that never run `recover`");
   app.add_flag("--only-wardens", campaign.only_wardens, "Skip the seeds in which no warden is stolen");
+  app.add_flag("--only-sieges", campaign.only_sieges, "Skip the seeds that have other faults than attackers");
+  app.add_flag("--only-outages", campaign.only_outages, "Skip the seeds that have no lasting outages");
   app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);

@@ -2,6 +2,8 @@
 
 #include "protocol/limits.hpp"
 #include "sim/moving_attacker.hpp"
+#include "sim/outages.hpp"
+#include "sim/stalling_attacker.hpp"
 #include "sim/warden_thief.hpp"
 #include "warden/schedule.hpp"
 
@@ -83,6 +85,8 @@ Plan draw_plan(u64 seed) {
     plan.wardens.doors = doors.one_of<u16>({1, 1, 2});
     plan.shape.door_hosts = plan.wardens.doors + 1;
   }
+  draw_stalling_attacker(seed, plan);
+  draw_outages(seed, plan);
   return plan;
 }
 

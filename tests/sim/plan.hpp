@@ -64,6 +64,27 @@ struct Plan {
   u64 warden_thefts = 0;  // see WardenThief
   // Operators give orders and run audits, and some doors deceive them and the wardens.
   bool has_operators = false;
+
+  // See StallingAttacker.
+  struct Stalling {
+    bool has_wardens = false;  // of the seats that it holds
+    bool floods = false;
+    // No attacker can do this. It stands for a way to deceive the quick rule that nobody has found yet, so
+    // that the backstop stands alone.
+    bool hides_proofs = false;
+  };
+  std::optional<Stalling> stalling;
+
+  // See Outages.
+  struct Outages {
+    u64 lost_hosts = 0;  // at most
+    bool has_absent_vaults = false;
+    bool has_slow_disks = false;
+    bool has_slow_hosts = false;
+    bool has_bad_sectors = false;
+  };
+  std::optional<Outages> outages;
+  Bay vault_bays = 8;  // of each vault host
 };
 
 Plan draw_plan(u64 seed);

@@ -6,9 +6,13 @@
 #include "sim/moving_attacker.hpp"
 #include "sim/nemesis.hpp"
 #include "sim/operators.hpp"
+#include "sim/outages.hpp"
 #include "sim/recovery_drills.hpp"
+#include "sim/renewal.hpp"
 #include "sim/segment_faults.hpp"
+#include "sim/siege_watch.hpp"
 #include "sim/slow_syncs.hpp"
+#include "sim/stalling_attacker.hpp"
 #include "sim/warden_thief.hpp"
 #include "sim/wipe_watch.hpp"
 #include "sim/workload.hpp"
@@ -57,12 +61,13 @@ class RebuildWatch {
   std::vector<std::pair<Incarnation, Time>> seated_;
 };
 
-void weather_storm(World& world) {
+void weather_storm(World& world, SiegeWatch& siege) {
   Stage& stage = world.stage;
   RebuildWatch rebuilds(stage);
   while (!stage.failure() && stage.now() < world.storm_ends) {
     stage.run_for(step);
     if (world.plan.is_siege) rebuilds.check();
+    siege.check();
     const Time overdue = stage.now() - siege_wait_limit;
     if (!world.plan.is_siege || overdue < start_of_time || is_answered(world, overdue)) continue;
     stage.fail("stalled by at most f faulty seats for {:g} s{}", in_seconds(siege_wait_limit),
@@ -70,9 +75,10 @@ void weather_storm(World& world) {
   }
 }
 
-void await_answers(World& world) {
+void await_answers(World& world, Duration grace = {}) {
   const Time asked_by = world.stage.now();
-  expect(world, "a request is unanswered", answer_limit, [&] { return is_answered(world, asked_by); });
+  expect(world, "a request is unanswered", answer_limit + grace,
+         [&] { return is_answered(world, asked_by); });
 }
 
 void await_rebuilds(World& world, const Roster& before) {
@@ -84,6 +90,29 @@ void await_rebuilds(World& world, const Roster& before) {
              std::ranges::none_of(seat->rooms(), [](const auto& room) { return room.disk().spoiled; });
     });
   });
+}
+
+// A new copy in the attacker's hands may refuse to fill. That fault ends only with its lease.
+Time end_of_hostile_vaults(const World& world) {
+  Time end = world.stage.now();
+  for (const auto& seat : world.seats) {
+    for (const SeatMachines::Room& room : seat->rooms()) {
+      const Lease& lease = *room.disk().last_lease;
+      if (lease.terms.role == Role::vault && room.process() != nullptr && world.stage.watch.is_stolen(lease))
+        end = std::max(end, lease.terms.expires);
+    }
+  }
+  return end;
+}
+
+void await_renewal(World& world, Renewal& renewal, Duration limit) {
+  Stage& stage = world.stage;
+  for (const Time deadline = end_of_hostile_vaults(world) + limit; !stage.failure(); stage.run_for(step)) {
+    const std::optional<std::string> missing = renewal.missing();
+    if (!missing) return;
+    if (stage.now() >= deadline)
+      stage.fail("late rebuild: {} after {:g} s{}", *missing, in_seconds(limit), world.describe_seats());
+  }
 }
 
 void audit(World& world, const Operators& operators, GatewayFaults& careless, const RecoveryDrills& drills) {
@@ -127,8 +156,14 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   ClockFaults clock_faults(world);
   RecoveryDrills drills(world, seed);
   WardenThief thief(world);
-  weather_storm(world);
+  Outages outages(world);
+  StallingAttacker staller(world);
+  SiegeWatch siege(world);
+  weather_storm(world, siege);
 
+  siege.end();
+  staller.calm();
+  outages.calm();
   thief.calm();
   nemesis.calm();
   segment_faults.calm();
@@ -138,9 +173,11 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   operators.calm();
   Roster before;
   for (Seat seat = 0; seat < world.seats.size(); ++seat) before.push_back(stage.watch.seated(seat));
+  Renewal renewal(world);
   workload.ease_off();
-  await_answers(world);
+  await_answers(world, outages.grace());
   nemesis.end_attacks();
+  await_renewal(world, renewal, plan.shape.max_lease + outages.grace());
   await_rebuilds(world, before);
   expect(world, "a shard is not rebuilt whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
   expect(world, "a seat is not whole after wrong clocks", rebuild_limit,

@@ -8,9 +8,8 @@ namespace {
 
 constexpr Duration stream_delay = 200us;
 constexpr Duration restart_delay = 300ms;
-constexpr Bay vault_bays = 8;
 
-std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat) {
+std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat, Bay vault_bays) {
   const SeatCharter& charter = cluster.genesis().seats[seat];
   std::vector<PoolHost> pool;
   const auto name = [&] { return fmt::format("host {}/{}", seat, pool.size()); };
@@ -22,12 +21,12 @@ std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat) {
 
 }  // namespace
 
-SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew)
+SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew, Bay vault_bays)
     : stage_(stage),
       settings_(std::move(settings)),
       key_(TestCluster::warden_key(settings_.seat)),
       warden_skew_(stage.draw_skew(skew)) {
-  settings_.hosts = pool_of(stage.cluster(), seat());
+  settings_.hosts = pool_of(stage.cluster(), seat(), vault_bays);
   for (HostId host = 0; host < settings_.hosts.size(); ++host) {
     hosts_.push_back(
         std::make_unique<Host>(stage, site_of(seat(), host), settings_.hosts[host], stage.draw_skew(skew),

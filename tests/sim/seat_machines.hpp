@@ -10,7 +10,7 @@ namespace keelhold::sim {
 class SeatMachines final : WardenLinks {
  public:
   // Formats the first disks. `settings` needs no hosts. Each clock is off by up to `skew`.
-  SeatMachines(Stage& stage, WardenSettings settings, Duration skew);
+  SeatMachines(Stage& stage, WardenSettings settings, Duration skew, Bay vault_bays);
 
   // Starts whatever is down.
   void boot();

@@ -76,6 +76,8 @@ class Stage {
   RuntimeOptions job_times;
   // Sees every message between peers, after the watch.
   std::function<void(const FakeNode& from, const PeerMessage&)> on_send;
+  // Sees each disk that was ever leased, just before an agent wipes it.
+  std::function<void(const Lease& last, const MemoryFiles&)> on_wipe;
   // By seat: takes what another seat's warden sends to this seat's.
   std::map<Seat, std::function<void(Seat from, const PublicKey& key, const ClockMessage&)>> wardens;
 

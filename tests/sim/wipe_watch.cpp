@@ -3,6 +3,7 @@
 #include "recovery/checkpoint_file.hpp"
 #include "recovery/log_format.hpp"
 #include "recovery/numbered_files.hpp"
+#include "vault/segment_file.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -50,11 +51,13 @@ WipeWatch::WipeWatch(World& world)
     if (next_on_door_send_) next_on_door_send_(door, message);
   };
   world.stage.watch.on_wiped = [this](Seat seat, Incarnation incarnation) { on_wiped(seat, incarnation); };
+  world.stage.on_wipe = [this](const Lease& last, const MemoryFiles& files) { check_segments(last, files); };
 }
 
 WipeWatch::~WipeWatch() {
   world_.stage.network.on_door_send = next_on_door_send_;
   world_.stage.watch.on_wiped = nullptr;
+  world_.stage.on_wipe = nullptr;
 }
 
 void WipeWatch::on_door_send(const FakeNode& door, const FromDoor& message) {
@@ -81,6 +84,36 @@ void WipeWatch::on_wiped(Seat seat, Incarnation incarnation) {
   if (std::cmp_greater_equal(holders, stage.cluster().quorum())) return;
   stage.fail("replica {}.{} was wiped while only {} seats had its handover on disk", seat, incarnation,
              holders);
+}
+
+void WipeWatch::check_segments(const Lease& last, const MemoryFiles& wiped) {
+  Stage& stage = world_.stage;
+  const LeaseTerms& terms = last.terms;
+  const BlockHeader* header = stage.watch.newest();
+  if (terms.role == Role::replica) {
+    // What it sealed after its handover, its successor seals too.
+    const auto handover = handover_from(stage.watch, terms.seat, terms.incarnation);
+    header = handover ? stage.watch.header_at(*handover) : nullptr;
+  }
+  if (header == nullptr || world_.is_harmed_since(terms.seat, start_of_time)) return;
+  for (const std::string& name : wiped.names()) {
+    const std::optional<SegmentNumber> number = segment_number(name);
+    if (!number || *number >= header->journal_size / stage.cluster().segment_entries()) continue;
+    const auto has_it = [&](const SeatMachines& seat, Role role) {
+      return std::ranges::any_of(seat.rooms(), [&](const SeatMachines::Room& room) {
+        const MemoryFiles& files = room.disk().files;
+        return room.host->role() == role && &files != &wiped && files.peek_synced(name) != nullptr;
+      });
+    };
+    const SeatMachines& own = *world_.seats[terms.seat];
+    if (has_it(own, Role::vault) || has_it(own, terms.role)) continue;
+    const auto holders = std::ranges::count_if(world_.seats, [&](const auto& seat) {
+      return has_it(*seat, Role::vault) || world_.is_harmed_since(seat->seat(), start_of_time);
+    });
+    if (std::cmp_greater_equal(holders, stage.cluster().quorum())) continue;
+    stage.fail("{} was wiped with its seat's last copy of {}, which only {} seats' vaults had", name_of(last),
+               name, holders);
+  }
 }
 
 }  // namespace keelhold::sim

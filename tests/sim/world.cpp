@@ -11,7 +11,7 @@ World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
   for (Seat seat = 0; seat < plan.shape.seats; ++seat) {
     WardenSettings settings = plan.wardens;
     settings.seat = seat;
-    seats.emplace_back(std::make_unique<SeatMachines>(stage, settings, plan.skew))->boot();
+    seats.emplace_back(std::make_unique<SeatMachines>(stage, settings, plan.skew, plan.vault_bays))->boot();
   }
   const GatewayId others = plan.faulty_gateways + (plan.has_careless_member ? 1 : 0);
   for (GatewayId gateway = 0; gateway < plan.shape.opening.gateways - others; ++gateway) {

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "sim/world.hpp"
+
+namespace keelhold::sim {
+
+// Gives some seeds Outages, and some of those many small shards.
+void draw_outages(u64 seed, Plan& plan);
+
+inline constexpr std::array outage_events{"replica hosts lost", "vault hosts lost", "door hosts lost",
+                                          "long absences of vaults", "bad sectors"};
+inline constexpr std::array rare_outage_events{"slow disks", "slow hosts", "runs with many shards"};
+
+// Faults that last for whole periods, or that the end of the storm does not undo: hosts that never return,
+// vaults that stay away, starts that take long, and sectors that can never be read.
+class Outages {
+ public:
+  explicit Outages(World& world);
+
+  // The vaults return, and hosts are quick again. What is lost stays lost, and a slow disk stays slow.
+  void calm();
+  // How much longer than usual the cluster may then take to serve.
+  Duration grace() const { return 4 * slowest_reading_; }
+
+ private:
+  void lose_host();
+  void send_vaults_away();
+  void slow_disks();
+  void slow_hosts();
+  void spoil_sector();
+  // At a random moment of that part of the storm, in percent.
+  void during(u64 from, u64 until, void (Outages::*fault)());
+
+  World& world_;
+  Stage& stage_;
+  Random& random_;
+  bool storming_ = true;
+  std::set<std::pair<Seat, Role>> bereft_;  // each has lost a host
+  std::vector<Host*> absent_;
+  Duration slowest_reading_{};
+};
+
+}  // namespace keelhold::sim
