@@ -113,13 +113,14 @@ TEST_F(Checks, AnOlderListOfWardensBringsNoneBack) {
 
 TEST_F(Checks, AListOfWardensMustBeSignedAndInOrder) {
   const PublicKey key = fakes::test_key("new").public_key();
-  const SignedWardenList good = signed_list({{0, 1, key}, {1, 1, key}});
+  const PublicKey other = fakes::test_key("other").public_key();
+  const SignedWardenList good = signed_list({{0, 1, key}, {1, 1, other}});
   EXPECT_TRUE(verifier.learn(good));
   SignedWardenList changed = good;
   changed.list.appointments[0].term = 2;
   for (const SignedWardenList& bad :
-       {changed, changed, SignedWardenList{changed.list}, signed_list({{0, 1, key}, {0, 2, key}}),
-        signed_list({{0, 0, key}}), signed_list({{0, 1, key}, {cluster.seats(), 1, key}})}) {
+       {changed, changed, SignedWardenList{changed.list}, signed_list({{0, 1, key}, {0, 2, other}}),
+        signed_list({{0, 0, key}}), signed_list({{0, 1, key}, {cluster.seats(), 1, other}})}) {
     EXPECT_FALSE(verifier.learn(bad));
   }
 }
