@@ -43,3 +43,7 @@ A cap on each step of the floor would only slow the thief, and would add a rule 
 - `recover --into` asks doors whether the old cluster still answers, so silent doors defeat that check.
 - With about 28 seats or more, blocks in which hostile seats use every lane can make a NewView longer than the limit of a message. [It was reproduced later](s11-large-clusters-outgrow-their-limits.md), and a cluster now has at most 16.
 - A sandboxed process's socket buffers are limited only by its host.
+
+## Suspected of wardens, and dismissed
+- **A plan that repeats a warden's key.** `deploy` refuses it, and so does each machine's `join`, whoever wrote the founding (`check_keys` in `cluster/deploy.cpp`). A later list could repeat one: that is [C14](c14-a-list-of-wardens-repeats-a-key.md).
+- **A warden that is replaced after every lease has ended.** The other 2f+1 seats resume and seat its replica (`OldWardens.OneIsReplacedAfterEveryLeaseHasEnded`). What stops the bank is replacing more than f: see [R24](r24-two-wardens-replaced-at-once.md).

@@ -196,8 +196,8 @@ active proctype attacker() {
       members[held].resumed_lease = RESUMED_LEASE(MAX(members[held].stolen_lease, members[held].resumed_lease));
       span = (least_lease > SLACK -> age + least_lease : span)
     }
-  :: d_step { /* It makes that disk slow to read. */
-      is_decided && !is_wiped && least_lease < LEASE -> least_lease++
+  :: d_step { /* It makes that disk slow to read. With more views that is too many states. */
+      VIEWS == 2 && is_decided && !is_wiped && least_lease < LEASE -> least_lease++
     }
   :: d_step { /* The seat's handover is in the decided block or a later one, and the disk is wiped. */
       is_decided && !is_wiped -> is_wiped = true; wiped_at = age
