@@ -10,7 +10,7 @@ one seat's word that it had executed the stale block lifted the rule; a later bl
 later one needs a lock of no later view. And unless the locks are the trusted seat's, no request may repeat the accounts and amount of another, except among payments that one session had
 in flight together. Otherwise `recover` refuses, or with a trusted seat stops there and lists the rest. With 2f+1 intact logs it goes on, since one of them would show a rival.
 
-**What remains.** The first rule is complete for genuine locks. The second is [not](w20-a-forged-lock-on-another-replacement.md).
+**What remains.** The first rule is complete for genuine locks. The second was not, and [has been replaced](w20-a-forged-lock-on-another-replacement.md).
 
 **Tests.** `VoidAndReplaced.*`, `StaleLocks.*`, and the simulator's `replacement_drill.cpp`.
 

@@ -20,6 +20,8 @@ struct Options {
   std::vector<std::string> vaults;
   std::optional<Seat> trusted;
   std::vector<Seat> ignored;
+  std::vector<Seat> accepted_locks;
+  bool leave_out_unconfirmed = false;
   bool accept_damage = false;
   bool only_examine = false;
   fs::path motion;
@@ -50,6 +52,8 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
       return failure("--ignore-seat: seat {} is not among the survivors", seat);
   }
   survivors->trusted = options.trusted;
+  survivors->accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
+  survivors->leave_out_unconfirmed = options.leave_out_unconfirmed;
   survivors->accept_damage = options.accept_damage || options.only_examine;
   return survivors;
 }
@@ -62,6 +66,7 @@ void report(const Descent& descent, std::size_t seats, Output& output) {
                  {"surviving_logs", descent.survivors},
                  {"intact_logs", intact_logs(descent.survivors, descent.flaws)},
                  {"trusted_seat", descent.trusted ? nlohmann::ordered_json(*descent.trusted) : nullptr},
+                 {"accepted_locks", descent.accepted},
                  {"text", describe(descent, seats)}};
   for (const std::string& line : describe(descent, seats)) output.say("{}", line);
 }
@@ -195,6 +200,10 @@ Action recover_command(CLI::App& command) {
   // off because a trusted liar can mint money. Turn it on when `recover` asks, for a seat that is known not
   // to have been broken into. See journal/what-recover-promises.md.
   command.add_option("--trust-seat", options->trusted, "Believe this seat where nothing can be proved");
+  command.add_option("--accept-locks", options->accepted_locks,
+                     "Execute the signed transfers in blocks that only this seat has; repeat it");
+  command.add_flag("--leave-out-unconfirmed", options->leave_out_unconfirmed,
+                   "List the requests of blocks that are in doubt, and do not execute them");
   command.add_option("--ignore-seat", options->ignored, "Leave this seat's disks out; repeat it");
   CLI::Option* into =
       command.add_option("--into", options->into, "For many machines: the new cluster's directory");

@@ -175,7 +175,7 @@ Lines describe(const HistoryPlan& history, const Cluster& cluster) {
 
 Lines describe(const Descent& descent, std::size_t seats) {
   const auto& [origin, parent, ledger, time, journal_size, journal_root, proved_size, survivors, trusted,
-               flaws] = descent;
+               accepted, flaws] = descent;
   const std::size_t f = (seats - 1) / 3;
   Lines lines;
   add(lines, "The ledger is recovered from cluster {}: {} entries, with root {}.", to_hex(parent),
@@ -196,6 +196,13 @@ Lines describe(const Descent& descent, std::size_t seats) {
   add(lines, "  Proved: the first {} entries, on which {} seats agree.", proved_size, f + 1);
   if (trusted)
     add(lines, "  Seat {} is TRUSTED: it is believed without proof, and overrules the others.", *trusted);
+  if (!accepted.empty()) {
+    add(lines,
+        "  The locks of seats {} are ACCEPTED without proof. If one was broken into, the entries that are "
+        "not "
+        "proved may pay a transfer and its replacement.",
+        accepted);
+  }
   if (const u64 rest = journal_size - proved_size; rest > 0) {
     add(lines, "  NOT proved: the last {}. {}", rest,
         trusted ? "They rest on the word of that seat, which could have forged them."

@@ -48,6 +48,10 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
   if (survivors.trusted && !survivors.directories.contains(*survivors.trusted)) {
     return failure("--trust-seat: seat {} is not among the survivors", *survivors.trusted);
   }
+  for (const Seat seat : survivors.accepted_locks) {
+    if (!survivors.directories.contains(seat))
+      return failure("--accept-locks: seat {} is not among the survivors", seat);
+  }
   for (const auto& [seat, directory] : survivors.directories) {
     const fs::path& folder = directory.path;
     if (seat >= cluster.seats())
@@ -102,7 +106,9 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
     open.limit = open.disks.size() + most_folders;
     KEELHOLD_TRY(open_disks_under(seat, directory.role, directory.path, 0, open));
   }
-  return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted, !survivors.accept_damage}, sink);
+  const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
+  return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks},
+                 sink);
 }
 
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {

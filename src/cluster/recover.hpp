@@ -3,6 +3,8 @@
 // Founds a new cluster on what is left of a lost one. It has another genesis file, so nothing that was ever
 // signed for the old one, by whatever key, means anything to it.
 
+#include <set>
+
 #include "cluster/deploy.hpp"
 
 namespace keelhold {
@@ -17,6 +19,8 @@ struct Survivors {
   std::multimap<Seat, Directory> directories;
   std::optional<Seat> trusted;
   bool accept_damage = false;
+  std::set<Seat> accepted_locks;  // these two are as in LockChoices
+  bool leave_out_unconfirmed = false;
 };
 
 // The hosts' homes that are in the directory.

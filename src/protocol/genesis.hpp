@@ -97,6 +97,7 @@ struct Descent {
   u64 proved_size = 0;          // the entries below this are the parent's, whatever f seats may claim
   std::vector<Seat> survivors;  // whose logs were read
   std::optional<Seat> trusted;  // believed without proof
+  std::vector<Seat> accepted;   // whose locks the operators took to be genuine
   std::vector<LogFlaw> flaws;   // in increasing order
 
   bool operator==(const Descent&) const = default;

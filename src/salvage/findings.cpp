@@ -18,7 +18,8 @@ std::string to_string(const LogFlaw& flaw) {
     case LogFlaw::Kind::unseated:
       return fmt::format("the log of the replica that last held seat {} is missing", flaw.seat);
     case LogFlaw::Kind::unfollowed:
-      return fmt::format("seat {} has blocks beyond a gap, which are not followed", flaw.seat);
+      return fmt::format("seat {} has blocks that are beyond a gap or in doubt, which are not followed",
+                         flaw.seat);
   }
   return {};
 }

@@ -4,7 +4,6 @@
 
 #include "salvage/findings.hpp"
 #include "salvage/reenactment.hpp"
-#include "salvage/trail.hpp"
 #include "vault/damaged_copies.hpp"
 
 namespace keelhold {
@@ -17,6 +16,19 @@ tl::unexpected<Error> disputed(std::string_view what) {
       "{}: add --trust-seat N for the seat that is furthest ahead of those that you know were not broken "
       "into, "
       "or --ignore-seat N for one that was",
+      what);
+}
+
+tl::unexpected<Error> disputed(const Remains& remains, const Trail& trail) {
+  std::string what;
+  for (const LogFlaw& flaw : remains.flaws) what += to_string(flaw) + "; ";
+  what += *trail.dispute;
+  if (!trail.is_dispute_about_locks) return disputed(what);
+  return failure(
+      "{}. They may also hold saved transfers. Add more survivors, or --accept-locks N for each seat that "
+      "you "
+      "know was not broken into. If that is not enough, add --leave-out-unconfirmed to list their requests "
+      "and not execute them, or --trust-seat N",
       what);
 }
 
@@ -82,7 +94,8 @@ class Salvager {
     return {};
   }
 
-  Salvaged finish(bool trail_needed_trust) {
+  Salvaged finish(bool was_disputed) {
+    const std::set<Seat> accepted = was_disputed ? orders_.locks.accepted : std::set<Seat>{};
     const Descent descent{.origin = cluster_.ledger_id(),
                           .parent = cluster_.id(),
                           .time = reenactment_.time(),
@@ -90,7 +103,8 @@ class Salvager {
                           .journal_root = journal().root(),
                           .proved_size = proved_.size,
                           .survivors = survivors_of(remains_),
-                          .trusted = trail_needed_trust || used_trust_ ? orders_.trusted : std::nullopt,
+                          .trusted = was_disputed || used_trust_ ? orders_.trusted : std::nullopt,
+                          .accepted = {accepted.begin(), accepted.end()},
                           .flaws = flaws_of(remains_, trail_)};
     return {std::move(reenactment_.ledger()), descent, std::move(left_out_)};
   }
@@ -255,14 +269,11 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   }
   const Trail checked = follow_trail(cluster, *remains, {});
   if (orders.refuse_damage) KEELHOLD_TRY(check_damage(cluster, *remains, orders.trusted));
-  if (checked.dispute && !orders.trusted) {
-    std::string findings;
-    for (const LogFlaw& flaw : remains->flaws) findings += to_string(flaw) + "; ";
-    return disputed(findings + *checked.dispute);
-  }
-  const Trail believed = checked.dispute ? follow_trail(cluster, *remains, orders.trusted) : Trail{};
-  if (believed.dispute) return failure("{}", *believed.dispute);
-  if (checked.dispute && !believed.state && remains->survivors.contains(*orders.trusted)) {
+  const Trail believed =
+      checked.dispute ? follow_trail(cluster, *remains, orders.trusted, orders.locks) : Trail{};
+  if (believed.dispute)
+    return orders.trusted ? failure("{}", *believed.dispute) : disputed(*remains, believed);
+  if (checked.dispute && orders.trusted && !believed.state && remains->survivors.contains(*orders.trusted)) {
     return failure(
         "seat {} has no intact checkpoint: trust another, or remove the replicas' disks to recover from "
         "vaults alone",

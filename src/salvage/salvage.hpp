@@ -12,6 +12,7 @@
 #include "ledger/preload.hpp"
 #include "salvage/remains.hpp"
 #include "salvage/stragglers.hpp"
+#include "salvage/trail.hpp"
 
 namespace keelhold {
 
@@ -20,6 +21,7 @@ struct SalvageOrders {
   std::vector<PublicKey> opening_keys;  // of the gateways
   std::optional<Seat> trusted;          // settles what cannot be proved
   bool refuse_damage = false;           // rather than only report it, where it may hide a saved transfer
+  LockChoices locks;
 };
 
 struct Salvaged {

@@ -39,8 +39,9 @@ std::set<Seat> holders_since(const std::map<Seat, const Lock*>& locks, const Blo
 
 class Tracker {
  public:
-  Tracker(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted)
-      : cluster_(cluster), remains_(remains), trusted_(trusted), verifier_(cluster) {}
+  Tracker(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted,
+          const LockChoices& choices)
+      : cluster_(cluster), remains_(remains), trusted_(trusted), choices_(choices), verifier_(cluster) {}
 
   Trail run() {
     take_checkpoint();
@@ -48,9 +49,11 @@ class Tracker {
     }
     look_further();
     find_witnesses();
-    if (doubt_ && !trail_.dispute && !is_complete())
-      trail_.dispute =
-          fmt::format("{} (the last block that each seat executed: {})", *doubt_, remains_.reach);
+    if (doubt_ && !trail_.dispute && !is_complete() && !ends_at_doubt()) {
+      trail_.dispute = fmt::format("{} (the last block that each seat executed: {}, and locked: {})", *doubt_,
+                                   remains_.reach, last_locked_);
+      trail_.is_dispute_about_locks = true;
+    }
     if (trusted_) trail_.dispute = stale_trust_;
     return std::move(trail_);
   }
@@ -58,6 +61,9 @@ class Tracker {
  private:
   bool is_proof(const std::set<Seat>& seats) const { return seats.size() >= cluster_.weak_quorum(); }
   bool is_trusted(const std::set<Seat>& seats) const { return trusted_ && seats.contains(*trusted_); }
+
+  // The operators have chosen, so the rest is given up, and listed. Otherwise it is theirs to choose.
+  bool ends_at_doubt() const { return doubt_ && (trusted_ || choices_.leave_out); }
 
   // A seat that lies here can only make a disk count for less, and cannot silence the trusted seat.
   bool was_replaced(Author author) const {
@@ -132,6 +138,7 @@ class Tracker {
     for (const auto& [seat, lock] : locks) {
       if (lock->block == block) {
         holders.insert(seat);
+        last_locked_[seat] = block.height;
       } else if (!is_proof(holders_since(locks, block, lock->view))) {
         rivals.insert(seat);
       }
@@ -189,15 +196,25 @@ class Tracker {
     }
   }
 
-  Unconfirmed::Evidence evidence_for(const Block& block, bool is_decided) {
-    Unconfirmed::Evidence evidence{.is_decided = is_decided};
-    if (is_decided && is_certain_) return evidence;
+  // Beside the trusted seat, those in `believed` are taken to be honest.
+  Unconfirmed::Evidence evidence_for(const Block& block, bool is_decided, const std::set<Seat>& believed) {
+    if (is_decided && is_certain_) return {.is_decided = true};
+    const auto is_believed = [&](Seat seat) { return seat == trusted_ || believed.contains(seat); };
+    for (const Claim* claim : next_claims()) {
+      if (claim->block == block && std::ranges::any_of(backers_of(*claim), is_believed)) is_decided = true;
+    }
+    std::vector<View> views;
     for (const auto& [seat, lock] : latest_locks()) {
       if (lock->block != block) continue;
-      if (seat == trusted_) return {is_decided, {lock->view}, true};
-      evidence.views.insert(lock->view);
+      if (is_believed(seat)) return {is_decided, lock->view, lock->view, true};
+      views.push_back(lock->view);
     }
-    return evidence;
+    if (views.empty()) return {is_decided};
+    std::ranges::sort(views);
+    // A genuine block can be locked again for any view, so the f lowest and the f highest are passed over.
+    const bool is_genuine = views.size() >= cluster_.weak_quorum();
+    const std::size_t passed = is_genuine ? cluster_.f() : 0;
+    return {is_decided, views[passed], views[views.size() - 1 - passed], is_genuine};
   }
 
   // Then f + 1 honest seats have been heard, and one of them would have shown any rival that was decided.
@@ -255,9 +272,11 @@ class Tracker {
   bool execute(const Block& block, const std::set<Seat>& backers) {
     const auto batches = gather(block);
     if (!batches) return false;
-    if (!doubt_) doubt_ = unconfirmed_.add(block, *batches, evidence_for(block, !backers.empty()));
-    // The operators have chosen, so the rest is given up, and listed. Otherwise it is theirs to choose.
-    if (doubt_ && trusted_) return false;
+    if (!doubt_) {
+      doubt_ = unconfirmed_.add(block, *batches, evidence_for(block, !backers.empty(), {}),
+                                evidence_for(block, !backers.empty(), choices_.accepted));
+    }
+    if (ends_at_doubt()) return false;
     if (trusted_) note_outvoted(block);
     trail_.state->execute(block, *batches);
     for (const SealedSegment& segment : trail_.state->ledger().journal().take_sealed())
@@ -278,7 +297,7 @@ class Tracker {
     }
     if (ahead.empty()) return;
     trail_.unfollowed.merge(std::set(ahead));
-    if (trail_.dispute) return;
+    if (trail_.dispute || ends_at_doubt()) return;
     const std::string reach =
         trail_.state ? fmt::format("nothing beyond block {} can be checked", trail_.state->height())
                      : fmt::format("no {} seats have an intact checkpoint in common", cluster_.weak_quorum());
@@ -299,20 +318,23 @@ class Tracker {
   const Cluster& cluster_;
   const Remains& remains_;
   std::optional<Seat> trusted_;
+  const LockChoices& choices_;
   Verifier verifier_;
   Trail trail_;
   bool is_proved_ = true;
   bool is_certain_ = true;
   Unconfirmed unconfirmed_;
-  std::optional<std::string> doubt_;  // why the trail may hold both a payment and its replacement
+  std::optional<std::string> doubt_;    // why the trail may hold both a payment and its replacement
+  std::map<Seat, Height> last_locked_;  // among the blocks that only locks vouch for
   std::optional<std::string> stale_trust_;
   std::set<Seat> outvoted_;  // still hold a lock on a rival of a block of the trail
 };
 
 }  // namespace
 
-Trail follow_trail(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted) {
-  return Tracker(cluster, remains, trusted).run();
+Trail follow_trail(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted,
+                   const LockChoices& choices) {
+  return Tracker(cluster, remains, trusted, choices).run();
 }
 
 }  // namespace keelhold

@@ -21,6 +21,16 @@ struct JournalPrefix {
   Digest root{};
 };
 
+// What the operators say of blocks that too few seats confirm. Both are off by default, since one may pay
+// twice and the other may give up saved transfers. They are for a recovery that has refused, and let it go on
+// without trusting a seat: see journal/w20-a-forged-lock-on-another-replacement.md.
+struct LockChoices {
+  // These seats forged no lock or block. Signatures are still checked, and their checkpoints, segments and
+  // contradictions count for no more than any seat's.
+  std::set<Seat> accepted;
+  bool leave_out = false;  // end the trail before the first block that is in doubt
+};
+
 struct Trail {
   std::optional<StateMachine> state;            // nothing if no checkpoint is to be believed
   std::map<SegmentNumber, SharedBytes> sealed;  // on the way
@@ -32,9 +42,11 @@ struct Trail {
   std::set<Seat> unfollowed;  // say that they have blocks which the trail may lack
   // Some seat says more, or otherwise, and only the operators can say whether it lies.
   std::optional<std::string> dispute;
+  bool is_dispute_about_locks = false;  // then LockChoices can settle it
 };
 
 // The `trusted` seat's word counts as that of f + 1, and no dispute is left, unless its lock may be stale.
-Trail follow_trail(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted);
+Trail follow_trail(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted,
+                   const LockChoices& choices = {});
 
 }  // namespace keelhold

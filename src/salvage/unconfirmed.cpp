@@ -1,67 +1,70 @@
 #include "salvage/unconfirmed.hpp"
 
-#include <limits>
-
 namespace keelhold {
 
-std::optional<std::string> Unconfirmed::add(const Block& block, const std::vector<SharedBatch>& batches,
-                                            const Evidence& evidence) {
-  if (!first_ && evidence.is_decided) return std::nullopt;
+void Unconfirmed::Run::add(const Block& block, const Evidence& evidence) {
+  if (!first && evidence.is_decided) return;
   // A replacement is sent once a rival is decided, in a later view. By then 2f + 1 seats have left the stale
   // lock's view, so no genuine lock of that view or an earlier one can hold it.
-  const bool view_rises =
-      first_ && (evidence.views.empty() || std::pair(block.epoch, *evidence.views.begin()) > view_);
-  if (!evidence.is_decided) {
-    KEELHOLD_ASSERT(!evidence.views.empty());
-    const std::pair locked(block.epoch, *evidence.views.rbegin());
-    view_ = first_ ? std::min(view_, locked) : locked;
-    first_ = first_.value_or(block.height);
-  }
-  if (view_rises) {
+  if (first && (!evidence.locked_by || std::pair(block.epoch, *evidence.locked_by) > view))
+    view_has_risen = true;
+  // With the keys of a past roster, a lock can be forged for any view and any signed requests.
+  may_be_forged = may_be_forged || !evidence.is_genuine;
+  if (evidence.is_decided) return;
+  KEELHOLD_ASSERT(evidence.locked_in.has_value());
+  const std::pair locked(block.epoch, *evidence.locked_in);
+  view = first ? std::min(view, locked) : locked;
+  first = first.value_or(block.height);
+}
+
+std::optional<std::string> Unconfirmed::add(const Block& block, const std::vector<SharedBatch>& batches,
+                                            const Evidence& shown, const Evidence& accepted) {
+  shown_.add(block, shown);
+  accepted_.add(block, accepted);
+  if (accepted_.view_has_risen) {
     return fmt::format(
         "block {} may have given way to another in a view change, and block {} may hold what "
         "was sent in its place",
-        *first_, block.height);
+        *accepted_.first, block.height);
   }
-  // With the keys of a past roster, a lock can be forged for any view and any signed requests.
-  may_be_forged_ = may_be_forged_ || !evidence.are_genuine;
   for (const SharedBatch& batch : batches) {
-    for (const Request& request : batch->requests()) note(request);
-  }
-  if (!may_be_forged_ || !has_repeat_) return std::nullopt;
-  return fmt::format(
-      "blocks {} to {} rest on locks that may be forged, and may hold a payment and its replacement", *first_,
-      block.height);
-}
-
-void Unconfirmed::note(const Request& request) {
-  if (const auto* gateways = std::get_if<GatewayRequest>(&request)) {
-    const GatewayOrder& order = gateways->order;
-    for (const Operation& operation : order.operations) {
-      if (const auto* transfer = std::get_if<Transfer>(&operation))
-        note(order.gateway, order.session, order.floor, *transfer);
-    }
-  } else if (const auto* operators = std::get_if<OperatorRequest>(&request)) {
-    // A funding is a payment from no account, by a sender that awaits one serial at a time.
-    const u64 serial = operators->order.serial;
-    if (const auto* funding = std::get_if<FundAccount>(&operators->order.action)) {
-      note(std::numeric_limits<GatewayId>::max(), no_session, serial,
-           {serial, std::numeric_limits<AccountId>::max(), funding->account, funding->amount});
+    for (const Request& request : batch->requests()) {
+      if (has_unsafe_order(request)) {
+        return fmt::format(
+            "block {} holds an operators' order that may have been withdrawn, for which accepted locks are "
+            "not enough",
+            block.height);
+      }
+      if (has_unsafe_transfer(request)) {
+        return fmt::format(
+            "blocks {} to {} rest on locks that too few seats hold. If one is forged, they may hold a "
+            "payment and its replacement",
+            *accepted_.first, block.height);
+      }
     }
   }
+  return std::nullopt;
 }
 
-void Unconfirmed::note(GatewayId gateway, SessionNumber session, u64 floor, const Transfer& transfer) {
-  Alike& alike = payments_[{transfer.debit, transfer.credit, transfer.amount}];
-  alike.ids.emplace(gateway, transfer.id);
-  alike.senders.emplace(gateway, session);
-  alike.highest_floor = std::max(alike.highest_floor, floor);
-  has_repeat_ = has_repeat_ || alike.may_replace_each_other();
+// As among the stragglers, a revocation is always safe. Serial 0 only reads.
+bool Unconfirmed::has_unsafe_order(const Request& request) const {
+  const auto* operators = std::get_if<OperatorRequest>(&request);
+  return (shown_.may_be_forged || shown_.view_has_risen) && operators != nullptr &&
+         operators->order.serial != 0 && !std::holds_alternative<RevokeGateway>(operators->order.action);
 }
 
-// Equal payments that one session has in flight together are taken for separate ones.
-bool Unconfirmed::Alike::may_replace_each_other() const {
-  return ids.size() > 1 && (senders.size() > 1 || highest_floor > ids.begin()->second);
+// One id has one verdict, so it takes two to pay twice.
+bool Unconfirmed::has_unsafe_transfer(const Request& request) {
+  const auto* gateways = std::get_if<GatewayRequest>(&request);
+  if (!accepted_.first || gateways == nullptr) return false;
+  for (const Operation& operation : gateways->order.operations) {
+    const auto* transfer = std::get_if<Transfer>(&operation);
+    if (transfer == nullptr) continue;
+    const std::pair name(gateways->order.gateway, transfer->id);
+    first_transfer_ = first_transfer_.value_or(name);
+    if (accepted_.may_be_forged && name != *first_transfer_) return true;
+  }
+  return false;
 }
 
 }  // namespace keelhold

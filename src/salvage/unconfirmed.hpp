@@ -2,9 +2,8 @@
 
 // A block that survivors have only locked may have lost its height in a later view. Its senders were then
 // told other verdicts, and may have sent replacements. This says when going on could execute both.
-
-#include <map>
-#include <set>
+//
+// No disk shows which request replaces which, so the rules never compare the contents of two transfers.
 
 #include "protocol/ordering_messages.hpp"
 
@@ -13,33 +12,35 @@ namespace keelhold {
 class Unconfirmed {
  public:
   struct Evidence {
-    bool is_decided = false;   // f + 1 seats, or the trusted one, have executed the block
-    std::set<View> views;      // of the locks on it
-    bool are_genuine = false;  // they are the trusted seat's
+    bool is_decided = false;        // an honest seat has executed the block
+    std::optional<View> locked_by;  // some seat locked it in this view or an earlier one
+    std::optional<View> locked_in;  // some seat locked it in this view or a later one
+    bool is_genuine = false;        // those two seats are honest
   };
 
-  // Takes each block of the trail in turn. Says why, if it may replace a request of an undecided one.
+  // Takes each block of the trail in turn, and says why it is not safe to execute, if it is not. `shown` is
+  // the word of f + 1 seats or of the trusted one. `accepted` also takes the word of any seat whose locks the
+  // operators have accepted, which is enough for transfers, and never for an order that could make money.
   std::optional<std::string> add(const Block& block, const std::vector<SharedBatch>& batches,
-                                 const Evidence& evidence);
+                                 const Evidence& shown, const Evidence& accepted);
 
  private:
-  // The requests that move the same amount between the same accounts.
-  struct Alike {
-    std::set<std::pair<GatewayId, u64>> ids;
-    std::set<std::pair<GatewayId, SessionNumber>> senders;
-    u64 highest_floor = 0;
+  // The blocks from the first undecided one on.
+  struct Run {
+    std::optional<Height> first;
+    std::pair<Epoch, View> view;  // every undecided block was locked in this view or a later one
+    bool view_has_risen = false;
+    bool may_be_forged = false;
 
-    bool may_replace_each_other() const;
+    void add(const Block& block, const Evidence& evidence);
   };
 
-  void note(const Request& request);
-  void note(GatewayId gateway, SessionNumber session, u64 floor, const Transfer& transfer);
+  bool has_unsafe_order(const Request& request) const;
+  bool has_unsafe_transfer(const Request& request);
 
-  std::optional<Height> first_;
-  std::pair<Epoch, View> view_;  // every undecided block was locked in this view or a later one
-  bool may_be_forged_ = false;
-  bool has_repeat_ = false;
-  std::map<std::tuple<AccountId, AccountId, Amount>, Alike> payments_;
+  Run shown_;
+  Run accepted_;
+  std::optional<std::pair<GatewayId, TransferId>> first_transfer_;  // in `accepted_`
 };
 
 }  // namespace keelhold

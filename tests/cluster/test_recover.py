@@ -32,6 +32,12 @@ def lose_everything_under_load(cluster, kill):
     return [row for row in load.rows() if row.op == "transfer"]
 
 
+def locks_to_accept(said, *honest):
+    """Under load one survivor is often a block ahead, and `recover` then asks about it. It may refuse for no other reason."""
+    assert "error" not in said or "--accept-locks" in said["error"], said
+    return [word for seat in honest for word in ("--accept-locks", seat)] if "error" in said else []
+
+
 def contents(row):
     return [row.a, row.b, row.amount, "--gateway", row.gateway, "--id", row.id, "--reference", reference_of(row)]
 
@@ -101,6 +107,21 @@ def test_a_damaged_log_is_reported_and_the_operators_sign_for_it(cluster):
     assert "do not sign it" in cluster.run(*compare, "--ignore-seat", 2, check=False).stderr
 
 
+def test_the_operators_sign_for_the_locks_that_they_accept(cluster):
+    for process in cluster.seat_processes(3):
+        process.pause()
+    saved = [cluster.transfer(0, 1, amount, "--timeout", 60) for amount in (900, 400)]
+    cluster.kill_everything()
+    lose_disks(cluster, 0, 1)
+    assert "--accept-locks" in cluster.run("recover", check=False).stderr
+    assert "not among the survivors" in cluster.run("recover", "--accept-locks", 1, check=False).stderr
+    shorter = cluster.json("recover", "--examine", "--leave-out-unconfirmed")
+    assert shorter["entries"] <= saved[1]["position"] and shorter["left_out_transfers"] > 0 and shorter["intact_logs"] == [3]
+    recovered = cluster.json("recover", "--accept-locks", 2)
+    assert recovered["entries"] > saved[1]["position"] and recovered["trusted_seat"] is None
+    assert "seats [2] are ACCEPTED" in "".join(admin("show", cluster.dir / "genesis")["text"])
+
+
 def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
     cluster = new_cluster(rebuild_period="20s")
     assert "keelhold down" in cluster.run("recover", check=False).stderr
@@ -109,8 +130,9 @@ def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
     lose_disks(cluster, 0, 1)
     old = shutil.copytree(cluster.dir, scratch / "old", ignore=shutil.ignore_patterns("hosts", "images", "logs"))
 
-    found = cluster.json("recover", "--examine")
-    recovered = cluster.json("recover")
+    accept = locks_to_accept(cluster.json("recover", "--examine", check=False), 2, 3)
+    found = cluster.json("recover", "--examine", *accept)
+    recovered = cluster.json("recover", *accept)
     assert recovered["journal_root"] == found["journal_root"]
     assert (recovered["surviving_logs"], recovered["trusted_seat"]) == ([2, 3], None)
     listed = Path(recovered["left_out"]).read_text().splitlines()[1:]
@@ -162,10 +184,10 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
         machines.start(origin)
         wait_until_whole(cluster)
 
-    def recover(machines, *survivors):
+    def recover(machines, *survivors, flags=()):
         named = [word for seat, host in survivors
                  for word in ("--vault" if "vault" in host else "--survivor", f"{seat}={lost.home / host}")]
-        return json.loads(keelhold("recover", "--dir", scratch / "first", "--into", scratch / "second", *named,
+        return json.loads(keelhold("recover", "--dir", scratch / "first", "--into", scratch / "second", *named, *flags,
                                    "--plan", machines.write_plan(people), "--json", check=False).stdout)
 
     keelhold("deploy", "--plan", lost.write_plan(people), "--dir", scratch / "first")
@@ -175,7 +197,8 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
     sent = lose_everything_under_load(cluster, lost.stop)
 
     assert "served the lost cluster" in recover(lost, *survivors)["error"]
-    assert recover(fresh, *survivors)["signatures_missing"] == 2
+    accept = locks_to_accept(recover(fresh, *survivors), 0, 3)
+    assert recover(fresh, *survivors, flags=accept)["signatures_missing"] == 2
     assert "recovered from" in "".join(admin("show", scratch / "second" / "founding.motion", "--dir", scratch / "first")["text"])
     found(scratch / "second", fresh)
     check_retries(cluster, sent)

@@ -86,6 +86,9 @@ class Round:
     def recover(self):
         """Returns how many entries of the journal must have been kept."""
         flags = ["--trust-seat", str(self.survivors[0])] * (len(self.survivors) == 1)
+        if "--accept-locks" in self.keelhold("recover", "--examine", "--json", *flags, check=False):
+            flags += [word for seat in self.survivors for word in ("--accept-locks", str(seat))]
+            counts["locks accepted"] += 1
         began = time.monotonic()
         found = json.loads(self.keelhold("recover", "--examine", "--json", *flags))
         took, old_genesis = time.monotonic() - began, (self.dir / "genesis").read_bytes()

@@ -1,7 +1,6 @@
 // What `recover` does with requests that survivors hold outside any block.
 
 #include "audit/replay.hpp"
-#include "fakes/known_bug.hpp"
 #include "ordering/cut.hpp"
 #include "salvage/findings.hpp"
 #include "salvage/reenactment.hpp"
@@ -268,8 +267,78 @@ TEST_F(StaleLocks, AreNotJoinedToAForgedLockOnAReplacementOfAnotherAmount) {
   forge_log(3, {OrderingRecord{first}, lock_on(first, 1, View{1})});
   forge_log(2, {OrderingRecord{voiding}, OrderingRecord{other}, lock_on(other, 2, View{1})});
   const auto salvaged = salvage_from(disks_of({2, 3}));
-  const KnownBug known("W20");
   EXPECT_LE(salvaged ? salvaged->ledger.accounts()[3].balance : 0, 1500U);
+  EXPECT_FALSE(salvage_from(disks_of({2, 3}), {}, {.accepted = {3}})) << "seat 2's lock is still alone";
+  expect_one_paid_and_one_listed(salvage_from(disks_of({2, 3}), {}, {.leave_out = true}).value());
+}
+
+// Both seats hold each lock, so the blocks are genuine. But seat 2 has forged the view of one.
+TEST_F(StaleLocks, AreNotJoinedByOneSeatsWordOnTheirViews) {
+  const SharedBatch other = batch_after(voiding->tip(), order(2, 400));
+  const auto forge = [&](Seat seat, View first_view, View second_view) {
+    forge_log(seat, {OrderingRecord{first}, lock_on(first, 1, first_view), OrderingRecord{voiding},
+                     OrderingRecord{other}, lock_on(other, 2, second_view)});
+  };
+  forge(3, View{1}, View{2});
+  for (const View forged : {View{1}, View{2}}) {
+    forge(2, forged, forged);
+    EXPECT_FALSE(salvage_from(disks_of({2, 3})));
+  }
+}
+
+// Seat 2 is honest and ahead. Its disk could be the forger's above, so the operators must choose.
+class LoneLocks : public StaleLocks {
+ protected:
+  void lock_at(Seat seat, const std::vector<Request>& requests) {
+    const SharedBatch batch = make_batch(header_after(chain.terms.epoch, tip_in(chain.tips, {0})), requests);
+    forge_log(seat, {OrderingRecord{batch}, lock_on(batch, 1, View{1})});
+  }
+
+  const LockChoices accept_seat_2{.accepted = {2}};
+
+  std::vector<Request> two_payments() { return {order(1, 500), order(2, 400)}; }
+};
+
+TEST_F(LoneLocks, AreExecutedUnaskedIfTheyHoldOneTransfer) {
+  lock_at(2, {order(1, 500), order(1, 500)});
+  EXPECT_EQ(salvage_from(disks_of({2, 3})).value().ledger.accounts()[3].balance, 1500U);
+}
+
+TEST_F(LoneLocks, AreExecutedUnaskedIfAnotherSeatHoldsThemToo) {
+  for (const Seat seat : {2, 3}) lock_at(seat, two_payments());
+  const Salvaged salvaged = salvage_from(disks_of({2, 3}), {}, accept_seat_2).value();
+  EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1900U);
+  EXPECT_THAT(salvaged.descent.accepted, IsEmpty());
+}
+
+TEST_F(LoneLocks, AreExecutedIfTheOperatorsAcceptThemAndTheFindingsSaySo) {
+  lock_at(2, two_payments());
+  const auto refused = salvage_from(disks_of({2, 3}));
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("--accept-locks"));
+  const Salvaged salvaged = salvage_from(disks_of({2, 3}), {}, accept_seat_2).value();
+  EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1900U);
+  EXPECT_THAT(salvaged.descent.accepted, ElementsAre(2));
+  EXPECT_FALSE(salvaged.descent.trusted);
+  EXPECT_THAT(salvaged.descent.flaws, IsEmpty());
+}
+
+TEST_F(LoneLocks, ThatAreLeftOutAreListedAndTheirSeatNoLongerVouches) {
+  lock_at(2, two_payments());
+  const Salvaged salvaged = salvage_from(disks_of({2, 3}), {}, {.leave_out = true}).value();
+  EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1000U);
+  EXPECT_THAT(ids_left_out(salvaged), ElementsAre(1, 2));
+  EXPECT_THAT(intact_logs(salvaged.descent.survivors, salvaged.descent.flaws), ElementsAre(3));
+}
+
+TEST_F(LoneLocks, ThatAreAcceptedMakeNoMoney) {
+  GatewayRequest unsigned_one = order(2, 400);
+  unsigned_one.signature = {};
+  const Request withdrawn = stage().keys.request(OperatorOrder{1, FundAccount{3, 500}});
+  for (const Request& request : {Request{unsigned_one}, withdrawn}) {
+    lock_at(2, {request});
+    EXPECT_FALSE(salvage_from(disks_of({2, 3}), {}, accept_seat_2));
+  }
 }
 
 TEST_F(StaleLocks, AForgedOneDoesNotMakeAWithdrawnFundingAndItsRepeat) {

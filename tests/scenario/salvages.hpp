@@ -36,10 +36,11 @@ class Salvages : public Scenario {
     return disks;
   }
 
-  Expected<Salvaged> salvage_from(const std::vector<SurvivingDisk>& disks, std::optional<Seat> trusted = {}) {
+  Expected<Salvaged> salvage_from(const std::vector<SurvivingDisk>& disks, std::optional<Seat> trusted = {},
+                                  const LockChoices& locks = {}) {
     entries.clear();
     const auto append = [&](ByteView more) { entries.insert(entries.end(), more.begin(), more.end()); };
-    auto salvaged = salvage(stage().cluster(), {disks, stage().keys.gateway_keys(), trusted},
+    auto salvaged = salvage(stage().cluster(), {disks, stage().keys.gateway_keys(), trusted, false, locks},
                             [&](const SealedSegment& segment) {
                               append(*segment.entries);
                               return Expected<>{};

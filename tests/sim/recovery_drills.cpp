@@ -46,6 +46,11 @@ void RecoveryDrills::drill() {
     const Wreck wreck =
         draw_wreck(stage_, random_, present, copies_.empty() ? DiskCopies{} : random_.pick(copies_));
     if (recover(wreck, {}) || wreck.disks.empty()) continue;
+    // Neither choice may spoil what is proved or claimed, even if a liar's locks are accepted.
+    LockChoices everybody;
+    for (const DiskCopy& disk : wreck.disks) everybody.accepted.insert(disk.lease.seat);
+    if (recover(wreck, {}, everybody)) stage_.count("recoveries on accepted locks");
+    if (recover(wreck, {}, {.leave_out = true})) stage_.count("recoveries that left out blocks in doubt");
     const Seat trusted = random_.pick(wreck.disks).lease.seat;
     if (!wreck.tainted.contains(trusted)) recover(wreck, trusted);
   }
@@ -54,7 +59,7 @@ void RecoveryDrills::drill() {
   copies_.push_back(std::move(present));
 }
 
-bool RecoveryDrills::recover(const Wreck& wreck, std::optional<Seat> trusted) {
+bool RecoveryDrills::recover(const Wreck& wreck, std::optional<Seat> trusted, const LockChoices& locks) {
   Recovery recovery;
   const auto append = [&](ByteView entries) {
     for (codec::Reader reader(entries); !reader.at_end();) {
@@ -62,11 +67,12 @@ bool RecoveryDrills::recover(const Wreck& wreck, std::optional<Seat> trusted) {
       KEELHOLD_ASSERT(is_entry);
     }
   };
-  auto salvaged = salvage(stage_.cluster(), {wreck.survivors(), stage_.keys.gateway_keys(), trusted},
-                          [&](const SealedSegment& segment) {
-                            append(*segment.entries);
-                            return Expected<>{};
-                          });
+  auto salvaged =
+      salvage(stage_.cluster(), {wreck.survivors(), stage_.keys.gateway_keys(), trusted, false, locks},
+              [&](const SealedSegment& segment) {
+                append(*segment.entries);
+                return Expected<>{};
+              });
   if (!salvaged) {
     stage_.note("a recovery is refused: {}", salvaged.error().message);
     stage_.count("recoveries refused");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/genesis.hpp"
+#include "salvage/trail.hpp"
 #include "sim/disaster.hpp"
 
 namespace keelhold::sim {
@@ -39,7 +40,7 @@ class RecoveryDrills {
   u64 journal_size() const;
   void await_entries(Time deadline, u64 size_before);
   void drill();
-  bool recover(const Wreck& wreck, std::optional<Seat> trusted);
+  bool recover(const Wreck& wreck, std::optional<Seat> trusted, const LockChoices& locks = {});
   bool must_be_complete(const Wreck& wreck, const Descent& descent) const;
   Expected<> check(const Recovery& recovery, std::span<const JournalEntry> journal) const;
 

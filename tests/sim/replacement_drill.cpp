@@ -39,10 +39,13 @@ class Ending {
       add_disk(disk, liars.contains(seat) ? lies() : behind.contains(seat) ? stale_log() : sound_log(seat));
     }
     KEELHOLD_TRY(recover({}));
+    LockChoices honest{.leave_out = random_.percent(50)};
     for (const Seat seat : survivors) {
-      if (!liars.contains(seat)) KEELHOLD_TRY(recover(seat));
+      if (liars.contains(seat)) continue;
+      KEELHOLD_TRY(recover(seat));
+      if (random_.percent(70)) honest.accepted.insert(seat);
     }
-    return {};
+    return recover({}, honest);
   }
 
  private:
@@ -88,15 +91,14 @@ class Ending {
     return log;
   }
 
-  // A forged lock passes unless the replacement is the same payment: see docs/operator/recovery.md.
   Log lies() {
-    Log choices{lock_on(stale_, stale_view), LoggedBlock{stale_}, lock_on(after_, next_view),
-                LoggedBlock{after_}};
-    if (is_same_payment_) {
-      choices.push_back(lock_on(stale_, next_view + 1));
-      choices.push_back(lock_on(after_, stale_view));
-      choices.push_back(lock_on(block_with(1, {payment_->tip(), replacement_->tip()}), next_view + 2));
-    }
+    Log choices{lock_on(stale_, stale_view),
+                LoggedBlock{stale_},
+                lock_on(after_, next_view),
+                LoggedBlock{after_},
+                lock_on(stale_, next_view + 1),
+                lock_on(after_, stale_view),
+                lock_on(block_with(1, {payment_->tip(), replacement_->tip()}), next_view + 2)};
     std::erase_if(choices, [&](const LogRecord& /*record*/) { return random_.percent(50); });
     return choices;
   }
@@ -115,7 +117,7 @@ class Ending {
     wreck_.disks.push_back(std::move(disk));
   }
 
-  Expected<> recover(std::optional<Seat> trusted) {
+  Expected<> recover(std::optional<Seat> trusted, const LockChoices& locks = {}) {
     std::set<TransferId> paid;
     const auto note = [&](ByteView entries) {
       JournalEntry entry;
@@ -126,8 +128,9 @@ class Ending {
       }
       return Expected<>{};
     };
-    const auto salvaged = salvage(stage_.cluster(), {wreck_.survivors(), stage_.keys.gateway_keys(), trusted},
-                                  [&](const SealedSegment& segment) { return note(*segment.entries); });
+    const auto salvaged =
+        salvage(stage_.cluster(), {wreck_.survivors(), stage_.keys.gateway_keys(), trusted, false, locks},
+                [&](const SealedSegment& segment) { return note(*segment.entries); });
     if (!salvaged) {
       stage_.note("a recovery after a stale lock is refused: {}", salvaged.error().message);
       stage_.count("recoveries refused after a stale lock");
@@ -135,8 +138,9 @@ class Ending {
     }
     KEELHOLD_TRY(note(salvaged->ledger.journal().tail_entries()));
     if (!paid.empty()) stage_.count("recoveries that paid a void id or its replacement");
-    const std::string who = fmt::format("a recovery from seats {}, trusting {},", salvaged->descent.survivors,
-                                        trusted ? int{*trusted} : -1);
+    const std::string who =
+        fmt::format("a recovery from seats {}, trusting {} and accepting {},", salvaged->descent.survivors,
+                    trusted ? int{*trusted} : -1, locks.accepted);
     if (paid.size() > 1) return failure("{} paid both a void id and its replacement", who);
     if (paid.contains(void_id) && !witnesses_.empty())
       return failure("{} paid an id that seats {} show to be void", who, witnesses_);

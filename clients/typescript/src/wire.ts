@@ -94,6 +94,7 @@ function readDescent(r: Reader) {
     provedSize: r.u64(),
     survivors: r.list(r.u16),
     trusted: r.optional(r.u16),
+    accepted: r.list(r.u16),
     flaws: r.list(() => ({ seat: r.u16(), kind: r.u8() })),
   };
 }

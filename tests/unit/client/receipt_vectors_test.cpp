@@ -291,6 +291,7 @@ class VectorWriter {
   Forge recovered_{genesis_of(4, Descent{.origin = four_.cluster().id(),
                                          .survivors = {0, 2},
                                          .trusted = 2,
+                                         .accepted = {0},
                                          .flaws = {{0, LogFlaw::Kind::damaged}}})};
   Json receipts_ = Json::array();
 };
