@@ -100,8 +100,10 @@ Expected<> report_left_out(const ClusterDirectory& directory, Output& output) {
 
 void warn_of_earlier_run() {
   std::fputs(
-      "An earlier run made this recovery, and its cluster has never served. These are that run's findings, "
-      "whatever flags are given now.\n",
+      "An earlier run made this recovery, and nothing here shows that its cluster has served. These are that "
+      "run's "
+      "findings, whatever flags are given now. If it has served, they say nothing of what it saved: name its "
+      "disks with --survivor and --vault.\n",
       stderr);
 }
 

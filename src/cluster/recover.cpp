@@ -8,6 +8,7 @@
 #include "io/cluster_files.hpp"
 #include "io/descriptor.hpp"
 #include "io/disk_files.hpp"
+#include "io/process_lock.hpp"
 #include "salvage/salvage.hpp"
 #include "vault/segment_file.hpp"
 #include "warden/shell/office.hpp"
@@ -73,27 +74,37 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
 }
 
 // Whether some replica of this very cluster has locked or executed a block. A vault's disk names no cluster,
-// so where there is nothing else, a segment beyond the recovered journal counts. Disks that cannot be read
+// so it counts unless these may be the disks that the recovery itself was given. Disks that cannot be read
 // show nothing: a recovery in place has moved those that it was given.
 bool show_service(const Cluster& cluster, const Survivors& survivors) {
-  const bool has_only_vaults = std::ranges::all_of(
-      survivors.directories, [](const auto& named) { return named.second.role == Role::vault; });
-  const auto is_new = [&genesis = cluster.genesis()](const Remains::HeldSegments& held) {
-    return held.range.end > genesis.descent->journal_size >> genesis.segment_bits;
+  const Descent& descent = *cluster.genesis().descent;
+  const auto is_new = [&](const Remains::HeldSegments& held) {
+    return held.range.end > descent.journal_size >> cluster.genesis().segment_bits;
   };
-  return std::ranges::any_of(survivors.directories, [&](const auto& named) {
-    const auto& [seat, directory] = named;
+  bool has_replicas = false;
+  bool has_old_replicas = false;
+  bool has_vaults = false;
+  bool has_new_segments = false;
+  for (const auto& [seat, directory] : survivors.directories) {
     OpenDisks open{.limit = most_folders};
-    if (seat >= cluster.seats() || !fs::is_directory(directory.path) ||
-        !open_disks_under(seat, directory.role, directory.path, 0, open)) {
-      return false;
+    const bool is_open = seat < cluster.seats() && fs::is_directory(directory.path) &&
+                         open_disks_under(seat, directory.role, directory.path, 0, open);
+    const Expected<Remains> remains =
+        is_open ? read_remains(cluster, open.disks) : failure("it is not there");
+    if (directory.role == Role::vault) {
+      has_vaults = has_vaults || remains;
+      has_new_segments = has_new_segments || (remains && std::ranges::any_of(remains->segments, is_new));
+      continue;
     }
-    const auto remains = read_remains(cluster, open.disks);
-    if (!remains) return false;
-    if (has_only_vaults) return std::ranges::any_of(remains->segments, is_new);
-    return remains->survivors.contains(seat) &&
-           (remains->reach.at(seat) > Height{} || !remains->locks.empty());
-  });
+    has_replicas = true;
+    if (!remains || remains->flaws.contains({seat, LogFlaw::Kind::foreign})) has_old_replicas = true;
+    if (remains && remains->survivors.contains(seat) &&
+        (remains->reach.at(seat) > Height{} || !remains->locks.empty()))
+      return true;
+  }
+  if (has_new_segments && !has_old_replicas) return true;
+  // Vaults lack the journal's unsealed end, so they cannot bear out findings that rest on logs.
+  return has_vaults && !has_replicas && !descent.survivors.empty();
 }
 
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
@@ -348,6 +359,10 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
         "give --dir the directory of the cluster that was lost",
         lost.root().string());
   }
+  // Two runs would build their clusters in one folder, and each report the other's.
+  KEELHOLD_TRY(open_disk_files(directory.root()));
+  const auto lock = take_process_lock(directory.up_lock());
+  if (!lock) return in_context("another command may be at work there", lock.error());
   if (fs::exists(directory.recovery_mark())) KEELHOLD_TRY(finish(directory));
   if (fs::exists(directory.genesis())) {
     KEELHOLD_TRY(check_is_repeat(lost, survivors, plan, directory));

@@ -1,5 +1,6 @@
 """`recover` says the same when it is run again, wherever the first run was cut short."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -80,7 +81,7 @@ def test_a_recovery_that_never_served_is_not_recovered_into_another_directory(ne
     assert "has never served" in said.get("error", ""), said
 
 
-@pytest.mark.parametrize("place", ["in-place", "into"])
+@pytest.mark.parametrize("place", ["in-place", "into", "beside-unused-replicas"])
 def test_a_directory_from_before_the_first_start_does_not_hide_what_only_vaults_hold(new_cluster, scratch, place):
     cluster = new_cluster(doors=0)
     cluster.down()
@@ -92,7 +93,37 @@ def test_a_directory_from_before_the_first_start_does_not_hide_what_only_vaults_
     load.finish()
     cluster.down()
     flags = [word for disks in cluster.dir.glob("hosts/seat0-vault*/disks") for word in ("--vault", f"0={disks}")]
+    if place == "beside-unused-replicas":
+        flags += ["--survivor", f"0={early}/hosts/seat0-replica0/disks"]
     if place == "into":
         flags += ["--into", scratch / "new", "--plan", early / "cluster.toml"]
     said = json.loads(keelhold("recover", "--dir", early, "--json", "--trust-seat", 0, *flags, check=False).stdout)
     assert said.get("entries", 0) > first["entries"] and "NOT known" in "".join(said["text"]), said
+
+
+def test_vaults_that_lack_the_unsealed_end_do_not_bear_out_an_earlier_recovery(new_cluster, scratch):
+    cluster = new_cluster(doors=0)
+    load = cluster.start_load(rate=400)
+    wait_until("seat 0's vaults hold a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
+    load.finish()
+    cluster.down()
+    assert "Complete" in "".join(cluster.json("recover")["text"])
+    early = shutil.copytree(cluster.dir, scratch / "early", ignore=shutil.ignore_patterns("lost-*"))
+    # Whatever the cluster saves before it seals a segment, its vaults stay as they are now.
+    flags = [word for disks in cluster.dir.glob("hosts/seat0-vault*/disks") for word in ("--vault", f"0={disks}")]
+    command = ["recover", "--dir", early, "--json", "--trust-seat", 0, *flags]
+    said = json.loads(keelhold(*command).stdout)
+    assert "NOT known" in "".join(said["text"]), said
+    assert json.loads(keelhold(*command).stdout)["text"] == said["text"]
+
+
+def test_two_recoveries_do_not_work_in_one_directory(new_cluster, scratch):
+    cluster = new_cluster(doors=0)
+    cluster.down()
+    (scratch / "new").mkdir()
+    into = ["recover", "--into", scratch / "new", "--plan", cluster.dir / "cluster.toml"]
+    with open(scratch / "new" / "up.lock", "w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        assert "already holds" in cluster.json(*into, check=False).get("error", "")
+    assert os.listdir(scratch / "new") == ["up.lock"]
+    cluster.run(*into)

@@ -48,6 +48,13 @@ TEST_F(DamagedSalvages, AFlippedBitIsReportedAndHidesNothingAfterIt) {
   }
 }
 
+TEST_F(DamagedSalvages, ABadFirstSectorIsReportedAndHidesNoLaterLock) {
+  Bytes bytes = *disk().peek(log);
+  std::fill_n(bytes.begin(), 512, 0);
+  disk().put(log, bytes);
+  expect_reported_and_kept(LogFlaw::Kind::damaged);
+}
+
 TEST_F(DamagedSalvages, AFailedReadIsReported) {
   const Bytes amount = encode(saved->order);
   disk().fail_reads([&](ByteView bytes) { return !std::ranges::search(bytes, amount).empty(); });
