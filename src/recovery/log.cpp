@@ -5,6 +5,7 @@
 
 #include "base/overloaded.hpp"
 #include "ordering/ordering.hpp"
+#include "recovery/log_gap.hpp"
 #include "recovery/numbered_files.hpp"
 
 namespace keelhold {
@@ -106,7 +107,7 @@ std::size_t Log::StoredBlock::batch_bytes() const {
 
 Expected<ExecutedBlock> Log::StoredBlock::read(std::size_t begin, std::size_t end) const {
   if (batch_bytes() > largest_block_bytes) return failure("a logged block is too large");
-  ExecutedBlock executed{block};
+  ExecutedBlock executed{block, {}, chain_before};
   for (std::size_t index = begin; index < std::min(end + 1, batches.size()); ++index) {
     const Extent& extent = batches[index];
     auto batch = handle->file->read(extent.offset, extent.size).and_then(decode<SharedBatch>);
@@ -179,6 +180,9 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, G
   if (votes == nullptr) return {};
   if (votes->start.carried > 0) return failure("it ends within its start, which was written atomically");
   if (end == LogEnd::torn) runtime_.info("the log's last write was torn; nobody was told of it");
+  if (const StoredBlock* last_block = find(handle->highest_block);
+      handle->highest_block > votes->start.executed)
+    votes->start.chain = extend_chain(last_block->chain_before, digest_of(last_block->block));
   votes->start.executed = std::max(votes->start.executed, handle->highest_block);
   drop_executed_batches(*votes, executed);
   return {};
@@ -242,7 +246,7 @@ LogMark Log::append(const OrderingRecord& record) {
 }
 
 LogMark Log::append(const ExecutedBlock& executed) {
-  LoggedBlock logged{executed.block};
+  LoggedBlock logged{executed.block, {}, executed.chain_before};
   for (const SharedBatch& batch : executed.batches) logged.batches.push_back(take_extent_of(batch));
   add_to_frame(logged);
   remember({std::move(logged), handles_.back(), ++appended_});
@@ -292,6 +296,11 @@ void Log::write_next() {
 const Log::StoredBlock* Log::find(Height height) const {
   const auto found = std::ranges::lower_bound(blocks_, height, {}, height_of);
   return found != blocks_.end() && found->block.height == height ? &*found : nullptr;
+}
+
+const Log::StoredBlock* Log::find_above(Height height) const {
+  const auto found = std::ranges::upper_bound(blocks_, height, {}, height_of);
+  return found != blocks_.end() ? &*found : nullptr;
 }
 
 void Log::forget_blocks_above(Height executed) {

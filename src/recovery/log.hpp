@@ -11,6 +11,7 @@ namespace keelhold {
 struct ExecutedBlock {
   Block block;
   std::vector<SharedBatch> batches;
+  Digest chain_before{};  // as in LoggedBlock
 };
 
 // A replica's votes and executed blocks, on disk. Whatever is appended while one sync runs shares the next.
@@ -66,6 +67,8 @@ class Log {
 
   // Nothing if the block is not held.
   const StoredBlock* find(Height height) const;
+  // The first that is held above `height`, if any.
+  const StoredBlock* find_above(Height height) const;
   bool is_readable(const StoredBlock& stored) const { return stored.mark <= synced_; }
   // Those below an installed checkpoint stay: this replica's votes have promised that it can serve them.
   void forget_blocks_above(Height executed);

@@ -35,6 +35,7 @@ struct LogStart {
   // Where the file before ended. The first `carried` ordering records are copies, and do not move it.
   VoteMark mark;
   u32 carried = 0;
+  Digest chain{};  // of the BlockChain through `executed`
 };
 
 // Where an encoding lies in its file.
@@ -52,6 +53,7 @@ struct FetchedBatch {
 struct LoggedBlock {
   Block block;
   std::vector<Extent> batches;
+  Digest chain_before{};  // of the BlockChain that this block extends
 };
 
 using LogRecord = std::variant<LogStart, OrderingRecord, LoggedBlock, FetchedBatch>;

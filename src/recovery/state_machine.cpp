@@ -6,6 +6,7 @@
 #include "ordering/cut.hpp"
 #include "protocol/limits.hpp"
 #include "recovery/first_disk.hpp"
+#include "recovery/log_gap.hpp"
 
 namespace keelhold {
 namespace {
@@ -172,6 +173,7 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   header.parent = digest_of(header);
   header.height = block.height;
   header.block = digest_of(block);
+  chain_.blocks = extend_chain(chain_.blocks, header.block);
   block_time_ = is_date(block.time) ? block.time : header.time;
   const Time time_before = std::exchange(header.time, std::max(header.time, block_time_));
 

@@ -25,6 +25,7 @@ struct Chain {
   u64 operations_since_checkpoint = 0;
   RecentVerdicts::Size recent_verdicts;  // in a snapshot, their pages come before the ledger's
   u64 runs_since_checkpoint = 0;         // that superseded another
+  Digest blocks{};                       // of the BlockChain through this height
 };
 
 // Ready to be sent to the lane's writer, so that the thread that votes does nothing for a single request.

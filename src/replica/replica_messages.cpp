@@ -113,6 +113,7 @@ void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message
                  [&](const Blocks& reply) {
                    if (!state_ || reply.blocks.size() > CatchUp::blocks_per_reply) return;
                    for (const Block& block : reply.blocks) catch_up_.on_claim(peer.lease, block);
+                   if (unrestored_) log_replay_.on_blocks(peer.lease.terms.seat, reply.blocks);
                  },
                  [&](const Contents& contents) { catch_up_.on_contents(from, contents); },
                  [&](const Manifest& manifest) {

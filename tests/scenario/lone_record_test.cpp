@@ -1,6 +1,5 @@
 // A block that is intact at only one seat must not stop the cluster.
 
-#include "fakes/known_bug.hpp"
 #include "recovery/numbered_files.hpp"
 #include "scenario/scenario.hpp"
 
@@ -60,7 +59,17 @@ TEST_F(LoneRecords, AReplicaRegainsItsOwnBlockFromOneOtherSeat) {
   begin_with_a_laggard();
   flip_block(1, Height{10});
   boot();
-  const KnownBug known("R10");
+  EXPECT_TRUE(settles());
+}
+
+// That sector has the file's salt, without which no frame is believed. The next file says where the gap ends.
+TEST_F(LoneRecords, AReplicaRegainsAFileWithABadFirstSectorFromOneOtherSeat) {
+  begin_with_a_laggard();
+  const std::string name = numbered_name(log_prefix, list_numbered(disk(1), log_prefix).value().rbegin()[1]);
+  Bytes bytes = *disk(1).peek(name);
+  std::fill_n(bytes.begin(), 512, 0);
+  disk(1).put(name, bytes);
+  boot();
   EXPECT_TRUE(settles());
 }
 
