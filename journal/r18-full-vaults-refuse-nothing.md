@@ -1,10 +1,18 @@
 # R18: Transfers are not refused when the vaults are full
 
-**How it showed.** With no bay left for another shard, `no_free_host` was raised and transfers went on. The new segments stay on the replicas, which [halt when their disks are full](../docs/operator/growth.md).
-No answer is wrong, but members get silence in place of a refusal.
+**How it showed.** With no bay left for another shard, `no_free_host` was raised and transfers went on. The new segments stayed on the replicas, which halt when their disks are full.
 
-**Cause.** Nothing that admits a transfer looks at how much history is not yet safe.
+**Found by** the developer, while listing [the ceilings of a growing journal](../docs/operator/growth.md).
 
-**Open.** No fix has been tried. The limit must be one that f seats' vaults cannot bring about, and must let through the operators' orders and the handovers that end it.
+**Cause.** Nothing that admits a transfer looked at how much history is not yet safe.
 
-**Tests.** Expected to fail: the scenario `FullVaults.TransfersAreRefusedOnceNoBayIsLeft`.
+**Fix.** The warden gives each replica a limit, `max_unsafe_history`, which is 50 GB by default. While the replica keeps more segments than that which 2f+1 seats' vaults do not hold, its seat's doors refuse
+as busy every order that has a transfer. Other reads, operators' orders and handovers go on, and the refusal ends by itself. The vaults of f seats cannot bring it about.
+
+**What remains.** The doors apply the limit, and execution does not, since replicas do not agree on what is safe. So a hostile seat's doors can still let transfers in, and the disks then fill at that seat's share of the
+rate. A gateway is told only that the door is busy. The limit is a setting, and nothing compares it with the size of the disk.
+
+**Tests.** `FullVaults.*`. The older test now sets a limit of two segments.
+
+**Cost.** While vaults are full or away, payments stop after five hours at the peak rate, even if the replicas have more room, unless the limit is raised. A transfer that is sent again for its verdict is refused too.
+A grant and a replica's news to its doors each have one more field.

@@ -48,6 +48,7 @@ void Door::on_news(PeerId from, ClusterNews news) {
   if (!verifier_.learn(news.wardens)) return on_peer_down(from);
   if (from != ingress_.own_replica()) return;
   ingress_.set_quorum_delay(std::clamp<Duration>(news.quorum_delay, 0s, 1s));
+  ingress_.set_full(news.is_full);
   doors_ = std::move(news.doors);
 }
 

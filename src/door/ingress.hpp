@@ -48,6 +48,9 @@ class Ingress {
   void on_executed(LaneWriter::Place place) { lane_.on_executed(place); }
   void follow(const BlockHeader& header);
   void set_quorum_delay(Duration delay);
+  // Its seat's replica has no room for more history, so transfers are refused. Reads, operators' orders and
+  // handovers go on, since they are needed to mend that.
+  void set_full(bool is_full) { is_full_ = is_full; }
 
   // Open, joining or closed. Leaving comes from drain().
   void set_state(DoorState state);
@@ -122,6 +125,7 @@ class Ingress {
   Admission admission_;
   ResultCollector collector_{verifier_};
   DoorState state_ = DoorState::joining;
+  bool is_full_ = false;
   DoorReport report_;
   u64 admitted_ = 0;
   StageCounter stages_;

@@ -37,6 +37,8 @@ struct Grant {
   VoteMark mark;
   // How many a seat's vault has by now. The process makes room for links to them.
   u32 shards = 0;
+  // For a replica: see WardenSettings.
+  u64 unsafe_history_bytes = 0;
 };
 
 // A handover is near: send the gateways away, a few at a time. Zero calls that off.

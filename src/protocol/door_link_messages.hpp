@@ -61,6 +61,7 @@ struct ClusterNews {
   // The rest is only for a door of the replica's own seat.
   Duration quorum_delay{};   // to reach 2f + 1 replicas, have them sync, and hear back
   std::vector<Lease> doors;  // that the replica has links to
+  bool is_full = false;      // of history that too few vaults hold
 };
 
 // From a door to a replica of its own seat. The query's signature, not the door, says who asks.

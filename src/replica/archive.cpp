@@ -178,6 +178,11 @@ Time Archive::answer_queries() {
   return std::min(wake, queries_.next_wake());
 }
 
+// A new replica knows of nothing that is safe until it has heard the vaults, but it holds little.
+u64 Archive::unsafe_bytes() const {
+  return std::min(store_.present().size(), back_from(sealed(), safe_below_)) * store_.layout().entry_bytes();
+}
+
 ArchiveReport Archive::report() const {
   return {.sealed = sealed(),
           .safe_below = std::min(safe_below_, sealed()),

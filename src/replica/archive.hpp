@@ -46,6 +46,8 @@ class Archive {
   Time answer_queries();
 
   ArchiveReport report() const;
+  // Of the entries that are on this disk and not known to be in 2f + 1 seats' vaults.
+  u64 unsafe_bytes() const;
 
  private:
   SegmentNumber sealed() const { return roots_.size(); }

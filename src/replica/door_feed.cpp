@@ -171,6 +171,7 @@ void DoorFeed::send_news(bool to_other_seats) {
     if (!wardens_told_.list.covers(list.list)) links_.send(doors(), ClusterNews{list});
   }
   if (to_other_seats && !wardens_told_.list.appointments.empty()) links_.send(doors_of(false), news);
+  news.is_full = is_full_;
   news.quorum_delay = process_.gauge.delay();
   for (const PeerId door : doors()) {
     if (news.doors.size() < doors_in_news_max) news.doors.push_back(writers_.at(door));

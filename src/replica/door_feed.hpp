@@ -32,6 +32,8 @@ class DoorFeed {
   void on_executed(Execution& execution, LaneTimes times, const Executor& state, bool is_recent);
   void on_fetch(PeerId door, const FetchRegistryPage& fetch, const Executor& state);
   void on_beat(const Executor& state);
+  // The seat's doors hear of it with the next news, which is repeated now and then.
+  void set_full(bool is_full) { is_full_ = is_full; }
 
  private:
   template <class Predicate>
@@ -53,6 +55,7 @@ class DoorFeed {
   Time repeated_at_;
   SignedWardenList wardens_told_;
   bool have_doors_changed_ = false;
+  bool is_full_ = false;
 };
 
 }  // namespace keelhold

@@ -70,6 +70,7 @@ class Replica final : public PeerLogic, public CallerLogic {
   void apply(Executor::Finished& finished, LogMark logged);
   void start_log_file();
   void on_beat();
+  void check_room();
   void sweep_tag_keys();
   // Otherwise its seat's doors do, and only wardens and operators call here.
   bool serves_gateways() const { return !process_.cluster.genesis().seats[identity_.seat()].has_doors(); }
@@ -149,6 +150,8 @@ class Replica final : public PeerLogic, public CallerLogic {
   std::optional<Time> first_vote_;
 
   std::map<Seat, Allowance> probe_signatures_;  // for wardens
+  u64 unsafe_history_bytes_ = 0;                // the most that it keeps; 0 is no limit
+  bool is_full_ = false;
   Time beat_at_;
   Time executed_at_;
   Time advanced_at_ = process_.now();                           // when the state last changed

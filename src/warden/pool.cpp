@@ -269,6 +269,7 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
                               .expires = record_lease(disk, role, schedule_, now),
                               .wardens = state_.wardens});
   if (role == Role::replica) duties.mark = marks_.of(disk.incarnation);
+  if (role == Role::replica) duties.unsafe_history_bytes = settings_.unsafe_history_bytes;
   disk.grant = duties;
   disk.pid = report->process->pid;
 }

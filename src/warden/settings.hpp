@@ -41,6 +41,10 @@ struct WardenSettings {
   SegmentNumber shard_segments = 400;  // shard i keeps [i, i + 1) times this; fixed for a cluster's life
   u64 copy_bytes_per_second = 0;       // for each shard; 0 is no limit
 
+  // The seat's doors refuse transfers while its replica keeps more history than this, for want of vaults. The
+  // default is five hours at 30,000 transfers a second, and 0 is no limit.
+  u64 unsafe_history_bytes = 50'000'000'000;
+
   u16 doors = 0;  // how many to keep running on the door hosts
 
   SegmentRange range_of(u32 shard) const { return {shard * shard_segments, (shard + 1) * shard_segments}; }

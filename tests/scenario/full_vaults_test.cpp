@@ -1,6 +1,6 @@
-// What no vault has room for stays on the replicas' disks, until those are full too and the replicas halt.
+// What no vault has room for stays on the replicas' disks, so they must refuse transfers before those are
+// full.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -13,6 +13,7 @@ TEST_F(FullVaults, TransfersAreRefusedOnceNoBayIsLeft) {
   Plan plan = calm_plan(
       {.vault_hosts = 2, .opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 2000}});
   plan.wardens.shard_segments = 1;
+  plan.wardens.unsafe_history_bytes = 2 * 16 * JournalEntry::encoded_bytes;
   begin(plan);
   const Payment payment{.debit = 0, .credit = 1, .amount = 1};
   const auto is_full = [&] {
@@ -24,8 +25,38 @@ TEST_F(FullVaults, TransfersAreRefusedOnceNoBayIsLeft) {
   const u64 before = report(0).journal_size;
   member().pay(std::vector(40 * 16, payment));
   stage().run_for(5s);
-  const KnownBug known("R18");
   EXPECT_EQ(report(0).journal_size, before);
+}
+
+TEST_F(FullVaults, DoorsRefuseTransfersOnlyWhileMoreThanFSeatsVaultsAreAway) {
+  Plan plan = calm_plan(
+      {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 2000}, .door_hosts = 2});
+  plan.wardens.doors = 1;
+  plan.wardens.unsafe_history_bytes = 2 * 16 * JournalEntry::encoded_bytes;
+  begin(plan);
+  const auto cut_off_vaults = [&](Seat seat) {
+    for (const auto& host : machines(seat).hosts()) {
+      if (host->role() != Role::vault) continue;
+      stage().add_cut([site = host->site()](Site from, Site to) { return from == site || to == site; });
+    }
+  };
+  const auto entries_made_by = [&](std::size_t payments) {
+    const u64 before = report(0).journal_size;
+    member().pay(std::vector(payments, Payment{.debit = 0, .credit = 1, .amount = 1}));
+    stage().run_for(3s);
+    return report(0).journal_size - before;
+  };
+  cut_off_vaults(3);
+  EXPECT_EQ(entries_made_by(64), 64U);
+  EXPECT_EQ(entries_made_by(16), 16U);
+  cut_off_vaults(2);
+  entries_made_by(64);
+  EXPECT_EQ(entries_made_by(16), 0U);
+  const Request read = stage().keys.request(1, {ReadNextId{}});
+  submit(0, TestCluster::gateway_key(1), read);
+  EXPECT_TRUE(eventually([&] { return result_of(read).has_value(); }));
+  stage().remove_cuts();
+  EXPECT_TRUE(settles());
 }
 
 }  // namespace

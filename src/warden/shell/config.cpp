@@ -28,6 +28,7 @@ Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
   settings.shard_segments = table->number<u32>("shard_segments");
   config.first_shards = table->number<u32>("first_shards", 1);
   settings.copy_bytes_per_second = table->size("copy_rate", 0);
+  settings.unsafe_history_bytes = table->size("max_unsafe_history", settings.unsafe_history_bytes);
   for (ConfigTable& host : table->tables("host")) {
     const std::optional<Role> role = role_named(host.text("role"));
     if (!role) host.reject("role", R"(must be "replica", "vault" or "door")");
@@ -65,12 +66,14 @@ kill_first = {}
 shard_segments = {}  # cannot be changed
 first_shards = {}  # with which the cluster began
 copy_rate = {}  # bytes a second for each shard; 0 is no limit
+max_unsafe_history = {}  # bytes on a replica, beyond which transfers are refused; 0 is no limit
 
 # Add hosts at the end. Never remove or reorder them.
 )",
       settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console), watcher,
       wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.doors,
-      settings.kill_first, settings.shard_segments, config.first_shards, settings.copy_bytes_per_second);
+      settings.kill_first, settings.shard_segments, config.first_shards, settings.copy_bytes_per_second,
+      settings.unsafe_history_bytes);
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];
     text += fmt::format("\n[[host]]\nname = \"{}\"\nrole = \"{}\"\nagent = \"{}\"\nkey = \"{}\"\nbays = {}\n",
