@@ -119,7 +119,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W17: Lists of images are reported in force when they are not](w17-lists-of-images-are-reported-in-force.md)
 - [W18: `down` leaves the cluster running](w18-down-leaves-the-cluster-running.md)
 - [W19: One replica declares that the cluster has stopped](w19-one-replica-declares-the-cluster-stopped.md)
-- [W20: A forged lock can hold a payment and a replacement that differs from it](w20-a-forged-lock-on-another-replacement.md) (open)
+- [W20: A forged lock can hold a payment and a replacement that differs from it](w20-a-forged-lock-on-another-replacement.md)
 - [W21: A failed sync costs a gateway its number](w21-a-failed-sync-costs-a-gateway-its-number.md)
 - [W22: A recovery makes a good outbox read as behind](w22-a-recovery-makes-a-good-outbox-read-as-behind.md)
 - [W23: A release after `recover` pays a key twice](w23-a-release-after-recover-pays-a-key-twice.md)
@@ -131,6 +131,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W30: The end of a copy is not audited](w30-the-end-of-a-copy-is-not-audited.md)
 - [W31: `up` counts a seat that is dead](w31-up-counts-a-dead-seat.md)
 - [W32: A revocation fails the audit of a true journal](w32-a-revocation-fails-the-audit.md)
+- [W33: `recover` on an early backup repeats old findings](w33-an-early-backup-repeats-old-findings.md)
+- [W34: Two `recover --into` could work in one directory](w34-two-recoveries-in-one-directory.md)
 - [W50: A checkpoint can follow a segment that was not written](w50-a-checkpoint-follows-a-failed-segment.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
@@ -171,7 +173,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R7: One agent's word, or one flipped bit, ends a warden](r7-one-bad-file-ends-a-warden.md)
 - [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md)
 - [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
-- [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md) (open)
+- [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
 - [R11: A later list of wardens stalls a new warden](r11-a-later-list-stalls-a-new-warden.md)
 - [R12: A seat stays without a door](r12-a-seat-stays-without-a-door.md)
 - [R13: Small steps back of a clock add up](r13-small-steps-of-a-clock-add-up.md)
@@ -179,7 +181,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R15: A new copy of a shard that hangs is never wiped](r15-a-new-copy-that-hangs-is-never-wiped.md)
 - [R16: A start that outlasts its lease never serves](r16-a-start-outlasts-its-lease.md)
 - [R17: Junk fills the last vault host](r17-junk-fills-the-last-vault-host.md)
-- [R18: Transfers are not refused when the vaults are full](r18-full-vaults-refuse-nothing.md) (open)
+- [R18: Transfers are not refused when the vaults are full](r18-full-vaults-refuse-nothing.md)
 - [R19: A wipe has the replica rebuilt for ever](r19-a-wipe-rebuilds-the-replica-for-ever.md)
 - [R20: A shard is never rebuilt on a slow host](r20-a-slow-host-never-gets-a-shard.md)
 - [R21: A public file comes back private](r21-a-public-file-comes-back-private.md)

@@ -39,7 +39,10 @@ A stolen gateway key can use up its number's ids with one order, whose floor is 
 A cap on each step of the floor would only slow the thief, and would add a rule to the ledger, the audit and `recover`, so we left it.
 
 ## Read, and not reproduced
-- After a disaster, a forged or damaged log can make `recover` execute both a payment and its replacement, and a stale lock can pay a transfer that was reported void. It reports that part of the journal as not proved.
+- After a disaster, a stale lock can make `recover` pay a transfer that was reported void. It reports that part of the journal as not proved, and [does not pay the replacement too](w20-a-forged-lock-on-another-replacement.md).
+- A bad first sector was suspected of hiding a whole log file from `recover`. It does not: the later frames' locks and batches are used, and the log is reported as damaged (`DamagedSalvages.ABadFirstSector*`).
+  A replica does pass over such a file. The sector holds the salt, without which a request could pass for a frame. It now [regains the blocks from any one seat](r10-a-block-at-only-one-other-seat.md).
+- The simulator does not recover into another number of seats, and need not: `recover` [refuses that](w11-recovery-into-fewer-seats.md). Its drills do play void ids, replacements and stale locks.
 - `recover --into` asks doors whether the old cluster still answers, so silent doors defeat that check.
 - With about 28 seats or more, blocks in which hostile seats use every lane can make a NewView longer than the limit of a message. [It was reproduced later](s11-large-clusters-outgrow-their-limits.md), and a cluster now has at most 16.
 - A sandboxed process's socket buffers are limited only by its host.

@@ -73,38 +73,48 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
   return {};
 }
 
-// Whether some replica of this very cluster has locked or executed a block. A vault's disk names no cluster,
-// so it counts unless these may be the disks that the recovery itself was given. Disks that cannot be read
-// show nothing: a recovery in place has moved those that it was given.
-bool show_service(const Cluster& cluster, const Survivors& survivors) {
-  const Descent& descent = *cluster.genesis().descent;
-  const auto is_new = [&](const Remains::HeldSegments& held) {
-    return held.range.end > descent.journal_size >> cluster.genesis().segment_bits;
-  };
-  bool has_replicas = false;
-  bool has_old_replicas = false;
+// What disks show of the life of a recovered cluster.
+struct Signs {
+  bool has_blocks = false;    // a replica of this very cluster has locked or executed one
+  bool has_old_logs = false;  // of another cluster
+  bool has_more = false;      // a later segment or a damaged log, neither of which names its cluster
   bool has_vaults = false;
-  bool has_new_segments = false;
-  for (const auto& [seat, directory] : survivors.directories) {
+};
+
+// A directory that is not there shows nothing: a recovery in place has moved those that it was given.
+void note_signs(const Cluster& cluster, const Survivors::Directory& directory, Signs& signs) {
+  if (!fs::is_directory(directory.path)) return;
+  const auto is_new = [&genesis = cluster.genesis()](const Remains::HeldSegments& held) {
+    return held.range.end > genesis.descent->journal_size >> genesis.segment_bits;
+  };
+  signs.has_vaults = signs.has_vaults || directory.role == Role::vault;
+  // As each seat's in turn, since the operators may have named the wrong one.
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     OpenDisks open{.limit = most_folders};
-    const bool is_open = seat < cluster.seats() && fs::is_directory(directory.path) &&
-                         open_disks_under(seat, directory.role, directory.path, 0, open);
-    const Expected<Remains> remains =
-        is_open ? read_remains(cluster, open.disks) : failure("it is not there");
-    if (directory.role == Role::vault) {
-      has_vaults = has_vaults || remains;
-      has_new_segments = has_new_segments || (remains && std::ranges::any_of(remains->segments, is_new));
+    const auto remains = open_disks_under(seat, directory.role, directory.path, 0, open).and_then([&] {
+      return read_remains(cluster, open.disks);
+    });
+    if (remains && remains->survivors.contains(seat)) {
+      signs.has_blocks = signs.has_blocks || remains->reach.at(seat) > Height{} || !remains->locks.empty();
+    } else if (remains && remains->flaws.contains({seat, LogFlaw::Kind::foreign})) {
       continue;
     }
-    has_replicas = true;
-    if (!remains || remains->flaws.contains({seat, LogFlaw::Kind::foreign})) has_old_replicas = true;
-    if (remains && remains->survivors.contains(seat) &&
-        (remains->reach.at(seat) > Height{} || !remains->locks.empty()))
-      return true;
+    if (!remains || !remains->flaws.empty() || std::ranges::any_of(remains->segments, is_new))
+      signs.has_more = true;
+    return;
   }
-  if (has_new_segments && !has_old_replicas) return true;
+  signs.has_old_logs = true;
+}
+
+bool show_service(const Cluster& cluster, const Survivors& survivors) {
+  Signs signs;
+  for (const auto& [seat, directory] : survivors.directories) note_signs(cluster, directory, signs);
+  // Beside the older cluster's logs, these are the disks that the recovery itself was given.
+  if (signs.has_blocks || (signs.has_more && !signs.has_old_logs)) return true;
   // Vaults lack the journal's unsealed end, so they cannot bear out findings that rest on logs.
-  return has_vaults && !has_replicas && !descent.survivors.empty();
+  const bool has_only_vaults = std::ranges::all_of(
+      survivors.directories, [](const auto& named) { return named.second.role == Role::vault; });
+  return signs.has_vaults && has_only_vaults && !cluster.genesis().descent->survivors.empty();
 }
 
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,

@@ -169,17 +169,18 @@ class Reader {
     const auto keep_vote =
         Overloaded{keep_batch, [&](const Lock& lock) { return keep_lock(author, lock, is_intact); },
                    [](const auto& /*its own vote*/) { return false; }};
-    return std::visit(Overloaded{[&](const LogStart& start) { return keep_start(author, start); },
-                                 [&](const OrderingRecord& vote) { return std::visit(keep_vote, vote); },
-                                 [&](const FetchedBatch& fetched) { return keep_batch(fetched.batch); },
-                                 [&](const LoggedBlock& logged) {
-                                   note_reach(seat, logged.block.height);
-                                   Remains::Claim& claim =
-                                       remains_.executed[logged.block.height][digest_of(logged.block)];
-                                   claim.block = logged.block;
-                                   return claim.authors.insert(author).second;
-                                 }},
-                      record);
+    return std::visit(
+        Overloaded{[&](const LogStart& start) { return keep_start(author, start); },
+                   [&](const OrderingRecord& vote) { return std::visit(keep_vote, vote); },
+                   [&](const FetchedBatch& fetched) { return keep_batch(fetched.batch); },
+                   [&](const LoggedBlock& logged) {
+                     note_reach(seat, logged.block.height);
+                     Remains::Claim& claim = remains_.executed[logged.block.height][digest_of(logged.block)];
+                     claim.block = logged.block;
+                     const bool is_new_chain = remains_.chains[logged.chain_before].insert(author).second;
+                     return claim.authors.insert(author).second || is_new_chain;
+                   }},
+        record);
   }
 
   const Cluster& cluster_;

@@ -54,6 +54,7 @@ struct Remains {
   std::map<Seat, Roster>
       rosters;  // the latest incarnations that this seat's checkpoints and locks show seated
   std::map<Height, std::map<Digest, Claim>> executed;
+  std::map<Digest, std::set<Author>> chains;  // who says that it went on from the BlockChain with this digest
   std::multimap<Height, HeldLock> locks;
   std::map<Digest, SharedBatch> batches;
   std::vector<HeldSegments> segments;

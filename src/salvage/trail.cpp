@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "ordering/view_change.hpp"
+#include "recovery/log_gap.hpp"
 #include "salvage/findings.hpp"
 #include "salvage/unconfirmed.hpp"
 
@@ -196,13 +197,22 @@ class Tracker {
     }
   }
 
+  // If damage has taken a block's record, the next record still shows that the seat executed it.
+  std::set<Seat> executors_of(const Block& block) const {
+    const auto later = remains_.chains.find(extend_chain(trail_.state->chain().blocks, digest_of(block)));
+    std::set<Seat> seats = later != remains_.chains.end() ? backers_among(later->second) : std::set<Seat>{};
+    for (const Claim* claim : next_claims()) {
+      if (claim->block == block) seats.merge(backers_of(*claim));
+    }
+    return seats;
+  }
+
   // Beside the trusted seat, those in `believed` are taken to be honest.
   Unconfirmed::Evidence evidence_for(const Block& block, bool is_decided, const std::set<Seat>& believed) {
     if (is_decided && is_certain_) return {.is_decided = true};
     const auto is_believed = [&](Seat seat) { return seat == trusted_ || believed.contains(seat); };
-    for (const Claim* claim : next_claims()) {
-      if (claim->block == block && std::ranges::any_of(backers_of(*claim), is_believed)) is_decided = true;
-    }
+    const std::set<Seat> executors = executors_of(block);
+    is_decided = is_decided || is_proof(executors) || std::ranges::any_of(executors, is_believed);
     std::vector<View> views;
     for (const auto& [seat, lock] : latest_locks()) {
       if (lock->block != block) continue;

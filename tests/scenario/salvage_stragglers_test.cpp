@@ -305,7 +305,8 @@ TEST_F(LoneLocks, AreExecutedUnaskedIfTheyHoldOneTransfer) {
 }
 
 TEST_F(LoneLocks, AreExecutedUnaskedIfAnotherSeatHoldsThemToo) {
-  for (const Seat seat : {2, 3}) lock_at(seat, two_payments());
+  const std::vector<Request> requests = two_payments();
+  for (const Seat seat : {2, 3}) lock_at(seat, requests);
   const Salvaged salvaged = salvage_from(disks_of({2, 3}), {}, accept_seat_2).value();
   EXPECT_EQ(salvaged.ledger.accounts()[3].balance, 1900U);
   EXPECT_THAT(salvaged.descent.accepted, IsEmpty());
