@@ -11,6 +11,8 @@ block that several had locked.
 **Fix.** The comparison of contents is gone. A lock counts as genuine only if f+1 seats hold it, or the trusted one, and its view is one that an honest holder bears out. After any other lock, `recover` executes
 at most one transfer, and no order but a revocation. Beyond that it refuses, unless it has 2f+1 intact logs (`salvage/unconfirmed.cpp`).
 
+Where damage has taken a block's record, [the chain of digests](r10-a-block-at-only-one-other-seat.md) in the next record shows that the seat executed it. Without that, one flipped bit could put saved transfers in doubt.
+
 No rule can do without that refusal. The forged disks can be the same as those of two honest survivors, of which one has locked two separate payments that were both saved. So the operators choose, and
 [neither choice](../docs/operator/recovery.md#a-payment-and-its-replacement) needs `--trust-seat`:
 
