@@ -44,3 +44,24 @@ The first version checked only that headers agree and answers are right, and pas
 
 A broken safeguard does harm only when two or three other things go wrong too. So the simulator now checks the safeguards
 themselves: quorums on the wire, locks in view changes, copies on disks. That is how the third bug above was found.
+
+## Finding stalls and stopped rebuilds
+Reviews, and not the simulator, found the stalls and the stopped rebuilds in this table. Its attacker only changed honest messages, and every fault ended with the storm. It now has
+[sieges and outages](../docs/internals/testing.md#sieges) that find each with the fix taken out. The seed is the first that failed among those with the right kind of fault, at the commit that added this table.
+
+| Bug | Mutant | Seed |
+|---|---|---|
+| [S1](s1-a-two-faced-leader-stops-all-payments.md) | `leader-two-faced-censors` | 55 |
+| [S1](s1-a-two-faced-leader-stops-all-payments.md), the backstop alone | `backstop-never-complains` | 55 |
+| [S2](s2-a-follower-deposes-honest-leaders.md) | `leader-times-itself` | 139 |
+| [S4](s4-a-large-block-cannot-be-fetched.md) | `recovery-block-sent-whole` | 2566 |
+| [R2](r2-kept-disks-fill-the-pool.md) | `full-pool-never-freed` | 422 |
+| [R3](r3-a-slow-start-is-taken-for-a-hang.md) | `slow-start-never-ends` | 326 |
+| [R5](r5-a-lost-vault-host-holds-up-rebuilds.md) | `shard-never-stays-on-its-host` | 39 |
+
+The outages also found [R25](r25-a-copy-on-every-host.md). Seeds 1 to 300 simulate 7% more time than before, and took 15% more processor time on a busy machine.
+
+The new checks leave three things out, each of which failed a seed at first. A faulty gateway's requests are not timed, since a forged one is refused. No leader is judged in the first 400 ms, when it may not
+have started. And the time for rebuilds counts from the end of any hostile vault's lease: a new copy that refuses to fill keeps the old one in place until then.
+
+The mutant `gateway-origin-ignored` had moved into `src/api`, which the simulator does not run, and so no seed could find it. Its earlier form is now `gateway-equal-payment-taken-for-own`, which seed 11 finds.

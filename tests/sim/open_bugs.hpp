@@ -9,7 +9,5 @@ namespace keelhold::sim {
 inline constexpr bool is_open_s5 = true;
 // S20 (journal/s20-doors-wait-for-an-ending-lease.md): no request is timed in an honest lease's last 10 s.
 inline constexpr bool is_open_s20 = true;
-// R16 (journal/r16-a-start-outlasts-its-lease.md): no start takes longer than a resumed replica's lease.
-inline constexpr bool is_open_r16 = true;
 
 }  // namespace keelhold::sim

@@ -1,6 +1,5 @@
 #include "sim/outages.hpp"
 
-#include "sim/open_bugs.hpp"
 #include "warden/schedule.hpp"
 
 namespace keelhold::sim {
@@ -24,14 +23,14 @@ void draw_outages(u64 seed, Plan& plan) {
   if (plan.is_siege || plan.break_ins > 0 || plan.warden_thefts > 0 || plan.has_clock_faults) return;
   if (!random.percent(percent_of_stormy_seeds)) return;
   plan.shape.seats = random.percent(92) ? 4 : 7;
-  const bool has_slow_disks = plan.shape.seats == 4 && random.percent(8);
+  const bool has_slow_disks = plan.shape.seats == 4 && random.percent(12);
   const Plan::Outages& outages =
       plan.outages.emplace(Plan::Outages{.lost_hosts = random.one_of<u64>({0, 1, 3, 6}),
                                          .has_absent_vaults = !has_slow_disks && random.percent(35),
                                          .has_slow_disks = has_slow_disks,
                                          .has_slow_hosts = random.percent(15),
                                          .has_bad_sectors = random.percent(35)});
-  const bool has_long_leases = has_slow_disks && (is_open_r16 || random.percent(50));
+  const bool has_long_leases = has_slow_disks && random.percent(60);
   plan.wardens.period = has_long_leases ? period_for_slow_disks : Schedule::shortest_turn * plan.shape.seats;
   plan.shape.max_lease = Schedule(plan.wardens, plan.shape.seats).lease();
   plan.wardens.kill_first = random.percent(25);
@@ -49,7 +48,6 @@ void draw_outages(u64 seed, Plan& plan) {
   }
   if (outages.has_bad_sectors)
     plan.faults.insert(plan.faults.end(), 1 + plan.faults.size() / 4, Fault::flip_bits);
-  if (has_slow_disks && is_open_r16) std::ranges::replace(plan.faults, Fault::long_blackout, Fault::blackout);
   if (!has_slow_disks && !outages.has_absent_vaults && random.percent(30)) {
     plan.shape.segment_bits = 4;
     plan.wardens.shard_segments = 1;
@@ -130,13 +128,15 @@ void Outages::send_vaults_away() {
 // Only a blackout has a replica's disk read again.
 void Outages::slow_disks() {
   const u64 percent = random_.one_of<u64>({50, 100});
-  slowest_reading_ = slow_reading;
+  // With short leases, longer than the slack, which may be all of a resumed replica's lease.
+  const Duration slack = Schedule(world_.plan.wardens, world_.plan.shape.seats).slack();
+  slowest_reading_ = std::min<Duration>(slow_reading, slack + 3s);
   for (const auto& seat : world_.seats) {
     if (random_.percent(percent)) {
       stage_.note("the disks of seat {} are slow to read", seat->seat());
       stage_.count("slow disks");
       for (const SeatMachines::Room& room : seat->rooms())
-        room.disk().reading_time = random_.between(slow_reading - 3s, slow_reading);
+        room.disk().reading_time = random_.between(slowest_reading_ - 3s, slowest_reading_);
     }
     seat->cut_power();
     stage_.scheduler.after(random_.between(100ms, 1s), [machines = seat.get()] { machines->boot(); });
