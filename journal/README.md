@@ -152,7 +152,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
 - [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)
 - [S4: A large block cannot be fetched](s4-a-large-block-cannot-be-fetched.md)
-- [S5: Hostile lanes outrun a successor](s5-hostile-lanes-outrun-a-successor.md) (open)
+- [S5: Hostile lanes outrun a successor](s5-hostile-lanes-outrun-a-successor.md)
 - [S6: Doors raise each other's share](s6-doors-raise-each-others-share.md)
 - [S7: A dripped laggard never fetches a checkpoint](s7-a-dripped-laggard-never-fetches-a-checkpoint.md)
 - [S8: Retired keys starve a successor](s8-retired-keys-starve-a-successor.md)
@@ -160,10 +160,11 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S10: A hostile door and an ending lease depose honest leaders](s10-a-door-and-an-ending-lease-depose-leaders.md)
 - [S11: Large clusters outgrow their limits](s11-large-clusters-outgrow-their-limits.md)
 - [S12: Runs bring too many checkpoints, or none](s12-runs-bring-too-many-checkpoints-or-none.md)
-- [S13: One seat cannot carry the peak](s13-one-seat-cannot-carry-the-peak.md) (open)
-- [S20: Doors wait while an honest lease ends](s20-doors-wait-for-an-ending-lease.md) (open)
+- [S13: One seat cannot carry the peak](s13-one-seat-cannot-carry-the-peak.md)
+- [S20: Doors wait while an honest lease ends](s20-doors-wait-for-an-ending-lease.md)
 - [S21: A door's bare openings depose honest leaders](s21-bare-openings-depose-leaders.md)
 - [S22: Used-up leaders stretch the longest delay](s22-used-up-leaders-stretch-the-bound.md)
+- [S23: Runs of several seats bring a checkpoint every second](s23-runs-of-several-seats-bring-checkpoints.md)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
 - [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)

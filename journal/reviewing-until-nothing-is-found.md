@@ -39,6 +39,8 @@ A stolen gateway key can use up its number's ids with one order, whose floor is 
 A cap on each step of the floor would only slow the thief, and would add a rule to the ledger, the audit and `recover`, so we left it.
 
 ## Read, and not reproduced
+- [A near seat that answers pings and never votes](watching-the-leader.md#a-near-seat-that-has-gone) was said to make leaders change for good. In one scenario, with one seat 15 ms away and a faulty one that complained of every leader,
+  six leaders fell within 74 ms, and then none for 3 s. Every request was answered. Keeping the timeouts doubled after f+1 quick changes was tried. It was not kept, since no test failed without it, and it gives a slow leader a longer bound.
 - After a disaster, a stale lock can make `recover` pay a transfer that was reported void. It reports that part of the journal as not proved, and [does not pay the replacement too](w20-a-forged-lock-on-another-replacement.md).
 - A bad first sector was suspected of hiding a whole log file from `recover`. It does not: the later frames' locks and batches are used, and the log is reported as damaged (`DamagedSalvages.ABadFirstSector*`).
   A replica does pass over such a file. The sector holds the salt, without which a request could pass for a frame. It now [regains the blocks from any one seat](r10-a-block-at-only-one-other-seat.md).

@@ -9,4 +9,4 @@ The door's own replica then blamed the leader for not quoting that lease. Or the
 
 **Tests.** `DoorAndEndingLease.*`. `HonestLeasesThatEnd.*` shows that replicas' lanes still move.
 
-**Cost.** It caused [S20](s20-doors-wait-for-an-ending-lease.md). What is left of that: a hostile leader is not timed on doors' lanes in an honest lease's last 10 s.
+**Cost.** It caused [S20](s20-doors-wait-for-an-ending-lease.md). Its fix has replaced this one: no lane now counts as such proof.

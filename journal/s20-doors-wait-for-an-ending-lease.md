@@ -3,14 +3,20 @@
 **How it showed.** The fix of [S10](s10-a-door-and-an-ending-lease-depose-leaders.md) caused it. One honest seat's rebuild was overdue, and one hostile seat listed no door's batch. No payment
 went through in the lease's last 5 s, or its last 10 s if the hostile seat led. It came again with each further lease of that disk: every 15 s, with a period of a minute.
 
-**Cause.** A lease was quoted only if it had 5 s left, for the worst that clocks may differ, and the leader was timed only if it had 10 s. Doors' lanes had lost their exception.
+**Found by.** A review of that fix.
 
-**Fix, under an honest leader.** Summaries tell their authors' clocks. For any lane that is held up, the leader quotes a lease that outlasts 2f+1 of those clocks by half a second. So f+1
-honest seats prepare the block, and the others adopt it. Payments take 250 ms meanwhile, as before S10, and wait only in that last half second.
+**Cause.** A lease was quoted only if it had 5 s left, for the worst that clocks may differ, and the leader was timed only if it had 10 s. No certificate could do without that lease.
 
-**Open, under a hostile leader.** Followers cannot time it by the same rule: it can claim that its own clock is 4 s ahead, as an honest one may be. And a seat that lists no batch looks just
-like one from which a hostile door has kept it. Undoing S10 would let the attacker depose honest leaders at any time, while this needs an overdue rebuild.
+**Fix.** A certificate no longer needs it. While some lease is about to end, each summary also says which of its batches its author has seen certified. A batch that f+1 seats have seen
+certified is certified, since one of them is honest. So the leader can quote long leases alone, and followers time it as at any other moment.
 
-**Tests.** `OverdueRebuilds.*`, of which `NorDoesAFaultyLeader` is expected to fail. `DoorAndEndingLease.*` shows that S10 stays fixed.
+This replaces three special cases. The leader quoted an ending lease for replicas' own lanes, and for any lane if it outlasted 2f+1 clocks. A follower timed its own lane by a rule of its own.
+The rule of the clocks was the first fix, and helped only under an honest leader: a hostile one could claim that its clock was ahead.
 
-**Cost.** Where an honest clock is over half a second ahead of the rest, a hostile seat can make it adopt a block, one message delay late.
+A deposed leader could also keep talking and send no view change, and the next leader then waited for it rather than use the ending lease. It now waits 200 ms at most, and its followers allow for that.
+The first version let f+1 summaries alone certify a batch, and the leader then failed an assertion when it dated the block. The simulator found that at once.
+
+**Tests.** `OverdueRebuilds.*`, `BorderlineLeases.AndWhileTheDeposedLeaderTalksAndSendsNone`, `HonestLeasesThatEnd.*`, `Cut.IsAlsoWhatFPlusOneSeatsHaveSeenCertified`, and the model `spec/certificates.pml`. `DoorAndEndingLease.*` shows that S10 stays fixed.
+
+**Cost.** A summary has one more byte for each lane. A payment that needs an ending lease waits for the next summaries, which is up to 50 ms. A seat whose clock is ahead stops counting that lease so much earlier.
+While a lease is about to end, which a hostile seat can arrange, a faulty leader that does not start its view has 250 ms more.

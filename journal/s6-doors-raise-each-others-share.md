@@ -15,8 +15,8 @@ A seat's share also has a ceiling: 50,000 requests and 400,000 operations a seco
 
 ## Cost
 The ceiling holds for honest load too. Four seats carry about 200,000 requests a second, where a surge of 238,000 was measured before, and three carry 150,000.
-That has not been measured again. Two seats still carry the peak of 30,000 in the simulator (`SoakCrowdedSeats.*`). [One alone does not](s13-one-seat-cannot-carry-the-peak.md),
-but the ceiling is not the reason.
+That has not been measured again. Two seats still carry the peak of 30,000 in the simulator (`SoakCrowdedSeats.*`). [One alone did not](s13-one-seat-cannot-carry-the-peak.md),
+but the ceiling was not the reason.
 
 Replicas cannot tell honest doors that are busy together from hostile ones that flood together. So `LaneShares.LanesThatAreBusyTogetherAreNotHeldBack`, which
 offered a seat 300,000, now offers it the ceiling.

@@ -6,8 +6,8 @@
 
 **Open.** Nothing has been tried yet.
 
-`make mutants` also fails on `leader-grace-fresh-in-relay`. Its scenario now deposes both leaders at the same instant with and without that bug, probably by the later rule against
-leaders that are too fast. The check that it breaks needs a test of its own.
+`make mutants` also failed on `leader-grace-fresh-in-relay`, because its scenario had come to depose both leaders at the same instant with and without that bug. The check now has
+a test of its own, `LeaderMonitors.*`.
 
 In `test_rebuilds_go_on_with_f_seats_silent[7-3]` the wait for rebuilds once timed out on a busy machine, although the logs show every seat rebuilt on schedule. The cause was not found.
 The harness now says what it was waiting for.

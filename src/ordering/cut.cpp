@@ -35,6 +35,24 @@ Tip certified_tip(std::span<const LaneAck* const> acks, std::size_t quorum) {
   return opening;
 }
 
+// `acks` are of one run. The highest batch that enough of them have seen certified, if there is one.
+std::optional<Tip> vouched_tip(std::span<const LaneAck* const> acks, std::size_t enough) {
+  std::optional<Tip> highest;
+  for (const LaneAck* candidate : acks) {
+    if (candidate->certified == 0) continue;
+    const u64 number = candidate->first + candidate->certified - 1;
+    const Digest* digest = digest_at(*candidate, number);
+    if (digest == nullptr || (highest && number <= highest->number)) continue;
+    const auto vouchers = std::ranges::count_if(acks, [&](const LaneAck* ack) {
+      const Digest* same = digest_at(*ack, number);
+      return same != nullptr && *same == *digest && number < ack->first + ack->certified;
+    });
+    if (static_cast<std::size_t>(vouchers) >= enough)
+      highest = {candidate->lane, candidate->run, number, *digest};
+  }
+  return highest;
+}
+
 }  // namespace
 
 bool exists(const Cluster& cluster, LaneId lane) {
@@ -70,6 +88,8 @@ bool lists(const Summary& summary, const Tip& tip) {
 }
 
 Tips certified_tips(const Cluster& cluster, const Summaries& summaries) {
+  // Fewer could vouch for a batch, but a block's time takes a quorum.
+  if (summaries.size() < cluster.quorum()) return {};
   std::vector<const LaneAck*> acks;
   for (const SharedSummary& one : summaries) {
     for (const LaneAck& ack : one->summary.lanes) acks.push_back(&ack);
@@ -77,12 +97,15 @@ Tips certified_tips(const Cluster& cluster, const Summaries& summaries) {
   const auto run_of = [](const LaneAck* ack) { return std::pair(ack->lane, ack->run); };
   std::ranges::sort(acks, {}, run_of);
   Tips tips;
+  Tips vouched;
   // A summary names a lane once, and a quorum is a majority, so at most one run of each lane qualifies.
   for (auto first = acks.begin(); first != acks.end();) {
     const auto end = std::ranges::upper_bound(first, acks.end(), run_of(*first), {}, run_of);
     const std::span of_run(std::exchange(first, end), end);
     if (of_run.size() >= cluster.quorum()) tips.push_back(certified_tip(of_run, cluster.quorum()));
+    if (const auto tip = vouched_tip(of_run, cluster.weak_quorum())) vouched.push_back(*tip);
   }
+  raise_tips(tips, vouched);
   return tips;
 }
 

@@ -17,7 +17,8 @@ const LaneAck* ack_of(const Summary& summary, LaneId lane);
 bool lists(const Summary& summary, const Tip& tip);
 
 // For each lane in which 2f + 1 of the summaries have opened the same run, the highest batch that as many
-// list, or else just the opening.
+// list, or else just the opening. Or a higher batch that f + 1 of them have seen certified: one of those is
+// honest, so nobody need pass on a lease that is about to end.
 Tips certified_tips(const Cluster& cluster, const Summaries& summaries);
 
 // The (f + 1)th latest time among at least 2f + 1 summaries. It is no later than some honest clock. And f + 1

@@ -9,7 +9,8 @@ namespace keelhold {
 // seats, so honest seats grow busy together: all of a seat's lanes may have a fixed allowance between them,
 // plus somewhat more than the (f + 1)th busiest seat. That gives a faulty seat little more than an honest
 // one takes, and nothing for running more doors. But the doors of any number of seats may be faulty, and
-// would raise each other's shares, so there is also a ceiling.
+// would raise each other's shares, so there is also a ceiling for each, and one for all together. While the
+// rest carry less than the peak, a seat may carry what they leave of it.
 //
 // Requests and operations are counted apart, or a share of the first would buy a flood of the second.
 class LaneShares {
@@ -17,7 +18,8 @@ class LaneShares {
   explicit LaneShares(const Cluster& cluster)
       : rank_(cluster.weak_quorum()),
         recent_requests_(cluster.seats()),
-        recent_operations_(cluster.seats()) {}
+        recent_operations_(cluster.seats()),
+        recent_bytes_(cluster.seats()) {}
 
   void advance_to(Time now);
   void charge(const Batch& batch);
@@ -28,9 +30,13 @@ class LaneShares {
  private:
   static constexpr Duration step = 1ms;
 
+  bool is_within_reserve(Seat seat) const;
+  bool has_room_in_cluster(Seat seat) const;
+
   std::size_t rank_;
-  std::vector<u64> recent_requests_;  // by seat; both fade
+  std::vector<u64> recent_requests_;  // by seat; all fade
   std::vector<u64> recent_operations_;
+  std::vector<u64> recent_bytes_;
   Time advanced_to_;
 };
 

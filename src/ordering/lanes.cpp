@@ -58,13 +58,6 @@ bool Lanes::is_all_within(const Tips& tips) const {
   });
 }
 
-Duration Lanes::held_beyond(const Tip& tip) const {
-  const auto lane = lanes_.find(tip.lane);
-  if (lane == lanes_.end()) return {};
-  const auto next = lane->second.held().upper_bound(tip.id());
-  return next != lane->second.held().end() ? context_.now() - next->second.arrived : Duration{};
-}
-
 bool Lanes::is_writer(const Lease& lease, const Batch& batch) const {
   const LeaseTerms& terms = lease.terms;
   return LaneId{terms.seat, terms.slot} == batch.lane && terms.number == batch.run.lease &&
@@ -326,6 +319,18 @@ bool Lanes::is_syncing() const {
   return last_logged_ != 0 && !context_.effects.is_synced(last_logged_);
 }
 
+// Nobody passes on a summary whose lease is about to end, though it may be an honest seat's, and needed. The
+// word of f + 1 seats with longer leases takes its place.
+void Lanes::vouch_for_certified(Summary& summary) const {
+  // Followers leave out a lease that has two margins left, and their clocks may be ahead.
+  if (!summaries_.is_any_ending(3 * lease_margin)) return;
+  const Tips certified = certified_tips(context_.cluster, summaries_.all());
+  for (LaneAck& ack : summary.lanes) {
+    if (const Tip tip = tip_in(certified, ack.lane); lists(summary, tip))
+      ack.certified = static_cast<u8>(tip.number + 1 - ack.first);
+  }
+}
+
 Time Lanes::summarise() {
   const Time now = context_.now();
   const Cadence cadence(context_.cluster);
@@ -345,6 +350,7 @@ Time Lanes::summarise() {
   }
   if (!advances(ends, acknowledged_) && now < last_summary_at_ + beat) return last_summary_at_ + beat;
 
+  vouch_for_certified(summary);
   raise_tips(acknowledged_, ends);
   ++summary_serial_;
   last_summary_at_ = now;

@@ -18,8 +18,6 @@ class Lanes {
 
   // Every batch that is held here lies within `tips`.
   bool is_all_within(const Tips& tips) const;
-  // How long the oldest batch above `tip` has been held. Zero if there is none.
-  Duration held_beyond(const Tip& tip) const;
 
   void on_batch(const Lease& from, const SharedBatch& batch);
   // The batches to send in reply.
@@ -59,6 +57,7 @@ class Lanes {
   void check_signatures(Lane::Held& held);
   LaneAck ack_for(const Lane& lane, std::size_t batches_max) const;
   bool is_syncing() const;
+  void vouch_for_certified(Summary& summary) const;
   Time summarise();
   std::optional<Seat> next_source(const Tip& tip, std::size_t times_asked);
 
@@ -73,9 +72,9 @@ class Lanes {
   Time last_summary_at_;
   LogMark last_logged_ = 0;
 
-  std::vector<Time> excused_until_;       // by seat: it failed to check a batch in time
-  std::map<CheckId, Check> checks_;       // under way
-  Duration check_time_{};                 // for a batch; smoothed, queueing included
+  std::vector<Time> excused_until_;  // by seat: it failed to check a batch in time
+  std::map<CheckId, Check> checks_;  // under way
+  Duration check_time_{};            // for a batch; smoothed, queueing included
   Seat last_source_ = 0;
 };
 

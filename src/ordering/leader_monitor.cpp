@@ -15,8 +15,6 @@ constexpr unsigned doublings_max = 8;
 constexpr Duration new_view_timeout_min = 5ms;
 constexpr int delays_in_new_view_timeout = 3;
 constexpr std::size_t certificates_timed = 64;
-// Time for every honest seat to list an honest batch, so that the leader needs no lease that is about to end.
-constexpr Duration ending_lease_allowance = 1s;
 // An honest leader proposes once it has executed one more block, and may be one behind this replica.
 constexpr u64 blocks_per_pause = 2;
 
@@ -95,7 +93,6 @@ void LeaderMonitor::notice_view() {
   view_seen_ = current;
   view_seen_at_ = context_.now();
   owed_.clear();
-  owed_later_.reset();
   table_version_seen_ = 0;
   paused_until_executed_ = {};
   paused_at_.reset();
@@ -111,11 +108,12 @@ Time LeaderMonitor::poll(bool expects_blocks) {
   if (!views_.in_view()) {
     const Duration timeout = new_view_timeout_min + delays_in_new_view_timeout * context_.gauge.delay();
     deadline = view_seen_at_ + (views_.is_leader_absent() ? Duration{} : doubled(timeout));
+    // The leader may be waiting for a quorum of view changes that does without that lease.
+    if (!views_.is_leader_absent() && summaries_.is_any_ending(2 * lease_margin)) deadline += silence + beat;
   } else {
     if (paused_at_) {
       const Duration paused_for = now - *std::exchange(paused_at_, std::nullopt);
       for (Owed& owed : owed_) owed.since += paused_for;
-      if (owed_later_) owed_later_->since += paused_for;
       grace_reckoned_at_ += paused_for;
     }
     // A leader does not time its own proposals: a faulty seat can show it a summary, and take that back.
@@ -140,7 +138,6 @@ Time LeaderMonitor::poll(bool expects_blocks) {
 
 Time LeaderMonitor::notice_certificates(const Tips& proposed) {
   while (!owed_.empty() && !advances(owed_.front().tips, proposed)) owed_.pop_front();
-  if (owed_later_ && !advances(owed_later_->tips, proposed)) owed_later_.reset();
   if (table_version_seen_ == summaries_.version() || owed_.size() >= certificates_timed) return never;
   const Time now = context_.now();
   const Time due = table_seen_at_ + Cadence(context_.cluster).blocks;
@@ -148,16 +145,8 @@ Time LeaderMonitor::notice_certificates(const Tips& proposed) {
   table_version_seen_ = summaries_.version();
   table_seen_at_ = now;
 
-  const Summaries all = summaries_.all();
   // The leader must be able to pass them on in its turn.
-  Summaries lasting = summaries_.lasting(all, 2 * lease_margin);
-  // The lease that is left out may be an honest seat's, and a faulty leader need not make up for it. A door
-  // may be faulty, and keep its batch from an honest seat, so only this replica's own lane shows that.
-  if (lasting.size() < all.size() && !owed_later_) {
-    Tips own = certified_tips(context_.cluster, all);
-    std::erase_if(own, [&](const Tip& tip) { return tip.lane != LaneId{context_.seat()}; });
-    if (advances(own, proposed)) owed_later_ = Owed{std::move(own), {}, now + ending_lease_allowance};
-  }
+  Summaries lasting = summaries_.lasting(summaries_.all(), 2 * lease_margin);
   Tips tips = certified_tips(context_.cluster, lasting);
   if (advances(tips, proposed) && (owed_.empty() || advances(tips, owed_.back().tips)))
     owed_.push_back({std::move(tips), std::move(lasting), now});
@@ -201,9 +190,7 @@ Time LeaderMonitor::forward_oldest(const Tips& proposed) {
 }
 
 Time LeaderMonitor::proposal_deadline() const {
-  Time since = owed_later_ ? owed_later_->since : never;
-  if (!owed_.empty() && owed_.front().forwarded) since = std::min(since, owed_.front().since);
-  return since == never ? never : since + bound();
+  return !owed_.empty() && owed_.front().forwarded ? owed_.front().since + bound() : never;
 }
 
 // Replicas that have restarted may be unable to vote on a block. And a leader may let one be decided here,

@@ -84,8 +84,6 @@ class LeaderMonitor {
   unsigned failed_views_ = 0;
 
   std::deque<Owed> owed_;
-  // Of this seat's lanes, and certified only with a lease that is about to end.
-  std::optional<Owed> owed_later_;
   u64 table_version_seen_ = 0;
   Time table_seen_at_;
   Height paused_until_executed_;

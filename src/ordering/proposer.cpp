@@ -1,46 +1,8 @@
 #include "ordering/proposer.hpp"
 
-#include "base/rank.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
-namespace {
-
-// For the age of a summary, and for a proposal to arrive, besides the measured delays.
-constexpr Duration least_margin = 500ms;
-
-// Those that have waited for a while, and are certified only with a lease that is about to end.
-std::vector<LaneId> held_up_lanes(const Cluster& cluster, const SummaryTable& table, const Lanes& lanes,
-                                  const Tips& proposed) {
-  const Summaries all = table.all();
-  const Summaries lasting = table.lasting(all, lease_margin);
-  std::vector<LaneId> held_up;
-  if (lasting.size() == all.size()) return held_up;
-  Tips reached = certified_tips(cluster, lasting);
-  raise_tips(reached, proposed);
-  for (const Tip& certified : certified_tips(cluster, all)) {
-    const Tip tip = tip_in(reached, certified.lane);
-    if (tip.id() < certified.id() && lanes.held_beyond(tip) > silence) held_up.push_back(tip.lane);
-  }
-  return held_up;
-}
-
-// Summaries tell their authors' clocks. A lease with this long to run is live on arrival at 2f + 1 seats. So
-// f + 1 honest ones prepare the block, and the others adopt it.
-Duration margin_by_clocks(const Context& context, const SummaryTable& table) {
-  const Time now = context.now();
-  std::vector<Time> clocks;
-  for (const SharedSummary& one : table.all()) {
-    if (!table.is_silent(one->endorsement.seat()))
-      clocks.push_back(std::clamp(one->summary.time, now, now + lease_margin));
-  }
-  const std::size_t quorum = context.cluster.quorum();
-  if (clocks.size() < quorum) return lease_margin;
-  const Duration ahead = nth_highest(clocks, clocks.size() - quorum + 1) - now;
-  return std::min(ahead + least_margin + 2 * context.gauge.delay(), lease_margin);
-}
-
-}  // namespace
 
 bool Proposer::is_justified(const Proposal& proposal) const {
   const Block& block = proposal.block;
@@ -116,12 +78,7 @@ bool Proposer::draft_from_reminder() {
 
 // Those that may be passed on, if they certify something new.
 std::optional<Summaries> Proposer::worth_quoting(Summaries summaries) const {
-  // A faulty seat may list no door's batch while an honest lease ends.
-  const bool is_any_held_up = !held_up_lanes(context_.cluster, summaries_, lanes_, proposed_).empty();
-  const SeatSet suspects = is_any_held_up ? lanes_held_up_by_margin() : SeatSet{};
-  Summaries lasting = summaries_.lasting(summaries, lease_margin, suspects);
-  if (is_any_held_up && lasting.size() < summaries.size())
-    lasting = summaries_.lasting(std::move(summaries), margin_by_clocks(context_, summaries_));
+  Summaries lasting = summaries_.lasting(std::move(summaries), lease_margin);
   if (!advances(certified_tips(context_.cluster, lasting), proposed_)) return std::nullopt;
   return lasting;
 }
@@ -130,16 +87,6 @@ void Proposer::draft(Summaries summaries) {
   std::vector<SignedClaim> claims;
   for (const SharedSummary& one : summaries) claims.push_back({one->endorsement, digest_of(one->summary)});
   draft_.emplace(Draft{std::move(summaries), context_.check_ahead(std::move(claims))});
-}
-
-// Every honest seat lists an honest lane's batch before long, so such a lane needs no faulty seat's lease.
-// Only replicas' own lanes count: any number of doors may be faulty.
-SeatSet Proposer::lanes_held_up_by_margin() const {
-  SeatSet held_up;
-  for (const LaneId lane : held_up_lanes(context_.cluster, summaries_, lanes_, proposed_)) {
-    if (lane == LaneId{lane.seat}) held_up.set(lane.seat);
-  }
-  return held_up;
 }
 
 void Proposer::propose(Height height, Summaries certificate) {

@@ -40,7 +40,6 @@ class Proposer {
   bool draft_from_reminder();
   std::optional<Summaries> worth_quoting(Summaries summaries) const;
   void draft(Summaries summaries);
-  SeatSet lanes_held_up_by_margin() const;
   void propose(Height height, Summaries certificate);
   Seat deputy() const;
 

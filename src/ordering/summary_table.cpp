@@ -30,12 +30,21 @@ Summaries SummaryTable::all() const {
   return summaries;
 }
 
-Summaries SummaryTable::lasting(Summaries summaries, Duration margin, SeatSet suspects) const {
+bool SummaryTable::is_any_ending(Duration margin) const {
+  const Time now = context_.now();
+  return std::ranges::any_of(seats_, [&](const Author& author) {
+    const Time end = author.newest ? author.newest->endorsement.lease.terms.expires : Time{};
+    return now < end && end < now + margin;
+  });
+}
+
+Summaries SummaryTable::lasting(Summaries summaries, Duration margin) const {
   const Time now = context_.now();
   const auto is_ending = [&](const SharedSummary& summary) {
     return summary->endorsement.lease.terms.expires < now + margin;
   };
   if (std::ranges::none_of(summaries, is_ending)) return summaries;
+  SeatSet suspects;
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
     const bool has_gone = std::max(heard_at(seat), began_) + silence < now;
     if (has_gone || (newest(seat) != nullptr && is_ending(seats_[seat].newest))) suspects.set(seat);

@@ -27,9 +27,11 @@ class SummaryTable {
   Time heard_at(Seat seat) const { return seats_[seat].heard_at; }
   bool is_silent(Seat seat) const { return heard_at(seat) + silence <= context_.now(); }
   Summaries all() const;
-  // Those whose leases have `margin` left. But all, while more than f seats have less, are silent, or are
-  // among `suspects`: one of those is honest, so a certificate may not be had without the ending leases.
-  Summaries lasting(Summaries summaries, Duration margin, SeatSet suspects = {}) const;
+  // Some seat's lease has less than `margin` left.
+  bool is_any_ending(Duration margin) const;
+  // Those whose leases have `margin` left. But all, while more than f seats have less or are silent: one of
+  // those is honest, so a certificate may not be had without the ending leases.
+  Summaries lasting(Summaries summaries, Duration margin) const;
 
   // Those of `summaries` that any replica would accept. A seat that signed badly is not listened to again.
   Summaries presentable(Summaries summaries);

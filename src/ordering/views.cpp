@@ -17,6 +17,7 @@ Views::Views(const Context& context, Agreement& agreement)
 void Views::restore(View view) {
   if (view <= view_) return;
   view_ = view;
+  entered_at_ = context_.now();
   wish_ = std::max(wish_, view);
   in_view_ = false;
   agreement_.leave_for(view);
@@ -102,7 +103,7 @@ void Views::on_view_change(Seat from, const SignedViewChange& change) {
 // The quorum whose leases last longest. Followers refuse a NewView if one of its leases has ended by their
 // own clocks, so a faulty warden could spoil every view with a lease that is about to. The leader therefore
 // uses such a lease only if more than f seats have one or are silent, when waiting would not bring a better
-// quorum.
+// quorum, or once every honest seat has had time to send its own.
 std::optional<NewView> Views::choose_view_changes() const {
   const Time now = context_.now();
   const auto end_of = [](const SignedViewChange* change) { return change->endorsement.lease.terms.expires; };
@@ -123,6 +124,7 @@ std::optional<NewView> Views::choose_view_changes() const {
   std::ranges::sort(live, std::greater{},
                     [&](const auto* one) { return std::pair(end_of(one), one->endorsement.seat()); });
   live.resize(quorum);
+  if (now >= entered_at_ + silence + context_.gauge.delay()) may_yet_last = 0;
   if (end_of(live.back()) < now + lease_margin && may_yet_last >= quorum) return std::nullopt;
   NewView new_view{context_.terms.epoch, view_};
   for (const SignedViewChange* change : live) new_view.changes.push_back(*change);

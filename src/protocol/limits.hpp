@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 
@@ -61,6 +63,39 @@ inline constexpr std::size_t replies_at_once = 2;
 // Those replies, or one lane's batches, leave room in the queue for as much again.
 static_assert(2 * replies_at_once * (contents_reply_bytes + batch_bytes) <= peer_queue_bytes);
 static_assert(2 * (seat_bytes + batch_bytes) <= peer_queue_bytes);
+
+// Catching up must be faster than the cluster can be made to run, so the lanes' ceiling is derived here from
+// the rate of fetching. A byte a microsecond is a megabyte a second.
+//
+// In the stream of batches that is fetched, a block counts as at least this long. That bounds a reply's
+// blocks.
+inline constexpr std::size_t least_block_bytes = contents_reply_bytes / parts_per_reply;
+// A replica asks for this many replies beyond what it has.
+inline constexpr std::size_t replies_ahead = 16;
+// A source has this long for a reply, and two round trips.
+inline constexpr Duration least_reply_time = 100ms;
+// The pace at which a link is read while a reply is awaited.
+inline constexpr std::size_t reply_bytes_per_microsecond = 120;
+// Between sites that are further apart, the margin below shrinks. It is gone at about 80 ms.
+inline constexpr Duration furthest_round_trip = 30ms;
+inline constexpr std::size_t fetched_bytes_per_microsecond = [] {
+  const auto round_trip = static_cast<std::size_t>(furthest_round_trip.count());
+  const std::size_t sending = contents_reply_bytes / reply_bytes_per_microsecond;
+  const std::size_t from_one =
+      std::min(reply_bytes_per_microsecond, replies_at_once * contents_reply_bytes / (round_trip + sending));
+  // f + 1 honest replicas are within a pipeline of the furthest, and f is at least 1.
+  const std::size_t from_honest_seats = 2 * from_one;
+  const std::size_t beside_slow_seats =
+      replies_ahead * contents_reply_bytes / (Duration(least_reply_time).count() + 2 * round_trip);
+  return std::min(from_honest_seats, beside_slow_seats);
+}();
+// For all seats' lanes together: half of that, less a short block in every millisecond.
+inline constexpr std::size_t ordered_bytes_per_microsecond =
+    fetched_bytes_per_microsecond / 2 - least_block_bytes / 1000;
+// What is fetched must be executed too, so a request counts as at least this long.
+inline constexpr std::size_t least_request_bytes = 384;
+// Six times the peak of 30,000 requests a second.
+static_assert(ordered_bytes_per_microsecond * 1'000'000 >= 6 * 30'000 * least_request_bytes);
 
 // How far a clock, a gateway's too, may be from true time. A clock that is further behind believes an ended
 // lease for that much longer; one that is further ahead refuses live leases early.

@@ -2,6 +2,7 @@
 
 // How fast the mesh reads its links. The simulator's network goes by the same figures.
 
+#include "protocol/limits.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold {
@@ -29,7 +30,7 @@ struct ReadingPace {
 inline ReadingPace pace_of_replicas(const Cluster& cluster) {
   return {.per_frame = 80us,
           .bytes_per_microsecond = 20 + std::size_t{160} / cluster.seats(),
-          .awaited_bytes_per_microsecond = 120};
+          .awaited_bytes_per_microsecond = limits::reply_bytes_per_microsecond};
 }
 
 inline constexpr ReadingPace pace_of_history{.per_frame = 40us, .bytes_per_microsecond = 1000};

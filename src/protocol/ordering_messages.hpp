@@ -18,6 +18,8 @@ struct LaneAck {
   RunId run;
   u64 first = 1;
   std::vector<Digest> digests;
+  // It has seen this many of them certified. It says so only while some lease is about to end.
+  u8 certified = 0;
 
   Tip end() const {
     return digests.empty() ? Tip{lane, run} : Tip{lane, run, first + digests.size() - 1, digests.back()};

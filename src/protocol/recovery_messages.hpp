@@ -2,6 +2,7 @@
 
 // Attesting, catching up and state transfer. These count from any f + 1 seats under live leases.
 
+#include "protocol/limits.hpp"
 #include "protocol/ordering_messages.hpp"
 #include "protocol/result.hpp"
 
@@ -54,17 +55,26 @@ struct Blocks {
 // Asks for the batches that executed blocks took in, from `first` on. Each block's come last to first, so
 // that the block's tips, or a batch that came before, vouch for each. However large a block is, the asker can
 // then keep a part of it, and ask anybody for the rest.
+//
+// In that order the batches are a stream, which is the same at every honest replica. A block takes up at
+// least limits::least_block_bytes of it. The reply has the batches that begin in `length` bytes of the
+// stream, from `offset` bytes beyond those that the asker has. So several seats can each be asked for another
+// range.
 struct FetchContents {
   Height first;
   u32 skip = 0;  // how many of that block's last batches the asker has
+  u32 offset = 0;
+  u32 length = limits::contents_reply_bytes;
+  u8 slot = 0;  // tells apart the requests that are out to one seat
 
-  auto operator<=>(const FetchContents&) const = default;
+  bool operator==(const FetchContents&) const = default;
 };
 
 // The receiver finds each batch by its digest, so a reply may be cut anywhere.
 struct Contents {
   std::vector<SharedBatch> batches;
   bool ends_reply = false;
+  u8 slot = 0;  // as in the request
 };
 
 struct FetchManifest {

@@ -1,10 +1,6 @@
 #pragma once
 
-#include <unordered_map>
-
-#include "ordering/lane.hpp"
-#include "protocol/limits.hpp"
-#include "recovery/replica_peers.hpp"
+#include "recovery/batch_fetcher.hpp"
 
 namespace keelhold {
 
@@ -17,29 +13,29 @@ class CatchUp {
   static constexpr u64 blocks_per_reply = limits::parts_per_reply;
 
   CatchUp(const Process& process, const ReplicaPeers& peers)
-      : process_(process), peers_(peers), sources_(process.cluster.seats()) {}
+      : process_(process), peers_(peers), batches_(process, peers) {}
 
   void on_decided(const Block& block);
   // The peer has executed this block.
   void on_claim(const Lease& from, const Block& block);
-  void on_contents(PeerId from, const Contents& contents);
+  void on_contents(PeerId from, const Contents& contents) { batches_.on_contents(from, contents); }
   // Blocks of an earlier epoch that were decided beyond its end are dropped here.
   void on_executed(Height height, Epoch epoch);
 
   const Block* decided(Height height) const;
   // Among the batches fetched with FetchContents.
-  SharedBatch find(const Tip& tip) const;
+  SharedBatch find(const Tip& tip) const { return batches_.find(tip); }
   // The next block is decided, but a batch of it is missing. `held` are those that follow that one. The
   // block's tips vouch for them, so they are kept, and only the rest is asked for.
-  void on_batches_missing(std::vector<SharedBatch> held = {});
+  void on_batches_missing(std::vector<SharedBatch> held = {}) { batches_.on_missing(std::move(held)); }
   // It has them all now. While it is being executed, those of later blocks must be kept.
-  void on_batches_found() { missing_since_ = never; }
+  void on_batches_found(const std::vector<SharedBatch>& batches) { batches_.on_found(batches); }
 
   // Peers have been ahead for this long without a block being executed here.
   Duration stuck_for() const;
   // f + 1 seats, so an honest one, had none of the batches when they were last asked. What a faulty seat
   // hands over meanwhile does not change that.
-  bool is_turned_away() const;
+  bool is_turned_away() const { return batches_.is_turned_away(); }
 
   Time poll();
 
@@ -49,27 +45,7 @@ class CatchUp {
     Time expires;
   };
 
-  struct ContentsRequest {
-    PeerId source = 0;
-    FetchContents asked;
-    Time sent;
-    std::optional<Duration> answered_after;
-  };
-
-  struct Source {
-    Time failed_at;
-    PeerId last_link = 0;
-    bool had_nothing = false;  // in its last reply
-  };
-
-  static constexpr Duration least_reply_time = 100ms;
-
   Time fetch_blocks(Height peers_executed);
-  Time fetch_contents(Height peers_executed);
-  FetchContents next_contents() const;
-  void end_request();
-  void forget_empty_replies();
-  std::optional<PeerId> next_source();
 
   const Process& process_;
   const ReplicaPeers& peers_;
@@ -83,14 +59,7 @@ class CatchUp {
   Height blocks_asked_from_;
   Time blocks_asked_at_;
 
-  Time missing_since_ = never;
-  std::vector<SharedBatch> held_;  // of the next block
-  std::optional<ContentsRequest> request_;
-  Duration reply_time_ = least_reply_time;
-  std::unordered_map<Digest, SharedBatch, DigestHash> contents_;
-  std::size_t contents_bytes_ = 0;
-  std::vector<Source> sources_;  // by seat
-  Seat last_source_ = 0;
+  BatchFetcher batches_;
 };
 
 }  // namespace keelhold

@@ -19,7 +19,8 @@ constexpr u64 idle_operations_per_count = 12;
 // lane's first run in an epoch. Runs cost a faulty seat nothing, so they bring at most one checkpoint in a
 // span of agreed time, and until then the seat's quota bounds what it leaves.
 constexpr u64 runs_per_checkpoint = 128;
-// In case agreed time stands still, after clocks were ahead.
+// In case agreed time stands still, after clocks were ahead. Only runs since it last moved count towards
+// this.
 constexpr u64 most_runs_per_checkpoint = 4096;
 // A small ledger is cheaper to write than that much is to replay, and a slow cluster takes minutes to get so
 // far. So it also has a checkpoint whenever agreed time begins a new span, if that is worth its cost.
@@ -186,6 +187,8 @@ Execution StateMachine::execute(const Block& block, const std::vector<SharedBatc
   const MerklePaths paths(tree);
   for (LaneResults& own : execution.lanes) own.range.border = paths.border(own.range.first, own.range.count);
   chain_.runs_since_checkpoint += runs_opened(chain_.tips, block.tips);
+  if (header.time > time_before)
+    chain_.runs_since_checkpoint = std::min(chain_.runs_since_checkpoint, runs_per_checkpoint);
   header.result_count = static_cast<u32>(tree.size());
   header.results_root = tree.root();
   header.journal_size = ledger_.journal().size();

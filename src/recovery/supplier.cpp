@@ -10,9 +10,10 @@ namespace {
 constexpr std::ptrdiff_t processes_per_seat = 3;
 constexpr std::size_t most_waiting = 32;
 constexpr std::size_t bytes_per_microsecond = 200;
-// Pieces come from every seat at once, and share a thread with the votes. Blocks come from one seat at a
-// time. This is multiplied by f: a successor has as many more sources, and a source as many more faulty
-// customers.
+static_assert(bytes_per_microsecond >= limits::reply_bytes_per_microsecond);
+// Pieces come from every seat at once, and share a thread with the votes. Blocks must come faster than the
+// cluster runs. This is multiplied by f: a successor has as many more sources, and a source as many more
+// faulty customers.
 constexpr std::size_t times_dearer_in_pieces = 3;
 constexpr std::size_t times_dearer_again = 20;
 constexpr Duration cost_of_any_reply = 200us;
@@ -26,9 +27,9 @@ static_assert(contents_message_bytes + 2 * limits::batch_bytes <= limits::peer_m
 
 }  // namespace
 
-Supplier::Reply Supplier::read_contents(const std::vector<BlockPart>& parts) {
+Supplier::Reply Supplier::read_contents(const std::vector<BlockPart>& parts, u8 slot) {
   Reply reply;
-  Contents contents;
+  Contents contents{.slot = slot};
   std::size_t bytes = 0;
   for (const BlockPart& part : parts) {
     auto executed = part.block.read(part.begin, part.end);
@@ -40,7 +41,7 @@ Supplier::Reply Supplier::read_contents(const std::vector<BlockPart>& parts) {
     }
     for (SharedBatch& batch : executed->batches | std::views::reverse) {
       if (bytes >= contents_message_bytes || contents.batches.size() == limits::parts_per_reply) {
-        reply.messages.emplace_back(std::exchange(contents, {}));
+        reply.messages.emplace_back(std::exchange(contents, {.slot = slot}));
         bytes = 0;
       }
       bytes += encoded_size(batch);
@@ -65,6 +66,20 @@ Supplier::Reply Supplier::read_piece(const CheckpointFile& file, const FetchPiec
   return reply;
 }
 
+bool Supplier::Customer::has_had(Place place) const {
+  return place < has_contents_before ||
+         std::ranges::any_of(
+             has_contents, [&](const auto& range) { return range.first <= place && place < range.second; });
+}
+
+// A range that another seat failed to send is asked for after later ones, and must not count as a repeat.
+void Supplier::Customer::note_sent(Place begin, Place end) {
+  has_contents[begin] = std::max(has_contents[begin], end);
+  if (has_contents.size() <= 2 * limits::replies_ahead) return;
+  has_contents_before = std::max(has_contents_before, has_contents.begin()->second);
+  has_contents.erase(has_contents.begin());
+}
+
 bool Supplier::Customer::has_had(const FetchPiece& fetch, std::size_t pieces) {
   if (fetch.checkpoint.height < newest_checkpoint) return true;
   if (fetch.checkpoint.height > newest_checkpoint) has_piece.clear();
@@ -77,6 +92,7 @@ bool Supplier::Customer::has_had(const FetchPiece& fetch, std::size_t pieces) {
 
 void Supplier::Customer::forget(Time now) {
   has_contents_before = {};
+  has_contents.clear();
   newest_checkpoint = {};
   has_piece.clear();
   forgets_at = never;
@@ -181,28 +197,40 @@ void Supplier::serve(PeerId peer, Customer& customer, const FetchBlocks& fetch) 
 }
 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchContents& fetch) {
+  if (fetch.offset > limits::replies_ahead * limits::contents_reply_bytes) return;
+  const std::size_t stop = fetch.offset + std::min<std::size_t>(fetch.length, limits::contents_reply_bytes);
   std::vector<BlockPart> parts;
-  std::size_t bytes = 0;
+  std::size_t offset = 0;
   std::size_t cost = 0;
-  for (FetchContents next = fetch;
-       bytes < limits::contents_reply_bytes && parts.size() < CatchUp::blocks_per_reply;
-       next = {next.first + 1}) {
+  for (Place next(fetch.first, fetch.skip); offset < stop; next = {next.first + 1, 0}) {
     const Log::StoredBlock* stored = log_.find(next.first);
-    if (stored == nullptr || !log_.is_readable(*stored) || next.skip > stored->batches.size()) break;
-    const std::size_t end = stored->batches.size() - next.skip;
-    if (next.skip > 0) cost += stored->batches[end].size;  // it is read to check the one before it
-    std::size_t begin = end;
-    for (; begin > 0 && bytes < limits::contents_reply_bytes; ++next.skip) {
-      const std::size_t size = stored->batches[--begin].size;
-      bytes += size;
-      cost += size * (next < customer.has_contents_before ? times_dearer_again : 1);
+    if (stored == nullptr || next.second > stored->batches.size()) break;
+    const auto& batches = stored->batches;
+    std::size_t end = batches.size() - next.second;
+    for (; end > 0 && offset < fetch.offset; ++next.second) offset += batches[--end].size;
+    if (end > 0 && offset < stop) {
+      if (!log_.is_readable(*stored)) break;
+      if (end < batches.size()) cost += batches[end].size;  // it is read to check the one before it
+      std::size_t begin = end;
+      for (; begin > 0 && offset < stop; ++next.second) {
+        const std::size_t size = batches[--begin].size;
+        offset += size;
+        cost += size * (customer.has_had(next) ? times_dearer_again : 1);
+      }
+      parts.push_back({*stored, begin, end});
     }
-    parts.push_back({*stored, begin, end});
-    customer.has_contents_before = std::max(customer.has_contents_before, next);
+    offset += limits::least_block_bytes - std::min(limits::least_block_bytes, stored->batch_bytes());
   }
-  if (!parts.empty()) note_use(customer, fetch.first - 1);
+  if (!parts.empty()) {
+    const auto place = [](const BlockPart& part, std::size_t index) {
+      return Place(part.block.block.height, part.block.batches.size() - index);
+    };
+    customer.note_sent(place(parts.front(), parts.front().end), place(parts.back(), parts.back().begin));
+    note_use(customer, fetch.first - 1);
+  }
   charge(customer, cost);
-  read_and_send(peer, customer, [parts = std::move(parts)] { return read_contents(parts); });
+  read_and_send(peer, customer,
+                [parts = std::move(parts), slot = fetch.slot] { return read_contents(parts, slot); });
 }
 
 void Supplier::serve(PeerId peer, Customer& customer, const FetchManifest& fetch) {

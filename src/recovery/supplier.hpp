@@ -32,6 +32,9 @@ class Supplier {
   Time poll();
 
  private:
+  // In the stream of batches: a block, and how many of its last batches come before.
+  using Place = std::pair<Height, std::size_t>;
+
   struct Customer {
     Lease lease;
     std::deque<std::pair<PeerId, Fetch>> waiting;
@@ -39,13 +42,16 @@ class Supplier {
     Allowance allowance{20ms};
     Height works_from;
     Time worked_at;
-    FetchContents has_contents_before;
+    Place has_contents_before;
+    std::map<Place, Place> has_contents;  // the newest few ranges beyond that
     Height newest_checkpoint;
     std::vector<bool> has_piece;  // of that one
     // What it has had was had by an older process, and is forgotten then.
     Time forgets_at = never;
     Time forgot_at;
 
+    bool has_had(Place place) const;
+    void note_sent(Place begin, Place end);
     // Notes that it has now.
     bool has_had(const FetchPiece& fetch, std::size_t pieces);
     void forget(Time now);
@@ -63,7 +69,7 @@ class Supplier {
     std::size_t end = 0;
   };
 
-  static Reply read_contents(const std::vector<BlockPart>& parts);
+  static Reply read_contents(const std::vector<BlockPart>& parts, u8 slot);
   static Reply read_piece(const CheckpointFile& file, const FetchPiece& fetch);
   Customer& customer_of(const Lease& lease);
   bool may_serve(const Customer& customer) const;

@@ -163,6 +163,17 @@ TEST_F(BorderlineLeases, ANewViewUsesAViewChangeThatIsEndingWhileASeatIsSilent) 
   EXPECT_EQ(report(1).view, View{1});
 }
 
+TEST_F(BorderlineLeases, AndWhileTheDeposedLeaderTalksAndSendsNone) {
+  speak_under_leases_of(3s, {0, 1, 2});
+  stage().run_for(500ms);
+  drop([](Seat from, Seat, const PeerMessage& message) {
+    return from == 0 && (is<Proposal>(message) || is<SignedViewChange>(message));
+  });
+  pay();
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 1s));
+  EXPECT_EQ(report(1).view, View{1});
+}
+
 // An honest lease is ending, the faulty seat is a follower, and too little is left of that lease for a leader
 // to like it.
 class HonestLeasesThatEnd : public BorderlineLeases {

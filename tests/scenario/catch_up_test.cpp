@@ -12,6 +12,7 @@ TEST_F(Laggards, OneCatchesUpThoughASourceThatNeverAnswersKeepsLinkingAnew) {
   constexpr Seat faulty = 3;
   constexpr Height far{2 * CatchUp::blocks_per_reply};
   begin(calm_plan({.checkpoint_blocks = 4096, .checkpoint_operations = 100'000}, 16min));
+  machines(laggard).stop_warden();  // or it would replace the laggard
   drop([](Seat, Seat to, const PeerMessage&) { return to == laggard; });
   order_blocks_through(far);
   const Lease stolen = take_over(faulty).lease();

@@ -1,6 +1,5 @@
 // When the doors of other seats pass nothing on, every gateway crowds into those that are left.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -46,7 +45,6 @@ TEST_F(SoakCrowdedSeats, TwoCarryThePeak) {
 }
 
 TEST_F(SoakCrowdedSeats, OneCarriesThePeak) {
-  const KnownBug known("S13");
   expect_the_peak_through(1);
 }
 

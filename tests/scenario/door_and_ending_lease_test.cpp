@@ -1,7 +1,6 @@
 // A hostile seat with a lease that is about to end, and a hostile door in another seat, must not depose an
 // honest leader.
 
-#include "fakes/known_bug.hpp"
 #include "protocol/limits.hpp"
 #include "scenario/longest_delay.hpp"
 #include "scenario/scenario.hpp"
@@ -168,6 +167,13 @@ class OverdueRebuilds : public Scenario {
     process.hooks.from_peer = [=, this](PeerId, PeerMessage& message) {
       const auto* summary = as<SharedSummary>(message);
       if (!faulty_seat_leads) return true;
+      if (summary != nullptr && ignores_vouchers && (*summary)->endorsement.seat() != 3) {
+        Summary plain = (*summary)->summary;
+        for (LaneAck& ack : plain.lanes) ack.certified = 0;
+        const Identity& author = replica((*summary)->endorsement.seat()).identity();
+        message = OrderingMessage(std::make_shared<const SignedSummary>(
+            plain, author.endorse(stage().cluster(), digest_of(plain))));
+      }
       if (summary != nullptr && (*summary)->endorsement.seat() == 3) {
         Summary emptied = (*summary)->summary;
         emptied.lanes.clear();
@@ -185,6 +191,8 @@ class OverdueRebuilds : public Scenario {
     }
     return longest;
   }
+
+  bool ignores_vouchers = false;
 };
 
 TEST_F(OverdueRebuilds, AFaultyFollowerDoesNotStallTheDoors) {
@@ -193,8 +201,12 @@ TEST_F(OverdueRebuilds, AFaultyFollowerDoesNotStallTheDoors) {
 
 TEST_F(OverdueRebuilds, NorDoesAFaultyLeader) {
   const Duration wait = longest_wait(true);
-  const KnownBug known("S20");
   EXPECT_LT(in_seconds(wait), in_seconds(longest_delay(1)));
+}
+
+TEST_F(OverdueRebuilds, NorOneThatIgnoresWhatOthersHaveSeenCertified) {
+  ignores_vouchers = true;
+  EXPECT_LT(in_seconds(longest_wait(true)), in_seconds(longest_delay(1)));
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // Hostile seats that stay within their lanes' quota, and answer each fetch just in time, must not keep a
 // successor or a paused member from catching up.
 
-#include "fakes/known_bug.hpp"
 #include "ordering/cut.hpp"
 #include "recovery/first_disk.hpp"
 #include "scenario/scenario.hpp"
@@ -188,7 +187,6 @@ TEST_F(SoakOutrunSuccessors, OneSeatOfFourKeepsNoneBack) {
   begin_apart(4, 30ms);
   fill_hostile_lanes();
   answer_just_in_time();
-  const KnownBug known("S5");
   EXPECT_TRUE(is_rebuilt_within(30s));
 }
 
@@ -196,7 +194,6 @@ TEST_F(SoakOutrunSuccessors, TwoSeatsOfSevenKeepNoneBack) {
   begin_apart(7, 4ms);
   fill_hostile_lanes();
   answer_just_in_time();
-  const KnownBug known("S5");
   EXPECT_TRUE(is_rebuilt_within(15s));
 }
 
@@ -204,7 +201,6 @@ TEST_F(SoakOutrunSuccessors, TwoSeatsOfSevenKeepNoneBack) {
 TEST_F(SoakOutrunSuccessors, DoorsAloneKeepNoneBack) {
   begin_apart(4, 30ms);
   for (Seat seat = 0; seat < 4; ++seat) fill_doors_lanes(seat, seat == rebuilt ? 1 : 2, 5);
-  const KnownBug known("S5");
   EXPECT_TRUE(is_rebuilt_within(15s));
 }
 
@@ -221,7 +217,6 @@ TEST_F(SoakOutrunSuccessors, AMemberThatWasPausedCatchesUpAndTheServiceGoesOn) {
   leave_out(2);
   fill_hostile_lanes();
   answer_just_in_time();
-  const KnownBug known("S5");
   EXPECT_LT(in_seconds(outage_after(30s)), 5);
 }
 

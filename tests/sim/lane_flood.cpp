@@ -1,6 +1,5 @@
 #include "sim/lane_flood.hpp"
 
-#include "sim/open_bugs.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -37,7 +36,7 @@ LaneFlood::LaneFlood(HeldSeats& held)
   fills_from_ = opens_at_ + step;
   lists_from_ = random.percent(70) ? fills_from_ + random.between(100ms, 900ms) : Time{};
   ends_at_ = fills_from_ + 1s;
-  if (!is_open_s5 && random.percent(5)) {
+  if (random.percent(5)) {
     batches_left_ = std::numeric_limits<u64>::max();
     ends_at_ += 5s;
   }

@@ -1,7 +1,6 @@
 #include "sim/siege_watch.hpp"
 
 #include "ordering/cut.hpp"
-#include "sim/open_bugs.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -98,7 +97,6 @@ void SiegeWatch::on_progress(const Lease& sender, const Progress& progress) {
 
 void SiegeWatch::check() {
   if (!is_active_) return;
-  if (is_open_s20 && is_an_honest_lease_ending()) waits_.clear();
   check_waits();
   check_laggards();
 }
@@ -145,15 +143,6 @@ Process* SiegeWatch::honest_replica(const SeatMachines::Room& room) const {
   const bool is_honest = process != nullptr && process->replica() != nullptr && !room.disk().spoiled &&
                          !stage_.watch.is_stolen(process->lease());
   return is_honest ? process : nullptr;
-}
-
-bool SiegeWatch::is_an_honest_lease_ending() const {
-  return std::ranges::any_of(world_.seats, [&](const auto& seat) {
-    const std::optional<SeatMachines::Room> room = seat->incumbent();
-    const Process* process = room ? honest_replica(*room) : nullptr;
-    return process != nullptr &&
-           process->lease().terms.expires < stage_.now() + 2 * lease_margin + world_.plan.skew;
-  });
 }
 
 }  // namespace keelhold::sim

@@ -38,7 +38,6 @@ class SiegeWatch {
   void check_laggards();
   // Null unless a clean process runs on a clean disk there.
   Process* honest_replica(const SeatMachines::Room& room) const;
-  bool is_an_honest_lease_ending() const;
 
   World& world_;
   Stage& stage_;

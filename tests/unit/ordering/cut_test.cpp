@@ -47,6 +47,24 @@ TEST_F(Cut, NeedsAQuorumInOneRunAndIsItsOpeningUntilThatListsABatch) {
   EXPECT_EQ(tip_of({listing(1, {1}), listing(1, {1}), listing(1, {})}), tip(0, 0));
 }
 
+// The author has seen the first `count` of its batches certified.
+SharedSummary vouching(u8 count, const SharedSummary& listed) {
+  SignedSummary changed = *listed;
+  changed.summary.lanes[0].certified = count;
+  return std::make_shared<const SignedSummary>(changed);
+}
+
+TEST_F(Cut, IsAlsoWhatFPlusOneSeatsHaveSeenCertified) {
+  const SharedSummary listed = listing(1, {1, 2, 3});
+  const SharedSummary third = listing(1, {}, {}, {1, 3});
+  EXPECT_EQ(tip_of({vouching(3, listed), vouching(2, listed), third}), tip(2, 2));
+  EXPECT_EQ(tip_of({vouching(3, listed), vouching(2, listed)}), Tip{}) << "too few to date a block";
+  EXPECT_EQ(tip_of({vouching(3, listed), listed, third}), Tip{});
+  EXPECT_EQ(tip_of({vouching(3, listed), vouching(3, listing(1, {7, 8, 9})), third}), Tip{});
+  EXPECT_EQ(tip_of({vouching(3, listed), vouching(3, listing(1, {1, 2, 3}, {}, {1, 2})), third}), Tip{});
+  EXPECT_EQ(tip_of({vouching(200, listed), vouching(200, listed), third}), Tip{});
+}
+
 TEST(Tips, ALaterRunIsBeyondEveryBatchOfAnEarlier) {
   Tips known{tip(9, 9)};
   const Tip opened{{}, {1, 2}};

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "fakes/known_bug.hpp"
+#include <numeric>
+
 #include "fakes/test_cluster.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
@@ -44,9 +46,13 @@ TEST(LaneShares, NorAreTheirBatchesOfTransfers) {
 
 // As when the doors of all other seats are hostile or down.
 TEST(LaneShares, OneSeatAloneHasRoomForThePeak) {
-  const KnownBug known("S13");
   const std::vector<u64> offered{30'000, 0, 0, 0};
   EXPECT_EQ(carried(offered), offered);
+}
+
+TEST(LaneShares, SoItHasBesideASeatThatFloods) {
+  const std::vector<u64> done = carried({100'000, 30'000, 0, 0, 0, 0, 0});
+  EXPECT_EQ(done[1], 30'000U);
 }
 
 TEST(LaneShares, ItHasIfThreeTransfersShareARequest) {
@@ -59,6 +65,31 @@ TEST(LaneShares, LanesThatFloodTogetherMeetTheCeiling) {
     EXPECT_GT(done, 50'000U);
     EXPECT_LE(done, 60'000U) << "the ceiling, a burst, and part of a batch for each fading time";
   }
+}
+
+TEST(LaneShares, AllSeatsTogetherStayBelowWhatALaggardFetches) {
+  const fakes::TestCluster keys({.seats = 7});
+  LaneShares shares(keys.cluster());
+  const Request full = GatewayRequest{{.operations = std::vector<Operation>(1000, Transfer{})}};
+  std::size_t bytes = 0;
+  std::vector<Batch> floods;
+  for (Seat seat = 0; seat < 7; ++seat)
+    floods.emplace_back(BatchHeader{.lane = {seat}}, std::vector(4, full));
+  for (u64 step = 1; step <= 10'000; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (const Batch& batch : floods) {
+      for (; shares.has_room(batch.lane.seat); bytes += batch.bytes()) shares.charge(batch);
+    }
+  }
+  EXPECT_LT(bytes / 10'000'000, limits::fetched_bytes_per_microsecond * 6 / 10);
+}
+
+TEST(LaneShares, NorDoTheyOutrunItsExecutionOrCrowdOutAQuietSeat) {
+  std::vector<u64> offered(7, 50'000);
+  offered.back() = 10'000;
+  const std::vector<u64> done = carried(offered);
+  EXPECT_LT(std::reduce(done.begin(), done.end()), 240'000U);
+  EXPECT_EQ(done.back(), offered.back());
 }
 
 TEST(LaneShares, FLanesGetLittleMoreThanTheBusiestOfTheRest) {

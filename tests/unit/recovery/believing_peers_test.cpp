@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "fakes/fake_process.hpp"
-#include "fakes/known_bug.hpp"
 #include "recovery/catch_up.hpp"
 #include "recovery/checkpoint_file.hpp"
 #include "recovery/state_transfer.hpp"
@@ -113,7 +112,6 @@ TEST_F(Laggards, SpendLittleOfTheirTimeOnASourceThatIsBarelyOnTime) {
     laggard.on_contents(std::exchange(asked.source, 0), {{batch}, true});
     laggard.on_executed(height, {});
   }
-  const KnownBug known("S5");
   EXPECT_LT(in_seconds(runtime.now() - began), 1);
 }
 

@@ -129,6 +129,11 @@ TEST_F(StateMachineTest, RunsAloneBringNoCheckpointWithinAMoment) {
   EXPECT_GT(checkpoint_of_new_runs(1us), 100U);
 }
 
+// Several faulty seats can open 4,096 in a second.
+TEST_F(StateMachineTest, NorDoAnyNumberWhileAgreedTimeMoves) {
+  EXPECT_GT(checkpoint_of_new_runs(1us), 4000U);
+}
+
 TEST(Checkpoints, TimeBringsOneOnlyWhenReplayingWouldCostMore) {
   // In a minute of ten blocks a second. Twelve reads count as much as one request.
   const auto checkpoints = [](u64 accounts, std::size_t reads_per_block) {
