@@ -177,7 +177,9 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   workload.ease_off();
   await_answers(world, outages.grace());
   nemesis.end_attacks();
-  await_renewal(world, renewal, plan.shape.max_lease + outages.grace());
+  // A process's time stays ahead for this long after its machine's clock has been set right.
+  const Duration slewing = plan.has_clock_faults ? 2 * limits::clock_skew * limits::clock_slew : 0s;
+  await_renewal(world, renewal, slewing + plan.shape.max_lease + outages.grace());
   await_rebuilds(world, before);
   expect(world, "a shard is not rebuilt whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
   expect(world, "a seat is not whole after wrong clocks", rebuild_limit,
