@@ -149,6 +149,6 @@ An eighth review followed two pieces of our own advice.
 - Once a held payment is released or discarded, the receipt for its old id is the ledger's entry for that id, which may be another process's payment.
 - A rescue also discards a waiting payment that had no key and was released. It names each.
 - A payment that names no gateway pays again through another.
-- A machine that is restored with its memory shares its origin and its session with the original.
+- A machine that is restored with its memory shared its origin and its session with the original, until [each transfer got an origin of its own](w7-a-gateway-restored-with-its-memory.md).
 - `recover` cannot know what lost blocks had fenced, made void or declined, so it [only lists](requests-outside-blocks.md) the transfers that it finds outside any block.
   Such a transfer is then paid beside the one that replaced it. Executing none of them would end that, and would lose saved transfers that a lagging survivor holds.

@@ -54,7 +54,7 @@ void KeyedTransfers::pay(const std::string& key, const Call& call) {
           end_once();
           done(Replies{{replies.begin(), replies.end()}});
         },
-        [end_once](TransferId /*first*/) { end_once(); });
+        [end_once](TransferId /*first*/) { end_once(); }, key);
   });
   if (taken) return;
   end_turn(key);

@@ -28,7 +28,7 @@ constexpr const char* schema = R"(
   CREATE TABLE buckets (number INTEGER PRIMARY KEY, record BLOB NOT NULL);
   CREATE TABLE keys (bucket INTEGER NOT NULL, record BLOB NOT NULL);
   CREATE INDEX keys_by_bucket ON keys (bucket);
-  CREATE TABLE runs (number INTEGER PRIMARY KEY, record BLOB NOT NULL);
+  CREATE TABLE origins (first INTEGER PRIMARY KEY, record BLOB NOT NULL);
 )";
 
 // The two bytes of SQLite's header that give the journal's mode.
@@ -50,6 +50,11 @@ u64 checksum_of(ByteView bytes) {
 
 u32 bucket_of(std::string_view key) {
   return checksum_of(bytes_of(key)) % bucket_count;
+}
+
+// SQLite's numbers are signed, and these must sort as the ids do.
+u64 rowid_of_origins(TransferId first) {
+  return first ^ u64 { 1 } << 63;
 }
 
 // A value's encoding, followed by its checksum.
@@ -129,16 +134,10 @@ Expected<OutboxContents> OutboxFile::open() {
     bucket_sums_[bucket.number] = bucket.sum;
     total += bucket.sum;
   }
-  const auto runs = select<OutboxState::Run>("SELECT rowid, record FROM runs");
-  KEELHOLD_TRY(runs);
-  for (const auto& [rowid, checksum, filed] : *runs) {
-    filed_runs_[filed.origin] = std::max(filed_runs_[filed.origin], filed.end);
-    total += checksum;
-  }
-  contents.state.runs.clear();
-  for (const auto& [origin, end] : filed_runs_) contents.state.runs.push_back({origin, end});
-  for (const OutboxState::Run& newer : record_.state.runs) contents.state.add(newer);
-  if (total != record_.total) return damaged("rows are missing, or out of date");
+  const auto newest = select<Origins>("SELECT rowid, record FROM origins ORDER BY rowid DESC LIMIT 1");
+  KEELHOLD_TRY(newest);
+  if (total != record_.total || (newest->empty() ? 0 : newest->front().checksum) != record_.newest_origins)
+    return damaged("rows are missing, or out of date");
   has_failed_ = false;
   return contents;
 }
@@ -217,26 +216,25 @@ Expected<> OutboxFile::commit(const Changes& changes) {
 
 Expected<> OutboxFile::write(const Changes& changes) {
   KEELHOLD_TRY(execute("BEGIN"));
-  if (changes.state) {
-    record_.state = *changes.state;
-    for (const OutboxState::Run& earlier : std::exchange(record_.state.runs, {}))
-      KEELHOLD_TRY(file_run(earlier));
-  }
+  if (changes.state) record_.state = *changes.state;
   record_.running_time += changes.running_time;
   for (const Keyed& keyed : changes.keys) {
     for (const Transfer& transfer : keyed.transfers) {
       if (keyed.saved == never) KEELHOLD_TRY(pin(transfer.id));
     }
   }
+  Origins origins{record_.running_time};
   for (const Transfer& transfer : changes.to_save) {
     if (transfer_checksums_.contains(transfer.id)) continue;
     const Sealed row(transfer);
     KEELHOLD_TRY(run("INSERT INTO transfers VALUES (?1, ?2)", transfer.id, row.bytes));
     transfer_checksums_[transfer.id] = row.checksum;
     record_.total += row.checksum;
-    record_.next_id = std::max(record_.next_id, transfer.id + 1);
-    record_.state.add({transfer.origin, transfer.id + 1});
+    if (transfer.id < record_.next_id) continue;  // it is held again
+    record_.next_id = transfer.id + 1;
+    origins.saved.push_back({transfer.id, transfer.origin});
   }
+  if (!origins.saved.empty()) KEELHOLD_TRY(add_origins(origins));
   for (const TransferId id : changes.to_forget) {
     KEELHOLD_TRY(run("DELETE FROM transfers WHERE id = ?1", id));
     if (const auto row = transfer_checksums_.extract(id)) record_.total -= row.mapped();
@@ -272,21 +270,48 @@ Expected<> OutboxFile::pin(TransferId id) {
   return run("INSERT INTO pinned VALUES (?1, ?2)", id, row.bytes);
 }
 
-// Out of the record, which every commit writes. None is ever dropped: `recover` may lose the last payments,
-// and make any run the ledger's last again.
-Expected<> OutboxFile::file_run(const OutboxState::Run& earlier) {
-  TransferId& filed_end = filed_runs_[earlier.origin];
-  if (earlier.end <= filed_end) return {};
-  filed_end = earlier.end;
-  const Sealed row(earlier);
-  record_.total += row.checksum;
-  return run("INSERT INTO runs VALUES (NULL, ?2)", 0, row.bytes);
+Expected<> OutboxFile::add_origins(const Origins& origins) {
+  const Sealed row(origins);
+  record_.newest_origins = row.checksum;
+  KEELHOLD_TRY(
+      run("INSERT INTO origins VALUES (?1, ?2)", rowid_of_origins(origins.saved.front().id), row.bytes));
+  // As with keys, damage in an old row stops only later payments.
+  if (auto expired = expire_two_origins(); !expired && !damage_) return expired;
+  return {};
+}
+
+// `recover` may lose the last payments, and make an earlier one the ledger's last again. So origins go only
+// when a later transfer has had its own verdict, and is as old as an expired key.
+Expected<> OutboxFile::expire_two_origins() {
+  const auto next =
+      select<Origins>("SELECT rowid, record FROM origins WHERE rowid > ?1 ORDER BY rowid LIMIT 2",
+                      rowid_of_origins(origins_examined_));
+  KEELHOLD_TRY(next);
+  for (const auto& [rowid, checksum, origins] : *next) {
+    if (origins.saved.empty() || rowid != rowid_of_origins(origins.saved.front().id))
+      return damaged("origins are filed under another id");
+    if (record_.running_time - origins.running_time < key_lifetime) break;
+    origins_examined_ = origins.saved.front().id;
+    if (!is_needed(origins_examined_)) KEELHOLD_TRY(run("DELETE FROM origins WHERE rowid < ?1", rowid));
+  }
+  return {};
+}
+
+Expected<bool> OutboxFile::has_saved(TransferId id, Origin origin) {
+  const auto rows =
+      select<Origins>("SELECT rowid, record FROM origins WHERE rowid <= ?1 ORDER BY rowid DESC LIMIT 1",
+                      rowid_of_origins(id));
+  KEELHOLD_TRY(rows);
+  return !rows->empty() && std::ranges::count(rows->front().value.saved, SavedOrigin{id, origin}) > 0;
+}
+
+// It waits, or was held.
+bool OutboxFile::is_needed(TransferId id) const {
+  return transfer_checksums_.contains(id) || pinned_.contains(id);
 }
 
 bool OutboxFile::is_needed(const Keyed& keyed) const {
-  return std::ranges::any_of(keyed.transfers, [this](const Transfer& transfer) {
-    return transfer_checksums_.contains(transfer.id) || pinned_.contains(transfer.id);
-  });
+  return std::ranges::any_of(keyed.transfers, [this](const Transfer& one) { return is_needed(one.id); });
 }
 
 // Run for each new key, so that the file stops growing and no commit takes long.

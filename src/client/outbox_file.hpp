@@ -55,6 +55,8 @@ class OutboxFile {
   Expected<> commit(const Changes& changes);
   // Empty only if it is certain that the key was never saved, or has expired.
   Expected<std::vector<Transfer>> find(std::string_view key);
+  // See Outbox::has_saved(). A row that is lost can only make it say no.
+  Expected<bool> has_saved(TransferId id, Origin origin);
 
   // Set once a call has failed because of what is stored, and not because the disk would not answer.
   const std::optional<Error>& damage() const { return damage_; }
@@ -67,6 +69,20 @@ class OutboxFile {
     OutboxState state;
     u64 total = 0;
     Duration running_time{};
+    u64 newest_origins = 0;  // that row's checksum
+  };
+
+  struct SavedOrigin {
+    TransferId id = 0;
+    Origin origin = 0;
+
+    bool operator==(const SavedOrigin&) const = default;
+  };
+
+  // Of the transfers that one commit took in, by increasing id.
+  struct Origins {
+    Duration running_time{};
+    std::vector<SavedOrigin> saved;
   };
 
   template <class T>
@@ -84,7 +100,9 @@ class OutboxFile {
   Expected<std::vector<Row<Keyed>>> read_bucket(u32 bucket);
   Expected<> add_to_bucket(u32 bucket, u64 checksum);
   Expected<> pin(TransferId id);
-  Expected<> file_run(const OutboxState::Run& earlier);
+  Expected<> add_origins(const Origins& origins);
+  Expected<> expire_two_origins();
+  bool is_needed(TransferId id) const;
   bool is_needed(const Keyed& keyed) const;
   Expected<> expire_two_keys(Time oldest_kept);
 
@@ -101,8 +119,8 @@ class OutboxFile {
   std::filesystem::path path_;
   Record record_;
   std::map<TransferId, u64> transfer_checksums_;
-  std::set<TransferId> pinned_;  // named by a key that never expires
-  std::map<Origin, TransferId> filed_runs_;
+  std::set<TransferId> pinned_;      // named by a key that never expires
+  TransferId origins_examined_ = 0;  // for expiry, up to the row with this id
   std::vector<u64> bucket_sums_;
   sqlite3* handle_ = nullptr;
   std::map<const char*, sqlite3_stmt*> statements_;  // by the literal that each was prepared from

@@ -131,6 +131,10 @@ void SqliteOutbox::find(std::string key, std::function<void(Expected<std::vector
       std::move(found));
 }
 
+void SqliteOutbox::has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) {
+  with_file([=](OutboxFile& file) { return file.has_saved(id, origin); }, std::move(done));
+}
+
 void SqliteOutbox::commit_if_due() {
   if (is_committing_ || (on_saved_.empty() && changes_.to_forget.size() < most_uncommitted_forgets)) return;
   is_committing_ = true;

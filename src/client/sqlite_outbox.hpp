@@ -38,6 +38,7 @@ class SqliteOutbox final : public Outbox {
                      std::function<void()> saved) override;
   void save_state(const OutboxState& state, std::function<void()> saved) override;
   void forget(TransferId id) override;
+  void has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) override;
   std::optional<Error> damage() const override { return damage_; }
 
   // What `call` saves is also kept under a new idempotency key, by the same commit: after a crash there are

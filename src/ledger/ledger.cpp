@@ -76,6 +76,25 @@ std::optional<InstitutionId> Ledger::owner(AccountId account) const {
   return accounts_[account].institution;
 }
 
+// A session alone cannot tell apart two copies of one process, as after a machine is restored with its
+// memory. So every order that pays must also show that its signer has the last payment, and with it all
+// earlier ones.
+bool Ledger::is_fenced(const GatewayOrder& order) const {
+  if (order.session == no_session || order.gateway >= gateways_.size()) return false;
+  if (gateways_.has_ended(order.gateway, order.session)) return true;
+  const Origin last = gateways_.read(order.gateway, GatewayField::last_origin);
+  if (order.after == last) return false;
+  bool pays = false;
+  for (const Operation& operation : order.operations) {
+    const auto* transfer = std::get_if<Transfer>(&operation);
+    if (transfer == nullptr) continue;
+    // A copy of an order that has executed must get its verdicts.
+    if (transfer->origin == last) return false;
+    pays = true;
+  }
+  return pays;
+}
+
 void Ledger::prefetch(const GatewayOrder& order) const {
   gateways_.prefetch(order.gateway, order.floor);
   for (std::size_t index = 0; index < std::min(lookahead, order.operations.size()); ++index) {
@@ -128,6 +147,8 @@ void Ledger::raise_floor(GatewayId gateway, TransferId floor, Time time) {
 OperationResult Ledger::perform(const Transfer& transfer, Sender sender, Time time) {
   if (sender.is_fenced) return reply(Outcome::fenced);
   const Outcome claim = gateways_.claim(sender.gateway, transfer.id, transfer.origin);
+  if (claim == Outcome::decided_earlier)
+    return reply(claim, gateways_.read(sender.gateway, GatewayField::last_origin));
   if (claim != Outcome::ok) return reply(claim);
   JournalEntry entry{.gateway = sender.gateway,
                      .id = transfer.id,

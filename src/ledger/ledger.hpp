@@ -40,10 +40,8 @@ class Ledger {
   std::optional<AdmittedGateway> gateway(GatewayId gateway) const { return gateways_.find(gateway); }
   // For a gateway below gateway_count(), revoked or not.
   u64 read(GatewayId gateway, GatewayField field) const { return gateways_.read(gateway, field); }
-  // The order's session has ended, so it can never move money.
-  bool is_fenced(const GatewayOrder& order) const {
-    return order.gateway < gateways_.size() && gateways_.has_ended(order.gateway, order.session);
-  }
+  // The order's session has ended, or it does not follow its gateway's last payment. It then changes no id.
+  bool is_fenced(const GatewayOrder& order) const;
   std::optional<InstitutionId> owner(AccountId account) const;
 
   const Accounts& accounts() const { return accounts_; }

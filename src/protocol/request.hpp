@@ -11,7 +11,8 @@ using Reference = std::array<u8, 16>;
 using Nonce = std::array<u8, 16>;
 using Tag = std::array<u8, 16>;
 
-// A random number that stands for one run of a gateway's process, or 0 for a gateway that keeps no outbox.
+// A hash that stands for one transfer, its idempotency key, and all that its outbox took in before it. Nobody
+// else can predict it. It is 0 for a gateway that keeps no outbox.
 using Origin = u64;
 
 // Sessions are a gateway's fencing tokens. Opening one ends the one before, whose orders then move nothing.
@@ -27,7 +28,7 @@ struct Transfer {
   AccountId credit = 0;
   Amount amount = 0;
   Reference reference{};
-  // Who gave out the id. It tells apart two equal payments that two processes have given the same id.
+  // Tells apart two equal payments that two copies of a gateway have given the same id.
   Origin origin = 0;
 
   bool operator==(const Transfer&) const = default;
@@ -80,6 +81,9 @@ struct GatewayOrder {
   std::vector<Operation> operations;  // executed in order
   // If it has ended, the floor is ignored and every transfer is `fenced`.
   SessionNumber session = no_session;
+  // What the signer takes for the ledger's `last_origin`. An order with a session and a transfer is fenced in
+  // the same way, unless the ledger's is this, or that of one of the order's own transfers.
+  Origin after = 0;
 };
 
 struct GatewayRequest {

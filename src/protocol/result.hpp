@@ -17,7 +17,7 @@ enum class Outcome : u8 {
   decided_earlier,  // the id has a verdict already, or is void: the journal says which
   too_early,        // beyond the id window, out of serial order, or too soon after a handover
   not_admitted,     // no such gateway, another key, or revoked
-  fenced,           // the order's session has ended
+  fenced,           // the order's session has ended, or its signer lacks the gateway's last payment
 };
 constexpr Outcome highest(Outcome /*outcome*/) {
   return Outcome::fenced;
@@ -33,7 +33,9 @@ struct OperationResult {
   Outcome outcome = Outcome::ok;
   // A verdict's journal entry. For anything else, the size of the journal at that moment.
   Position position = 0;
-  u64 value = 0;  // a balance, a next id, a first account; the next serial if an operator's was wrong
+  // A balance, a next id, a first account. The next serial if an operator's was wrong, and the gateway's last
+  // origin if a transfer's id was spent.
+  u64 value = 0;
   Position newest_entry = no_position;  // of the account that was read
 
   bool operator==(const OperationResult&) const = default;

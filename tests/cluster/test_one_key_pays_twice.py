@@ -4,9 +4,13 @@ Each test asserts only that the money moved at most once, so a gateway that refu
 once let such a gateway pay, and no longer exists.
 """
 
+import os
+import subprocess
+
 import pytest
 from harness import PATIENCE_S, keelhold
 from harness.gateway import own_machine, payment
+from harness.programs import ROOT
 
 RENT = payment(0, 1, 25)
 NAMED = {"Keelhold-Gateway": "0"}
@@ -25,6 +29,18 @@ def test_a_retry_reaches_the_members_other_gateway(cluster, new_gateway, headers
     for gateway in (new_gateway(cluster), new_gateway(cluster, "--gateway", 4)):
         gateway.post("/v1/transfers", "rent", RENT, headers)
     assert paid(cluster) == 25
+
+
+def test_a_gateway_is_restored_with_its_memory(cluster, new_gateway):
+    """W7. To the restored process, what it did after the snapshot is a payment under its own session that it never heard of."""
+    cluster.wait_until_whole()
+    gateway = new_gateway(cluster)
+    assert gateway.pay("heat", 0, 1, 1).body["status"] == "settled"
+    subprocess.run(["node", ROOT / "tests" / "cluster" / "wire_client.mjs", cluster.dir / "genesis", cluster.dir / "keys" / "gateways"],
+                   env={**os.environ, "IN_SESSION": "1"}, check=True, capture_output=True, timeout=PATIENCE_S)
+    for key in ("water", "rent"):
+        assert gateway.post("/v1/transfers", key, RENT).code in (202, 503)
+    assert paid(cluster) == 26
 
 
 def test_on_a_members_own_machine_a_request_must_name_its_gateway(cluster, new_gateway):

@@ -76,8 +76,18 @@ const callee = join([0], socket.remoteAddress.split(".").map(Number).reverse(), 
 send(publicKey, sign(null, join("keelhold/dialler", binding, callee), key), u32(0));
 assert.equal((await incoming.next()).value?.length, 32 + 64 + 4, "the other end proved no key");
 
-const transfer = join([0], u64(1), u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"), u64(0));
-const order = join(u32(0), publicKey, randomBytes(16), u64(1), u32(1), transfer, u64(0));
+// With IN_SESSION set it pays under the session that is open, as the process that holds it would.
+async function readOpenSession() {
+  const reads = join([2], u64(0), [3, 0], u64(0), [3, 4], u64(0));
+  const order = join(u32(0), publicKey, randomBytes(16), u64(0), u32(3), reads, u64(0), u64(0));
+  send([0, 0], order, sign(null, join(cluster, digestOf("keelhold/gateway-order", order)), key), u32(0));
+  const results = (await receive(1)).subarray(32 + 4);
+  return [...[0, 1, 2].map((index) => results.readBigUInt64LE(25 * index + 1 + 8)), randomBytes(8).readBigUInt64LE()];
+}
+const [id, session, after, origin] = process.env.IN_SESSION ? await readOpenSession() : [1, 0, 0, 0];
+
+const transfer = join([0], u64(id), u64(0), u64(1), u64(25), "by hand".padEnd(16, "\0"), u64(origin));
+const order = join(u32(0), publicKey, randomBytes(16), u64(id), u32(1), transfer, u64(session), u64(after));
 const request = digestOf("keelhold/gateway-order", order);
 send([0, 0], order, sign(null, join(cluster, request), key), u32(0));
 
@@ -88,7 +98,7 @@ const stages = path.subarray(4 + 32 * path.readUInt32LE());
 const attested = stages.subarray(4 + 4 * stages.readUInt32LE());
 const journalSize = attested.subarray(8 + 32 + 32 + 8 + 8 + 4 + 32).subarray(0, 8);
 
-const question = join(u32(0), u64(1), journalSize);
+const question = join(u32(0), u64(id), journalSize);
 const claim = digestOf("keelhold/history-query", join([1], u64(0), question, Buffer.alloc(64)));
 send([3], u64(7), question, sign(null, join(cluster, claim), key));
 const entries = await receive(4);

@@ -1,6 +1,5 @@
 // C12: what a member is given must let it work out no payment between two other members.
 
-#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -64,7 +63,6 @@ TEST_F(PryingMembers, LearnNothingFromTheProofsOfTheirOwnEntries) {
   for (guess.amount = 1; guess.amount <= 1'000'000 && !found; ++guess.amount) {
     if (digest_of(guess) == own[0].path.front()) found = guess.amount;
   }
-  const KnownBug known("C12");
   EXPECT_EQ(found, std::nullopt) << "account 1 paid account 2 that much";
 }
 

@@ -64,6 +64,24 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
     stage_.count(pays ? "held payments released" : "held payments discarded");
   }
 
+  // A snapshot is taken with the memory, the machine goes on to pay a new key, and the snapshot is restored.
+  // This process is the restored one. All that is left of the other is an order under the same session.
+  bool pay_and_be_restored(Key key) {
+    if (!last_sent_ || last_sent_->second.session <= ended_session || !saving_.empty() || is_refusing())
+      return false;
+    auto [door, order] = *last_sent_;
+    const AccountId own = owner_.id_ % owner_.world_.plan.shape.opening.institutions;
+    const Transfer transfer{gateway_.next_id(), own, own + 1, 1, {}, stage_.random().next() | 1};
+    if (!disk_.origins.empty() && stage_.random().percent(80)) order.after = disk_.origins.rbegin()->second;
+    order.operations = {transfer};
+    Disk overwritten = disk_;
+    owner_.write(overwritten, ++owner_.writers_, key, transfer);
+    const Signature signature = stage_.cluster().sign(TestCluster::gateway_key(owner_.id_), digest_of(order));
+    node_.send_to_door(door, Submit{GatewayRequest{order, signature}});
+    stage_.count("machines restored with their memory");
+    return true;
+  }
+
   // From now on it saves payments and sends none, as one does that is killed between the two.
   void hang() { is_hung_ = true; }
 
@@ -84,7 +102,11 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
   DoorId dial(const Address& address) override {
     return dial_door(node_, address, TestCluster::gateway_key(owner_.id_).public_key(), gateway_);
   }
-  void send(DoorId door, const ToDoor& message) override { node_.send_to_door(door, message); }
+  void send(DoorId door, const ToDoor& message) override {
+    if (const auto* submit = std::get_if<Submit>(&message))
+      last_sent_ = {door, std::get<GatewayRequest>(submit->request).order};
+    node_.send_to_door(door, message);
+  }
   void close(DoorId door) override { node_.hang_up(door); }
 
   OutboxContents recover() override {
@@ -104,14 +126,7 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
     if (is_hung_) saved = [] {};
     const auto write = [this, replaced, key = saving_.back(), transfer = transfers.front()] {
       disk_.transfers.erase(replaced);
-      owner_.highest_id_ = std::max(owner_.highest_id_, transfer.id);
-      disk_.transfers[transfer.id] = disk_.keys[key] = transfer;
-      disk_.next_id = transfer.id + 1;
-      disk_.state.add({transfer.origin, transfer.id + 1});
-      owner_.taken_[{transfer.origin, transfer.id}] = {key, {transfer, stage_.now()}};
-      std::erase_if(owner_.paying_outboxes_, [&](const auto& one) { return one.first == transfer.origin; });
-      owner_.paying_outboxes_.emplace_front(transfer.origin, disk_);
-      owner_.outboxes_tried_ = 0;
+      owner_.write(disk_, writer_, key, transfer);
       saving_.pop_front();
     };
     runtime_.submit(Queue::log, write, std::move(saved));
@@ -123,6 +138,12 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
 
   void forget(TransferId id) override {
     if (stage_.random().percent(70)) disk_.transfers.erase(id);
+  }
+
+  void has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) override {
+    const auto found = disk_.origins.find(id);
+    const bool is_saved = found != disk_.origins.end() && found->second == origin;
+    runtime_.submit(Queue::log, [] {}, [=] { done(is_saved); });
   }
 
   bool is_durable() const override { return !disk_.is_bench; }
@@ -138,6 +159,8 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
   FakeNode node_;
   Trust trust_;
   Gateway gateway_;
+  u64 writer_ = ++owner_.writers_;
+  std::optional<std::pair<DoorId, GatewayOrder>> last_sent_;
   std::deque<Key> saving_;
   std::set<TransferId> released_;
   bool is_hung_ = false;
@@ -153,6 +176,17 @@ GatewayFaults::GatewayFaults(World& world)
 }
 
 GatewayFaults::~GatewayFaults() = default;
+
+void GatewayFaults::write(Disk& disk, u64 writer, Key key, const Transfer& transfer) {
+  highest_id_ = std::max(highest_id_, transfer.id);
+  disk.transfers[transfer.id] = disk.keys[key] = transfer;
+  disk.origins[transfer.id] = transfer.origin;
+  disk.next_id = transfer.id + 1;
+  taken_[{transfer.origin, transfer.id}] = {key, {transfer, world_.stage.now()}};
+  std::erase_if(paying_outboxes_, [&](const auto& one) { return one.first == writer; });
+  paying_outboxes_.emplace_front(writer, disk);
+  outboxes_tried_ = 0;
+}
 
 void GatewayFaults::act_later() {
   // Now and then at once, while the last order is still under way.
@@ -172,6 +206,8 @@ void GatewayFaults::act_later() {
       strike(machine);
     } else if (machine.process->holds_payments() && random_.percent(60)) {
       machine.process->see_to_held();
+    } else if (random_.percent(10) && machine.process->pay_and_be_restored(next_key_)) {
+      ++next_key_;
     } else if (next_key_ > 0 && random_.percent(55)) {
       machine.process->post(next_key_ - 1 - random_.below(std::min<u64>(next_key_, 4)));
     } else {

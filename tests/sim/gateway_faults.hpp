@@ -5,9 +5,10 @@
 namespace keelhold::sim {
 
 // A careless member, whose gateway follows the honest ones. It runs that gateway on two machines at once,
-// sends a key to either, and loses, copies, restores and damages their outboxes. It runs `bench` while
-// payments wait, and releases or discards what is then held. All its payments are equal, so only their origin
-// tells them apart. No key may be paid twice, be paid and discarded, or be told another's outcome.
+// sends a key to either, and loses, copies, restores and damages their outboxes. It restores a machine with
+// its memory. It runs `bench` while payments wait, and releases or discards what is then held. All its
+// payments are equal, so only their origin tells them apart. No key may be paid twice, be paid and discarded,
+// or be told another's outcome.
 class GatewayFaults {
  public:
   // Does nothing unless the plan asks for it.
@@ -28,6 +29,7 @@ class GatewayFaults {
     OutboxState state;
     std::map<TransferId, Transfer> transfers;
     std::map<Key, Transfer> keys;
+    std::map<TransferId, Origin> origins;
     bool is_damaged = false;
     bool is_bench = false;  // which keeps nothing
   };
@@ -45,6 +47,7 @@ class GatewayFaults {
     std::unique_ptr<Process> process;
   };
 
+  void write(Disk& disk, u64 writer, Key key, const Transfer& transfer);
   void act_later();
   void strike(Machine& machine);
   void start(Machine& machine);
@@ -61,7 +64,8 @@ class GatewayFaults {
   TransferId highest_id_ = 0;  // that was saved
   // Each process's outbox as of its last payment, newest first. One of them has every payment of the
   // ledger's.
-  std::deque<std::pair<Origin, Disk>> paying_outboxes_;
+  std::deque<std::pair<u64, Disk>> paying_outboxes_;
+  u64 writers_ = 0;                 // numbers those processes
   std::size_t outboxes_tried_ = 0;  // since the last payment was saved
   std::optional<Key> last_key_;     // the one that shows that it has healed
   std::map<std::pair<Origin, TransferId>, Taken> taken_;

@@ -109,12 +109,16 @@ void Member::forget(TransferId id) {
   if (stage_.random().percent(90)) outbox_.erase(id);
 }
 
+void Member::has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) {
+  const auto found = std::ranges::lower_bound(transfers_, id, {}, &Transfer::id);
+  done(found != transfers_.end() && found->id == id && found->origin == origin);
+}
+
 void Member::keep(const Transfer& transfer) {
   if (!transfers_.empty() && transfer.id <= transfers_.back().id) {
     stage_.fail("gateway {} gave out id {} again", id_, transfer.id);
   }
   outbox_[transfer.id] = transfer;
-  state_.add({transfer.origin, transfer.id + 1});
   transfers_.push_back(transfer);
   awaited_[transfer.id] = running_->saves.front();
   record_.sent[{id_, transfer.id}] = {transfer, stage_.now()};

@@ -61,6 +61,7 @@ class Member final : DoorLinks, Outbox {
   void save(std::span<const Transfer> transfers, std::function<void()> saved) override;
   void save_state(const OutboxState& state, std::function<void()> saved) override;
   void forget(TransferId id) override;
+  void has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) override;
 
   void keep(const Transfer& transfer);
   void note_reply(const TransferReply& reply);

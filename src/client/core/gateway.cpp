@@ -122,7 +122,7 @@ Expected<> Gateway::replace_held(std::span<const TransferId> ids, bool pays, Tim
     const Transfer& old = replaced.emplace_back(held_.extract(id).mapped());
     payments.push_back({old.debit, old.credit, pays ? old.amount : 0, old.reference});
   }
-  take_in(payments, replaced, deadline, std::move(done), {});
+  take_in(payments, replaced, {}, deadline, std::move(done), {});
   return {};
 }
 
@@ -156,27 +156,27 @@ Expected<> Gateway::check_can_pay(std::size_t payments) const {
 }
 
 Expected<> Gateway::transfer(std::span<const Payment> payments, Time deadline, OnTransfers done,
-                             OnSaved saved) {
+                             OnSaved saved, std::string_view key) {
   KEELHOLD_TRY(check_can_pay(payments.size()));
-  take_in(payments, {}, deadline, std::move(done), std::move(saved));
+  take_in(payments, {}, key, deadline, std::move(done), std::move(saved));
   return {};
 }
 
-void Gateway::take_in(std::span<const Payment> payments, std::span<const Transfer> replaced, Time deadline,
-                      OnTransfers done, OnSaved saved) {
+void Gateway::take_in(std::span<const Payment> payments, std::span<const Transfer> replaced,
+                      std::string_view key, Time deadline, OnTransfers done, OnSaved saved) {
   auto batch = std::make_shared<Batch>(Batch{.undecided = payments.size(), .done = std::move(done)});
   batch->called = runtime_.now();
   std::vector<Transfer> transfers;
   transfers.reserve(payments.size());
   batch->replies.reserve(payments.size());
   for (const Payment& payment : payments) {
-    const Transfer transfer{next_id_++,     payment.debit,     payment.credit,
-                            payment.amount, payment.reference, session_.origin()};
+    Transfer transfer{next_id_++, payment.debit, payment.credit, payment.amount, payment.reference};
+    transfer.origin = replaced.empty() ? session_.next_origin(transfer, bytes_of(key))
+                                       : session_.next_origin(transfer, encode(replaced[transfers.size()]));
     transfers.push_back(transfer);
     batch->replies.push_back({transfer});
     unsettled_.emplace_hint(unsettled_.end(), transfer.id, Unsettled{transfer, batch});
   }
-  session_.on_saving(next_id_);
   saving_.push_back(batch);
   auto then = [this, batch, deadline, saved = std::move(saved)] { on_saved(batch, deadline, saved); };
   if (replaced.empty()) return outbox_.save(transfers, std::move(then));
@@ -205,9 +205,12 @@ void Gateway::tell(Batch& batch) {
 void Gateway::on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested) {
   if (id < session_.held_below()) return;  // resolve_held() finds out
   if (!unsettled_.contains(id)) return;    // it was void together with another
+  const Transfer& transfer = unsettled_.at(id).transfer;
   if (is_verdict(result.outcome)) {
-    settle(id, {unsettled_.at(id).transfer, Fate::decided, result.outcome, result.position});
+    session_.on_decided(transfer);
+    settle(id, {transfer, Fate::decided, result.outcome, result.position});
   } else if (result.outcome == Outcome::decided_earlier) {
+    if (result.value == transfer.origin) session_.on_decided(transfer);
     settle_from_journal(id, attested);
   } else {
     hold_back();
@@ -299,7 +302,9 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
     // Not shared, since `unused` must be no older than the call.
     ask_about(id, std::nullopt, std::move(found), std::move(is_wanted));
   } else {
-    share_look_up(id, refusal() ? std::nullopt : contents, {std::move(found), std::move(is_wanted)});
+    // With an outbox, nothing is ever signed but what waits in it.
+    const bool may_send = !outbox_.is_durable() && !refusal();
+    share_look_up(id, may_send ? contents : std::nullopt, {std::move(found), std::move(is_wanted)});
   }
   return {};
 }
@@ -503,10 +508,9 @@ bool Gateway::send_order() {
   std::vector<TransferId> ids = take_unsent(limits::operations_per_request - operations.size());
   for (const TransferId id : ids) operations.emplace_back(unsettled_.at(id).transfer);
   if (operations.empty()) return false;
-  const bool has_recovered = !ids.empty() && !unsettled_.at(ids.front()).batch;
-  if (has_recovered) has_recovered_in_flight_ = true;
+  if (!ids.empty()) is_paying_ = outbox_.is_durable();
 
-  auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids), has_recovered,
+  auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids),
                     session = session_.number(), sent = runtime_.now()](const Answer& answer) {
     note_ledger_time(answer);
     if (std::ranges::count(answer.result.operations, Outcome::fenced, &OperationResult::outcome) > 0)
@@ -516,7 +520,7 @@ bool Gateway::send_order() {
     tracer_.begin_answer(answer, sent, router_.answer_asked_at());
     for (const TransferId id : ids) on_transfer_result(id, *result++, answer.attested);
     tracer_.end_answer();
-    if (has_recovered) has_recovered_in_flight_ = false;
+    if (!ids.empty()) is_paying_ = false;
   };
   router_.submit(sign(std::move(operations)), std::move(on_answer));
   return true;
@@ -525,9 +529,8 @@ bool Gateway::send_order() {
 // Up to `most` that are within the window, leaving behind the start of a batch that would fit whole into the
 // next request.
 std::vector<TransferId> Gateway::take_unsent(std::size_t most) {
-  if (!session_.is_open()) return {};
-  // The outbox does not say where an earlier life's batches end, so none of those may overtake another.
-  if (has_recovered_in_flight_ && !unsent_.empty() && !unsettled_.at(unsent_.front()).batch) return {};
+  // Each order names the payment before it, so one that overtook another would be fenced.
+  if (!session_.is_open() || is_paying_) return {};
   const auto beyond_window = std::ranges::lower_bound(unsent_, floor() + limits::id_window);
   std::size_t count = std::min(most, static_cast<std::size_t>(beyond_window - unsent_.begin()));
   if (count < unsent_.size()) {
@@ -546,8 +549,11 @@ Request Gateway::sign(std::vector<Operation> operations) {
                      .key = key_.public_key(),
                      .floor = floor(),
                      .operations = std::move(operations),
-                     .session = session_.number()};
+                     .session = session_.number(),
+                     .after = session_.last_origin()};
   order.nonce = draw_nonce(runtime_);
+  // A process that is restored with its memory draws the same numbers again, and an old answer would fit.
+  std::ranges::transform(encode(runtime_.now()), order.nonce, order.nonce.begin(), std::bit_xor<u8>());
   const Digest digest = digest_of(order);
   return GatewayRequest{std::move(order), cluster_.sign(key_, digest), tagger_.tags(digest)};
 }

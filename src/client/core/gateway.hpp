@@ -49,10 +49,12 @@ class Gateway final : public DoorLogic {
   std::optional<Error> refusal() const;
 
   // Gives the payments consecutive ids, and tells `saved` the first once they are in the outbox. Any number
-  // may be given. Each request's worth executes in order, and `done` gets one reply for each, in order.
-  Expected<> transfer(std::span<const Payment> payments, Time deadline, OnTransfers done, OnSaved saved = {});
-  // Sends a transfer again, under an id of any age. Origin 0 matches any, so then the reply may be about an
-  // equal payment that got the same id.
+  // may be given. Each request's worth executes in order, and `done` gets one reply for each, in order. `key`
+  // is the caller's own name for the call, if it has one. It only goes into the origins.
+  Expected<> transfer(std::span<const Payment> payments, Time deadline, OnTransfers done, OnSaved saved = {},
+                      std::string_view key = {});
+  // What became of a transfer, under an id of any age. Without an outbox it is sent again. Origin 0 matches
+  // any, so then the reply may be about an equal payment that got the same id.
   Expected<> ask_again(const Transfer& transfer, Time deadline, OnTransfer done);
   // The ledger's entry for the id, whoever's payment that is: compare its origin with yours. Both calls go on
   // after the deadline, for the sake of a retry.
@@ -145,8 +147,8 @@ class Gateway final : public DoorLogic {
   void resolve_held();
   Expected<> check_can_pay(std::size_t payments) const;
   Expected<> replace_held(std::span<const TransferId> ids, bool pays, Time deadline, OnTransfers done);
-  void take_in(std::span<const Payment> payments, std::span<const Transfer> replaced, Time deadline,
-               OnTransfers done, OnSaved saved);
+  void take_in(std::span<const Payment> payments, std::span<const Transfer> replaced, std::string_view key,
+               Time deadline, OnTransfers done, OnSaved saved);
   void on_saved(const std::shared_ptr<Batch>& batch, Time deadline, const OnSaved& saved);
   void tell(Batch& batch);
   void on_transfer_result(TransferId id, const OperationResult& result, const Attested& attested);
@@ -194,7 +196,7 @@ class Gateway final : public DoorLogic {
   std::set<TransferId> released_;  // by this process, so perhaps not on disk yet
   std::deque<std::shared_ptr<Batch>> saving_;
   std::deque<TransferId> unsent_;  // saved, by increasing id
-  bool has_recovered_in_flight_ = false;
+  bool is_paying_ = false;         // an order with transfers of the outbox awaits its answer
   std::deque<Ask> asks_;
   Time held_until_;
   Time ledger_time_;

@@ -13,15 +13,6 @@ inline constexpr std::string_view without_a_good_outbox =
 
 // What an outbox knows about its own past, to be compared with the ledger's record when a session opens.
 struct OutboxState {
-  // The outbox has saved every id below `end` that the process `origin` gave out.
-  struct Run {
-    Origin origin = 0;
-    TransferId end = 0;
-
-    bool operator==(const Run&) const = default;
-  };
-
-  std::vector<Run> runs;  // one for each process that ever took a payment in
   // The cluster and the admission under which the transfers from `held_below` on were taken in.
   Digest cluster{};
   PublicKey key{};
@@ -30,24 +21,12 @@ struct OutboxState {
   TransferId held_below = 0;
 
   bool operator==(const OutboxState&) const = default;
-
-  void add(const Run& run) {
-    // From the back, where this process's own is.
-    const auto found = std::ranges::find(runs.rbegin(), runs.rend(), run.origin, &Run::origin);
-    if (found == runs.rend()) return runs.push_back(run);
-    found->end = std::max(found->end, run.end);
-  }
-
-  bool covers(const Run& run) const {
-    const auto found = std::ranges::find(runs, run.origin, &Run::origin);
-    return run.end <= (found == runs.end() ? 0 : found->end);
-  }
 };
 
 struct OutboxContents {
   TransferId next_id = 1;           // above every id that was ever saved, forgotten ones too
   std::vector<Transfer> transfers;  // saved and not forgotten, by increasing id
-  OutboxState state;                // as last saved, with every saved transfer added to its runs
+  OutboxState state;                // as last saved
 };
 
 // What a gateway must remember across a crash. No id is sent, or told to the caller, before it is saved.
@@ -70,6 +49,9 @@ class Outbox {
   virtual void save_state(const OutboxState& state, std::function<void()> saved) = 0;
   // The caller has been told the last word on this id. A crash may bring it back.
   virtual void forget(TransferId id) = 0;
+  // Whether a save of that very transfer has finished, forgotten or not. An error if that cannot be told now.
+  // It may say no about one that a later verdict has followed for as long as keys are kept.
+  virtual void has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) = 0;
 
   // Only a gateway whose outbox outlives it opens sessions.
   virtual bool is_durable() const { return true; }
@@ -87,6 +69,9 @@ class ForgetfulOutbox final : public Outbox {
   void save(std::span<const Transfer> /*transfers*/, std::function<void()> saved) override { saved(); }
   void save_state(const OutboxState& /*state*/, std::function<void()> saved) override { saved(); }
   void forget(TransferId /*id*/) override {}
+  void has_saved(TransferId /*id*/, Origin /*origin*/, std::function<void(Expected<bool>)> done) override {
+    done(false);
+  }
   bool is_durable() const override { return false; }
 
  private:

@@ -1,9 +1,24 @@
 #include "client/core/session.hpp"
 
+#include <bit>
+
 namespace keelhold {
 namespace {
 
 constexpr auto field_count = static_cast<u8>(highest(GatewayField{})) + 1;
+
+struct OriginLink {
+  static constexpr std::string_view domain = "keelhold/origin";
+
+  Digest before{};
+  Transfer transfer;
+  Bytes purpose;
+  Time time;  // tells two copies' equal payments apart if they have no keys
+};
+
+u64 field_of(std::span<const u64> record, GatewayField field) {
+  return record[static_cast<u8>(field)];
+}
 
 u64 nonzero_random(Runtime& runtime) {
   return std::max<u64>(runtime.random(), 1);
@@ -22,8 +37,20 @@ GatewaySession::GatewaySession(const Digest& cluster, GatewayId gateway, const P
 
 void GatewaySession::start(OutboxState state) {
   state_ = std::move(state);
-  if (outbox_.is_durable()) origin_ = nonzero_random(runtime_);
+  if (outbox_.is_durable()) chain_ = sha256({draw_nonce(runtime_)});
   has_question_ = true;
+}
+
+Origin GatewaySession::next_origin(const Transfer& transfer, ByteView purpose) {
+  if (!outbox_.is_durable()) return 0;
+  chain_ = digest_of(OriginLink{chain_, transfer, {purpose.begin(), purpose.end()}, runtime_.now()});
+  return std::max<Origin>(std::bit_cast<std::array<u64, 4>>(chain_)[0], 1);
+}
+
+void GatewaySession::on_decided(const Transfer& transfer) {
+  if (transfer.id < kept_below_) return;
+  kept_below_ = transfer.id + 1;
+  last_origin_ = transfer.origin;
 }
 
 void GatewaySession::on_ended(SessionNumber number) {
@@ -47,14 +74,22 @@ std::optional<std::vector<Operation>> GatewaySession::take_question() {
 void GatewaySession::on_answer(std::span<const OperationResult> results, TransferId next_id,
                                std::function<void()> done) {
   if (!outbox_.is_durable() || outbox_.damage()) return done();
-  const auto read = [&](GatewayField field) {
-    return results.last(field_count)[static_cast<u8>(field)].value;
+  Record record{};
+  std::ranges::transform(results.last(field_count), record.begin(), &OperationResult::value);
+  const TransferId kept_below = field_of(record, GatewayField::kept_below);
+  if (kept_below == 0) return on_checked(record, next_id, std::move(done));
+  auto on_found = [=, this, done = std::move(done)](const Expected<bool>& has_saved) {
+    if (outbox_.damage()) return done();
+    if (!has_saved) return ask_again();
+    if (*has_saved) return on_checked(record, next_id, done);
+    refuse_as_behind(kept_below);
+    done();
   };
-  const OutboxState::Run last_paid{read(GatewayField::last_origin), read(GatewayField::kept_below)};
-  if (!state_.covers(last_paid)) {
-    refuse_as_behind(last_paid.end);
-    return done();
-  }
+  outbox_.has_saved(kept_below - 1, field_of(record, GatewayField::last_origin), std::move(on_found));
+}
+
+void GatewaySession::on_checked(const Record& record, TransferId next_id, std::function<void()> done) {
+  const auto read = [&](GatewayField field) { return field_of(record, field); };
   if (!wanted_ || read(GatewayField::session_token) != token_) {
     wanted_ = read(GatewayField::session) + 1;
     token_ = nonzero_random(runtime_);
@@ -68,6 +103,8 @@ void GatewaySession::on_answer(std::span<const OperationResult> results, Transfe
     state_.admissions = read(GatewayField::admissions);
     state_.held_below = next_id;
   }
+  kept_below_ = read(GatewayField::kept_below);
+  last_origin_ = read(GatewayField::last_origin);
   outbox_.save_state(state_, [this, done = std::move(done)] {
     number_ = *wanted_;
     done();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/hash.hpp"
 #include "base/runtime.hpp"
 #include "client/core/outbox.hpp"
 #include "protocol/result.hpp"
@@ -9,6 +10,11 @@ namespace keelhold {
 // A process's right to pay as a gateway. It reads the ledger's record of the gateway, checks that the outbox
 // knows every payment in that record, and opens a session, which fences off every order that was signed
 // before. The order that opens the session reads the record again, so nothing can slip in after the check.
+//
+// A process that is restored with its memory keeps its session. So each order also names the last payment
+// that this process knows, and the ledger fences it if there has been another. For that, two copies must
+// never give one origin to different histories, even if they draw the same random numbers: origins are a hash
+// chain.
 class GatewaySession {
  public:
   GatewaySession(const Digest& cluster, GatewayId gateway, const PublicKey& key, Runtime& runtime,
@@ -20,14 +26,17 @@ class GatewaySession {
   SessionNumber number() const { return number_; }
   bool is_open() const { return number_ != ended_session; }
   u64 token() const { return token_; }
-  // For the transfers that this process takes in.
-  Origin origin() const { return origin_; }
+  // The origin of the ledger's last payment, as far as this process knows. The outbox has that payment.
+  Origin last_origin() const { return last_origin_; }
   TransferId held_below() const { return state_.held_below; }
   // Why the gateway takes no payment until somebody acts, and what to do.
   std::optional<Error> refusal() const { return refusal_ ? refusal_ : outbox_.damage(); }
 
-  // The ids below `end` have been handed to the outbox.
-  void on_saving(TransferId end) { state_.add({origin_, end}); }
+  // For each transfer that is taken in, in the order of their ids. `purpose` is what tells it from an equal
+  // payment: its idempotency key, or the transfer that it releases.
+  Origin next_origin(const Transfer& transfer, ByteView purpose);
+  // The ledger has an entry for this transfer of the outbox.
+  void on_decided(const Transfer& transfer);
   // The ledger has said that this session has ended. Another is opened, if the outbox still passes the check.
   void on_ended(SessionNumber number);
 
@@ -40,6 +49,10 @@ class GatewaySession {
   void ask_again() { has_question_ = true; }
 
  private:
+  // What the ledger knows about the gateway, by GatewayField.
+  using Record = std::array<u64, static_cast<std::size_t>(highest(GatewayField{})) + 1>;
+
+  void on_checked(const Record& record, TransferId next_id, std::function<void()> done);
   void refuse_as_behind(TransferId kept_below);
 
   Digest cluster_;
@@ -48,7 +61,9 @@ class GatewaySession {
   Runtime& runtime_;
   Outbox& outbox_;
   OutboxState state_;
-  Origin origin_ = 0;
+  Digest chain_{};  // secret: an origin shows only a quarter of it
+  TransferId kept_below_ = 0;
+  Origin last_origin_ = 0;
   SessionNumber number_;
   bool has_question_ = false;
   // What the question opens, once the record has been read.

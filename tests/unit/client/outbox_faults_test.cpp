@@ -733,13 +733,15 @@ TEST_F(OutboxFaults, AnOvertakenPaymentIsPaidOnceByWhicheverOutboxesAreStarted) 
   withhold_payments();
   EXPECT_EQ(machine.post("rent"), "unknown");
   const Machine::Backup with_rent = machine.back_up();
-  const TransferId later = 2;
-  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
+  // The gateway itself waits for the first order's answer, but the ledger allows the second to overtake it.
+  GatewayOrder later = withheld.at(0);
+  ASSERT_TRUE((*machine.process)
+                  ->transfer(std::array{Payment{0, 1, 1}}, service.scheduler.now() + 1s,
+                             [&](auto replies) { later.operations = {replies[0].transfer}; }));
   service.scheduler.run_for(1min);
   machine.stop();
   stop_withholding();
-  std::erase_if(withheld,
-                [](const auto& order) { return std::get<Transfer>(order.operations.back()).id != later; });
+  withheld = {later};
   execute_withheld();
   for (const Machine::Backup& backup : {old, with_rent}) {
     twin.restore(backup);
@@ -1161,9 +1163,12 @@ class DamagedFile : public OutboxFaults {
     if (!contents) return true;
     EXPECT_EQ(contents->transfers, std::vector{transfer(3)});
     EXPECT_EQ(contents->next_id, 4U);
-    EXPECT_EQ(contents->state, (OutboxState{{{9, 4}}}));
+    EXPECT_EQ(contents->state, OutboxState{});
+    EXPECT_FALSE(file.has_saved(4, 9).value_or(false));
     bool refused = false;
     for (TransferId id = 1; id <= 3; ++id) {
+      EXPECT_FALSE(file.has_saved(id, 8).value_or(false));
+      refused = refused || !file.has_saved(id, 9).value_or(false);
       const auto found = file.find(key(id));
       EXPECT_EQ(found.value_or(std::vector{transfer(id)}), std::vector{transfer(id)});
       refused = refused || !found;
@@ -1174,6 +1179,31 @@ class DamagedFile : public OutboxFaults {
   std::string older;
   std::string intact;
 };
+
+TEST_F(OutboxFaults, AnOriginIsKeptUntilALaterPaymentIsOldAndHasItsVerdict) {
+  machine.stop();
+  OutboxFile file(machine.path(), service.cluster().ledger_id(), 0);
+  ASSERT_TRUE(file.open());
+  const auto save = [&](TransferId id, Duration after, std::vector<TransferId> forgotten) {
+    ASSERT_TRUE(
+        file.commit({.to_save = {{.id = id, .origin = id}}, .to_forget = forgotten, .running_time = after}));
+  };
+  // They cross the sign of SQLite's numbers.
+  const TransferId first = (TransferId{1} << 63) - 2;
+  const auto kept = [&] {
+    std::string said;
+    for (TransferId id = first; id < first + 6; ++id) said += file.has_saved(id, id).value() ? 'y' : 'n';
+    return said;
+  };
+  save(first, 0s, {first});
+  save(first + 1, 0s, {first + 1});
+  save(first + 2, 0s, {});
+  save(first + 3, OutboxFile::key_lifetime - 1s, {first + 3});
+  EXPECT_EQ(kept(), "yyyynn");
+  save(first + 4, 1s, {});
+  save(first + 5, 1s, {});
+  EXPECT_EQ(kept(), "nyyyyy");
+}
 
 TEST_F(DamagedFile, NoFlippedBitChangesWhatItTells) {
   EXPECT_FALSE(is_refused(intact));

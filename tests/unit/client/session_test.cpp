@@ -21,6 +21,9 @@ struct Opener : Outbox {
     finish_saving = saved;
   }
   void forget(TransferId /*id*/) override {}
+  void has_saved(TransferId /*id*/, Origin /*origin*/, std::function<void(Expected<bool>)> done) override {
+    done(false);
+  }
 
   void ask() {
     const GatewayOrder order{

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/journal_entry.hpp"
 #include "protocol/limits.hpp"
@@ -31,6 +32,14 @@ class NaiveLedger {
     const std::size_t size = journal_.size();
     const bool is_open = order.session == gateway.session && gateway.token != 0;
     is_fenced_ = order.session != no_session && order.session <= gateway.session && !is_open;
+    std::set<Origin> shown{order.after};
+    bool pays = false;
+    for (const Operation& operation : order.operations) {
+      if (!std::holds_alternative<Transfer>(operation)) continue;
+      shown.insert(std::get<Transfer>(operation).origin);
+      pays = true;
+    }
+    if (order.session != no_session && pays && !shown.contains(last_origin(order.gateway))) is_fenced_ = true;
     if (!is_fenced_) raise_floor(order.gateway, order.floor);
     std::vector<OperationResult> results;
     for (const Operation& operation : order.operations) {
@@ -110,7 +119,7 @@ class NaiveLedger {
     if (is_fenced_) return {Outcome::fenced, journal_.size()};
     if (id == 0 || id >= gateway.floor + limits::id_window) return {Outcome::too_early, journal_.size()};
     if (id < gateway.floor || !gateway.verdicts.emplace(id, journal_.size()).second) {
-      return {Outcome::decided_earlier, journal_.size()};
+      return {Outcome::decided_earlier, journal_.size(), last_origin(number)};
     }
     JournalEntry entry{EntryKind::transfer, Outcome::ok, number, id, debit, credit, amount, reference};
     entry.origin = origin;
@@ -148,6 +157,10 @@ class NaiveLedger {
       fields[4] = journal_[position].origin;
     }
     return {Outcome::ok, journal_.size(), fields[static_cast<std::size_t>(query.field)]};
+  }
+
+  Origin last_origin(GatewayId number) const {
+    return perform(number, ReadGateway{GatewayField::last_origin}).value;
   }
 
   OperationResult perform(GatewayId number, const OpenSession& open) {

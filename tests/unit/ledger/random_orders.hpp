@@ -27,6 +27,7 @@ class RandomOrders {
       order.operations.emplace_back(OpenSession{number, random_.next()});
     }
     if (random_.percent(30)) order.session = session - random_.below(2);
+    order.after = order.floor % 3;
     return order;
   }
 
