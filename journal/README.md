@@ -106,7 +106,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W4: Putting the good outbox back destroys it](w4-putting-the-good-outbox-back-destroys-it.md)
 - [W5: An answer is about another payment, or stops being true](w5-an-answer-is-about-another-payment.md)
 - [W6: An answered payment is sent again after `recover`](w6-an-answered-payment-is-sent-again-after-recover.md)
-- [W7: A gateway that is restored with its memory pays twice](w7-a-gateway-restored-with-its-memory.md) (open)
+- [W7: A gateway that is restored with its memory pays twice](w7-a-gateway-restored-with-its-memory.md)
 - [W8: A clock jump makes a gateway forget fresh keys](w8-a-clock-jump-forgets-fresh-keys.md)
 - [W9: `recover` pays a void transfer and its replacement](w9-recover-pays-a-void-transfer-and-its-replacement.md)
 - [W10: `recover` advises trusting a seat whose lock is stale](w10-trusting-a-stale-lock.md)
@@ -124,6 +124,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W22: A recovery makes a good outbox read as behind](w22-a-recovery-makes-a-good-outbox-read-as-behind.md)
 - [W23: A release after `recover` pays a key twice](w23-a-release-after-recover-pays-a-key-twice.md)
 - [W24: A new directory is not synced](w24-a-new-directory-is-not-synced.md)
+- [W25: The library's release pays twice after `recover`](w25-the-librarys-release-is-unchecked.md)
 - [W26: A door's word names a flooder](w26-a-door-names-a-flooder.md)
 - [W27: A withdrawal of images undoes a later upgrade](w27-a-withdrawal-undoes-an-upgrade.md)
 - [W28: Half a key passes for the whole](w28-half-a-key-passes-for-the-whole.md)
@@ -145,7 +146,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [C9: One flipped bit in the outbox ends the gateway](c9-a-damaged-outbox-ends-the-gateway.md)
 - [C10: A lookalike warden key shares a quota](c10-a-lookalike-warden-key-shares-a-quota.md)
 - [C11: A stolen key uses up its gateway's ids](c11-a-stolen-key-uses-up-the-ids.md)
-- [C12: A member works out another's payment](c12-a-member-works-out-anothers-payment.md) (open)
+- [C12: A member works out another's payment](c12-a-member-works-out-anothers-payment.md)
 - [C13: A chunked body trips an assertion in Beast](c13-a-chunked-body-trips-an-assertion.md)
 - [C14: A list of wardens may name a key twice](c14-a-list-of-wardens-repeats-a-key.md)
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)

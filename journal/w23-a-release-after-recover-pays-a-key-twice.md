@@ -6,7 +6,7 @@ as it may from a block that the survivors had only locked. The release was then 
 **Cause.** Only the member's check of its statement stood in the way. Nothing in the outbox led from a release back to what it had replaced.
 
 **Fix.** The outbox keeps that link. `keelhold outbox release` looks up every earlier id of each payment, and refuses one that has a verdict. That one is to be discarded, and its key still gets the verdict.
-A C++ program gets the check from `KeyedTransfers::release()`, and not from `Gateway::release()`, which reads no keys.
+A C++ program that called `Gateway::release()` did not get the check until [W25](w25-the-librarys-release-is-unchecked.md).
 
 **Tests.** `OutboxFaults.AReleaseIsNotReleasedAgain*`. Mutant `gateway-release-unchecked`.
 

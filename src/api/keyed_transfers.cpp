@@ -130,44 +130,6 @@ void KeyedTransfers::follow_release(const Transfer& asked, Time deadline, Gatewa
   });
 }
 
-void KeyedTransfers::release(std::vector<TransferId> ids, Time deadline,
-                             std::function<void(Expected<Replies>)> done) {
-  struct Checks {
-    std::vector<TransferId> ids;
-    std::size_t missing = 0;
-    Expected<> result;
-  };
-  const auto checks = std::make_shared<Checks>(Checks{ids, ids.size() + 1});
-  const auto take = [=, this](const Expected<>& checked) {
-    if (checks->result) checks->result = checked;
-    if (--checks->missing > 0) return;
-    const auto released = checks->result.and_then([&] {
-      return gateway_.release(checks->ids, deadline,
-                              [done](auto replies) { done(Replies{{replies.begin(), replies.end()}}); });
-    });
-    if (!released) done(tl::unexpected(released.error()));
-  };
-  for (const TransferId id : ids) check_never_executed(id, id, deadline, take);
-  take({});
-}
-
-void KeyedTransfers::check_never_executed(TransferId held, TransferId id, Time deadline,
-                                          std::function<void(Expected<>)> done) {
-  outbox_.find(replaced_key(id), [=, this](const Expected<std::vector<Transfer>>& replaced) {
-    if (!replaced) return done(tl::unexpected(replaced.error()));
-    if (replaced->empty()) return done({});
-    const auto take = [=, this, earlier = replaced->front()](const TransferReply& entry) {
-      if (!has_last_word(entry)) return done(failure("run this again: {}", gateway_.trouble()));
-      if (entry.fate == Fate::decided && entry.transfer == earlier) {
-        return done(failure("the payment with id {} has its verdict under its earlier id {}: discard it",
-                            held, earlier.id));
-      }
-      check_never_executed(held, earlier.id, deadline, done);
-    };
-    if (const auto asked = gateway_.look_up(replaced->front().id, deadline, take); !asked) done(asked);
-  });
-}
-
 void KeyedTransfers::retry(const std::vector<Transfer>& saved, const Call& call) {
   if (!std::ranges::equal(call.payments, saved, is_same)) {
     return call.done(

@@ -30,9 +30,6 @@ class KeyedTransfers {
   void look_up(TransferName name, Time deadline, Gateway::OnTransfer done);
   // The same for Gateway::ask_again(). A payment that this outbox has released is never called void.
   void ask_again(TransferName name, const Payment& payment, Time deadline, Gateway::OnTransfer done);
-  // Gateway::release(), unless one of them is the release of a transfer that `recover` has executed after
-  // all. An error means that nothing was released.
-  void release(std::vector<TransferId> ids, Time deadline, std::function<void(Expected<Replies>)> done);
 
  private:
   struct Call {
@@ -49,9 +46,6 @@ class KeyedTransfers {
   void follow(const Transfer& asked, Time deadline, Gateway::OnTransfer done);
   // For a payment whose id is void, or another's.
   void follow_release(const Transfer& asked, Time deadline, Gateway::OnTransfer done);
-  // Goes back through the transfers that the held payment replaced, from the one before `id`.
-  void check_never_executed(TransferId held, TransferId id, Time deadline,
-                            std::function<void(Expected<>)> done);
   void pay(const std::string& key, const Call& call);
   void retry(const std::vector<Transfer>& saved, const Call& call);
 

@@ -1,4 +1,3 @@
-#include "api/keyed_transfers.hpp"
 #include "api/responses.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
@@ -59,24 +58,21 @@ Expected<std::vector<TransferId>> chosen_ids(const OutboxOptions& options, const
 Expected<> decide(PayingGateway& paying, Verb verb, std::span<const TransferId> ids, Duration patience,
                   Output& output) {
   Gateway& gateway = *paying.gateway;
-  KeyedTransfers keyed(gateway, *paying.outbox);
   const bool pays = verb == Verb::release;
   while (!ids.empty()) {
     const auto part = ids.first(std::min(ids.size(), limits::operations_per_request));
     ids = ids.subspan(part.size());
     std::vector<std::string> names;
     for (const TransferId id : part) names.push_back(name_of(gateway.held().at(id)));
-    std::optional<Expected<KeyedTransfers::Replies>> told;
+    std::optional<Expected<std::vector<TransferReply>>> told;
     const Time deadline = paying.client.now() + patience;
-    if (pays) {
-      keyed.release({part.begin(), part.end()}, deadline, [&](auto released) { told = std::move(released); });
-    } else {
-      KEELHOLD_TRY(gateway.discard(
-          part, deadline, [&](auto all) { told = KeyedTransfers::Replies{{all.begin(), all.end()}}; }));
-    }
+    const auto take = [&](const Expected<std::span<const TransferReply>>& replies) {
+      told = replies.map([](auto all) { return std::vector(all.begin(), all.end()); });
+    };
+    KEELHOLD_TRY(pays ? gateway.release(part, deadline, take) : gateway.discard(part, deadline, take));
     paying.client.run_until(gateway, [&] { return told.has_value(); });
     KEELHOLD_TRY(*told);
-    const std::vector<TransferReply>& replies = (*told)->transfers;
+    const std::vector<TransferReply>& replies = **told;
     for (std::size_t index = 0; index < replies.size(); ++index) {
       const TransferReply& reply = replies[index];
       output.say("Id {} is {} as id {}, which is {}.", names[index], pays ? "released" : "given up",

@@ -10,6 +10,11 @@ namespace fs = std::filesystem;
 // Forgetting is not urgent, so it waits for a save to share a sync with, or for this many.
 constexpr std::size_t most_uncommitted_forgets = 1024;
 
+// Like held_key(), for a release's own id: the transfer that it replaced.
+std::string replaced_key(TransferId id) {
+  return fmt::format("replaced by {}", id);
+}
+
 }  // namespace
 
 std::string release_key(TransferId id) {
@@ -18,10 +23,6 @@ std::string release_key(TransferId id) {
 
 std::string held_key(TransferId id) {
   return fmt::format("held as {}", id);
-}
-
-std::string replaced_key(TransferId id) {
-  return fmt::format("replaced by {}", id);
 }
 
 struct SqliteOutbox::Shared {
@@ -76,6 +77,10 @@ void SqliteOutbox::save_releases(std::span<const Transfer> held, std::span<const
     changes_.keys.push_back({replaced_key(releases[index].id), never, {held[index]}});
   }
   save(releases, std::move(saved));
+}
+
+void SqliteOutbox::find_replaced(TransferId id, std::function<void(Expected<std::vector<Transfer>>)> found) {
+  find(replaced_key(id), std::move(found));
 }
 
 void SqliteOutbox::save_state(const OutboxState& state, std::function<void()> saved) {

@@ -10,8 +10,6 @@ namespace keelhold {
 // looked up for ever.
 std::string release_key(TransferId id);
 std::string held_key(TransferId id);
-// The same for a release's own id: the transfer that it replaced.
-std::string replaced_key(TransferId id);
 
 // An outbox in one SQLite file, which no other process can open meanwhile. Saves that arrive during one
 // commit share the next. A commit that fails, as on a full disk, halts the runtime. One that meets damage
@@ -36,6 +34,7 @@ class SqliteOutbox final : public Outbox {
   void save(std::span<const Transfer> transfers, std::function<void()> saved) override;
   void save_releases(std::span<const Transfer> held, std::span<const Transfer> releases,
                      std::function<void()> saved) override;
+  void find_replaced(TransferId id, std::function<void(Expected<std::vector<Transfer>>)> found) override;
   void save_state(const OutboxState& state, std::function<void()> saved) override;
   void forget(TransferId id) override;
   void has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) override;

@@ -56,7 +56,9 @@ class GatewayFaults::Process final : DoorLinks, Outbox {
     if (random.percent(50)) return void(post(key));
     runtime_.wake();
     const bool pays = random.percent(70);
-    const auto done = [this, key](auto all) { tell(key, all.front()); };
+    const auto done = [this, key](const Expected<std::span<const TransferReply>>& all) {
+      tell(key, all.value().front());
+    };
     saving_.push_back(key);
     if (!(pays ? gateway_.release({&held.id, 1}, never, done) : gateway_.discard({&held.id, 1}, never, done)))
       return saving_.pop_back();

@@ -99,16 +99,38 @@ void Gateway::resolve_held() {
   ask({ReadGateway{GatewayField::session_token}, std::move(on_result), always});
 }
 
-Expected<> Gateway::release(std::span<const TransferId> ids, Time deadline, OnTransfers done) {
-  return replace_held(ids, /*pays=*/true, deadline, std::move(done));
+Expected<> Gateway::release(std::span<const TransferId> ids, Time deadline, OnReleased done) {
+  struct Checks {
+    std::vector<Transfer> replaced;
+    std::size_t missing = 0;
+    Expected<> result;
+  };
+  auto taken = take_held(ids);
+  KEELHOLD_TRY(taken);
+  const auto checks = std::make_shared<Checks>(Checks{std::move(*taken), ids.size()});
+  const auto take = [=, this](const Expected<>& checked) {
+    if (checks->result) checks->result = checked;
+    if (--checks->missing > 0) return;
+    if (checks->result) checks->result = check_can_pay(checks->replaced.size());
+    if (checks->result) return replace(checks->replaced, /*pays=*/true, deadline, done);
+    for (const Transfer& transfer : checks->replaced) {
+      released_.erase(transfer.id);
+      held_.emplace(transfer.id, transfer);
+    }
+    done(tl::unexpected(checks->result.error()));
+  };
+  for (const Transfer& held : checks->replaced) check_never_executed(held.id, held.id, deadline, take);
+  return {};
 }
 
 Expected<> Gateway::discard(std::span<const TransferId> ids, Time deadline, OnTransfers done) {
-  return replace_held(ids, /*pays=*/false, deadline, std::move(done));
+  const auto taken = take_held(ids);
+  KEELHOLD_TRY(taken);
+  replace(*taken, /*pays=*/false, deadline, std::move(done));
+  return {};
 }
 
-Expected<> Gateway::replace_held(std::span<const TransferId> ids, bool pays, Time deadline,
-                                 OnTransfers done) {
+Expected<std::vector<Transfer>> Gateway::take_held(std::span<const TransferId> ids) {
   KEELHOLD_TRY(check_can_pay(ids.size()));
   std::set<TransferId> chosen;
   for (const TransferId id : ids) {
@@ -116,14 +138,34 @@ Expected<> Gateway::replace_held(std::span<const TransferId> ids, bool pays, Tim
       return failure("gateway {} holds back no payment with id {}", id_, id);
   }
   released_.merge(chosen);
-  std::vector<Transfer> replaced;
+  std::vector<Transfer> taken;
+  for (const TransferId id : ids) taken.push_back(held_.extract(id).mapped());
+  return taken;
+}
+
+void Gateway::check_never_executed(TransferId held, TransferId id, Time deadline,
+                                   std::function<void(Expected<>)> done) {
+  outbox_.find_replaced(id, [=, this](const Expected<std::vector<Transfer>>& replaced) {
+    if (!replaced) return done(tl::unexpected(replaced.error()));
+    if (replaced->empty()) return done({});
+    const auto take = [=, this, earlier = replaced->front()](const TransferReply& entry) {
+      if (entry.fate == Fate::unknown || entry.fate == Fate::unused)
+        return done(failure("run this again: {}", trouble()));
+      if (entry.fate == Fate::decided && entry.transfer == earlier) {
+        return done(failure("the payment with id {} has its verdict under its earlier id {}: discard it",
+                            held, earlier.id));
+      }
+      check_never_executed(held, earlier.id, deadline, done);
+    };
+    if (const auto asked = look_up(replaced->front().id, deadline, take); !asked) done(asked);
+  });
+}
+
+void Gateway::replace(std::span<const Transfer> replaced, bool pays, Time deadline, OnTransfers done) {
   std::vector<Payment> payments;
-  for (const TransferId id : ids) {
-    const Transfer& old = replaced.emplace_back(held_.extract(id).mapped());
+  for (const Transfer& old : replaced)
     payments.push_back({old.debit, old.credit, pays ? old.amount : 0, old.reference});
-  }
   take_in(payments, replaced, {}, deadline, std::move(done), {});
-  return {};
 }
 
 void Gateway::hold_again(const Transfer& transfer, Time deadline, OnTransfer done) {

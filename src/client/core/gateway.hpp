@@ -24,6 +24,7 @@ class Gateway final : public DoorLogic {
  public:
   using OnTransfer = std::function<void(TransferReply)>;
   using OnTransfers = std::function<void(std::span<const TransferReply>)>;
+  using OnReleased = std::function<void(Expected<std::span<const TransferReply>>)>;
   using OnSaved = std::function<void(TransferId first_id)>;
   // Nothing if the deadline passed.
   using OnAccount = std::function<void(std::optional<AccountReply>)>;
@@ -67,8 +68,10 @@ class Gateway final : public DoorLogic {
   // their ids to another program. The ids are spent, so they block nothing. They stay in the outbox until
   // they are released or discarded.
   const std::map<TransferId, Transfer>& held() const { return held_; }
-  // Pays them under new ids, as one call of transfer().
-  Expected<> release(std::span<const TransferId> ids, Time deadline, OnTransfers done);
+  // Pays them under new ids, as one call of transfer(). If one of them is itself a release, `recover` may
+  // have executed what it replaced. Unless that is ruled out, `done` gets an error, and all of them stay
+  // held.
+  Expected<> release(std::span<const TransferId> ids, Time deadline, OnReleased done);
   // Releases them with the amount 0. Only the verdict on that keeps every copy of the outbox from paying
   // them.
   Expected<> discard(std::span<const TransferId> ids, Time deadline, OnTransfers done);
@@ -146,7 +149,11 @@ class Gateway final : public DoorLogic {
   void on_session_settled(const Attested& attested);
   void resolve_held();
   Expected<> check_can_pay(std::size_t payments) const;
-  Expected<> replace_held(std::span<const TransferId> ids, bool pays, Time deadline, OnTransfers done);
+  Expected<std::vector<Transfer>> take_held(std::span<const TransferId> ids);
+  // Goes back through the transfers that the held payment replaced, from the one before `id`.
+  void check_never_executed(TransferId held, TransferId id, Time deadline,
+                            std::function<void(Expected<>)> done);
+  void replace(std::span<const Transfer> replaced, bool pays, Time deadline, OnTransfers done);
   void take_in(std::span<const Payment> payments, std::span<const Transfer> replaced, std::string_view key,
                Time deadline, OnTransfers done, OnSaved saved);
   void on_saved(const std::shared_ptr<Batch>& batch, Time deadline, const OnSaved& saved);

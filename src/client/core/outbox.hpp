@@ -39,11 +39,16 @@ class Outbox {
   // Calls `saved` on the gateway's thread, perhaps at once, when a crash can no longer lose the transfers.
   // Saves finish in order. One that fails never finishes. To save a transfer that is kept changes nothing.
   virtual void save(std::span<const Transfer> transfers, std::function<void()> saved) = 0;
-  // Like save(), but each of `releases` takes the place of one of `held`. No crash leaves both.
+  // Like save(), but each of `releases` takes the place of one of `held`. No crash leaves both. An outbox
+  // that may meet `recover` must override this and find_replaced().
   virtual void save_releases(std::span<const Transfer> held, std::span<const Transfer> releases,
                              std::function<void()> saved) {
     for (const Transfer& transfer : held) forget(transfer.id);
     save(releases, std::move(saved));
+  }
+  // The held transfer whose place the one with this id took, if any. An error if that cannot be told now.
+  virtual void find_replaced(TransferId /*id*/, std::function<void(Expected<std::vector<Transfer>>)> found) {
+    found({});
   }
   // Like save(), and in one order with it.
   virtual void save_state(const OutboxState& state, std::function<void()> saved) = 0;

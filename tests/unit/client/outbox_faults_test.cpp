@@ -108,10 +108,9 @@ class Machine {
 
   Expected<> release(TransferId id) {
     const auto result = std::make_shared<Expected<>>();
-    process->runtime.wake();
-    keyed_->release({id}, never, [result](const auto& replies) {
+    KEELHOLD_TRY((*process)->release({&id, 1}, never, [result](const auto& replies) {
       if (!replies) *result = tl::unexpected(replies.error());
-    });
+    }));
     service_.scheduler.run_for(1s);
     return *result;
   }
@@ -1039,9 +1038,10 @@ TEST_F(OutboxFaults, ClosingTheOutboxDuringAReleaseLosesNoPayment) {
   leave_unsent(machine, "rent");
   admit(old_key);
   machine.start();
-  // The first one's commit is under way, so the release waits for the next.
-  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
+  // The payment's commit is under way when the release has passed its check, so that waits for the next.
   ASSERT_TRUE((*machine.process)->release(std::array<TransferId, 1>{1}, never, [](auto /*replies*/) {}));
+  ASSERT_TRUE((*machine.process)->transfer(std::array{Payment{0, 1, 1}}, never, [](auto /*replies*/) {}));
+  ASSERT_TRUE(service.scheduler.run_until([&] { return (*machine.process)->next_id() == 4; }, 1s));
   machine.start();
   EXPECT_EQ((*machine.process)->held().size(), 1U) << "it is listed even if nobody retries it";
   EXPECT_EQ(machine.post("rent"), "held");
