@@ -27,4 +27,4 @@ Mutants `ledger-order-need-not-follow`, `ledger-copy-is-fenced`, `gateway-origin
 
 **Cost.** An order is 8 bytes longer. Entries are unchanged. The outbox's format changes: it keeps 16 bytes for each transfer and a row for each commit, for 30 days of running time.
 A `recover` that loses more than that of a gateway's payments leaves its outbox behind. A payment that arrives while another is in flight waits for that one's answer, so one gateway carries at most 1,024 transfers in each round trip.
-MEASURED
+
