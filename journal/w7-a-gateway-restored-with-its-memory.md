@@ -23,8 +23,12 @@ The time also goes into each nonce, or a restored process would repeat a read ex
 
 **Tests.** [The model](../spec/README.md#a-gateways-keys) came first, and fails without each of the three rules. `RestoredMachine.*` restore a forked process.
 `test_a_gateway_is_restored_with_its_memory` and the simulator's careless member pay under a running gateway's session behind its back, which is all that the ledger sees of a restore.
+By hand, we also wrote a real gateway's memory and outbox back through `/proc`. Before the fix it paid the key twice. After it, it said `unknown` and then `outbox-unsafe` in one try, and gave no answer in two.
+That method does not restore what the kernel knows of the threads, which probably explains those two.
 Mutants `ledger-order-need-not-follow`, `ledger-copy-is-fenced`, `gateway-origin-*`, `gateway-orders-overtake`, `gateway-nonce-repeats`, `gateway-copy-not-followed` and `outbox-origins-*`.
 
 **Cost.** An order is 8 bytes longer. Entries are unchanged. The outbox's format changes: it keeps 16 bytes for each transfer and a row for each commit, for 30 days of running time.
 A `recover` that loses more than that of a gateway's payments leaves its outbox behind. A payment that arrives while another is in flight waits for that one's answer, so one gateway carries at most 1,024 transfers in each round trip.
+On a busy machine, with eight callers, one gateway carried 23,000 to 39,000 transfers a second in batches of 1,000, against 42,000 to 48,000 before. The median of single payments was 25 to 39 ms, against 24 to 26.
+That is from six runs and three, and other work disturbed them. `bench` keeps no outbox, so its gateways still have many orders in flight, and its figures do not show this cost.
 

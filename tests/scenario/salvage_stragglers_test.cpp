@@ -41,12 +41,14 @@ TEST_F(Salvages, TransfersThatTheOnlySurvivorHeldOutsideAnyBlockAreListedAndNotP
 
 TEST_F(Salvages, ATransferOutsideAnyBlockIsListedWhateverItsSession) {
   begin();
+  Origin last_origin = 0;
   const auto settle = [&](SessionNumber session, const Operation& operation) {
-    return settle_at_seat_0(order_in(session, operation));
+    return settle_at_seat_0(order_in(session, operation, last_origin));
   };
   const SessionNumber first = ended_session + 2;  // the idle gateway has opened one
   ASSERT_EQ(settle(ended_session, OpenSession{first, 7}), Outcome::ok);
   ASSERT_EQ(settle(first, Transfer{.id = 1, .debit = 1, .credit = 3, .amount = 1, .origin = 5}), Outcome::ok);
+  last_origin = 5;
   ASSERT_EQ(settle(ended_session, OpenSession{first + 1, 8}), Outcome::ok);
   stage().run_for(50ms);
   drop([](Seat, Seat to, const PeerMessage& message) { return to == 3 && !is<SharedBatch>(message); });

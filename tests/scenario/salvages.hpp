@@ -71,9 +71,10 @@ class Salvages : public Scenario {
     return stage().keys.request(1, {Transfer{id, 1, 3, amount}}, id);
   }
 
-  GatewayRequest order_in(SessionNumber session, const Operation& operation) {
+  GatewayRequest order_in(SessionNumber session, const Operation& operation, Origin after = 0) {
     GatewayRequest request = stage().keys.request(1, {operation});
     request.order.session = session;
+    request.order.after = after;
     request.signature = stage().cluster().sign(TestCluster::gateway_key(1), digest_of(request.order));
     return request;
   }

@@ -11,6 +11,7 @@ struct OriginLink {
   static constexpr std::string_view domain = "keelhold/origin";
 
   Digest before{};
+  u64 token = 0;  // the session's, which doubles the bits that a stranger would have to guess
   Transfer transfer;
   Bytes purpose;
   Time time;  // tells two copies' equal payments apart if they have no keys
@@ -37,13 +38,13 @@ GatewaySession::GatewaySession(const Digest& cluster, GatewayId gateway, const P
 
 void GatewaySession::start(OutboxState state) {
   state_ = std::move(state);
-  if (outbox_.is_durable()) chain_ = sha256({draw_nonce(runtime_)});
+  if (outbox_.is_durable()) chain_ = sha256({encode(runtime_.random())});
   has_question_ = true;
 }
 
 Origin GatewaySession::next_origin(const Transfer& transfer, ByteView purpose) {
   if (!outbox_.is_durable()) return 0;
-  chain_ = digest_of(OriginLink{chain_, transfer, {purpose.begin(), purpose.end()}, runtime_.now()});
+  chain_ = digest_of(OriginLink{chain_, token_, transfer, {purpose.begin(), purpose.end()}, runtime_.now()});
   return std::max<Origin>(std::bit_cast<std::array<u64, 4>>(chain_)[0], 1);
 }
 
