@@ -413,6 +413,9 @@ TEST_F(OutboxFaults, AnOrderThatWasUnderWayAtARestoreCannotPayAKeyAgain) {
   withhold_payments();
   EXPECT_EQ(machine.post("water", 1), "unknown");
   leave_unsent(machine, "rent");
+  // The gateway itself waits for the first order's answer, unless a crash makes it send both together.
+  withheld.push_back(withheld.at(0));
+  withheld.back().operations = {machine.told.transfer};
   machine.restore(backup);
   machine.start();
   EXPECT_EQ(machine.post("rent"), "settled");
