@@ -171,7 +171,7 @@ paths:
   /v1/health:
     get:
       operationId: health
-      summary: Have the cluster execute a read
+      summary: Have the cluster execute a read, and check that this gateway may still pay
       responses:
         "200":
           description: It did.
@@ -210,7 +210,7 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      description: New for each payment, and the same for every retry of it. It is remembered for 30 days, and for ever if its payment is held back.
+      description: New for each payment, and the same for every retry of it. It is remembered for 30 days, and for ever if its payment is held back. Every character counts, quotation marks too.
       schema: { type: string, pattern: "^[!-~]{1,255}$" }
     Gateway:
       name: Keelhold-Gateway
@@ -343,8 +343,8 @@ components:
     Unknown:
       description: >
         `unknown`: it may have settled, or yet settle. `held`: nothing has moved under this id, though another
-        copy of the outbox may have paid it. It was taken in before the gateway was admitted anew or the cluster was
-        recovered, or another program spent its id. It waits for `keelhold outbox release` or `discard`.
+        copy of the outbox may have paid it. It was taken in before the gateway learned that it was admitted anew or that
+        the cluster was recovered, or another program spent its id. It waits for `keelhold outbox release` or `discard`.
       type: object
       additionalProperties: false
       required: [id, status, detail]

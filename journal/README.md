@@ -134,6 +134,11 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W32: A revocation fails the audit of a true journal](w32-a-revocation-fails-the-audit.md)
 - [W33: `recover` on an early backup repeats old findings](w33-an-early-backup-repeats-old-findings.md)
 - [W34: Two `recover --into` could work in one directory](w34-two-recoveries-in-one-directory.md)
+- [W35: A held batch executes out of order](w35-a-held-batch-executes-out-of-order.md)
+- [W36: A restart makes a damaged outbox pay again, which spoils the good copy](w36-a-restart-forgets-damage.md)
+- [W37: A key in quotation marks is taken for the key without them](w37-a-key-in-quotes-is-another-key.md)
+- [W38: A look-up calls a payment discarded although it was paid](w38-a-paid-key-is-called-discarded.md)
+- [W39: Asking about an id that was skipped makes a payment](w39-asking-about-a-skipped-id-pays.md)
 - [W50: A checkpoint can follow a segment that was not written](w50-a-checkpoint-follows-a-failed-segment.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
@@ -206,6 +211,11 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G12: A newer header spoils the proof that is on its way](g12-a-newer-header-spoils-the-proof.md)
 - [G13: A look-up behind sixteen stuck ones is never tried again](g13-an-overtaken-look-up-is-never-retried.md)
 - [G14: A member claims another's key, and gets it throttled](g14-a-member-claims-anothers-key.md)
+- [G15: Damage that the first commit meets stops every look-up](g15-damage-at-the-start-stops-look-ups.md)
+- [G16: An idle gateway does not notice that its session has ended](g16-an-idle-gateway-misses-the-end-of-its-session.md)
+- [G17: The TypeScript client gets no answer if its patience is very long](g17-long-patience-gets-no-answer.md)
+- [G18: Look-ups lapse before their caller comes back](g18-look-ups-lapse-before-the-retry.md)
+- [G19: A bad sector beyond the end of its log keeps the outbox from opening](g19-a-bad-sector-beyond-the-log.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

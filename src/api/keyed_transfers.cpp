@@ -73,8 +73,21 @@ bool KeyedTransfers::is_held(TransferName name) const {
   return held != gateway_.held().end() && held->second.origin == name.origin;
 }
 
+Gateway::OnTransfer KeyedTransfers::checking_discard(const TransferReply& unknown, Time deadline,
+                                                     Gateway::OnTransfer done) {
+  return [=, this](const TransferReply& reply) {
+    if (!is_discard(reply)) return done(reply);
+    // An outbox that is behind may lack the earlier ids, whether or not it has noticed.
+    if (gateway_.refusal() || reply.transfer.id >= gateway_.next_id()) return done(unknown);
+    gateway_.find_earlier_verdict(reply.transfer.id, deadline, [=](const auto& earlier) {
+      done(earlier ? earlier->value_or(reply) : unknown);
+    });
+  };
+}
+
 void KeyedTransfers::look_up(TransferName name, Time deadline, Gateway::OnTransfer done) {
   const TransferReply unknown{{.id = name.id, .origin = name.origin}};
+  done = checking_discard(unknown, deadline, std::move(done));
   const auto take = [=, this](const TransferReply& entry) {
     if (name.origin == 0 || (entry.fate == Fate::decided && entry.transfer.origin == name.origin))
       return done(entry);
@@ -100,6 +113,7 @@ void KeyedTransfers::ask_again(TransferName name, const Payment& payment, Time d
       done(reply.fate != Fate::decided || is_same(meant, reply.transfer) ? reply : reply_to(asked, reply));
     });
   }
+  done = checking_discard({asked}, deadline, std::move(done));
   const auto take = [=, this](const TransferReply& reply) {
     if (reply.fate != Fate::void_id && reply.fate != Fate::id_conflict) return done(reply);
     outbox_.find(held_key(name.id), [=, this](const Expected<std::vector<Transfer>>& released) {

@@ -42,6 +42,9 @@ class KeyedTransfers {
   void end_turn(const std::string& key);
   Problem why_refused(const Error& error) const;
   bool is_held(TransferName name) const;
+  // For a question that began at a later id than the payment's first. `discarded` says that its key has moved
+  // nothing, but an earlier id may have executed.
+  Gateway::OnTransfer checking_discard(const TransferReply& unknown, Time deadline, Gateway::OnTransfer done);
   // The reply is about that very payment. A released one is followed to its new id.
   void follow(const Transfer& asked, Time deadline, Gateway::OnTransfer done);
   // For a payment whose id is void, or another's.

@@ -85,9 +85,7 @@ OrProblem<json> read_json(const HttpRequest& request) {
 }
 
 OrProblem<std::string> read_key(const HttpRequest& request) {
-  std::string_view key = request.header("idempotency-key");
-  // The IETF's draft quotes it, and payment APIs do not.
-  if (key.size() >= 2 && key.starts_with('"') && key.ends_with('"')) key = key.substr(1, key.size() - 2);
+  const std::string_view key = request.header("idempotency-key");
   if (!key.empty() && key.size() <= most_key_bytes && is_one_word(key)) return std::string(key);
   return problem(
       problems::bad_key,

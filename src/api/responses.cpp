@@ -43,8 +43,8 @@ Json to_json(const TransferReply& reply, std::string_view trouble) {
   } else {
     json["detail"] =
         "Nothing has moved under this id, but if the outbox was ever copied, another copy may have paid it. "
-        "It was taken in before the gateway was admitted anew or the cluster was recovered, or another "
-        "program spent its id. "
+        "It was taken in before the gateway learned that it was admitted anew or that the cluster was "
+        "recovered, or another program spent its id. "
         "It waits for `keelhold outbox release` or `discard`. Do not use a new key meanwhile.";
   }
   return json;

@@ -225,14 +225,14 @@ void Service::read_account(const Call& call, std::size_t lines, Position from,
 }
 
 void Service::get_health(const Call& call) {
-  if (const auto refused = gateway_.refusal())
-    return call.respond(
-        refusal({problems::outbox_unsafe, fmt::format("Payments are refused, since {}.", refused->message)}));
   const auto done = [this, respond = call.respond](const std::optional<AttestedHeader>& attested) {
+    if (const auto refused = gateway_.refusal())
+      return respond(refusal(
+          {problems::outbox_unsafe, fmt::format("Payments are refused, since {}.", refused->message)}));
     if (!attested || !gateway_.is_started()) return respond(no_answer());
     respond(health_response(settings_.cluster, settings_.gateway, attested->header, gateway_.unsettled()));
   };
-  if (!gateway_.fresh_header(call.deadline, done)) call.respond(no_answer());
+  if (gateway_.refusal() || !gateway_.fresh_header(call.deadline, done)) done(std::nullopt);
 }
 
 void Service::get_metrics(const Call& call) {

@@ -37,7 +37,8 @@ Expected<> start(PayingGateway& paying, Time deadline, Output& output) {
   return {};
 }
 
-Expected<std::vector<TransferId>> chosen_ids(const OutboxOptions& options, const Gateway& gateway) {
+Expected<std::vector<TransferId>> chosen_ids(const OutboxOptions& options, PayingGateway& paying) {
+  Gateway& gateway = *paying.gateway;
   std::set<TransferId> ids;
   for (const std::string& word : options.ids) {
     const auto held = gateway.held().find(parse_transfer_name(word).value_or(TransferName{}).id);
@@ -51,10 +52,13 @@ Expected<std::vector<TransferId>> chosen_ids(const OutboxOptions& options, const
   if (options.all) {
     for (const auto& [id, transfer] : gateway.held()) ids.insert(id);
   }
-  return std::vector(ids.begin(), ids.end());
+  std::optional<Expected<std::vector<TransferId>>> sorted;
+  paying.outbox->sort_by_first_id({ids.begin(), ids.end()}, [&](auto result) { sorted = std::move(result); });
+  paying.client.run_until(gateway, [&] { return sorted.has_value(); });
+  return *sorted;
 }
 
-// In the order of their ids, which is that of their batches. So each request waits for the one before.
+// In the given order, which is that of their batches. So each request waits for the one before.
 Expected<> decide(PayingGateway& paying, Verb verb, std::span<const TransferId> ids, Duration patience,
                   Output& output) {
   Gateway& gateway = *paying.gateway;
@@ -111,7 +115,7 @@ Expected<> run(const OutboxOptions& options, Verb verb, Output& output) {
   const Time deadline = (*paying)->client.now() + options.timeout();
   KEELHOLD_TRY(start(**paying, deadline, output));
 
-  const auto ids = chosen_ids(options, gateway);
+  const auto ids = chosen_ids(options, **paying);
   KEELHOLD_TRY(ids);
   KEELHOLD_TRY(decide(**paying, verb, *ids, options.timeout(), output));
   list_held(gateway, output);

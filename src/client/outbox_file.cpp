@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/hash.hpp"
+#include "io/cluster_files.hpp"
 #include "io/descriptor.hpp"
 
 namespace keelhold {
@@ -38,6 +39,8 @@ constexpr std::array<u8, 2> wal_mode{2, 2};
 
 // SQLite's files are made for its pages, and take no more than the largest at once.
 constexpr sqlite3_int64 longest_write = 1 << 16;
+// Of the kernel's cache, which reads and writes no less at once.
+constexpr sqlite3_int64 cache_page_bytes = 1 << 12;
 
 struct Bucket {
   u32 number = 0;
@@ -138,8 +141,32 @@ Expected<OutboxContents> OutboxFile::open() {
   KEELHOLD_TRY(newest);
   if (total != record_.total || (newest->empty() ? 0 : newest->front().checksum) != record_.newest_origins)
     return damaged("rows are missing, or out of date");
+  if (::access(damage_note().c_str(), F_OK) == 0 || errno != ENOENT) {
+    KEELHOLD_TRY(check_everything());
+    ::unlink(damage_note().c_str());
+  }
+  // Or the log would grow into the bad sector, and every commit would fail there.
+  if (has_unreadable_log_) KEELHOLD_TRY(execute("PRAGMA wal_checkpoint(TRUNCATE)"));
   has_failed_ = false;
   return contents;
+}
+
+// All that opening leaves to later reads and commits.
+Expected<> OutboxFile::check_everything() {
+  KEELHOLD_TRY(run("PRAGMA integrity_check(1)", 0, {}, [this](sqlite3_stmt* row) -> Expected<> {
+    const bool has_read_failed = errno == EIO;
+    const auto* said = reinterpret_cast<const char*>(sqlite3_column_text(row, 0));
+    if (said != nullptr && std::string_view(said) == "ok") return {};
+    if (has_read_failed) return failure("outbox {}: a read failed. Check its disk", path_.string());
+    return damaged("its pages do not fit together");
+  }));
+  for (u32 bucket = 0; bucket < bucket_count; ++bucket) KEELHOLD_TRY(read_bucket(bucket));
+  return run("SELECT rowid, record FROM origins", 0, {}, [this](sqlite3_stmt* statement) -> Expected<> {
+    const auto row = unseal<Origins>(statement);
+    const auto rowid = static_cast<u64>(sqlite3_column_int64(statement, 0));
+    if (row && !row->first.saved.empty() && rowid == rowid_of_origins(row->first.saved.front().id)) return {};
+    return damaged("a row of origins is wrong");
+  });
 }
 
 // Through SQLite's own descriptor, since closing another would drop this process's locks.
@@ -168,6 +195,9 @@ Expected<> OutboxFile::check_header() {
 
 // A commit whose sync failed can still be read, but no later sync writes it. A power cut would then end the
 // log there, and take every later commit with it.
+//
+// A page that cannot be read is not in the cache, so it is no such commit. It may lie beyond the log's end.
+// If it does not, SQLite's own read fails.
 Expected<> OutboxFile::write_log_again() {
   const char* name = sqlite3_filename_wal(sqlite3_db_filename(handle_, "main"));
   if (::access(name, F_OK) != 0 && errno == ENOENT) return {};
@@ -178,10 +208,20 @@ Expected<> OutboxFile::write_log_again() {
   sqlite3_int64 size = 0;
   if (status == SQLITE_OK) status = log->pMethods->xFileSize(log, &size);
   Bytes part(longest_write);
+  const auto write_again = [&](sqlite3_int64 at, sqlite3_int64 most) {
+    const auto count = static_cast<int>(std::min(size - at, most));
+    if (log->pMethods->xRead(log, part.data(), count, at) != SQLITE_OK) return false;
+    status = log->pMethods->xWrite(log, part.data(), count, at);
+    return true;
+  };
   for (sqlite3_int64 at = 0; status == SQLITE_OK && at < size; at += longest_write) {
-    const auto count = static_cast<int>(std::min(size - at, longest_write));
-    status = log->pMethods->xRead(log, part.data(), count, at);
-    if (status == SQLITE_OK) status = log->pMethods->xWrite(log, part.data(), count, at);
+    if (write_again(at, longest_write)) continue;
+    const sqlite3_int64 end = std::min(size, at + longest_write);
+    for (sqlite3_int64 page = at; status == SQLITE_OK && page < end; page += cache_page_bytes) {
+      if (write_again(page, cache_page_bytes)) continue;
+      if (errno != EIO) status = SQLITE_IOERR_READ;
+      has_unreadable_log_ = true;
+    }
   }
   if (status == SQLITE_OK) status = log->pMethods->xSync(log, SQLITE_SYNC_FULL);
   if (log->pMethods != nullptr) log->pMethods->xClose(log);
@@ -403,7 +443,10 @@ tl::unexpected<Error> OutboxFile::last_error() {
 }
 
 tl::unexpected<Error> OutboxFile::damaged(std::string_view how) {
+  const bool is_first = !damage_;
   damage_ = Error{fmt::format("outbox {} is damaged ({}). {}", path_.string(), how, without_a_good_outbox)};
+  if (is_first && !store_file(damage_note(), {}, Readers::owner))
+    damage_->message += ". The damage could not be noted on the disk, so do not start this outbox again";
   return tl::unexpected(*damage_);
 }
 

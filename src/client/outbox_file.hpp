@@ -18,6 +18,9 @@ namespace keelhold {
 // are hashed into buckets with a sum each, and one record has the total of those sums and of the other rows.
 // Opening checks that total; looking for a key checks the key's whole bucket.
 //
+// Damage that is found is noted in a `.damaged` file. While that is there, opening checks everything, so a
+// restart does not forget the damage, and an intact file is not blamed for it.
+//
 // SQLite lays any `-wal` file that it finds over the database, even another's. So closing takes the file out
 // of WAL mode, and a log that is found beside such a file is set aside.
 //
@@ -95,6 +98,8 @@ class OutboxFile {
   Expected<> check_header();
   Expected<> write_log_again();
   Expected<> create_or_check_schema();
+  Expected<> check_everything();
+  std::filesystem::path damage_note() const { return path_.string() + ".damaged"; }
   Expected<> write(const Changes& changes);
   Expected<> write_record();
   Expected<std::vector<Row<Keyed>>> read_bucket(u32 bucket);
@@ -126,6 +131,7 @@ class OutboxFile {
   std::map<const char*, sqlite3_stmt*> statements_;  // by the literal that each was prepared from
   std::optional<Error> damage_;
   bool has_failed_ = false;
+  bool has_unreadable_log_ = false;
 };
 
 }  // namespace keelhold

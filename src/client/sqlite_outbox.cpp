@@ -136,6 +136,26 @@ void SqliteOutbox::find(std::string key, std::function<void(Expected<std::vector
       std::move(found));
 }
 
+void SqliteOutbox::sort_by_first_id(std::vector<TransferId> ids,
+                                    std::function<void(Expected<std::vector<TransferId>>)> done) {
+  with_file(
+      [ids = std::move(ids)](OutboxFile& file) -> Expected<std::vector<TransferId>> {
+        std::map<TransferId, TransferId> first_ids;
+        for (const TransferId id : ids) {
+          for (TransferId& first = first_ids[id] = id;;) {
+            const auto replaced = file.find(replaced_key(first));
+            KEELHOLD_TRY(replaced);
+            if (replaced->empty()) break;
+            first = replaced->front().id;
+          }
+        }
+        std::vector<TransferId> sorted = ids;
+        std::ranges::sort(sorted, {}, [&](TransferId id) { return first_ids.at(id); });
+        return sorted;
+      },
+      std::move(done));
+}
+
 void SqliteOutbox::has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) {
   with_file([=](OutboxFile& file) { return file.has_saved(id, origin); }, std::move(done));
 }

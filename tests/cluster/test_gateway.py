@@ -27,7 +27,7 @@ def test_transfers_batches_and_look_ups(cluster, new_gateway):
     first = gateway.pay("rent", 0, 1, 250, reference="May's rent")
     assert first.body == {"id": "1", "status": "settled", **payment(0, 1, 250), "reference": "May's rent", "position": "0"}
     assert "Idempotent-Replayed" not in first.headers
-    again = gateway.pay('"rent"', 0, 1, 250, reference="May's rent")
+    again = gateway.pay("rent", 0, 1, 250, reference="May's rent")
     assert (again.body, again.headers["Idempotent-Replayed"]) == (first.body, "true")
     assert gateway.get("/v1/transfers/1").body == first.body
     for other in ({"reference": "June's rent"}, {}):

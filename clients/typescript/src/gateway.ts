@@ -53,7 +53,7 @@ export class ProblemError extends Error {
 
 export interface GatewayOptions {
   token?: string;
-  /** How long a call keeps retrying. The default is a minute. */
+  /** How long a call keeps retrying. The default is a minute, and Infinity is allowed. */
   patienceMs?: number;
 }
 
@@ -64,11 +64,15 @@ interface Reply {
 
 const FIRST_PAUSE_MS = 50;
 const LONGEST_PAUSE_MS = 2000;
+// setTimeout() takes anything longer for 1 ms.
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const LINES_PER_PAGE = 200;
 const BIG_FIELDS = new Set(["id", "debit", "credit", "amount", "position", "account", "balance"]);
 
 export class Gateway {
-  constructor(private readonly url = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {}
+  constructor(private readonly url = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {
+    if (Number.isNaN(options.patienceMs)) throw new TypeError("patienceMs must be a number of milliseconds.");
+  }
 
   /**
    * Pays at most once for each `key`. Store the key and the gateway's number with the order before calling,
@@ -169,7 +173,7 @@ function isHeld(body: any): boolean {
 /** Throws a ProblemError only for the gateway's own word. What a proxy says tells nothing about a payment. */
 async function exchange(url: URL, request: RequestInit, timeoutMs: number): Promise<Reply> {
   const abort = new AbortController();
-  const timer = setTimeout(() => abort.abort(), Math.max(timeoutMs, 1));
+  const timer = setTimeout(() => abort.abort(), Math.min(Math.max(timeoutMs, 1), LONGEST_TIMER_MS));
   const [response, text] = await fetch(url, { ...request, signal: abort.signal })
     .then(async (head) => [head, await head.text()] as const)
     .finally(() => clearTimeout(timer));

@@ -52,6 +52,21 @@ test("when its patience ends the outcome is unknown, and nothing is thrown", asy
   assert.deepEqual(outcomes.map((outcome) => outcome.status), ["unknown", "unknown"]);
 });
 
+test("patience beyond the longest timer aborts no attempt", async () => {
+  // An abort is only noted, since a call with such patience would otherwise never end.
+  const realFetch = globalThis.fetch;
+  const aborted = [];
+  globalThis.fetch = async (url, { signal, ...request }) => {
+    await new Promise((resume) => setTimeout(resume, 20));
+    aborted.push(signal.aborted);
+    return realFetch(url, request);
+  };
+  for (const patienceMs of [2 ** 32, Infinity]) await against([settled], pay, patienceMs);
+  globalThis.fetch = realFetch;
+  assert.deepEqual(aborted, [false, false]);
+  assert.throws(() => new Gateway(undefined, { patienceMs: NaN }), TypeError);
+});
+
 test("a refusal is thrown only if no attempt before it can have paid", async () => {
   await assert.rejects(against([problem(401)], pay), ProblemError);
   assert.equal((await against([hangUp, problem(401)], pay))[0].status, "unknown");

@@ -79,6 +79,7 @@ void Gateway::on_session_settled(const Attested& attested) {
   if (!std::exchange(is_started_, true)) saved_below_ = next_id_;
   if (session_.is_open()) resolve_held();
   if (starting_) std::exchange(starting_, nullptr)->tell(*attested);
+  for (const auto& [waiter, header] : std::exchange(awaiting_session_, {})) waiter->tell(*header);
 }
 
 // The floor is past the transfers that are held back. So once one order of this session has executed, the
@@ -119,14 +120,32 @@ Expected<> Gateway::release(std::span<const TransferId> ids, Time deadline, OnRe
     }
     done(tl::unexpected(checks->result.error()));
   };
-  for (const Transfer& held : checks->replaced) check_never_executed(held.id, held.id, deadline, take);
+  for (const Transfer& held : checks->replaced) {
+    find_earlier_verdict(held.id, deadline, [take, id = held.id](const auto& earlier) {
+      if (!earlier) return take(tl::unexpected(earlier.error()));
+      if (!*earlier) return take({});
+      take(failure("the payment with id {} has its verdict under its earlier id {}: discard it", id,
+                   (*earlier)->transfer.id));
+    });
+  }
   return {};
 }
 
 Expected<> Gateway::discard(std::span<const TransferId> ids, Time deadline, OnTransfers done) {
   const auto taken = take_held(ids);
   KEELHOLD_TRY(taken);
-  replace(*taken, /*pays=*/false, deadline, std::move(done));
+  auto check = [=, this, held = std::vector(ids.begin(), ids.end())](std::span<const TransferReply> told) {
+    const auto replies = std::make_shared<std::vector<TransferReply>>(told.begin(), told.end());
+    const auto missing = std::make_shared<std::size_t>(told.size());
+    for (std::size_t index = 0; index < told.size(); ++index) {
+      find_earlier_verdict(held[index], deadline, [=](const auto& earlier) {
+        TransferReply& reply = (*replies)[index];
+        reply = earlier ? earlier->value_or(reply) : TransferReply{reply.transfer};
+        if (--*missing == 0) done(*replies);
+      });
+    }
+  };
+  replace(*taken, /*pays=*/false, deadline, std::move(check));
   return {};
 }
 
@@ -143,21 +162,18 @@ Expected<std::vector<Transfer>> Gateway::take_held(std::span<const TransferId> i
   return taken;
 }
 
-void Gateway::check_never_executed(TransferId held, TransferId id, Time deadline,
-                                   std::function<void(Expected<>)> done) {
+void Gateway::find_earlier_verdict(TransferId id, Time deadline, OnEarlierVerdict done) {
   outbox_.find_replaced(id, [=, this](const Expected<std::vector<Transfer>>& replaced) {
     if (!replaced) return done(tl::unexpected(replaced.error()));
     if (replaced->empty()) return done({});
     const auto take = [=, this, earlier = replaced->front()](const TransferReply& entry) {
       if (entry.fate == Fate::unknown || entry.fate == Fate::unused)
         return done(failure("run this again: {}", trouble()));
-      if (entry.fate == Fate::decided && entry.transfer == earlier) {
-        return done(failure("the payment with id {} has its verdict under its earlier id {}: discard it",
-                            held, earlier.id));
-      }
-      check_never_executed(held, earlier.id, deadline, done);
+      if (entry.fate == Fate::decided && entry.transfer == earlier) return done(entry);
+      find_earlier_verdict(earlier.id, deadline, done);
     };
-    if (const auto asked = look_up(replaced->front().id, deadline, take); !asked) done(asked);
+    if (const auto asked = look_up(replaced->front().id, deadline, take); !asked)
+      done(tl::unexpected(asked.error()));
   });
 }
 
@@ -494,10 +510,16 @@ void Gateway::continue_walk(AccountId account, std::shared_ptr<StatementWalk> wa
 Expected<> Gateway::fresh_header(Time deadline, OnHeader done) {
   KEELHOLD_TRY(check_room_to_ask());
   auto waiter = Waiter<std::optional<AttestedHeader>>::make(deadlines_, deadline, {}, std::move(done));
-  auto on_result = [waiter](const OperationResult& /*result*/, const Attested& attested) {
-    waiter->tell(*attested);
+  auto on_result = [this, waiter, number = session_.number(), token = session_.token()](
+                       const OperationResult& result, const Attested& attested) {
+    if (!is_started() || !outbox_.is_durable()) return waiter->tell(*attested);
+    if (result.outcome != Outcome::ok || result.value != token) session_.on_ended(number);
+    if (session_.is_open() || refusal()) return waiter->tell(*attested);
+    std::erase_if(awaiting_session_, [](const auto& one) { return !one.first->is_waiting(); });
+    awaiting_session_.emplace_back(waiter, attested);
   };
-  ask({ReadNextId{}, std::move(on_result), [waiter] { return waiter->is_waiting(); }});
+  ask({ReadGateway{GatewayField::session_token}, std::move(on_result),
+       [waiter] { return waiter->is_waiting(); }});
   return {};
 }
 
@@ -603,6 +625,7 @@ Request Gateway::sign(std::vector<Operation> operations) {
 Time Gateway::poll() {
   tagger_.address(router_.members());
   deadlines_.expire_until(runtime_.now());
+  session_.poll();
   // Their saves may never finish.
   while (!saving_.empty() && outbox_.damage()) {
     const auto batch = std::move(saving_.front());

@@ -25,6 +25,7 @@ class Gateway final : public DoorLogic {
   using OnTransfer = std::function<void(TransferReply)>;
   using OnTransfers = std::function<void(std::span<const TransferReply>)>;
   using OnReleased = std::function<void(Expected<std::span<const TransferReply>>)>;
+  using OnEarlierVerdict = std::function<void(Expected<std::optional<TransferReply>>)>;
   using OnSaved = std::function<void(TransferId first_id)>;
   // Nothing if the deadline passed.
   using OnAccount = std::function<void(std::optional<AccountReply>)>;
@@ -73,8 +74,11 @@ class Gateway final : public DoorLogic {
   // held.
   Expected<> release(std::span<const TransferId> ids, Time deadline, OnReleased done);
   // Releases them with the amount 0. Only the verdict on that keeps every copy of the outbox from paying
-  // them.
+  // them. The reply for one that has a verdict under an earlier id is that verdict.
   Expected<> discard(std::span<const TransferId> ids, Time deadline, OnTransfers done);
+  // Goes back through the transfers that this one has replaced, for one that has executed after all. `done`
+  // may run at once, and gets an error if that cannot be told now.
+  void find_earlier_verdict(TransferId id, Time deadline, OnEarlierVerdict done);
   // For a transfer that the outbox had forgotten, and whose entry `recover` then lost. The caller has seen
   // that its id is spent otherwise, and that it was never released. `done` is told `held` once it is in the
   // outbox.
@@ -85,7 +89,8 @@ class Gateway final : public DoorLogic {
   // `older` as `from`; any other position may yield another account's entry.
   Expected<> statement(AccountId account, std::size_t lines, Time deadline, OnAccount done,
                        Position from = no_position);
-  // A header no older than this call.
+  // A header no older than this call. If the session turns out to have ended, `done` waits until another is
+  // open, or there is a refusal().
   Expected<> fresh_header(Time deadline, OnHeader done);
 
   // Transfers without a last word yet, whether or not anybody still waits for them.
@@ -150,9 +155,6 @@ class Gateway final : public DoorLogic {
   void resolve_held();
   Expected<> check_can_pay(std::size_t payments) const;
   Expected<std::vector<Transfer>> take_held(std::span<const TransferId> ids);
-  // Goes back through the transfers that the held payment replaced, from the one before `id`.
-  void check_never_executed(TransferId held, TransferId id, Time deadline,
-                            std::function<void(Expected<>)> done);
   void replace(std::span<const Transfer> replaced, bool pays, Time deadline, OnTransfers done);
   void take_in(std::span<const Payment> payments, std::span<const Transfer> replaced, std::string_view key,
                Time deadline, OnTransfers done, OnSaved saved);
@@ -195,6 +197,7 @@ class Gateway final : public DoorLogic {
   LookUps look_ups_{runtime_, deadlines_};
   OnTransfer late_;
   std::shared_ptr<Waiter<std::optional<AttestedHeader>>> starting_;
+  std::vector<std::pair<std::shared_ptr<Waiter<std::optional<AttestedHeader>>>, Attested>> awaiting_session_;
   bool is_started_ = false;
   TransferId next_id_ = 1;
   TransferId saved_below_ = 0;

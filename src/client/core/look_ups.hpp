@@ -23,6 +23,9 @@ class LookUps {
   static constexpr std::size_t kept_max = 262'144;
   // From when its id was last asked about, or its last word came.
   static constexpr Duration keeping_time = 30s;
+  // A last word stays this much longer while there is room. A caller with many batches to retry may take
+  // minutes to come back to the first.
+  static constexpr Duration extra_time = 1h;
 
   LookUps(Runtime& runtime, Deadlines& deadlines) : runtime_(runtime), deadlines_(deadlines) {}
 
@@ -110,11 +113,12 @@ class LookUps {
     std::erase_if(line_, [](const Call& call) { return !call.asker.is_wanted(); });
     const Time now = runtime_.now();
     next_sweep_ = now + 1s;
+    const bool has_room = entries_.size() < kept_max - backlog_max;
     for (auto next = entries_.begin(); next != entries_.end();) {
       Entry& entry = next->second;
       entry.drop_absent_askers();
       if (!entry.askers.empty()) entry.kept_until = now + keeping_time;
-      const bool has_lapsed = now >= entry.kept_until;
+      const bool has_lapsed = now >= entry.kept_until + (entry.last_word && has_room ? extra_time : 0s);
       if (has_lapsed && !entry.last_word) --unfinished_;
       next = has_lapsed ? entries_.erase(next) : std::next(next);
     }

@@ -106,10 +106,16 @@ void GatewaySession::on_checked(const Record& record, TransferId next_id, std::f
   }
   kept_below_ = read(GatewayField::kept_below);
   last_origin_ = read(GatewayField::last_origin);
-  outbox_.save_state(state_, [this, done = std::move(done)] {
+  on_state_saved_ = std::move(done);
+  outbox_.save_state(state_, [this] {
+    if (!on_state_saved_) return;
     number_ = *wanted_;
-    done();
+    std::exchange(on_state_saved_, nullptr)();
   });
+}
+
+void GatewaySession::poll() {
+  if (on_state_saved_ && outbox_.damage()) std::exchange(on_state_saved_, nullptr)();
 }
 
 void GatewaySession::refuse_as_behind(TransferId kept_below) {

@@ -47,6 +47,8 @@ class GatewaySession {
   void on_answer(std::span<const OperationResult> results, TransferId next_id, std::function<void()> done);
   // The ledger did not execute that order.
   void ask_again() { has_question_ = true; }
+  // A save that meets damage never finishes. That is a refusal too.
+  void poll();
 
  private:
   // What the ledger knows about the gateway, by GatewayField.
@@ -70,6 +72,7 @@ class GatewaySession {
   std::optional<SessionNumber> wanted_;
   u64 token_ = 0;
   std::optional<Error> refusal_;
+  std::function<void()> on_state_saved_;  // while that save is under way
 };
 
 }  // namespace keelhold

@@ -49,12 +49,35 @@ class FailingCall {
   const char* name_;
 };
 
+// Reads fail in one page of any file, for as long as it lives.
+class BadSector {
+ public:
+  explicit BadSector(off_t at) {
+    at_ = at;
+    vfs_->xSetSystemCall(vfs_, "pread64", reinterpret_cast<sqlite3_syscall_ptr>(&read));
+  }
+  BadSector(const BadSector&) = delete;
+  ~BadSector() { vfs_->xSetSystemCall(vfs_, "pread64", nullptr); }
+
+ private:
+  static ssize_t read(int file, void* bytes, std::size_t size, off_t offset) {
+    if (offset >= at_ + 4096 || offset + static_cast<off_t>(size) <= at_)
+      return ::pread(file, bytes, size, offset);
+    errno = EIO;
+    return -1;
+  }
+
+  static inline off_t at_ = 0;
+  sqlite3_vfs* vfs_ = sqlite3_vfs_find(nullptr);
+};
+
 // A machine that runs gateway 0, with the HTTP service's handling of keys.
 class Machine {
  public:
   struct Backup {
     std::string file;
     std::string log;
+    bool notes_damage = false;
   };
 
   explicit Machine(FakeService& service) : service_(service), trust_(service.cluster()) {
@@ -69,7 +92,7 @@ class Machine {
     fs::remove_all(directory_);
   }
 
-  void start() {
+  void start(Duration wait = 1500ms) {
     stop();
     const auto open = [this](Runtime& runtime) {
       auto opened = std::move(SqliteOutbox::open(runtime, path(), service_.cluster(), 0, least_id, [this] {
@@ -80,7 +103,7 @@ class Machine {
     };
     process.emplace(service_, trust_, 0, open, signing_key);
     keyed_.emplace(**process, *outbox_);
-    service_.scheduler.run_for(1500ms);
+    service_.scheduler.run_for(wait);
   }
 
   void stop() {
@@ -136,6 +159,7 @@ class Machine {
   // As `transfer --id`.
   std::string ask_again(const std::string& id, Amount amount = 100) {
     std::string said;
+    process->runtime.wake();
     keyed_->ask_again(parse_transfer_name(id).value(), {0, 1, amount}, service_.scheduler.now() + 2s,
                       [&](const auto& reply) { said = status_of(reply); });
     service_.scheduler.run_for(3s);
@@ -175,11 +199,22 @@ class Machine {
     }
   }
 
+  std::vector<TransferId> in_first_order(std::vector<TransferId> ids) {
+    outbox_->sort_by_first_id(ids, [&](const auto& sorted) { ids = sorted.value(); });
+    service_.scheduler.run_for(1s);
+    return ids;
+  }
+
+  fs::path damage_note() const { return directory_ / "outbox.damaged"; }
   fs::path path() const { return directory_ / "outbox"; }
-  Backup back_up() const { return {read_file(path()), read_file(directory_ / "outbox-wal")}; }
+  Backup back_up() const {
+    return {read_file(path()), read_file(directory_ / "outbox-wal"), fs::exists(damage_note())};
+  }
   void restore(const Backup& backup) const {
     write_file(path(), backup.file);
     write_file(directory_ / "outbox-wal", backup.log);
+    fs::remove(damage_note());
+    if (backup.notes_damage) write_file(damage_note(), "");
   }
 
   // Of a stopped gateway.
@@ -704,9 +739,26 @@ TEST_F(OutboxFaults, AReleaseIsNotReleasedAgainIfARecoveryHasPaidWhatItReplaced)
   EXPECT_EQ(machine.post("rent"), "settled");
   ASSERT_TRUE((*machine.process)->held().contains(3));
   EXPECT_FALSE(machine.release(3));
-  EXPECT_TRUE(machine.discard(3));
+  const std::string release = name_of((*machine.process)->held().at(3));
+  twin.restore(machine.back_up());
+  twin.start();
+  std::string said;
+  EXPECT_TRUE((*machine.process)->discard(std::array<TransferId, 1>{3}, never, [&](auto replies) {
+    said = status_of(replies.front());
+  }));
+  service.scheduler.run_for(5s);
   EXPECT_EQ(machine.post("rent"), "settled");
   EXPECT_EQ(paid(), 100U);
+
+  // W38: nothing says that the key has moved nothing. Id 4 is the discard.
+  EXPECT_EQ(said, "settled");
+  EXPECT_EQ(machine.look_up(release), "settled");
+  EXPECT_EQ(machine.look_up("4"), "settled");
+  EXPECT_EQ(machine.ask_again(release), "settled");
+  EXPECT_EQ(machine.ask_again("3"), "settled");
+  EXPECT_EQ(twin.look_up("4"), "unknown") << "it is behind, and has not noticed";
+  twin.start();
+  EXPECT_EQ(twin.look_up("4"), "unknown");
 }
 
 TEST_F(OutboxFaults, AnOutboxNoticesACopyThatPaysAKeyWhoseEntryARecoveryLost) {
@@ -837,6 +889,108 @@ TEST_F(OutboxFaults, ADamagedKeyIsNotTakenForANewOne) {
   EXPECT_EQ(paid(), 100U);
 }
 
+TEST_F(OutboxFaults, ARestartDoesNotForgetDamageAndSoSpoilTheGoodCopy) {
+  EXPECT_EQ(machine.post("order-4711"), "settled");
+  machine.stop();
+  const std::string good = read_file(machine.path());
+  machine.flip_a_bit_in("order-4711");
+  machine.start();
+  EXPECT_EQ(machine.post("order-4711"), "outbox-unsafe");
+  for (int starts = 0; starts < 2; ++starts) {
+    machine.start();
+    EXPECT_EQ(machine.http_status_of("/v1/health"), 503U);
+    EXPECT_EQ(machine.post("water", 1), "outbox-unsafe");
+  }
+  machine.stop();
+  write_file(machine.path(), good);
+  machine.start();
+  EXPECT_EQ(machine.post("water", 1), "settled") << "the note alone refuses nothing";
+  EXPECT_FALSE(fs::exists(machine.damage_note()));
+}
+
+TEST_F(OutboxFaults, DamageThatTheSessionsCommitMeetsStopsNoLookUp) {
+  for (int key = 0; key < 5; ++key) EXPECT_EQ(machine.post(std::to_string(key)), "settled");
+  machine.stop();
+  // The list of free space in the page of the first record.
+  std::string bytes = read_file(machine.path());
+  bytes.at(4098) ^= 1;
+  machine.restore({bytes});
+  ASSERT_TRUE(OutboxFile(machine.path(), service.cluster().ledger_id(), 0).open());
+  for (int starts = 0; starts < 2; ++starts) {
+    machine.start();
+    EXPECT_EQ(machine.post("water"), "outbox-unsafe");
+    EXPECT_EQ(machine.look_up("3"), "settled");
+  }
+}
+
+TEST_F(OutboxFaults, ABadSectorStopsTheOutboxOnlyIfTheLogReachesIt) {
+  for (int key = 0; key < 10; ++key) EXPECT_EQ(machine.post(std::to_string(key), 1), "settled");
+  Machine::Backup left = machine.back_up();
+  machine.stop();
+  const auto end = static_cast<off_t>(left.log.size() / 4096 * 4096);
+  ASSERT_GT(left.log.size(), 2 * left.file.size() + 8192);
+  left.log.resize(left.log.size() + 100'000);
+  for (const bool is_beyond : {false, true}) {
+    machine.restore(left);
+    const BadSector bad(is_beyond ? end + 3 * 4096 : end - 4096);
+    OutboxFile file(machine.path(), service.cluster().ledger_id(), 0);
+    ASSERT_EQ(file.open().has_value(), is_beyond);
+    EXPECT_FALSE(file.damage());
+    if (is_beyond) EXPECT_EQ(machine.back_up().log.size(), 0U);
+  }
+  machine.start();
+  EXPECT_EQ(machine.post("9", 1), "settled");
+  EXPECT_EQ(machine.post("water", 1), "settled");
+  EXPECT_EQ(paid(), 11U);
+}
+
+TEST_F(OutboxFaults, AHealthCheckNoticesThatTheSessionHasEnded) {
+  EXPECT_EQ(machine.post("first"), "settled");
+  admit(old_key);
+  EXPECT_EQ(machine.http_status_of("/v1/health"), 200U);
+  EXPECT_EQ(machine.post("rent"), "settled");
+
+  twin.restore(machine.back_up());
+  twin.start();
+  EXPECT_EQ(machine.post("water"), "settled");
+  EXPECT_THAT(twin.get("/v1/health").body, HasSubstr("outbox-unsafe"));
+  EXPECT_EQ(twin.post("heat"), "outbox-unsafe");
+  const u64 session = service.ledger.read(0, GatewayField::session);
+  EXPECT_EQ(machine.http_status_of("/v1/health"), 200U);
+  EXPECT_EQ(service.ledger.read(0, GatewayField::session), session);
+}
+
+TEST_F(OutboxFaults, AReleaseThatIsHeldAgainKeepsItsPlaceInTheOrder) {
+  withhold_payments();
+  for (const char* key : {"first", "second", "third"}) EXPECT_EQ(machine.post(key), "unknown");
+  for (const TransferId id : {2U, 1U, 5U}) {
+    admit(old_key);
+    machine.start();
+    EXPECT_TRUE(machine.release(id));
+  }
+  EXPECT_EQ(machine.in_first_order({3, 4, 6}), (std::vector<TransferId>{6, 4, 3}));
+}
+
+// After a crash the outbox still has its last payment, which keeps the floor below the gap.
+TEST_F(OutboxFaults, AskingAboutAnIdThatWasSkippedPaysNothing) {
+  EXPECT_EQ(machine.post("rent"), "settled");
+  machine.crash();
+  machine.least_id = 1000;
+  machine.start(0s);
+  ASSERT_TRUE(service.scheduler.run_until([&] { return (*machine.process)->is_started(); }, 2s));
+  EXPECT_THAT(machine.ask_again("5", 7), testing::AnyOf("void", "unknown"));
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST(IdempotencyKeys, QuotesArePartOfTheKey) {
+  for (const std::string key : {"inv-1", R"("inv-1")"}) {
+    const auto read =
+        read_transfer({.headers = {{"idempotency-key", key}, {"content-type", "application/json"}},
+                       .body = R"({"debit": "0", "credit": "1", "amount": "5"})"});
+    EXPECT_EQ(read.value().key, key);
+  }
+}
+
 // SQLite's header, the text of the tables, and the start of every page, some of which only a commit reads.
 TEST_F(OutboxFaults, NoFlippedBitOutsideTheRowsEndsTheGateway) {
   EXPECT_EQ(machine.post("rent"), "settled");
@@ -858,7 +1012,7 @@ TEST_F(OutboxFaults, NoFlippedBitOutsideTheRowsEndsTheGateway) {
       machine.start();
       machine.post("water", 1);
       EXPECT_THAT(machine.post("water", 1), testing::AnyOf("settled", "outbox-unsafe"));
-      EXPECT_THAT(machine.look_up("1"), testing::AnyOf("settled", "unknown"));
+      EXPECT_EQ(machine.look_up("1"), "settled");
       EXPECT_EQ(machine.http_status_of("/v1/accounts/0/balance"), 200U);
       EXPECT_LE(paid(), 101U);
     }

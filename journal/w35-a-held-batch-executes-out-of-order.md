@@ -1,0 +1,15 @@
+# W35: A held batch executes out of order
+
+**How it showed.** Six batches of 1,000 payments were held. `keelhold outbox release --all` met an outage, the cluster was recovered, and the command was run again. The end of one batch executed
+before its start, and two payments that were good in their order were declined for ever.
+
+**Found by** a tester of the clients, on real processes.
+
+**Cause.** The command releases 1,024 payments at a time, under new and higher ids. A part that was saved and never executed is held again under those ids. The next run sorted by the
+current id, so the parts that had never been begun went first.
+
+**Fix.** The command follows each payment back to its first id, and sorts by that (`SqliteOutbox::sort_by_first_id`). `Gateway::release()` pays in the order that its caller gives.
+
+**Tests.** `OutboxFaults.AReleaseThatIsHeldAgainKeepsItsPlaceInTheOrder`. Mutant `outbox-release-by-current-id`.
+
+**Cost.** One more read of the outbox for each id that a released payment has had.
