@@ -197,6 +197,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
 - [R25: A shard with a copy on every host is never rebuilt](r25-a-copy-on-every-host.md)
 - [R26: A replica that is stuck is said to vote](r26-a-stuck-replica-is-said-to-vote.md)
+- [R35: A disk that hangs stops a shard's rebuilds](r35-a-hung-disk-stops-a-shard.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)

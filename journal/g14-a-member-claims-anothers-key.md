@@ -11,4 +11,4 @@ which gives the claimant nothing: only the key's owner can sign with it.
 
 **Tests.** `OpenDoor.ThrottlesNoKeyForAMemberThatClaimsIt`.
 
-**Cost.** None.
+**Cost.** All keys that several members have share one quota until their callers name a gateway. Two members that collude could use that up.

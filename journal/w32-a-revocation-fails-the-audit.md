@@ -6,7 +6,7 @@
 
 **Cause.** It read balances as gateways that were admitted when its replay began, and gave up when one was refused.
 
-**Fix.** After a failed read it replays what is new. If that shows one of those gateways revoked or given another key, it reads as another.
+**Fix.** After a failed read it replays what is new. If that has an operators' order, it chooses its gateways anew, and reads again.
 
 **Tests.** `Audit.GoesOnIfAGatewayThatItReadsAsHasBeenRevoked`.
 

@@ -142,9 +142,9 @@ class Auditor {
     auto results = source_.read_accounts(orders);
     while (!results) {
       // Since the replay's header, the operators may have revoked one of those gateways, or changed its key.
-      const auto is_spoiled = [&](const AuditSource::Reads& order) { return !can_read_as(order.gateway); };
+      const u64 known_orders = replay_.totals().operator_orders;
       KEELHOLD_TRY(catch_up());
-      if (std::ranges::none_of(orders, is_spoiled)) return tl::unexpected(results.error());
+      if (replay_.totals().operator_orders == known_orders) return tl::unexpected(results.error());
       orders = plan_reads(first, end);
       results = source_.read_accounts(orders);
     }

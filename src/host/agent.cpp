@@ -13,6 +13,8 @@ constexpr Duration busy_beat = 100ms;
 constexpr Duration idle_beat = 500ms;
 // A longer gap between polls means that the whole host stood still, which says nothing about a process.
 constexpr Duration own_pause = 1s;
+// A process that outlasts its kill by this long is stuck in the kernel, as on a disk that hangs.
+constexpr Duration dying_patience = 10s;
 // So many of a process's changes of state are reported at once. Later ones wait for the beat, or a process
 // that kept changing could flood the warden through its agent.
 constexpr u32 prompt_changes = 16;
@@ -162,6 +164,7 @@ Time Agent::poll() {
   const Time now = runtime_.now();
   const bool was_paused = now - std::exchange(last_poll_, now) > own_pause;
   bool running = false;
+  bool is_stuck = false;
   Time wake = never;
   for (auto& [bay, state] : bays_) {
     if (state.process && now >= state.process->deadline) {
@@ -172,7 +175,13 @@ Time Agent::poll() {
     running = true;
     if (was_paused) state.process->heard = now;
     if (!state.process->killed) wake = std::min(wake, state.process->deadline);
+    if (was_paused && !is_stuck_) state.process->killed_at = now;
+    is_stuck = is_stuck || (state.process->killed && now > state.process->killed_at + dying_patience);
   }
+  // Such a host is of no more use than one that is down, and the warden knows how to do without those.
+  if (std::exchange(is_stuck_, is_stuck) != is_stuck && is_stuck)
+    runtime_.warn("a killed process does not end, so a disk may hang: not reporting until it does");
+  if (is_stuck) return std::min(wake, now + busy_beat);
   if (std::exchange(news_, false) || now >= next_report_) {
     // A disk that could not be read counts as full, so look again until the warden has a use for it.
     for (const auto& [bay, state] : bays_) {
@@ -194,6 +203,7 @@ Agent::Process* Agent::process_in(Bay bay) {
 void Agent::kill(Bay bay, BayState& state, std::string_view why) {
   if (std::exchange(state.process->killed, true)) return;
   runtime_.info("killing the process in bay {}: {}", bay, why);
+  state.process->killed_at = runtime_.now();
   state.trouble = why;
   machine_.kill(bay);
 }

@@ -68,6 +68,7 @@ class Agent {
     Time deadline;  // the end of its lease, or of the wait for one
     Time began;
     bool killed = false;
+    Time killed_at;
     u32 changes = 0;  // of its state, that were reported at once
   };
 
@@ -100,6 +101,7 @@ class Agent {
   bool is_asked_for_state_ = false;
   bool news_ = true;
   Time next_report_;
+  bool is_stuck_ = false;
   Time last_poll_;
 };
 

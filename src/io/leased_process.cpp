@@ -21,6 +21,9 @@ namespace {
 constexpr Duration report_period = 100ms;
 // The wall clock may jump past the lease's end, and a timer would not notice.
 constexpr Duration lease_check_period = 100ms;
+// A process whose disk hangs can neither vote nor keep segments, though its logic runs. It falls silent, and
+// is replaced like any that hangs.
+constexpr Duration write_patience = 10s;
 constexpr int exit_failed = 1;
 constexpr int exit_misused = 2;
 
@@ -191,10 +194,14 @@ void LeasedProcess::report(FromProcess report) {
 void LeasedProcess::run(const Duties& duties) {
   state_->on_drain = duties.on_drain;
   Time next_report;
+  bool disk_hung = false;
   state_->loop.run([&] {
     const Time next_poll = duties.poll();
     if (const Time now = state_->loop.now(); now >= next_report) {
-      report(duties.report());
+      const bool disk_hangs = state_->loop.longest_write() > write_patience;
+      if (std::exchange(disk_hung, disk_hangs) != disk_hangs)
+        state_->loop.warn("its disk {}", disk_hangs ? "hangs, so it reports no more" : "writes again");
+      if (!disk_hangs) report(duties.report());
       next_report = now + report_period;
     }
     return std::min(next_poll, next_report);

@@ -9,6 +9,9 @@ constexpr Duration serve_timeout = 15s;
 constexpr Duration stable_run = 10s;
 // Longer than it takes to replace a door that has crashed.
 constexpr Duration alarm_delay = 5s;
+// Before a door is moved back to an address in the genesis file, and between such attempts.
+constexpr Duration hidden_patience = 1s;
+constexpr Duration return_gap = 30s;
 
 }  // namespace
 
@@ -69,6 +72,7 @@ void DoorKeeper::tend(u16 door) {
     runtime_.warn("giving up on incarnation {} of door {}: {}", bay->disk.incarnation, door, *fault);
     if (is_newest) {
       health.failures = health.served < bay->disk.created + stable_run ? health.failures + 1 : 0;
+      if (pool_.condition(bay->disk) == Condition::running) failed_to_serve_[bay->disk.place.host] = now;
       health.trouble = *fault;
       std::erase(health.failed_on, bay->disk.place.host);
       health.failed_on.insert(health.failed_on.begin(), bay->disk.place.host);
@@ -82,7 +86,28 @@ void DoorKeeper::tend(u16 door) {
   // Its successor was lost while it drained, so it takes its gateways back.
   if (!processes.empty()) processes.front()->drain_ends.reset();
   const bool may_retry = health.failures == 0 || now >= health.started + retry_delay(health.failures - 1);
-  if (may_retry && (processes.empty() || is_due(*processes.front()))) start(door);
+  if (!may_retry) return;
+  if (processes.empty() || is_due(*processes.front())) return start(door);
+  const std::optional<HostId> home = host_to_return_to();
+  if (!home) return;
+  last_return_ = now;
+  std::erase(health.failed_on, *home);
+  start(door);
+}
+
+// A crash or a power cut moves doors off their hosts. Until one is back, no new gateway finds this seat.
+std::optional<HostId> DoorKeeper::host_to_return_to() const {
+  const Time now = runtime_.now();
+  if (now < last_unhidden_ + hidden_patience || now < last_return_ + return_gap) return {};
+  // A door that is missing, or on the move, needs the room more.
+  for (u16 door = 0; door < settings_.doors; ++door) {
+    if (processes_of(door).size() != 1) return {};
+  }
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    if (now < failed_to_serve_[host] + return_gap) continue;
+    if (const auto place = pool_.free_place(host, Role::door); place && is_in_genesis(*place)) return host;
+  }
+  return {};
 }
 
 std::optional<std::string> DoorKeeper::fault_of(const DoorBay& bay, bool is_newest) const {

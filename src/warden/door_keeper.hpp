@@ -44,11 +44,14 @@ class DoorKeeper : Keeper {
   std::optional<std::string> fault_of(const DoorBay& bay, bool is_newest) const;
   void retire(DoorBay& old, const DoorBay& successor);
   bool is_due(const DoorBay& bay) const;
+  std::optional<HostId> host_to_return_to() const;
   void start(u16 door);
   std::optional<Place> fresh_place(u16 door) const;
 
   Time opened_ = runtime_.now();
   Time last_unhidden_ = opened_;
+  Time last_return_;
+  std::vector<Time> failed_to_serve_ = std::vector<Time>(settings_.hosts.size());
   std::vector<Health> health_ = std::vector<Health>(settings_.doors, Health{.served = opened_});
   std::vector<Time> last_in_service_ = std::vector<Time>(settings_.doors, opened_);
 };

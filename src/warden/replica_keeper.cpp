@@ -97,12 +97,11 @@ bool ReplicaKeeper::Lag::is_stuck() const {
   return seen > since + lag_patience;
 }
 
-// A replica whose disk hangs, or that reaches no peer, goes on reporting that it votes.
+// A replica that reaches no peer goes on reporting that it votes, or is ready to.
 void ReplicaKeeper::watch_progress(const Disk& incumbent) {
   const Time now = runtime_.now();
   const ReplicaReport* report = pool_.replica_report(incumbent);
-  if (report == nullptr || report->phase != ReplicaPhase::voting || !watch_.header() ||
-      report->executed >= watch_.header()->height)
+  if (report == nullptr || !watch_.header() || report->executed >= watch_.header()->height)
     return lag_.reset();
   if (!lag_ || lag_->incarnation != incumbent.incarnation || lag_->executed != report->executed ||
       lag_->pieces_fetched != report->pieces_fetched ||
@@ -395,7 +394,8 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   if (const ReplicaDisk* incumbent = state_.replica(state_.seated)) {
     status.next_turn = next_turn(incumbent->disk);
     if (const auto fault = fault_of(incumbent->disk)) alarm("replica_faulty", *fault);
-    if (lag_ && lag_->is_stuck() && status.incumbent.replica)
+    if (lag_ && lag_->is_stuck() && status.incumbent.replica &&
+        status.incumbent.replica->phase == ReplicaPhase::voting)
       status.incumbent.replica->phase = ReplicaPhase::catching_up;
     if (const ReplicaReport* report = pool_.replica_report(incumbent->disk)) {
       const DiskReport& disk = report->disk;

@@ -60,7 +60,7 @@ class ReplicaKeeper : Keeper {
   Time abandoned_starting_;           // when an abandoned successor last was
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
 
-  // How far a voting incumbent has come, while that is short of the attested header.
+  // How far the incumbent has come, while that is short of the attested header.
   struct Lag {
     Incarnation incarnation;
     Height executed;

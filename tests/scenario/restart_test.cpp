@@ -74,6 +74,7 @@ TEST_F(Restarts, ALaggardFetchesEachLargeBlockOnce) {
 // Busy machines read old blocks slowly, though they still vote quickly.
 TEST_F(Restarts, ALaggardCatchesUpThoughEverySourceIsSlow) {
   begin_with_seat_two_cut_off();
+  machines(2).hold_warden_down(true);  // or it would replace the laggard
   const Height head{1000};
   order_blocks_through(head);
   rebuild(1);  // the lanes start afresh, so the batches must come with their blocks
@@ -93,6 +94,8 @@ TEST_F(Restarts, ALaggardCatchesUpThoughEverySourceIsSlow) {
   laggard.hooks = {};
   EXPECT_GE(replies, 4);
   EXPECT_LE(replies, 8);
+  machines(2).hold_warden_down(false);
+  machines(2).boot_warden();
   EXPECT_TRUE(settles());
 }
 

@@ -74,6 +74,20 @@ TEST_F(Agents, GoOnReportingWhileAProgramIsLinked) {
   EXPECT_EQ(after(), Acts{"start"});
 }
 
+TEST_F(Agents, FallSilentWhileAKilledProcessDoesNotEnd) {
+  start_process();
+  ASSERT_EQ(after(BayOrder{0, 6, Kill{}}), Acts{"kill"});
+  after(7s);
+  EXPECT_GT(std::exchange(reports, 0), 0);
+  after(3s);
+  reports = 0;
+  after(1min);
+  EXPECT_EQ(reports, 0);
+  agent.on_exit(0, "killed");
+  after();
+  EXPECT_GT(reports, 0);
+}
+
 TEST_F(Agents, TakeNoExitAtTheEndOfALeaseForACrash) {
   start_process();
   ASSERT_EQ(after(grant(key)), Acts{"tell"});

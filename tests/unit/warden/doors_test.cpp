@@ -97,6 +97,18 @@ TEST_P(AddedDoorHost, WhileNoneCanAnAlarmSaysSo) {
   EXPECT_TRUE(rig.run_until([&] { return serves_where_named() && !rig.has_alarm("doors_hidden"); }, 25s));
 }
 
+TEST_P(AddedDoorHost, OneReturnsLongBeforeItsTurnWhenThoseHostsDo) {
+  rig.settings.period = 16min;
+  rig.kill_warden();
+  rig.start_warden();
+  rig.run_for(1s);
+  for (const HostId host : {named, HostId{named + 1}}) rig.hosts[host]->power_off();
+  rig.run_for(45s);
+  ASSERT_FALSE(serves_where_named());
+  rig.hosts[named]->power_on();
+  EXPECT_TRUE(rig.run_until([&] { return serves_where_named(); }, 4s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Doors, AddedDoorHost, testing::Values(1, 2, 3));
 
 TEST_F(DoorKeeping, APredecessorIsToldItsSuccessorWhichHasAnotherSlot) {

@@ -42,6 +42,15 @@ TEST(Rebuild, AReplicaThatIsBehindIsReplacedOnlyIfItGetsNoFurther) {
   }
 }
 
+TEST(Rebuild, SoIsOneThatNeverHearsOfItsOwnHandover) {
+  SeatRig rig(long_period);
+  rig.tamper_report = [&](Incarnation own, ReplicaReport& report) {
+    if (own == first) report = {.phase = ReplicaPhase::ready};
+  };
+  ++rig.sealed;
+  EXPECT_TRUE(settles(rig, 15s));
+}
+
 TEST(Rebuild, EachPeriodBringsAnotherHostAndVariantAndTheSeatIsNeverEmpty) {
   SeatRig rig;
   rig.run_for(1s);
