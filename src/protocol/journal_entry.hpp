@@ -11,8 +11,7 @@ enum class EntryKind : u8 {
   void_ids,    // the gateway's ids [id, id + amount) never had a verdict and never will
   funding,     // operators' order `id` created `amount` in `credit`
   opening,     // operators' order `id` opened `amount` accounts from `credit` on, for institution `debit`
-  admission,   // operators' order `id` gave `gateway`, of institution `debit`, a key that starts as
-               // `reference`
+  admission,   // operators' order `id` gave `gateway`, of institution `debit`, a key: see admitted_key.hpp
   revocation,  // operators' order `id` revoked `gateway`
   set_time,  // operators' order `id` set the time to this entry's, and to no less than `amount` microseconds
 };
