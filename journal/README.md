@@ -139,6 +139,13 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W37: A key in quotation marks is taken for the key without them](w37-a-key-in-quotes-is-another-key.md)
 - [W38: A look-up calls a payment discarded although it was paid](w38-a-paid-key-is-called-discarded.md)
 - [W39: Asking about an id that was skipped makes a payment](w39-asking-about-a-skipped-id-pays.md)
+- [W40: `admin submit --json` omits that seats did not confirm a list](w40-submit-json-omits-a-warning.md)
+- [W41: A copy of a directory proposes a withdrawal that no warden confirms](w41-a-copy-withdraws-unconfirmed.md)
+- [W42: `admin submit` approves damaged programs, and deletes the good ones](w42-damaged-programs-are-approved.md)
+- [W43: `recover` silently undoes an upgrade](w43-recover-undoes-an-upgrade.md)
+- [W44: `down` says that a cluster on many machines was not running](w44-down-on-many-machines.md)
+- [W45: `recover --into`, run again, ignores other images](w45-recover-into-ignores-other-images.md)
+- [W46: `relink` skips what runs on a silent host](w46-relink-skips-silent-hosts.md)
 - [W50: A checkpoint can follow a segment that was not written](w50-a-checkpoint-follows-a-failed-segment.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
@@ -197,6 +204,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
 - [R25: A shard with a copy on every host is never rebuilt](r25-a-copy-on-every-host.md)
 - [R26: A replica that is stuck is said to vote](r26-a-stuck-replica-is-said-to-vote.md)
+- [R27: Removing a host from `warden.toml` shifts its wipe to a live host](r27-a-removed-host-shifts-a-wipe.md)
+- [R28: A second `recover` sticks beside the first one's old disks](r28-a-second-recovery-sticks.md)
 - [R35: A disk that hangs stops a shard's rebuilds](r35-a-hung-disk-stops-a-shard.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
@@ -220,6 +229,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)
+- [T4: A unit cannot read a key that root makes after its first run](t4-a-unit-cannot-read-roots-key.md)
 
 First suspected, then settled:
 

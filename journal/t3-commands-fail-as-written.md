@@ -9,4 +9,4 @@
 
 **Tests.** `test_operators_commands_fail_as_written.py`.
 
-**Not looked into yet:** a key that root makes for a systemd unit that has already run.
+A key that root makes for a systemd unit that has already run is [T4](t4-a-unit-cannot-read-roots-key.md).

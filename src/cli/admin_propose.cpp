@@ -8,6 +8,7 @@
 #include "client/text_forms.hpp"
 #include "cluster/lists_in_force.hpp"
 #include "cluster/plain_words.hpp"
+#include "cluster/supervisor.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
 #include "io/random.hpp"
@@ -250,8 +251,7 @@ Expected<Matter> outbid(const Cluster& cluster, const Options& options, const Im
   // the store is the hosts' own.
   const auto hosts = compare_with_hosts(cluster, directory, *list);
   KEELHOLD_TRY(hosts);
-  if (hosts->answered.size() - hosts->beyond.size() < cluster.quorum() &&
-      !fs::exists(directory.supervisor_lock())) {
+  if (hosts->answered.size() - hosts->beyond.size() < cluster.quorum() && !was_supervised(directory)) {
     return failure(
         "too few wardens confirm that list {} is the one in force: run this where `keelhold status` works, "
         "or use "

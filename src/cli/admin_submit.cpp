@@ -146,12 +146,15 @@ Expected<> submit_images(const Cluster& cluster, const Approval& approval, const
   }
   output.say("List {} approves {} compilations. Once a host has {}, it starts nothing else.",
              approval.list.version, approval.list.compilations.size(), directory.images().string());
-  if (hosts->answered.size() - hosts->beyond.size() == cluster.seats()) return {};
+  const std::size_t confirmed = hosts->answered.size() - hosts->beyond.size();
+  output.json["seats_confirmed"] = confirmed;
+  output.json["seats_unconfirmed"] = cluster.seats() - confirmed;
+  if (confirmed == cluster.seats()) return {};
   output.say(
       "Only {} of {} seats confirmed that. A host that has another list {}, or a later one, ignores this one "
       "and "
       "raises `images_ignored`.",
-      hosts->answered.size() - hosts->beyond.size(), cluster.seats(), approval.list.version);
+      confirmed, cluster.seats(), approval.list.version);
   return {};
 }
 

@@ -16,6 +16,7 @@ Action deploy_command(CLI::App& command) {
     const auto plan = load_plan(*plan_file);
     KEELHOLD_TRY(plan);
     KEELHOLD_TRY(cluster.check_vacant());
+    if (*images) KEELHOLD_TRY(check_runnable(**images));
     const auto founding = deploy(*plan, images->value_or(built_images(plan->drill)), cluster);
     KEELHOLD_TRY(founding);
     if (!plan->keys) KEELHOLD_TRY(approve_alone(*founding, cluster));

@@ -7,10 +7,21 @@ Action down_command(CLI::App& command) {
   auto directory = std::make_shared<std::filesystem::path>();
   add_directory(command, *directory);
   return [directory](Output& output) -> Expected<> {
-    const auto ran = stop_local(ClusterDirectory(*directory));
+    const ClusterDirectory cluster(*directory);
+    // A cluster whose plan is damaged must stop too.
+    const auto plan = load_plan(cluster.plan());
+    if (plan && !plan->one_machine)
+      return failure(
+          "this cluster is deployed on many machines: stop its wardens' and agents' units on each");
+    const auto ran = stop_local(cluster);
     KEELHOLD_TRY(ran);
     output.json["was_running"] = *ran;
-    output.say("{}", *ran ? "Stopped. `keelhold up` starts it again." : "It was not running.");
+    if (*ran && plan) {
+      output.say("Stopped. `keelhold up` starts it again.");
+    } else {
+      output.say("{} from {} on this machine. No other place was looked at.",
+                 *ran ? "Stopped what ran" : "Nothing was running", cluster.root().string());
+    }
     return {};
   };
 }

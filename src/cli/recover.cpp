@@ -144,6 +144,16 @@ Expected<> recover_elsewhere(const Options& options, const Cluster& cluster, con
   KEELHOLD_TRY(founding);
   report(*founding->genesis.descent, cluster.seats(), output);
   KEELHOLD_TRY(report_left_out(directory, output));
+  const auto last = list_in_force(cluster, lost.images());
+  const bool has_same_images =
+      last && encode(last->compilations) == encode(std::get<Founding>(founding->matter).images.compilations);
+  output.json["same_images"] = has_same_images;
+  if (!has_same_images) {
+    output.say(
+        "Its images are NOT those that {} has in force. If that undoes an upgrade, recover into another "
+        "directory with --images.",
+        lost.images().string());
+  }
   output.say(
       "Nothing listens at the old cluster's addresses, but it may only be out of reach. Make sure that its "
       "wardens' keys are destroyed.");
@@ -158,6 +168,7 @@ Expected<> recover(const Options& options, Output& output) {
   const ClusterDirectory lost(options.directory);
   if (!fs::exists(lost.genesis()) && !fs::exists(lost.recovery_mark()))
     return failure("there is no cluster in {}: change --dir", lost.root().string());
+  if (options.images) KEELHOLD_TRY(check_runnable(*options.images));
   if (!options.only_examine && options.into.empty()) return recover_here(options, lost, output);
   if (fs::exists(lost.recovery_mark())) return lost.check_vacant();
   const auto cluster = load_cluster(lost.genesis());
@@ -222,7 +233,8 @@ Action recover_command(CLI::App& command) {
   // had, and `--examine` has been read. See journal/recovering-from-damaged-logs.md.
   command.add_flag("--accept-damage", options->accept_damage,
                    "Go on although a damaged log may hide a saved transfer");
-  command.add_option("--images", options->images, "Approve the variants in this directory (the build's)");
+  command.add_option("--images", options->images,
+                     "Approve the variants in this directory (those in force; with --into, the build's)");
   return [options](Output& output) { return recover(*options, output); };
 }
 

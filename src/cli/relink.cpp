@@ -33,12 +33,21 @@ Expected<> verify_running(const Options& options, const Approved& approved, Outp
   const auto surveyor = Surveyor::open(ClusterDirectory(options.directory));
   KEELHOLD_TRY(surveyor);
   std::size_t unverified = 0;
+  output.json["silent_hosts"] = nlohmann::ordered_json::array();  // now, since a new key moves `processes`
   auto& processes = output.json["processes"] = nlohmann::ordered_json::array();
   for (const SeatSurvey& surveyed : surveyor->survey(5s).seats) {
     const WardenStatus& status = surveyed.status;
     if (options.seat && *options.seat != status.seat) continue;
     if (!surveyed.answered) {
       output.say("seat {}: its warden does not answer", status.seat);
+      ++unverified;
+    }
+    const std::vector<PoolHost>& hosts = surveyed.config.settings.hosts;
+    for (std::size_t host = 0; host < status.hosts.size(); ++host) {
+      if (status.hosts[host]) continue;
+      const std::string name = host < hosts.size() ? hosts[host].name : "an added host";
+      output.json["silent_hosts"].push_back(name);
+      output.say("seat {}: {} does not answer, so whatever runs there is NOT VERIFIED", status.seat, name);
       ++unverified;
     }
     const auto check = [&](Role role, const DiskStatus& disk) {
@@ -61,7 +70,8 @@ Expected<> verify_running(const Options& options, const Approved& approved, Outp
     for (const DoorStatus& door : status.doors) check(Role::door, door.process);
   }
   if (unverified > 0)
-    return failure("{} processes or seats are not shown to run list {}", unverified, approved.list.version);
+    return failure("{} processes, hosts or seats are not shown to run list {}", unverified,
+                   approved.list.version);
   if (processes.empty()) return failure("no process runs there");
   return {};
 }

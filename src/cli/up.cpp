@@ -135,6 +135,7 @@ Expected<ClusterPlan> create(const UpOptions& options, const ClusterDirectory& d
   const auto plan = apply(options, {.one_machine = true});
   KEELHOLD_TRY(plan);
   KEELHOLD_TRY(check_sandbox(*plan));
+  if (options.images) KEELHOLD_TRY(check_runnable(*options.images));
   if (plan->history_bytes > 0)
     output.say("Writing {} of history for each seat...", format_size(plan->history_bytes));
   KEELHOLD_TRY(create_local(*plan, options.images.value_or(built_images(plan->drill)), directory));

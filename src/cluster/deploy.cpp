@@ -285,8 +285,8 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
   return {};
 }
 
-Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterDirectory& directory,
-                        const Ancestor* ancestor) {
+Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
+                        const ClusterDirectory& directory, const Ancestor* ancestor) {
   KEELHOLD_TRY(check_plan(plan));
   plan.created = whole_seconds_now();
   Secrets secrets;
@@ -303,7 +303,11 @@ Expected<Motion> deploy(ClusterPlan plan, const fs::path& images, const ClusterD
   const auto configs = configure_seats(*draft, plan, keys->console);
   KEELHOLD_TRY(configs);
 
-  const auto list = file_images(*draft, images, directory.images());
+  KEELHOLD_ASSERT(images || ancestor != nullptr);
+  const auto list = images
+                        ? file_images(*draft, *images, directory.images())
+                        : carry_images(ancestor->cluster, ancestor->directory.images(), directory.images());
+  if (!list && !images) return failure("{}: name the images to run with --images", list.error().message);
   KEELHOLD_TRY(list);
   Founding matter{{to_toml(plan), keys->console}, *list};
   if (ancestor != nullptr) matter.settings.left_out = ancestor->left_out;

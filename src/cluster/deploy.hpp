@@ -15,8 +15,8 @@ struct Ancestor {
 
 // Writes the founding motion, which it also returns, and the public files that the motion names by their
 // digests. Machines make all else from those: see join(). Only for a trial, whose plan names no keys, it
-// makes every key and every configuration too.
-Expected<Motion> deploy(ClusterPlan plan, const std::filesystem::path& images,
+// makes every key and every configuration too. Without `images` it keeps the ancestor's.
+Expected<Motion> deploy(ClusterPlan plan, const std::optional<std::filesystem::path>& images,
                         const ClusterDirectory& directory, const Ancestor* ancestor = nullptr);
 
 // Each seat's configuration. Fails unless the plan is sound, and says the same as the genesis file.

@@ -1,11 +1,34 @@
 #include "cluster/operator_keys.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "io/cluster_files.hpp"
+#include "io/descriptor.hpp"
 #include "io/random.hpp"
 
 namespace keelhold {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// systemd hands a warden's or a host's home to the unit's user only once, so a key that root makes there
+// later would be of no use. No other directory's owner gets a key.
+Expected<> hand_to_unit(const fs::path& key) {
+  const fs::path home = fs::absolute(key).parent_path();
+  struct stat owner{};
+  if (::geteuid() != 0 || ::stat(home.c_str(), &owner) != 0 || owner.st_uid == 0) return {};
+  if (home.parent_path().filename() != "wardens" && home.parent_path().filename() != "hosts") return {};
+  // That user can write here, so it may have put a link to another file in the key's place.
+  const Descriptor file(::open(key.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  if (!file || ::fchown(file.get(), owner.st_uid, owner.st_gid) != 0 || ::fsync(file.get()) != 0)
+    return system_failure("cannot give the owner of its directory", key.native());
+  return {};
+}
+
+}  // namespace
 
 Expected<SigningKey> load_single_key(const fs::path& file) {
   const auto seeds = load_key_seeds(file);
@@ -22,6 +45,7 @@ Expected<PublicKey> make_key(const fs::path& file) {
     return failure("{} exists, and a key is never written over: name another file", file.string());
   const SigningKey key = fresh_key();
   KEELHOLD_TRY(store_key_seeds(file, {&key.seed(), 1}));
+  KEELHOLD_TRY(hand_to_unit(file));
   return key.public_key();
 }
 

@@ -166,7 +166,8 @@ Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirector
 }
 
 Expected<Motion> found(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
-                       const ClusterPlan& plan, const fs::path& images, const ClusterDirectory& directory) {
+                       const ClusterPlan& plan, const std::optional<fs::path>& images,
+                       const ClusterDirectory& directory) {
   const auto findings = write_ledger(cluster, lost, survivors, directory);
   KEELHOLD_TRY(findings);
   fs::copy(lost.gateway_public_keys(), directory.gateway_public_keys());
@@ -234,9 +235,14 @@ Expected<ClusterPlan> adapt(ClusterPlan plan, const Cluster& cluster, const Clus
 // Makes the whole new cluster aside, and then marks it. The mark names the folder for what it replaces, and
 // is empty if it replaces nothing.
 Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, const ClusterPlan& asked,
-                   const fs::path& images, const ClusterDirectory& directory) {
+                   const std::optional<fs::path>& images, const ClusterDirectory& directory) {
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
+  // finish() would take it for its own work, and there is no way back once the new cluster is marked.
+  if (const fs::path kept = directory.root() / kept_name(cluster->id());
+      directory.root() == lost.root() && fs::exists(ClusterDirectory(kept).genesis()))
+    return failure("{} is in the way, from an earlier recovery of this cluster: move it elsewhere",
+                   kept.string());
   // What it saved after its disks were copied would be lost, and it could pay out beside the new one.
   KEELHOLD_TRY(check_silent(*cluster, lost));
   const auto plan = adapt(asked, *cluster, lost);
@@ -302,7 +308,7 @@ bool has_keys(const Motion& motion, const Founding& founding, const PlanKeys& ke
 
 // Whether `directory` holds what this very recovery would make.
 Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& survivors, const ClusterPlan& asked,
-                           const ClusterDirectory& directory) {
+                           const fs::path& images, const ClusterDirectory& directory) {
   const auto cluster = load_cluster(lost.genesis());
   KEELHOLD_TRY(cluster);
   KEELHOLD_TRY(check_silent(*cluster, lost));
@@ -315,6 +321,10 @@ Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& surviv
   const auto made = load_plan(directory.plan());
   if (motion && made && findings->is_stated_in(*motion)) {
     const auto& founding = std::get<Founding>(motion->matter);
+    const auto compilations = compilations_in(images);
+    KEELHOLD_TRY(compilations);
+    if (encode(*compilations) != encode(founding.images.compilations))
+      return failure("{} holds a cluster with other images: change --into", directory.root().string());
     plan->created = made->created;
     if (to_toml(*plan) == founding.settings.plan && (!plan->keys || has_keys(*motion, founding, *plan->keys)))
       return {};
@@ -375,7 +385,7 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
   if (!lock) return in_context("another command may be at work there", lock.error());
   if (fs::exists(directory.recovery_mark())) KEELHOLD_TRY(finish(directory));
   if (fs::exists(directory.genesis())) {
-    KEELHOLD_TRY(check_is_repeat(lost, survivors, plan, directory));
+    KEELHOLD_TRY(check_is_repeat(lost, survivors, plan, images, directory));
   } else {
     KEELHOLD_TRY(directory.check_vacant());
     KEELHOLD_TRY(prepare(lost, survivors, plan, images, directory));
@@ -405,7 +415,7 @@ Expected<fs::path> recover_in_place(const ClusterDirectory& directory, const Sur
   if (!fs::exists(directory.recovery_mark()) && !is_recovered_and_unused(directory, survivors)) {
     const auto plan = load_plan(directory.plan());
     KEELHOLD_TRY(plan);
-    KEELHOLD_TRY(prepare(directory, survivors, *plan, images.value_or(built_images(plan->drill)), directory));
+    KEELHOLD_TRY(prepare(directory, survivors, *plan, images, directory));
   }
   KEELHOLD_TRY(finish(directory));
   return load_cluster(directory.genesis()).map([&](const Cluster& cluster) {

@@ -101,11 +101,20 @@ Expected<> supervise(const ClusterDirectory& directory) {
   KEELHOLD_TRY(configs);
   const auto lock = take_process_lock(directory.supervisor_lock());
   KEELHOLD_TRY(lock);
+  // For was_supervised(). A full disk must not keep the cluster from starting.
+  const std::string root = directory.root();
+  if (::ftruncate(lock->get(), 0) != 0 || ::write(lock->get(), root.data(), root.size()) < 0)
+    fmt::print(stderr, "cannot write {}\n", directory.supervisor_lock().string());
   std::filesystem::create_directories(directory.logs());
   Supervisor supervisor;
   for (const WardenConfig& config : *configs) KEELHOLD_TRY(supervisor.add_seat(directory, config.settings));
   supervisor.run();
   return {};
+}
+
+bool was_supervised(const ClusterDirectory& directory) {
+  const auto root = load_file(directory.supervisor_lock(), 4 * kib);
+  return root && std::ranges::equal(*root, bytes_of(directory.root().native()));
 }
 
 }  // namespace keelhold

@@ -9,4 +9,7 @@ namespace keelhold {
 // is killed, they die with it.
 Expected<> supervise(const ClusterDirectory& directory);
 
+// Whether the cluster last ran from this very directory, and not from one that this is a copy of.
+bool was_supervised(const ClusterDirectory& directory);
+
 }  // namespace keelhold

@@ -72,7 +72,7 @@ std::set<fs::path> entries_of(const fs::path& folder) {
   return {fs::directory_iterator(folder, error), {}};
 }
 
-// Its `programs` are empty if the folder is not a compilation's.
+// Its `programs` are empty if the folder is not a compilation's. Without a store, nothing is filed.
 Expected<Compilation> file_compilation(const fs::path& folder, const fs::path& store) {
   Compilation compilation{folder.filename()};
   for (const fs::path& file : entries_of(folder)) {
@@ -88,6 +88,7 @@ Expected<Compilation> file_compilation(const fs::path& folder, const fs::path& s
     }
     const ImageFile filed{file.filename(), sha256({*bytes})};
     (is_program ? compilation.programs : compilation.allocators).push_back(filed);
+    if (store.empty()) continue;
     // Compilations share their allocators, and are filed at the same time.
     static std::mutex sharing;
     const auto lock = is_program ? std::unique_lock<std::mutex>() : std::unique_lock(sharing);
@@ -120,7 +121,19 @@ std::vector<ImageFile> files_in(const ImageList& list) {
   return files;
 }
 
-Expected<> check_links(const Compilation& compilation, const fs::path& store) {
+// Runs `check` for all of them at once.
+Expected<> check_each(const std::vector<Compilation>& compilations,
+                      const std::function<Expected<>(const Compilation&)>& check) {
+  std::vector<std::future<Expected<>>> checks;
+  checks.reserve(compilations.size());
+  for (const Compilation& compilation : compilations)
+    checks.push_back(std::async(std::launch::async, check, std::cref(compilation)));
+  for (auto& one : checks) KEELHOLD_TRY(one.get());
+  return {};
+}
+
+Expected<> check_links(const Compilation& compilation,
+                       const std::function<Expected<Bytes>(const ImageFile&)>& load) {
   const std::array roles{Role::replica, Role::vault, Role::door};
   const auto& allocators = compilation.allocators;
   for (std::size_t turn = 0; !allocators.empty() && turn < std::max(roles.size(), allocators.size());
@@ -128,9 +141,9 @@ Expected<> check_links(const Compilation& compilation, const fs::path& store) {
     const std::string name = object_name(roles[turn % roles.size()]);
     const auto file = std::ranges::find(compilation.programs, name, &ImageFile::name);
     if (file == compilation.programs.end()) return failure("{:?} has no {}", compilation.name, name);
-    const auto object = load_approved(store, *file);
+    const auto object = load(*file);
     KEELHOLD_TRY(object);
-    const auto allocator = load_approved(store, allocators[turn % allocators.size()]);
+    const auto allocator = load(allocators[turn % allocators.size()]);
     KEELHOLD_TRY(allocator);
     if (const auto program = link_program(*object, *allocator, {}); !program)
       return failure("{} of {:?} cannot run: {}", name, compilation.name, program.error().message);
@@ -177,13 +190,36 @@ Expected<ImageList> file_images(const Cluster& cluster, const fs::path& source, 
   return list;
 }
 
+Expected<ImageList> carry_images(const Cluster& lost, const fs::path& source, const fs::path& store) {
+  const auto last = load_approval(lost, source / approval_name);
+  KEELHOLD_TRY(last);
+  for (const ImageFile& file : files_in(last->list)) {
+    const auto bytes = load_approved(source, file);
+    KEELHOLD_TRY(bytes);
+    if (!fs::exists(path_of(store, file)))
+      KEELHOLD_TRY(store_file(path_of(store, file), *bytes, Readers::everyone));
+  }
+  return ImageList{1, last->list.compilations};
+}
+
+Expected<std::vector<Compilation>> compilations_in(const fs::path& source) {
+  return file_compilations(source, {});
+}
+
 Expected<> check_runnable(const ImageList& list, const fs::path& store) {
-  std::vector<std::future<Expected<>>> checks;
-  checks.reserve(list.compilations.size());
-  for (const Compilation& compilation : list.compilations)
-    checks.push_back(std::async(std::launch::async, check_links, std::cref(compilation), std::cref(store)));
-  for (auto& check : checks) KEELHOLD_TRY(check.get());
-  return {};
+  return check_each(list.compilations, [&](const Compilation& compilation) {
+    return check_links(compilation, [&](const ImageFile& file) { return load_approved(store, file); });
+  });
+}
+
+Expected<> check_runnable(const fs::path& source) {
+  const auto compilations = compilations_in(source);
+  KEELHOLD_TRY(compilations);
+  return check_each(*compilations, [&](const Compilation& compilation) {
+    return check_links(compilation, [&](const ImageFile& file) {
+      return load_file(source / compilation.name / file.name, max_program_bytes);
+    });
+  });
 }
 
 Expected<> install_approval(const Cluster& cluster, const Approval& approval, const fs::path& store) {
@@ -201,12 +237,17 @@ Expected<> install_approval(const Cluster& cluster, const Approval& approval, co
     return failure("list {} has been approved since this was proposed: propose it again", last->version);
   }
   KEELHOLD_TRY(check_diversity(list));
-  for (const ImageFile& file : files_in(list)) {
-    if (!fs::exists(path_of(store, file)))
-      return failure("{} lacks {:?}: submit this where it was proposed", store.string(), file.name);
-  }
+  KEELHOLD_TRY(check_each(list.compilations, [&](const Compilation& compilation) -> Expected<> {
+    for (const ImageFile& file : files_in({.compilations = {compilation}})) {
+      if (const auto bytes = load_approved(store, file); !bytes)
+        return failure("{}: submit this where it was proposed, or copy `images` from there",
+                       bytes.error().message);
+    }
+    return {};
+  }));
   KEELHOLD_TRY(store_file(store / approval_name, encode(approval), Readers::everyone));
-  remove_unlisted(list, store);
+  // Whatever has been filed since this list came into force belongs to a proposal that can still pass.
+  if (list.version > last->version) remove_unlisted(list, store);
   return {};
 }
 

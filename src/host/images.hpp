@@ -30,10 +30,20 @@ Expected<ImageList> list_in_force(const Cluster& cluster, const std::filesystem:
 Expected<ImageList> file_images(const Cluster& cluster, const std::filesystem::path& source,
                                 const std::filesystem::path& store);
 
+// Files the programs of the list that is in force in `source`, the store of the cluster `lost`. Returns a
+// first list that would approve them again.
+Expected<ImageList> carry_images(const Cluster& lost, const std::filesystem::path& source,
+                                 const std::filesystem::path& store);
+
+// What file_images() would list. It writes nothing.
+Expected<std::vector<Compilation>> compilations_in(const std::filesystem::path& source);
+
 // Fails unless every compilation has a program for each role, and each of its files goes through the linker.
 Expected<> check_runnable(const ImageList& list, const std::filesystem::path& store);
+// The same for images that are not filed yet.
+Expected<> check_runnable(const std::filesystem::path& source);
 
-// Puts a signed list in force, and removes the programs that it leaves out.
+// Puts a signed list in force if the store has its very programs, and removes those that it leaves out.
 Expected<> install_approval(const Cluster& cluster, const Approval& approval,
                             const std::filesystem::path& store);
 

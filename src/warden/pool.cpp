@@ -364,9 +364,13 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
 DiskStatus Pool::status(const Disk& disk) const {
   DiskStatus status = saved_disk_status(disk);
   if (condition(disk) == Condition::dead) status.pid = 0;
+  // The agent knows the program, also of a process that reports nothing.
+  const BayReport* said = is_silent(disk.place.host) ? nullptr : bay(disk.place);
+  if (said != nullptr && said->process && disk.grant && said->process->key == disk.grant->lease.terms.key) {
+    status.image = said->process->image;
+    status.layout = said->process->layout;
+  }
   if (const ProcessReport* running = process(disk)) {
-    status.image = running->image;
-    status.layout = running->layout;
     status.replica = running->replica;
     status.vault = running->vault;
     status.door = running->door;

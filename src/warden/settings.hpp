@@ -12,6 +12,7 @@ struct PoolHost {
   Role role = Role::replica;
   HostAddresses addresses;  // of bay 0; bay k's ports are k higher
   Bay bays = 1;
+  PublicKey key{};  // its agent's, by which the warden's state knows it under another name
 
   HostAddresses addresses_of(Bay bay) const;
 };

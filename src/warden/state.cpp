@@ -11,7 +11,31 @@ namespace {
 constexpr const char* file_name = "state";
 constexpr std::size_t max_file_bytes = 16 * mib;
 
+// Under another number a host would get another's orders, such as a wipe. With fewer hosts, a majority need
+// not meet the one that saved a later state.
+Expected<> check_same_hosts(const std::vector<KnownHost>& known, const std::vector<PoolHost>& hosts) {
+  for (std::size_t index = 0; index < known.size(); ++index) {
+    const KnownHost& was = known[index];
+    if (index >= hosts.size() || hosts[index].name != was.name || hosts[index].role != was.role) {
+      return failure(
+          "the configuration's host number {} must be the {} host {}: put it back, even if it is dead",
+          index + 1, name_of(was.role), was.name);
+    }
+    const auto holder = std::ranges::find(hosts, was.key, &PoolHost::key);
+    if (hosts[index].key != was.key && holder != hosts.end())
+      return failure("the configuration gives {} the key of {}: put it back", holder->name, was.name);
+  }
+  return {};
+}
+
 }  // namespace
+
+std::vector<KnownHost> known_hosts(const WardenSettings& settings) {
+  std::vector<KnownHost> known;
+  known.reserve(settings.hosts.size());
+  for (const PoolHost& host : settings.hosts) known.push_back({host.name, host.role, host.key});
+  return known;
+}
 
 const ReplicaDisk* WardenState::replica(Incarnation incarnation) const {
   const auto found =
@@ -73,6 +97,7 @@ Expected<> check_belongs(const WardenState& state, const WardenSettings& setting
   if (state.shard_segments != settings.shard_segments) {
     return failure("this seat's shards keep {} segments each, which cannot be changed", state.shard_segments);
   }
+  KEELHOLD_TRY(check_same_hosts(state.configured, settings.hosts));
   bool in_pool =
       std::ranges::all_of(state.unsurveyed, [&](HostId host) { return host < settings.hosts.size(); });
   WardenState::for_each_disk(state, [&](const Disk& disk) {

@@ -97,15 +97,24 @@ struct Crashes {
   std::vector<Time> latest;  // oldest first
 };
 
+// Which machine a HostId meant.
+struct KnownHost {
+  std::string name;
+  Role role = Role::replica;
+  PublicKey key{};
+};
+
+std::vector<KnownHost> known_hosts(const WardenSettings& settings);
+
 struct WardenState {
   Seat seat = 0;
   SegmentNumber shard_segments = 0;
   u64 last_serial = 0;
 
   // See StateStore.
-  u64 generation = 1;     // 0 stands in for a state that is lost
-  HostId hosts = 0;       // in the pool
-  HostId configured = 0;  // hosts in the configuration when it was written, which may be more
+  u64 generation = 1;                 // 0 stands in for a state that is lost
+  HostId hosts = 0;                   // in the pool
+  std::vector<KnownHost> configured;  // the configuration's hosts when it was written, which may be more
 
   Term term = 0;
   SignedWardenList wardens;           // for its leases; it names this warden

@@ -94,12 +94,8 @@ bool StateStore::supersedes(const WardenRecord& record) const {
 
 bool StateStore::adopt(const WardenRecord& record) {
   auto state = decode<WardenState>(record.contents);
-  Expected<> fits = state.and_then([&](const WardenState& one) { return check_belongs(one, settings_); });
-  // A majority of too few hosts need not meet the one that saved a later state.
-  if (state && state->configured > witnesses_.size()) {
-    fits = failure("it had {} hosts, so add those that the configuration lacks, in their order",
-                   state->configured);
-  }
+  const Expected<> fits =
+      state.and_then([&](const WardenState& one) { return check_belongs(one, settings_); });
   if (!fits) {
     obstacle_ = Error{"cannot take the warden's state from its agents: " + fits.error().message};
     return false;
@@ -158,7 +154,7 @@ void StateStore::write(const std::function<void()>& before_writing) {
   before_writing();
   has_written_ = true;
   ++state_.generation;
-  state_.configured = static_cast<HostId>(witnesses_.size());
+  state_.configured = known_hosts(settings_);
   put_on_disk(state_);
 }
 

@@ -187,6 +187,7 @@ Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& file
       .seat = settings.seat,
       .shard_segments = settings.shard_segments,
       .hosts = static_cast<HostId>(settings.hosts.size()),
+      .configured = known_hosts(settings),
       .replicas = {{.disk = {first_incarnation, settings.first_replica_place()}, .seated = true}},
       .seated = first_incarnation,
       .last_incarnation = first_incarnation,
@@ -211,6 +212,7 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
       // Leases are numbered from this, and a door's runs from its lease: they must go on rising.
       .last_serial = start_of_term(term).value,
       .hosts = static_cast<HostId>(settings.hosts.size()),
+      .configured = known_hosts(settings),
       .term = term,
       .wardens = wardens,
       .last_incarnation = start_of_term(term),

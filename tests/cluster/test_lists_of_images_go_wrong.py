@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import wait_until
-from harness.images import copy_images
+from harness.images import copy_images, small_images
 from harness.machines import admin, join
 from harness.programs import BUILD
 from harness.waiting import holds_for
@@ -21,8 +21,11 @@ def sign(cluster, motion):
         admin("sign", motion, "--key", cluster.dir / "keys" / f"operator-{operator}")
 
 
-def propose_upgrade(cluster, scratch, name):
-    copy_images(BUILD / "images", scratch / name, f"{name}-")
+def propose_upgrade(cluster, scratch, name, small=False):
+    if small:
+        small_images(scratch / name, f"{name}-")
+    else:
+        copy_images(BUILD / "images", scratch / name, f"{name}-")
     admin("approve-images", "--dir", cluster.dir, "--images", scratch / name, "--propose", scratch / f"{name}.motion")
     sign(cluster, scratch / f"{name}.motion")
     return scratch / f"{name}.motion"
@@ -53,7 +56,9 @@ def test_a_withdrawal_approves_the_present_images_or_is_refused(new_cluster, scr
 @pytest.mark.parametrize("at_once", [1, 2], ids=["control_in_turn", "at_once"])
 def test_a_list_and_its_withdrawal_leave_the_approved_programs_in_place(cluster, scratch, at_once):
     cluster.down()
-    upgrade, withdrawal = propose_upgrade(cluster, scratch, "new"), scratch / "withdrawal.motion"
+    # `submit` reads every program, and there are hundreds of races.
+    admin("submit", propose_upgrade(cluster, scratch, "old", small=True), "--dir", cluster.dir)
+    upgrade, withdrawal = propose_upgrade(cluster, scratch, "new", small=True), scratch / "withdrawal.motion"
     admin("withdraw", upgrade, "--dir", cluster.dir, "--propose", withdrawal)
     sign(cluster, withdrawal)
     wrong = []

@@ -35,6 +35,7 @@ Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
     config.agents.push_back({host.address("agent"), host.public_key("key")});
     settings.hosts.push_back(pool_host(host.text("name"), role.value_or(Role{}), config.agents.back().address,
                                        host.number<Bay>("bays", 1)));
+    settings.hosts.back().key = config.agents.back().key;
   }
   KEELHOLD_TRY(table->finish());
   return config;
@@ -68,7 +69,7 @@ first_shards = {}  # with which the cluster began
 copy_rate = {}  # bytes a second for each shard; 0 is no limit
 max_unsafe_history = {}  # bytes on a replica, beyond which transfers are refused; 0 is no limit
 
-# Add hosts at the end. Never remove or reorder them.
+# Add hosts at the end. The warden does not start if one is removed, renamed or moved.
 )",
       settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console), watcher,
       wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.doors,

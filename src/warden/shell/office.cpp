@@ -23,6 +23,17 @@ Expected<SigningKey> load_and_repair_key(const fs::path& file, const PublicKey& 
   return load_key(file);
 }
 
+// One machine under two numbers would get the orders for both, and count as two witnesses.
+Expected<> check_hosts_differ(std::span<const PoolHost> hosts) {
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    for (const PoolHost& earlier : hosts.first(index)) {
+      if (earlier.name == hosts[index].name || earlier.key == hosts[index].key)
+        return failure("hosts {} and {} must differ in name and key", earlier.name, hosts[index].name);
+    }
+  }
+  return {};
+}
+
 Expected<> begin_term(const Cluster& cluster, const WardenConfig& config, Term term, Files& files) {
   KEELHOLD_TRY(term == 0 ? format_warden(config.settings, config.first_shards, files)
                          : format_later_warden(config.settings, term, cluster.wardens(), files));
@@ -35,6 +46,7 @@ Expected<> begin_term(const Cluster& cluster, const WardenConfig& config, Term t
 Expected<SigningKey> take_office(const Cluster& cluster, const WardenConfig& config, const fs::path& home,
                                  Files& files) {
   KEELHOLD_TRY(check_settings(cluster, config.settings));
+  KEELHOLD_TRY(check_hosts_differ(config.settings.hosts));
   const Seat seat = config.settings.seat;
   const Appointment appointed = warden_of(cluster, cluster.wardens().list, seat);
   auto used = load_and_repair_key(home / key_name, appointed.key);

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 
 SEAT_GROUPS = 4
 
@@ -14,6 +15,22 @@ def copy_compilation(source, target, group=None):
         if group is not None:
             content = re.sub(rb"(?<=keelhold_seat_group_)\d", b"%d" % group, content)
         program.write_bytes(content + target.name.encode())
+
+
+def small_images(target, prefix):
+    """Programs that link and do nothing, for a cluster that is not started on them."""
+    source = 'char group[] = "keelhold_seat_group_0"; int main(void) { return 0; }'
+    program = subprocess.run(["clang-19", "-fPIE", "-c", "-xc", "-", "-o", "-"], input=source.encode(),
+                             capture_output=True, check=True).stdout
+    for group in range(SEAT_GROUPS):
+        folder = target / f"{prefix}{group}"
+        folder.mkdir(parents=True)
+        for role in "replica", "vault", "door":
+            (folder / f"keelhold-{role}.o").write_bytes(
+                program.replace(b"group_0", b"group_%d" % group) + f"{folder.name}{role}".encode())
+        for allocator in "a.a", "b.a":
+            (folder / allocator).write_text("!<arch>\n")
+    return target
 
 
 def copy_images(source, target, prefix):

@@ -60,6 +60,25 @@ TEST_F(ImagesTest, AWithdrawalDoesNotUndoAnUpgradeThatOvertookIt) {
   EXPECT_EQ(installed.error().message, "list 2 has been approved since this was proposed: propose it again");
 }
 
+TEST_F(ImagesTest, AListWhoseProgramIsDamagedIsRefusedAndTheLastOneStays) {
+  ASSERT_TRUE(approve("one"));
+  const ImageList list = propose("two");
+  const Image image = link_image(list, store_, 0, "two0-a", Role::replica, {}).value();
+  fs::resize_file(image.path.string() + ".o", 1000);
+  EXPECT_FALSE(install(sign(list)));
+  ApprovedImages images = start_host();
+  ASSERT_TRUE(images.refresh());
+  EXPECT_TRUE(load(images, "one", Role::replica));
+}
+
+TEST_F(ImagesTest, SubmittingThePresentListAgainKeepsTheProgramsOfAProposal) {
+  const Approval present = sign(propose("one"));
+  ASSERT_TRUE(install(present));
+  const Approval next = sign(propose("two"));
+  ASSERT_TRUE(install(present));
+  EXPECT_TRUE(install(next));
+}
+
 TEST_F(ImagesTest, AChangedImageIsNotStarted) {
   ASSERT_TRUE(approve("one"));
   ApprovedImages images = start_host();

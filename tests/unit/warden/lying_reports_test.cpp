@@ -55,5 +55,17 @@ TEST(LyingReports, AnIdleClusterHasNotStoppedButOneThatOrdersNoReadHas) {
   EXPECT_TRUE(rig.has_alarm("votes_lost"));
 }
 
+// Or a process could hide from `relink` by saying nothing.
+TEST(Statuses, NameTheProgramOfAProcessThatDoesNotReport) {
+  SeatRig rig;
+  rig.hosts[0]->disks[0].hangs = true;
+  rig.tamper_bay = [](BayReport& bay) {
+    if (bay.process) bay.process->image = Digest{1};
+  };
+  rig.run_for(2s);
+  ASSERT_NE(rig.process_of({1}), nullptr);
+  EXPECT_EQ(rig.warden->status().incumbent.image, Digest{1});
+}
+
 }  // namespace
 }  // namespace keelhold

@@ -49,6 +49,32 @@ TEST(Wipes, WaitForAnHeirThatHasTheStateAfterTheHandover) {
   }
 }
 
+// The state names hosts by number, so the wipe that waits for a dead host would go to another.
+TEST(Wipes, GoToNoOtherHostWhenTheConfigurationChanges) {
+  SeatRig rig([](WardenSettings& settings) {
+    for (u8 number = 0; PoolHost & host : settings.hosts) {
+      host.name = fmt::format("host{}", ++number);
+      host.key[0] = number;
+    }
+  });
+  using Hosts = std::vector<PoolHost>;
+  const auto starts_after = [&](const std::function<void(Hosts&)>& edit) {
+    WardenSettings settings = rig.settings;
+    edit(settings.hosts);
+    return load_state(settings, rig.files).has_value();
+  };
+  EXPECT_FALSE(starts_after([](Hosts& hosts) { std::swap(hosts[0], hosts[1]); }));
+  rig.run_for(1s);
+  rig.hosts[0]->power_off();
+  ASSERT_TRUE(rig.run_until([&] { return rig.seated == second; }, 1min));
+  EXPECT_FALSE(starts_after([](Hosts& hosts) { hosts.erase(hosts.begin()); }));
+  EXPECT_FALSE(starts_after([](Hosts& hosts) { hosts.pop_back(); }));
+  EXPECT_FALSE(starts_after([](Hosts& hosts) { std::swap(hosts[0].key, hosts[1].key); }));
+  EXPECT_FALSE(starts_after([](Hosts& hosts) { hosts[3].role = Role::vault; }));
+  EXPECT_TRUE(starts_after([](Hosts& hosts) { hosts[0].key[1] = 1; }));
+  EXPECT_TRUE(starts_after([](Hosts& hosts) { hosts.push_back({"added", Role::vault}); }));
+}
+
 // Until a handover to it is signed, a successor may itself be wiped at any time.
 TEST(Wipes, TakeNoHeirThatHasNotBeenOfferedTheSeat) {
   SeatRig rig;
