@@ -259,6 +259,7 @@ Expected<Matter> outbid(const Cluster& cluster, const Options& options, const Im
         list->version);
   }
   list->replaces = list->version;
+  list->withdraws = digest_of(abandoned);
   list->version = std::max(list->version, abandoned.version) + 1;
   if (list->version == 0)
     return failure("no list number is left: found a new cluster with `keelhold recover`");

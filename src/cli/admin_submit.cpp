@@ -154,7 +154,7 @@ Expected<> submit_images(const Cluster& cluster, const Approval& approval, const
       "Only {} of {} seats confirmed that. A host that has another list {}, or a later one, ignores this one "
       "and "
       "raises `images_ignored`.",
-      confirmed, cluster.seats(), approval.list.version);
+      confirmed, cluster.seats(), approval.list.replaces + 1);
   return {};
 }
 

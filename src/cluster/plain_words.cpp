@@ -86,13 +86,15 @@ Lines describe(const OperatorOrder& order) {
 }
 
 Lines describe(const ImageList& list) {
-  const auto& [version, compilations, replaces] = list;
+  const auto& [version, compilations, replaces, withdraws] = list;
   Lines lines;
   add(lines,
       "Let hosts run these programs, and no others (list {}, in place of list {}). Compare the digests with "
       "sha256sum of your own "
       "build.",
       version, replaces);
+  if (withdraws)
+    add(lines, "It also takes the place of the abandoned list with digest {}.", to_hex(*withdraws));
   for (const auto& [name, seat_group, programs, allocators] : compilations) {
     add(lines, "  {:?}, for seat {} and every {}th after it:", name, seat_group, seat_groups);
     for (const auto& [file, digest] : programs) add(lines, "    {}  program {:?}", to_hex(digest), file);

@@ -32,6 +32,7 @@ struct ImageList {
   u64 version = 0;  // a host never goes back to a lower one
   std::vector<Compilation> compilations;
   u64 replaces = 0;  // the version that was in force when this was proposed; it may not replace a later one
+  std::optional<Digest> withdraws;  // except the abandoned list that has this digest
 };
 
 // One compilation with one of its allocators. It points into a list.

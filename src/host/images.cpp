@@ -308,7 +308,10 @@ Expected<> ApprovedImages::adopt() {
   if (list_.version == 0) KEELHOLD_TRY(recall());
   const auto approval = load_approval(cluster_, store_ / approval_name, list_.version);
   KEELHOLD_TRY(approval);
-  if (approval->list.version > list_.version) {
+  // A withdrawal skips a number, which an upgrade may have taken since.
+  const bool may_replace =
+      approval->list.replaces >= list_.version || approval->list.withdraws == digest_of(list_);
+  if (approval->list.version > list_.version && may_replace) {
     KEELHOLD_TRY(check_diversity(approval->list));
     list_ = approval->list;
     unsaved_ = encode(*approval);

@@ -79,6 +79,25 @@ TEST_F(ImagesTest, SubmittingThePresentListAgainKeepsTheProgramsOfAProposal) {
   EXPECT_TRUE(install(next));
 }
 
+TEST_F(ImagesTest, AHostGivesUpOnlyTheAbandonedListForAWithdrawal) {
+  ASSERT_TRUE(approve("one"));
+  ImageList withdrawal = propose("one");
+  ++withdrawal.version;
+  const ImageList abandoned = propose("abandoned");
+  const ImageList upgrade = propose("two");
+  ASSERT_TRUE(install(sign(upgrade)));
+  ApprovedImages images = start_host();
+  ASSERT_TRUE(images.refresh());
+  const auto version_after_withdrawing = [&](const ImageList& list) {
+    withdrawal.withdraws = digest_of(list);
+    EXPECT_TRUE(store_file(store_ / "approved", encode(sign(withdrawal)), Readers::everyone));
+    EXPECT_TRUE(images.refresh());
+    return images.list().version;
+  };
+  EXPECT_EQ(version_after_withdrawing(abandoned), 2U);
+  EXPECT_EQ(version_after_withdrawing(upgrade), 3U);
+}
+
 TEST_F(ImagesTest, AChangedImageIsNotStarted) {
   ASSERT_TRUE(approve("one"));
   ApprovedImages images = start_host();
