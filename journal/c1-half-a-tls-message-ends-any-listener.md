@@ -2,6 +2,8 @@
 
 **How it showed.** One connection from a stranger aborted a door, a warden or an agent. With any lease, it aborted a replica or a vault.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The caller sent its proof and, right behind it, the first bytes of a TLS handshake message. OpenSSL writes nothing while it waits
 for the rest of such a message, and `Handshake` asserted that its own proof could be written.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One order with the floor 2^64 - 1 made every id void. A new key did not help, and `/v1/health` said 200.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The ledger took any floor.
 
 **Fix.** One order raises the floor to at most 2^63, or to 2^22 past the next id if that is more. Using up the rest takes 2^41 orders, each with a journal entry. The step is more than a gateway

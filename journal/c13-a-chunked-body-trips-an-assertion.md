@@ -3,6 +3,8 @@
 **How it showed.** While reading Beast's parser for C3. A caller without the token sent `0\r\n` and then `\r` as a chunked body, and the console aborted.
 The HTTP gateway has the same server.
 
+**Found by** the developer, while fixing C3.
+
 **Cause.** Beast 1.81 asserts that five bytes of a last chunk have arrived, where there may be four. Its assertions are on in our builds.
 
 **Fix.** In the HTTP server Boost's assertions throw, and the parser is called only where that is caught. Whichever one a caller trips, it gets a 400.

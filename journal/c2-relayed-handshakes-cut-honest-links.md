@@ -4,6 +4,8 @@
 that came to their own port to an honest process. That process took the call for the dialler's newest, and dropped the true link. The same
 cut wardens off from each other, and gateways from honest doors.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A dialler proved who it was, and never said whom it meant. The newest link of a key wins, since the older may be dead.
 
 **Fix.** Both ends sign a `Callee` (`io/session.hpp`), and a listener answers to one only. It is not sent: a proof for another callee just fails.

@@ -2,6 +2,8 @@
 
 **How it showed.** One hostile seat linked again and again as a new vault, and sent one malformed frame of 4 MiB on each link. An honest replica grew past 3 GB.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** Large frames waited for a decoder in a queue with no bound, also when their link had closed. Each took 256 MB and a tenth of a second to refuse,
 and the pace was charged for its bytes alone.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** 200 strangers at a door, each writing 5,000 probes a second, took its memory up by hundreds of MB and made every member wait.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The quota works by not reading a caller. One read brings 64 KiB, which is 5,000 probes, and each was answered with several leases before the pause began.
 
 **Fix.** Once a probe is answered, the next on that connection is not until the caller's pause is over (`Ingress::may_answer_probe`). So a caller within its quota loses

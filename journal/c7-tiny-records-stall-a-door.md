@@ -2,6 +2,8 @@
 
 **How it showed.** 400 strangers each sent 60 KiB of an unfinished frame, one byte to a TLS record. An honest caller waited for seconds, and no quota saw anything.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A record is as much work as a small message. The mesh charges for short ones, but a door has no pace of its own, and its quotas see only whole messages.
 A connection's turn was bounded in bytes, not in work.
 

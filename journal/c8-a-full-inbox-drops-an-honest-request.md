@@ -2,6 +2,8 @@
 
 **How it showed.** While strangers' probes filled a door's inbox, a gateway's request of 40 transfers was thrown away. It got no refusal, and its connection stayed up.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A full inbox dropped whatever came next, unless that was small and its sender had nothing waiting.
 
 **Fix.** A full inbox sheds all that the heaviest connection has waiting, and ends that connection. No message that was read is lost while its connection lives.

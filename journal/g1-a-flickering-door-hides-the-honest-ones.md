@@ -2,6 +2,8 @@
 
 **How it showed.** A door that greeted as `joining` and as `open` in turn held a payment for all of 100 s, beside three honest seats. Two doors of seven did the same through the hedge.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** Every way to another door hung on something that a door could reset. Losing or finding the only door cancelled the dials, and a door that came back was a new leg of the hedge, which so never ended.
 
 **Fix.** One rule now rests on the age of the oldest unanswered request alone (`client/core/door_search.hpp`). While anything is overdue, the gateway visits the door that it visited longest ago,

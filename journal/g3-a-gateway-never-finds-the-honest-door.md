@@ -2,6 +2,8 @@
 
 **How it showed.** With the doors of 6 of 7 seats hostile, or the only honest door in the seat of the primary, a payment was never answered.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A seat that had been exchanged was avoided for 32 s, and exchanges came up to 16 s apart, so the favourites were back before the rest had a turn. The primary's seat was never exchanged.
 
 **Fix.** [The search of G1](g1-a-flickering-door-hides-the-honest-ones.md) takes every seat in turn, the primary's too, and every host within a seat.

@@ -2,6 +2,8 @@
 
 **How it showed.** With no fault at all, callers that repeated settled batches of 1,000 payments were told `unknown` again and again.
 
+**Found by** the independent check under random faults, at commit cfc5235.
+
 **Cause.** A retry looks up each of its ids, and the look-ups are served in order. At a call's deadline its look-ups were dropped, and what they had found was thrown away.
 With enough retries in line, each reached the head just before it expired.
 

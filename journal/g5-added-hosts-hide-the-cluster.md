@@ -2,6 +2,8 @@
 
 **How it showed.** Once every seat's door had moved to a host that was added as the guide says, a new gateway found no door, and no alarm was raised.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A gateway that knows no lease dials only the hosts of the genesis file (`endpoint_discovery.cpp`), and a warden places doors without regard to that.
 
 **Fix.** A successor goes to an address in the genesis file unless another of the seat's doors serves at one, or it has just failed there. While a seat's doors serve and none

@@ -2,6 +2,8 @@
 
 **How it showed.** One gateway key left an id open and looked it up 32 times a second at each door. Other members' old verdicts and statements waited until 35 s after it had stopped.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** Such a look-up searches every segment (`vault/shelf.cpp`), and is charged like any other.
 
 **Fix.** Every queue on a look-up's way is now shared by institution: the replica's open queries, its running searches, and the vault's share for each seat, which is divided by effort. A search for an id

@@ -2,6 +2,8 @@
 
 **How it showed.** A hostile door sent its replica unsigned queries in one member's name. That member got no history through the seat's honest door either.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The replica queued and charged each query to the member that it named, before it checked the signature (`forwarded_queries.cpp`).
 
 **Fix.** The seat's doors divide the quota equally first, and each has a backlog of its own. What a door that has hung up left waiting is dropped, free of charge.

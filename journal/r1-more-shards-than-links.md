@@ -3,6 +3,8 @@
 **How it showed.** With no fault at all, once a seat had well over 64 shards no predecessor's disk was wiped, the pool filled, and replicas were only restarted. The sample plan
 passes 64 after 4.4 days at peak.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A successor counts history as safe only as far as it hears from the shards that hold it, and a process had links for 64 vaults of a seat. Every vault also linked to
 every other, so a larger constant would have made the links grow with the square of the journal.
 

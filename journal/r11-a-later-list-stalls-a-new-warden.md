@@ -2,6 +2,8 @@
 
 **How it showed.** A thief left with a seat's agents a valid list that named the new warden and a later replacement. The new warden never saved a state.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** It left alone every agent that knew more than its first state did. It learned the later list, but could write that only once the first state was witnessed.
 
 **Fix.** Once the list that it will write next has their news, it gives those agents the first state's record together with that list. So the news stays with them through any restart. A state that is

@@ -2,6 +2,8 @@
 
 **How it showed.** On a machine whose time service stepped it back by half a second an hour, a process jumped 4 s ahead after nine hours, and ended.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** Each step was measured against the furthest that the clock had ever been ahead, although the earlier steps had worn off.
 
 **Fix.** That mark falls as the process's own time meets the system's.

@@ -3,6 +3,8 @@
 **How it showed.** In review of [R4's fix](r4-two-spoiled-copies-are-never-wiped.md). A replica went on reporting what other seats' vaults had said before they stopped, and the warden wiped the
 only copy of some segments. If every seat's copies fail together while messages are over 15 s late, each seat can do that on the strength of the others.
 
+**Found by** a review of R4's fix.
+
 **Cause.** The word counted as fresh because 15 s had passed. A link that is slow but not silent stays up, so nothing bounds the age of what it brings.
 
 **Fix.** The word must come from a replica's process that was ordered after the copy was seen stopped. All its links are new. If there is none, the warden begins a rebuild, and takes the successor's word.

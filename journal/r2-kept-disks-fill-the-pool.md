@@ -1,5 +1,7 @@
 # R2: Kept disks fill the pool
 
+**Found by** a review at commit cfc5235.
+
 **How it showed.** A seat had no empty replica host, nothing ever freed one, and it was never rebuilt again. There were four ways in.
 
 | Way | Cause | Fix |

@@ -2,6 +2,8 @@
 
 **How it showed.** A replica that needed over 30 s to read its disk was killed and started again for ever. After a power cut, two such seats stopped the bank.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A process reports nothing until it has read its disk, and the limit for its first report was fixed.
 
 **Fix.** Each process that is given up before its first report doubles the limit for the next on that disk. The count is in the warden's state. An abandoned successor that is

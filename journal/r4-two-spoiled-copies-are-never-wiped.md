@@ -2,6 +2,8 @@
 
 **How it showed.** Code in both copies of a shard filled their disks with junk. Neither could run again, neither was wiped, and with two vault hosts there was no room for a third.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A copy was wiped only on the word of another in the same seat. Also, a copy that reported once before each crash did not count as failing.
 
 **Fix.** A replica reports how far the running vaults of 2f+1 other seats have verified the journal. The later of two copies, if it cannot run, is stopped, and wiped once that covers

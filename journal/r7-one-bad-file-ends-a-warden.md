@@ -2,6 +2,8 @@
 
 **How it showed.** A healthy warden stopped for good when one door host showed another seat's record, or when one bit of its `key` flipped.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** Any agent could claim to have witnessed a later state: a record was unsigned, and named no seat. The key was stored once.
 
 **Fix.** A warden signs each record, with its seat, and believes only its own signature. An agent drops another seat's record as it starts. From its first start the warden keeps its key

@@ -2,7 +2,7 @@
 
 **How it showed.** A warden that came back with an old copy of its directory, or without `state`, refused to run, although it still had its key. The operators had to replace it.
 
-**Found by** a tester of rebuilds, on real processes.
+**Found by** a review at commit cfc5235.
 
 **Cause.** Agents kept only a digest of the warden's state. That shows a state to be old, and gives nothing to catch up from.
 

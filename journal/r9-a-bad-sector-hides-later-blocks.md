@@ -3,6 +3,9 @@
 ## How it showed
 Three seats each had one unreadable sector in an older log file, at different places. Every block was intact at three seats, yet the cluster stopped.
 
+## Found by
+A review at commit cfc5235.
+
 ## Cause
 The first failed read ended the scan of the file.
 

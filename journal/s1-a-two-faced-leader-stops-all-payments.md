@@ -3,6 +3,8 @@
 **How it showed.** One hostile leader of four showed each follower in turn a block with all that was certified, and had the other two decide an empty one. After 60 s and 4,500
 blocks nothing was paid, no rebuild went through, and it still led. A milder form delayed every payment by 150 ms.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** Followers timed proposals, not execution. Only the proof of two proposals stood in the way, and the leader could suppress that in four ways: a vote of a later view or a
 false signature displaced its recorded vote, a proof against a later incarnation displaced the evidence, and false votes spent the followers' budgets for checks.
 

@@ -4,6 +4,9 @@
 At 25 seats with 14 doors each, or 31 with 2, hostile seats made every NewView longer than a message may be, and the cluster stopped for good. A log frame
 above 256 MiB was written, and then read as damaged.
 
+## Found by
+A review at commit cfc5235.
+
 ## Cause
 The limits on seats, messages and frames were chosen apart. A frame held a whole fetched block, or all that a new log file starts with.
 

@@ -3,6 +3,9 @@
 ## How it showed
 One seat and its warden made every replica write 3.7 checkpoints a second. In another way, they filled honest logs and no checkpoint came.
 
+## Found by
+A review at commit cfc5235.
+
 ## Cause
 256 runs that superseded another brought a checkpoint at once, and each new epoch allowed a new burst of runs. A lane's first executed run in an epoch did not
 count, though it can supersede as much as any other.

@@ -2,6 +2,8 @@
 
 **How it showed.** `EpochsWithoutPause.NorCanThreeOfTen` failed after unrelated changes had shifted its timing. The payment took 3.42 s, and the stated bound is 3.38 s.
 
+**Found by** a scenario in the simulator.
+
 **Cause.** The third hostile seat handed the lead back to the first every 4 ms. The first two had used up their allowances and were deposed at once, but that took a third of each epoch.
 This time was charged to them, which cost the attacker nothing.
 

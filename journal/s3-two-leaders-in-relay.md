@@ -2,6 +2,8 @@
 
 **How it showed.** Two hostile seats of seven, with their wardens, each ordered 64 empty blocks and its own handover, and named the other as deputy. Nothing was paid in 20 s.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** Each epoch started the followers' clocks again, and each new leader had fresh grace. The gap between a seat's handovers is waived after 128 blocks. Closing that waiver does
 not help: with one honest clock ahead, they can date each handover before the last.
 

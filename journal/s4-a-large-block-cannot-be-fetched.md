@@ -4,6 +4,9 @@
 Hostile seats kept their batches from one honest replica, and had more than 16 MiB of them certified in one block. That replica never got the block.
 Once they fell silent the cluster stopped, and neither restarts nor successors helped.
 
+## Found by
+A review at commit cfc5235.
+
 ## Cause
 A reply to `FetchContents` held at least one whole block, sent at once. The link's queue takes 16 MiB and dropped the rest, every time, without a word.
 The asker then threw away what had come. The simulator's links held any amount.

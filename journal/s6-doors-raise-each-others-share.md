@@ -3,6 +3,9 @@
 ## How it showed
 With hostile doors in f+1 seats, every replica executed all that they could send. With one hostile source besides, successors and laggards fell ever further behind.
 
+## Found by
+A review at commit cfc5235.
+
 ## Cause
 A seat's share was a fixed allowance plus one and a half times the load of the (f+1)th busiest seat. That assumed at most f flooding seats, but the doors of
 any number of seats may be hostile.

@@ -4,6 +4,9 @@
 A replica was behind the oldest block that its honest peers kept. One hostile replica handed it a block every 95 ms, and stopped voting. No payment was
 made for 98 s.
 
+## Found by
+A review at commit cfc5235.
+
 ## Cause
 A laggard turned to a checkpoint only after 300 ms without executing a block, and each dripped block reset that timer.
 

@@ -3,6 +3,9 @@
 ## How it showed
 An attacker held three retired keys of one seat whose leases were still live. That seat's successors got no checkpoint, so its hostile replica stayed.
 
+## Found by
+A review at commit cfc5235.
+
 ## Cause
 A supplier had accounts for the first three processes of a seat, and one for all the rest. The retired keys kept the three open, and the hostile replica
 used up the fourth, which the successor shared.

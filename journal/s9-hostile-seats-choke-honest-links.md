@@ -5,6 +5,8 @@
 - Hostile followers padded their summaries, which every proposal quotes, and claimed to stand still. At seven seats payments took 460 ms, and honest leaders were deposed.
 - A hostile leader ordered 3,500 blocks a second, and made one seat fetch its batches too. The queues passed for a slow network, and its bound grew from 6 ms to 160.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** In both, honest replicas sent each other more than a link reads, at a hostile seat's wish. On each beat the leader repeated 16 proposals or more to everybody. And nothing
 held a leader to the gap that an honest one keeps between blocks.
 

@@ -1,5 +1,7 @@
 # T1: Three tests failed now and then
 
+**Found by** running the tests and the guides at commit cfc5235.
+
 None of the three had found a bug in the system. Each was replaced by one that checks the same without the race.
 
 | Test | How it showed | Cause | Now |

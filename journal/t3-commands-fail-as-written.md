@@ -1,5 +1,7 @@
 # T3: Commands in the guides fail as written
 
+**Found by** running the tests and the guides at commit cfc5235.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | `fund` and `open-accounts` refused `--serial` with `--propose` | `--serial` always needed `--reference` | Only asking again needs it. Without it that would be another order, which is told that it did nothing |

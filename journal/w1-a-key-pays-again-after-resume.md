@@ -2,6 +2,8 @@
 
 **How it showed.** An outbox was lost, and its owner ran `keelhold outbox resume`. The caller was still repeating its request, as the guide tells it to, and the key paid a second time.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** `resume` excused an outbox from knowing the ledger's payments. After that, a retry and a new payment look the same.
 
 **Fix.** `resume` and its waivers are deleted. An outbox that is behind pays no new key. Its owner moves a good copy in, or [retires the number](../docs/developer/retiring-a-gateway.md):

@@ -3,6 +3,8 @@
 **How it showed.** Two honest survivors disagreed after a view change. `recover` asked for a seat that "was not broken into". Trusting the one with the stale lock paid a void id, and dropped
 the blocks that the other had executed.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A trusted seat's lock overruled everything, although that seat only says that it locked the block, not that it was decided.
 
 **Fix.** If another seat has executed a rival, or locked one in a later view, `recover` refuses until that seat is trusted or left out. The advice now asks for the honest seat that is furthest ahead.

@@ -2,6 +2,8 @@
 
 **How it showed.** Three logs of seven survived, without a saved transfer. Recovered into four seats, the founding motion said "Complete".
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The findings in the genesis file do not say how many seats the lost cluster had, so they were read with the new cluster's f.
 
 **Fix.** A recovery keeps the number of seats. `recover` refuses any other plan, and a founding with another number does not count as carrying on the ledger, so `--examine --motion`

@@ -2,6 +2,8 @@
 
 **How it showed.** A run was cut short as it printed "NOT known". The next run recovered the new cluster, said "Complete", and emptied `left-out.csv`.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The mark of a recovery under way went before the report. No order would do, since nothing shows that a report was read.
 
 **Fix.** A recovered cluster that has never run is not recovered again: `recover` and `--examine` repeat the findings in its genesis file. `--into` now also builds aside and then moves,

@@ -2,6 +2,8 @@
 
 **How it showed.** After a real power cut, the new cluster's keys and `gateway-public-keys` were empty. The guide says that the originals may be deleted.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** They were copied without a sync. Nor were changes of permissions synced, or the removal of the old wardens' keys.
 
 **Fix.** The new cluster is built aside, and every file and folder in it is synced, whatever wrote it, before it is marked as whole and moved into place.

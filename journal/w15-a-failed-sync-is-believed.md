@@ -4,6 +4,9 @@
 A write error passed over three seats' disks. Their replicas stopped, were resumed, and served on. After a later power cut each lacked one block in the
 middle of its log, and the cluster stopped with saved transfers unproved.
 
+## Found by
+A review at commit cfc5235.
+
 ## Cause
 When a sync fails, Linux keeps the pages readable and marks them clean. The next process read the frame from the page cache and synced the file, which
 succeeded and wrote nothing. The simulator's files kept such pages dirty, so no seed could show it.

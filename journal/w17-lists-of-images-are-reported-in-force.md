@@ -1,5 +1,7 @@
 # W17: Lists of images are reported in force when they are not
 
+**Found by** a review at commit cfc5235.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | An upgrade from a second machine was ignored by every host | It took its number from its own directory, which had missed the last list | Hosts report the number and digest of their list. Proposing and submitting ask the wardens, and are refused if more than f seats are beyond the new list |

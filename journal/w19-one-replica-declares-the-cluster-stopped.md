@@ -2,6 +2,8 @@
 
 **How it showed.** A replica that reported more than f unfit seats made its warden raise `votes_lost`, which pages, while the cluster served. The runbook's entry leads towards `recover`.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The warden repeated the word of a sandboxed process.
 
 **Fix.** While its replica says so, the warden has a read of the ledger ordered once a second, and raises the alarm only when one has gone unanswered for 2 s. The age of the

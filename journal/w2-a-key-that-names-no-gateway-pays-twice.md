@@ -2,6 +2,8 @@
 
 **How it showed.** The same request, without `Keelhold-Gateway`, was sent to two gateways of one member. Both paid.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The header was optional, and keys are each gateway's own.
 
 **Fix.** Payments, look-ups and receipts need the header. So that the README's first transfer works, in a directory that has the opening's keys each member's first gateway to get a request without

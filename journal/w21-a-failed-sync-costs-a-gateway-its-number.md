@@ -3,6 +3,8 @@
 **How it showed.** A write to the outbox's disk failed once, and the gateway exited. It was started again and settled two payments. After a power cut its outbox lacked both,
 so it refused every payment, and there was no good copy.
 
+**Found by** a developer or a reviewer, during the work on earlier fixes. Which of them was not recorded.
+
 **Cause.** As in [W15](w15-a-failed-sync-is-believed.md): Linux keeps the pages of a failed sync readable, and never writes them. The next process took that commit for saved, and appended to it.
 On the disk SQLite's log had a hole, where it then ended.
 

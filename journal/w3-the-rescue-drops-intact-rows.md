@@ -2,6 +2,8 @@
 
 **How it showed.** After one bit was flipped in an old page's header, `outbox resume` said "Its intact rows were kept", and every newer key paid again. It also dropped a released payment that had no key.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** Damage ended the scan, and a rescued outbox could not know what it lacked.
 
 **Fix.** The rescue is deleted. A damaged outbox is left as it was found and pays no new key, as in [W1](w1-a-key-pays-again-after-resume.md).

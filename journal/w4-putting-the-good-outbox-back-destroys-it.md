@@ -2,6 +2,8 @@
 
 **How it showed.** Of two processes with one number, the loser was killed. The winner's outbox was moved to its place, as the guide said, and then had none of its keys.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A closed outbox has no `-wal` file, so the loser's stayed. SQLite applies any log that it finds.
 
 **Fix.** The guide now says to move the whole directory. The old steps are safe too: closing takes the file out of WAL mode, so a log beside a closed file is known to be another's, and is renamed.

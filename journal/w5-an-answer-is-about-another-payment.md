@@ -3,6 +3,8 @@
 **How it showed.** After a restore, an id and its receipt told of another payment. A released payment's receipt proved that nothing had moved. A `discarded` payment was paid from a backup, and a
 settled one read `discarded`. An idle twin answered 404 for a settled id.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** An id was told before the ledger had bound it to a payment. A discard was a note in one outbox, or was assumed. Look-ups answered from memory.
 
 **Fix.**

@@ -2,6 +2,8 @@
 
 **How it showed.** `recover` lost a settled payroll. The member paid it again, as the guide said, and its gateway sent the first one again too.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** An outbox forgets answered transfers lazily, and a new genesis file did not hold them back. Forgetting sooner would only narrow the gap.
 
 **Fix.** The outbox records the cluster's id. A new one holds back whatever waits, as an admission does. A retried key whose entry was lost is put back into the outbox and held too, so the member

@@ -2,6 +2,8 @@
 
 **How it showed.** Every clock was 40 days ahead for a few seconds. A key that was seconds old then paid twice.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** A key expired when the gateway's clock and the ledger's agreed that it was 30 days old. Both can be wrong together.
 
 **Fix.** The outbox also adds up how long it has been open, by the monotonic clock. A key expires only after 30 days of that too.

@@ -3,6 +3,8 @@
 **How it showed.** One seat locked a block that pays id 1. The next view decided a rival, which made that id void, and the gateway paid by id 2. Of the two survivors,
 one had the stale lock, and the other had a hole in its log or hid the rival. `recover` paid both ids.
 
+**Found by** a review at commit cfc5235.
+
 **Cause.** The rule against going on from a locked block to a later view applied only with a trusted seat. Looking for its relatives showed three more ways round it:
 one seat's word that it had executed the stale block lifted the rule; a later block that the trusted seat had executed was never checked; and a lock can be forged for any view.
 
