@@ -518,8 +518,15 @@ Expected<> Gateway::fresh_header(Time deadline, OnHeader done) {
     std::erase_if(awaiting_session_, [](const auto& one) { return !one.first->is_waiting(); });
     awaiting_session_.emplace_back(waiter, attested);
   };
-  ask({ReadGateway{GatewayField::session_token}, std::move(on_result),
-       [waiter] { return waiter->is_waiting(); }});
+  // A machine that was restored with its memory still has the token, but lacks the ledger's last payments.
+  auto on_kept = [this, number = session_.number()](const OperationResult& result,
+                                                    const Attested& /*under*/) {
+    if (result.outcome == Outcome::ok && result.value > saved_below_) session_.on_ended(number);
+  };
+  const auto is_wanted = [waiter] { return waiter->is_waiting(); };
+  if (is_started() && outbox_.is_durable())
+    asks_.push_back({ReadGateway{GatewayField::kept_below}, std::move(on_kept), is_wanted});
+  ask({ReadGateway{GatewayField::session_token}, std::move(on_result), is_wanted});
   return {};
 }
 
