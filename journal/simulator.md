@@ -63,6 +63,6 @@ The outages also found [R25](r25-a-copy-on-every-host.md). Seeds 1 to 300 simula
 
 The new checks leave four things out, each of which failed a seed at first. A faulty gateway's requests are not timed, since a forged one is refused. No leader is judged in the first 400 ms, when it may not
 have started. And the time for rebuilds counts from the end of any hostile vault's lease: a new copy that refuses to fill keeps the old one in place until then.
-After wrong clocks it is 64 s longer, since a process's time takes that long to follow a clock that was set back.
+After wrong clocks it is 64 s longer, since a process's time takes that long to follow a clock that was set back. Delays and deposed leaders are also not judged in a run that has slow jobs or operators.
 
 The mutant `gateway-origin-ignored` had moved into `src/api`, which the simulator does not run, and so no seed could find it. Its earlier form is now `gateway-equal-payment-taken-for-own`, which seed 11 finds.

@@ -9,7 +9,9 @@ before its start, and two payments that were good in their order were declined f
 current id, so the parts that had never been begun went first.
 
 **Fix.** The command follows each payment back to its first id, and sorts by that (`SqliteOutbox::sort_by_first_id`). `Gateway::release()` pays in the order that its caller gives.
+A tester of that fix found that a batch's end still went first if `recover` had lost a start that had settled, and the member had not yet retried its keys. The command now looks up the
+released payments just before each one. It holds back again any that the ledger lacks, and releases nothing until it is run again.
 
-**Tests.** `OutboxFaults.AReleaseThatIsHeldAgainKeepsItsPlaceInTheOrder`. Mutant `outbox-release-by-current-id`.
+**Tests.** `OutboxFaults.AReleaseThatIsHeldAgainKeepsItsPlaceInTheOrder`, `test_the_end_of_a_batch_is_not_released_before_a_start_that_was_lost`. Mutant `outbox-release-by-current-id`.
 
 **Cost.** One more read of the outbox for each id that a released payment has had.

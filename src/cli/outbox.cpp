@@ -58,6 +58,66 @@ Expected<std::vector<TransferId>> chosen_ids(const OutboxOptions& options, Payin
   return *sorted;
 }
 
+// Runs the gateway until `call` has called back.
+template <class Result, class Call>
+Result await(PayingGateway& paying, const Call& call) {
+  std::optional<Result> result;
+  call([&](const Result& told) { result = told; });
+  paying.client.run_until(*paying.gateway, [&] { return result.has_value(); });
+  return *result;
+}
+
+using Saved = Expected<std::vector<Transfer>>;
+
+// Holds the payment with that first id back again, if it was released and this ledger lacks it.
+Expected<bool> hold_if_lost(PayingGateway& paying, TransferId id, Duration patience) {
+  Gateway& gateway = *paying.gateway;
+  std::optional<Transfer> last;
+  for (;; id = last->id) {
+    if (gateway.held().contains(id)) return false;
+    const auto release = await<Saved>(paying, [&](auto done) { paying.outbox->find(release_key(id), done); });
+    KEELHOLD_TRY(release);
+    if (release->empty()) break;
+    last = release->front();
+    const auto entry = await<TransferReply>(paying, [&](auto done) {
+      if (!gateway.look_up(last->id, paying.client.now() + patience, done)) done(TransferReply{*last});
+    });
+    if (entry.fate == Fate::unknown || entry.fate == Fate::unused)
+      return failure("run this again: {}", gateway.trouble());
+    if (entry.fate == Fate::decided && entry.transfer == *last) return false;
+  }
+  if (!last) return false;
+  const auto hold = [&](auto done) { gateway.hold_again(*last, paying.client.now() + patience, done); };
+  return await<TransferReply>(paying, hold).fate == Fate::held;
+}
+
+// `recover` may have lost the start of a batch that an earlier command released. Its end must not go first.
+Expected<> check_none_before_is_lost(PayingGateway& paying, std::span<const TransferId> ids,
+                                     Duration patience) {
+  std::size_t lost = 0;
+  TransferId last_first = 0;
+  for (TransferId first : ids) {
+    for (;;) {
+      const auto replaced =
+          await<Saved>(paying, [&](auto done) { paying.outbox->find_replaced(first, done); });
+      KEELHOLD_TRY(replaced);
+      if (replaced->empty()) break;
+      first = replaced->front().id;
+    }
+    for (TransferId before = first - 1; before > last_first; --before, ++lost) {
+      const auto was_lost = hold_if_lost(paying, before, patience);
+      KEELHOLD_TRY(was_lost);
+      if (!*was_lost) break;
+    }
+    last_first = first;
+  }
+  if (lost == 0) return {};
+  return failure(
+      "nothing was released: the ledger lacks {} payments that were released before these, so they are "
+      "held back again. See `keelhold outbox list`, and run this again",
+      lost);
+}
+
 // In the given order, which is that of their batches. So each request waits for the one before.
 Expected<> decide(PayingGateway& paying, Verb verb, std::span<const TransferId> ids, Duration patience,
                   Output& output) {
@@ -117,6 +177,7 @@ Expected<> run(const OutboxOptions& options, Verb verb, Output& output) {
 
   const auto ids = chosen_ids(options, **paying);
   KEELHOLD_TRY(ids);
+  if (verb == Verb::release) KEELHOLD_TRY(check_none_before_is_lost(**paying, *ids, options.timeout()));
   KEELHOLD_TRY(decide(**paying, verb, *ids, options.timeout(), output));
   list_held(gateway, output);
   return {};

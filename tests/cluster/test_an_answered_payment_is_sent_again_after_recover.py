@@ -9,6 +9,7 @@ import shutil
 import pytest
 from harness import PATIENCE_S, keelhold, wait_until
 from harness.gateway import payment
+from harness.machines import admin
 
 PAYROLL = {"transfers": [payment(0, 1 + number % 3, 1, reference=f"pay-{number}") for number in range(300)]}
 NAMED = {"Keelhold-Gateway": "0"}
@@ -44,3 +45,38 @@ def test_what_is_missing_is_paid_again_once(cluster, new_gateway, how, key):
         gateway.start()
     wait_until("it is paid again", lambda: gateway.post("/v1/batches", key, PAYROLL, NAMED).code == 200)
     assert gateway.balance(0) == 700
+
+
+def test_the_end_of_a_batch_is_not_released_before_a_start_that_was_lost(cluster, new_gateway):
+    """W35. The second payment is good only after the first."""
+    def outbox(*words):
+        return keelhold("outbox", *words, "--dir", cluster.dir, "--timeout", PATIENCE_S, check=False)
+
+    batch = {"transfers": [payment(0, 4, 900), payment(4, 1, 1500)]}
+    gateway = new_gateway(cluster, "--timeout", 1)
+    wait_until("it has started", lambda: gateway.get("/v1/health").code == 200)
+    admin("revoke-gateway", "--dir", cluster.dir, "--gateway", 0)
+    first = gateway.post("/v1/batches", "batch", batch, NAMED).body["transfers"][0]["id"]
+    gateway.stop()
+    key = cluster.home / "key"
+    key.write_bytes((cluster.dir / "keys" / "gateways").read_bytes()[:32])
+    admin("admit-gateway", "--dir", cluster.dir, "--gateway", 0, "--institution", 0, "--public-key", admin("show", key)["public_key"])
+    survivor = cluster.followers()[-1]
+    assert outbox("list").stdout.count("is held back") == 2
+    for _ in range(2):  # the second time round, the first is in its log
+        cluster.position()
+        reached = max(seat["executed"] for seat in cluster.seats())
+        wait_until("the survivor has the admission", lambda: cluster.seat(survivor)["executed"] >= reached)
+    for process in cluster.seat_processes(survivor):
+        process.pause()
+    assert "which is settled" in outbox("release", "--id", first).stdout
+    cluster.kill_everything()
+    for seat in set(range(4)) - {survivor}:
+        for disks in cluster.dir.glob(f"hosts/seat{seat}-*/disks"):
+            shutil.rmtree(disks)
+    cluster.run("recover", "--trust-seat", survivor)
+    cluster.up()
+
+    assert "lacks 1 payments" in outbox("release", "--all").stderr
+    assert outbox("release", "--all").stdout.count("which is settled") == 2
+    assert cluster.json("balance", 4, "--timeout", PATIENCE_S)["balance"] == 400

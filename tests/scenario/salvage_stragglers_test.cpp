@@ -73,7 +73,7 @@ class SalvagedFences : public Salvages {
     ASSERT_EQ(settle_at_seat_0(order_in(ended_session, OpenSession{first, 7})), Outcome::ok);
     ASSERT_EQ(settle_at_seat_0(order_in(ended_session, OpenSession{first + 1, 8})), Outcome::ok);
     ASSERT_EQ(settle_at_seat_0(order_in(first + 1, Transfer{1, 1, 3, 500, {}, 6})), Outcome::ok);
-    ASSERT_EQ(settle_at_seat_0(order_in(first, Transfer{2, 1, 3, 500, {}, 5})), Outcome::fenced);
+    ASSERT_EQ(settle_at_seat_0(order_in(first, Transfer{2, 1, 3, 500, {}, 5}, 6)), Outcome::fenced);
     stage().run_for(20ms);
   }
 

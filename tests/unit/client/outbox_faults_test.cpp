@@ -453,6 +453,8 @@ TEST_F(OutboxFaults, AnOrderThatWasUnderWayAtARestoreCannotPayAKeyAgain) {
   withheld.back().operations = {machine.told.transfer};
   machine.restore(backup);
   machine.start();
+  for (const GatewayOrder& order : withheld) service.ledger.execute(order, service.scheduler.now());
+  EXPECT_EQ(paid(), 0U) << "only the session fences them yet";
   EXPECT_EQ(machine.post("rent"), "settled");
   execute_withheld();
   EXPECT_EQ(paid(), 100U);
