@@ -147,6 +147,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W45: `recover --into`, run again, ignores other images](w45-recover-into-ignores-other-images.md)
 - [W46: `relink` skips what runs on a silent host](w46-relink-skips-silent-hosts.md)
 - [W50: A checkpoint can follow a segment that was not written](w50-a-checkpoint-follows-a-failed-segment.md)
+- [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -178,6 +179,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S21: A door's bare openings depose honest leaders](s21-bare-openings-depose-leaders.md)
 - [S22: Used-up leaders stretch the longest delay](s22-used-up-leaders-stretch-the-bound.md)
 - [S23: Runs of several seats bring a checkpoint every second](s23-runs-of-several-seats-bring-checkpoints.md)
+- [S25: Useless summaries stall payments beside an ending lease](s25-useless-summaries-beside-an-ending-lease.md)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
 - [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)

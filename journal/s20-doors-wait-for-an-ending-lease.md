@@ -15,6 +15,7 @@ The rule of the clocks was the first fix, and helped only under an honest leader
 
 A deposed leader could also keep talking and send no view change, and the next leader then waited for it rather than use the ending lease. It now waits 200 ms at most, and its followers allow for that.
 The first version let f+1 summaries alone certify a batch, and the leader then failed an assertion when it dated the block. The simulator found that at once.
+The fix also caused [W53](w53-a-leader-backdates-entries.md) and [S25](s25-useless-summaries-beside-an-ending-lease.md).
 
 **Tests.** `OverdueRebuilds.*`, `BorderlineLeases.AndWhileTheDeposedLeaderTalksAndSendsNone`, `HonestLeasesThatEnd.*`, `Cut.IsAlsoWhatFPlusOneSeatsHaveSeenCertified`, and the model `spec/certificates.pml`. `DoorAndEndingLease.*` shows that S10 stays fixed.
 

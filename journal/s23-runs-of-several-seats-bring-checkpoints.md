@@ -8,7 +8,7 @@ reach 4,096 in about a second. It was reproduced in the state machine alone, not
 **Cause.** That rule was meant for agreed time that stands still, but applied at all times.
 
 **Fix.** Whenever agreed time moves, the count of runs is cut back to 128, which is enough to bring a checkpoint with the next span of 5 s. New runs need fresh summaries from honest seats, so a hostile leader
-can hold agreed time still only for as long as honest clocks differ.
+can hold agreed time still only for as long as honest clocks differ, and [5 s more](w53-a-leader-backdates-entries.md).
 
 **Tests.** `StateMachineTest.NorDoAnyNumberWhileAgreedTimeMoves`.
 

@@ -1,6 +1,7 @@
 #include "ordering/cut.hpp"
 
 #include "base/rank.hpp"
+#include "ordering/context.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -35,11 +36,10 @@ Tip certified_tip(std::span<const LaneAck* const> acks, std::size_t quorum) {
   return opening;
 }
 
-// `acks` are of one run. The highest batch that enough of them have seen certified, if there is one.
+// `acks` are of one run, and each vouches. The highest batch that enough of them have seen certified, if any.
 std::optional<Tip> vouched_tip(std::span<const LaneAck* const> acks, std::size_t enough) {
   std::optional<Tip> highest;
   for (const LaneAck* candidate : acks) {
-    if (candidate->certified == 0) continue;
     const u64 number = candidate->first + candidate->certified - 1;
     const Digest* digest = digest_at(*candidate, number);
     if (digest == nullptr || (highest && number <= highest->number)) continue;
@@ -51,6 +51,12 @@ std::optional<Tip> vouched_tip(std::span<const LaneAck* const> acks, std::size_t
       highest = {candidate->lane, candidate->run, number, *digest};
   }
   return highest;
+}
+
+// Only one voucher need be honest, and a leader may quote old summaries beside it to date the block early.
+// So a summary vouches only for a block that is no older than honest clocks can explain.
+bool may_vouch(const Summary& summary, Time block_time) {
+  return summary.time <= std::min(block_time, Time::max() - lease_margin) + lease_margin;
 }
 
 }  // namespace
@@ -90,12 +96,18 @@ bool lists(const Summary& summary, const Tip& tip) {
 Tips certified_tips(const Cluster& cluster, const Summaries& summaries) {
   // Fewer could vouch for a batch, but a block's time takes a quorum.
   if (summaries.size() < cluster.quorum()) return {};
+  const Time block_time = agreed_time(cluster, summaries);
   std::vector<const LaneAck*> acks;
+  std::vector<const LaneAck*> vouching;
   for (const SharedSummary& one : summaries) {
-    for (const LaneAck& ack : one->summary.lanes) acks.push_back(&ack);
+    for (const LaneAck& ack : one->summary.lanes) {
+      acks.push_back(&ack);
+      if (ack.certified > 0 && may_vouch(one->summary, block_time)) vouching.push_back(&ack);
+    }
   }
   const auto run_of = [](const LaneAck* ack) { return std::pair(ack->lane, ack->run); };
   std::ranges::sort(acks, {}, run_of);
+  std::ranges::sort(vouching, {}, run_of);
   Tips tips;
   Tips vouched;
   // A summary names a lane once, and a quorum is a majority, so at most one run of each lane qualifies.
@@ -103,7 +115,8 @@ Tips certified_tips(const Cluster& cluster, const Summaries& summaries) {
     const auto end = std::ranges::upper_bound(first, acks.end(), run_of(*first), {}, run_of);
     const std::span of_run(std::exchange(first, end), end);
     if (of_run.size() >= cluster.quorum()) tips.push_back(certified_tip(of_run, cluster.quorum()));
-    if (const auto tip = vouched_tip(of_run, cluster.weak_quorum())) vouched.push_back(*tip);
+    const auto vouchers = std::ranges::equal_range(vouching, run_of(of_run.front()), {}, run_of);
+    if (const auto tip = vouched_tip(vouchers, cluster.weak_quorum())) vouched.push_back(*tip);
   }
   raise_tips(tips, vouched);
   return tips;

@@ -21,8 +21,8 @@ bool lists(const Summary& summary, const Tip& tip);
 // honest, so nobody need pass on a lease that is about to end.
 Tips certified_tips(const Cluster& cluster, const Summaries& summaries);
 
-// The (f + 1)th latest time among at least 2f + 1 summaries. It is no later than some honest clock. And f + 1
-// honest seats listed each certified batch after it was made, so it is no earlier than that, skew aside.
+// The (f + 1)th latest time among at least 2f + 1 summaries. It is no later than some honest clock. Skew
+// aside, it is no earlier than a certified batch was made, or `lease_margin` before one that is vouched for.
 Time agreed_time(const Cluster& cluster, const Summaries& summaries);
 
 // The empty tip if the lane is left out.

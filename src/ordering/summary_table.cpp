@@ -47,7 +47,10 @@ Summaries SummaryTable::lasting(Summaries summaries, Duration margin) const {
   SeatSet suspects;
   for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
     const bool has_gone = std::max(heard_at(seat), began_) + silence < now;
-    if (has_gone || (newest(seat) != nullptr && is_ending(seats_[seat].newest))) suspects.set(seat);
+    // A seat that talks, and gives nothing that can be passed on, is no more use than a silent one.
+    const Author& author = seats_[seat];
+    const bool is_useless = author.newest ? is_ending(author.newest) : author.heard_at != Time{};
+    if (has_gone || is_useless || author.signs_badly) suspects.set(seat);
   }
   if (suspects.count() <= context_.cluster.f()) std::erase_if(summaries, is_ending);
   return summaries;
@@ -58,7 +61,8 @@ Summaries SummaryTable::presentable(Summaries summaries) {
     const Endorsement& endorsement = summary->endorsement;
     if (is_signed(*summary)) return false;
     Author& author = seats_[endorsement.seat()];
-    author.signs_badly = endorsement.lease.terms.key;
+    // An honest lease may run out. Any other flaw shows that the member is faulty, or superseded, for good.
+    if (context_.now() < endorsement.lease.terms.expires) author.signs_badly = endorsement.lease.terms.key;
     if (author.newest && author.newest->endorsement.lease == endorsement.lease) author.newest.reset();
     return true;
   });

@@ -97,6 +97,13 @@ TEST_F(DoorAndEndingLease, AFollowerDoesNotBlameTheLeaderForItsOwnDoorsBatch) {
   expect_the_leader_to_stay();
 }
 
+// This lease is too short for the leader to quote from a reminder.
+TEST_F(DoorAndEndingLease, AFollowerDoesNotBlameItForALeaseThatItMayNotQuote) {
+  speak_under_leases_of(3s, host, true);
+  door_writes_a_batch_for_all_but(0);
+  expect_the_leader_to_stay();
+}
+
 // The leader takes the door's lane for an honest one, and so quotes a lease that has ended for the others.
 TEST_F(DoorAndEndingLease, ALeaderIsNotTalkedIntoQuotingAnEndingLeaseByAnotherSeatsDoor) {
   run_clocks_ahead_of_the_leaders();

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fakes/test_cluster.hpp"
+#include "ordering/context.hpp"
 #include "ordering/delay_gauge.hpp"
 
 namespace keelhold {
@@ -63,6 +64,19 @@ TEST_F(Cut, IsAlsoWhatFPlusOneSeatsHaveSeenCertified) {
   EXPECT_EQ(tip_of({vouching(3, listed), vouching(3, listing(1, {7, 8, 9})), third}), Tip{});
   EXPECT_EQ(tip_of({vouching(3, listed), vouching(3, listing(1, {1, 2, 3}, {}, {1, 2})), third}), Tip{});
   EXPECT_EQ(tip_of({vouching(200, listed), vouching(200, listed), third}), Tip{});
+}
+
+TEST_F(Cut, TakesNoWordThatIsMuchLaterThanTheBlock) {
+  const Time old{1h};
+  const auto tip_with_voucher_at = [&](Time time, Time others) {
+    return tip_of({vouching(1, listing(1, {1}, others)), vouching(1, listing(1, {1}, time)),
+                   listing(1, {}, others, {1, 3})});
+  };
+  EXPECT_EQ(tip_with_voucher_at(old + lease_margin, old), tip(1, 1));
+  EXPECT_EQ(tip_with_voucher_at(old + lease_margin + 1us, old), Tip{});
+  // A reminder's times are anybody's until its signatures are checked.
+  EXPECT_EQ(tip_with_voucher_at(Time::max(), Time::min()), Tip{});
+  EXPECT_EQ(tip_with_voucher_at(Time::min(), Time::max()), tip(1, 1));
 }
 
 TEST(Tips, ALaterRunIsBeyondEveryBatchOfAnEarlier) {
