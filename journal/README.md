@@ -147,6 +147,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W45: `recover --into`, run again, ignores other images](w45-recover-into-ignores-other-images.md)
 - [W46: `relink` skips what runs on a silent host](w46-relink-skips-silent-hosts.md)
 - [W50: A checkpoint can follow a segment that was not written](w50-a-checkpoint-follows-a-failed-segment.md)
+- [W51: A warden that catches up erases its own marks](w51-a-warden-erases-its-marks.md)
+- [W52: Lost marks are taken from a state that is 10 s old](w52-lost-marks-are-taken-from-the-state.md)
 - [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
@@ -187,7 +189,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R5: A lost vault host holds up its shard's rebuilds](r5-a-lost-vault-host-holds-up-rebuilds.md)
 - [R6: A vault that hangs up starves an emptied one](r6-a-vault-that-hangs-up-starves-another.md)
 - [R7: One agent's word, or one flipped bit, ends a warden](r7-one-bad-file-ends-a-warden.md)
-- [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md)
+- [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md) (open)
 - [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
 - [R11: A later list of wardens stalls a new warden](r11-a-later-list-stalls-a-new-warden.md)
@@ -203,7 +205,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R21: A public file comes back private](r21-a-public-file-comes-back-private.md)
 - [R22: A warden whose disk hangs raises no alarm](r22-a-wardens-disk-hangs-unnoticed.md)
 - [R23: A shard's copy that reaches no peer is never moved](r23-a-copy-without-peers-is-never-moved.md)
-- [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
+- [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md) (open)
 - [R25: A shard with a copy on every host is never rebuilt](r25-a-copy-on-every-host.md)
 - [R26: A replica that is stuck is said to vote](r26-a-stuck-replica-is-said-to-vote.md)
 - [R27: Removing a host from `warden.toml` shifts its wipe to a live host](r27-a-removed-host-shifts-a-wipe.md)

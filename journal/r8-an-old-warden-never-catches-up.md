@@ -7,7 +7,7 @@
 **Cause.** Agents kept only a digest of the warden's state. That shows a state to be old, and gives nothing to catch up from.
 
 **Fix.** Agents keep the whole state beside its signed digest. A warden that is shown a later state of its own asks for it, and treats it as if it had found it on its disk: it acts on it only once a majority
-of agents hold that very state. So safety does not rest on which agent it asks. Each state carries a copy of the marks, so those come back too, at most 10 s old.
+of agents hold that very state. So safety does not rest on which agent it asks. Its marks do not come back: see below.
 A warden that is shown a later state when it has already begun to act ends, and catches up at its next start.
 
 [The model](../spec/README.md#a-warden-whose-state-is-old-or-lost) came first, and refutes these simpler designs.
@@ -21,13 +21,20 @@ A warden that is shown a later state when it has already begun to act ends, and 
 Rebuilding the state from the roster will not do either: that forgets leases and offered handovers.
 
 **What went wrong.** The first version counted the marks as lost, so that no replica which it resumed could vote. In 2 of 97 seeds more than f seats then had no vote, and the cluster stopped for good with every log
-intact. Before, putting the wardens' true disks back would have mended that.
+intact. Before, putting the wardens' true disks back would have mended that. The second took the marks from the state, and lost confirmed transfers ([W51](w51-a-warden-erases-its-marks.md), [W52](w52-lost-marks-are-taken-from-the-state.md)).
+So the marks count as lost again, but are regained from a replica that is still voting.
+
+**Open.** If more than f wardens come back old or lost, and their replicas have stopped too, the wardens catch up but those replicas never vote again. The cluster stops with `votes_lost`, and only `recover` helps.
+Such a warden cannot tell a whole disk from one that was rolled back after the last mark that its agents hold. Peers cannot either, since the only other seat that saw the vote may be down or hostile.
+Giving the marks to the agents every second would narrow that gap without closing it, and was not built. `OldWardens.AllCatchUpFromLostDisksAfterEveryLeaseHasEnded` is expected to fail.
 
 **Tests.** `test_a_warden_with_an_old_disk_never_catches_up.py`, the scenarios `OldWardens.*` and `BadDisks.AWardenWithAnOldState*`, and `StateStores.*` in `unit_warden`. In the simulator, wardens now go on from old and empty disks.
 
 **Cost.** Each saved state travels whole to every agent, whose file grows from 8 KiB a copy to at least 16 KiB. The time that this takes was not measured. Records and the state have a new format.
-If a replica's disk loses its last 10 s of votes while its warden's disk is old or lost too, nothing notices, and the seat counts among the f. Such a warden used to stop instead.
 Two wardens that run at once with one key now take the state from each other in turn, where one used to stop for good.
+
+A tester found two more faults by reading, and `StateStores.*` now has both. Reports from before an adopted state was written were dated from that write, so agents must now report again after it.
+One agent's old state that did not fit the configuration halted the warden, which now halts only if most agents hold that state.
 
 These cases still fail closed, each with an alarm or a message:
 - Two rollbacks in the midst of saves can leave rival states, of which none can get a majority while a host is down. With three rivals, the warden may have to be replaced.

@@ -2,6 +2,9 @@
  * number of times, and it takes a state from its agents. A record that was once sent may arrive at any later time. A host
  * is added to the pool of three, and a disk that is old or lost may have the configuration from before that.
  *
+ * With MARKS, the seat's replica also votes, and the warden saves its mark in a second file. Either file may be lost or
+ * old. The first state has one replica disk, and the later ones have its successor.
+ *
  * Set STATES, the most that are written. */
 
 #define AGENTS 4
@@ -11,7 +14,8 @@ typedef Written {
   byte generation;
   byte line;  /* a bit for itself, and for each state that it follows from */
   byte hosts; /* it needs a majority of every size of pool from this one up */
-  byte pool   /* the configuration's size when it was written */
+  byte pool;  /* the configuration's size when it was written */
+  byte marks  /* its copy of them */
 }
 
 Written states[STATES + 1]; /* 0 is none */
@@ -24,6 +28,16 @@ byte own;
 byte pool;
 byte holders; /* a bit for each agent that has reported that state */
 bit has_written;
+
+/* Marks have a bit for each replica disk, which is set if a copy of that disk from before its vote is unfit. */
+byte marks;
+bit doubt;
+byte file;
+bit file_doubt;
+byte covered;     /* by a mark that was once saved */
+bit file_is_old;  /* and the warden has not yet made up for it */
+
+#define DISK(state) (state == 0 -> 0 : (states[state].generation == 1 -> 1 : 2))
 
 #define GENERATION(a) states[record[a]].generation
 #define BITS(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1))
@@ -61,7 +75,32 @@ bit has_written;
 #define FITS(state) (states[state].hosts <= pool)
 #endif
 
+/* Marks are forgotten only on the word of a witnessed state. */
+#ifndef BREAK_forgetting_marks
+#define KEPT_MARKS marks
+#else
+#define KEPT_MARKS (marks & DISK(own))
+#endif
+
+/* A warden that takes a state from an agent doubts its marks, and saves that doubt before the state. */
+inline doubt_marks() {
+#if defined(BREAK_doubting_marks)
+  marks = marks | states[own].marks
+#elif defined(BREAK_saving_doubt)
+  doubt = 1
+#else
+  doubt = 1;
+  file_doubt = 1
+#endif
+}
+
 inline start(state, hosts) {
+#ifdef MARKS
+  /* An old file of marks beside a later state is an accepted limit. */
+  covered = (file_is_old && !file_doubt && state != own -> 0 : covered);
+  marks = file | states[state].marks;
+  doubt = file_doubt;
+#endif
   own = state;
   pool = hosts;
   holders = 0;
@@ -81,6 +120,12 @@ active proctype warden() {
   :: d_step { /* It acts. */
        IS_WITNESSED ->
        assert((states[last_saved].line & ~states[own].line) == 0); /* NOTHING_SAVED_IS_FORGOTTEN */
+#ifdef MARKS
+       marks = (doubt -> DISK(own) : marks & DISK(own));
+       file_is_old = file_is_old && !doubt;
+       doubt = 0;
+       assert((covered & DISK(own) & ~marks) == 0); /* NO_SAVED_MARK_IS_FORGOTTEN */
+#endif
        last_saved = own
      }
   :: d_step { /* It writes the next state. */
@@ -90,12 +135,22 @@ active proctype warden() {
        states[written].line = states[own].line | 1 << (written - 1);
        states[written].hosts = (has_written -> pool : states[own].hosts);
        states[written].pool = pool;
+       states[written].marks = marks;
        own = written;
        holders = 0;
        has_written = 1
      }
   :: d_step { start(0, FEW) }
+#ifndef MARKS
   :: d_step { start(0, AGENTS) }
+#else
+  :: d_step { own && own == last_saved -> marks = marks | DISK(own) } /* The replica votes. */
+  :: d_step { marks = KEPT_MARKS; file = marks; file_doubt = doubt; covered = covered | marks }
+  :: d_step { file = 0; file_doubt = 1; start(own, FEW) } /* The file is lost. */
+  :: d_step { /* Both files come back from before the first vote. */
+       last_saved > 1 -> file = 0; file_doubt = 0; file_is_old = 1; own = 1; start(1, FEW)
+     }
+#endif
   od
 }
 
@@ -106,6 +161,9 @@ active [AGENTS] proctype agent() {
   :: d_step { /* The warden takes its state. Whichever it prefers, safety must not rest on that. */
        SELF < pool && record[SELF] && !has_written && FITS(record[SELF]) ->
        own = record[SELF];
+#ifdef MARKS
+       doubt_marks();
+#endif
        holders = HOLDERS_OF_ADOPTED(SELF)
      }
   od
@@ -119,8 +177,10 @@ active [STATES] proctype copy() {
   :: ARRIVES(0)
   :: ARRIVES(1)
   :: ARRIVES(2)
-  :: ARRIVES(3)
   :: d_step { STATE <= written -> start(STATE, states[STATE].pool) }
+#ifndef MARKS
+  :: ARRIVES(3)
   :: d_step { STATE <= written -> start(STATE, AGENTS) }
+#endif
   od
 }

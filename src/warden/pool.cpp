@@ -64,8 +64,12 @@ void Pool::on_report(HostId host, AgentReport report) {
   for (ReplicaDisk& replica : state_.replicas) {
     const BayReport* said = replica.disk.leased ? bay(replica.disk.place) : nullptr;
     if (said != nullptr && said->process) allow_for_slow_start(replica.disk, *said->process);
-    if (said != nullptr && said->process && said->process->replica)
-      marks_.note(replica.disk.incarnation, said->process->replica->disk.mark);
+    if (said == nullptr || !said->process || !said->process->replica) continue;
+    marks_.note(replica.disk.incarnation, said->process->replica->disk.mark);
+    const auto& grant = replica.disk.grant;
+    if (grant && said->process->key == grant->lease.terms.key &&
+        said->process->replica->phase == ReplicaPhase::voting)
+      marks_.regain(replica.disk.incarnation, said->process->replica->disk.mark);
   }
 }
 

@@ -88,8 +88,12 @@ bool StateStore::is_own(const WardenRecord& record) const {
 // After a rollback two states can have one generation. At most one of them has a majority.
 bool StateStore::supersedes(const WardenRecord& record) const {
   if (record.generation != state_.generation) return record.generation > state_.generation && is_own(record);
-  const auto holds = [&](const Witness& one) { return one.record && is_same_state(*one.record, record); };
-  return !is_writing_ && !adopted_ && record.state != record_.state && has_majority(holds) && is_own(record);
+  return !is_writing_ && !adopted_ && record.state != record_.state && is_held_by_most(record) &&
+         is_own(record);
+}
+
+bool StateStore::is_held_by_most(const WardenRecord& record) const {
+  return has_majority([&](const Witness& one) { return one.record && is_same_state(*one.record, record); });
 }
 
 bool StateStore::adopt(const WardenRecord& record) {
@@ -97,9 +101,12 @@ bool StateStore::adopt(const WardenRecord& record) {
   const Expected<> fits =
       state.and_then([&](const WardenState& one) { return check_belongs(one, settings_); });
   if (!fits) {
-    obstacle_ = Error{"cannot take the warden's state from its agents: " + fits.error().message};
+    misfit_ = Error{"cannot take the warden's state from its agents: " + fits.error().message};
+    // Otherwise it may be an old one, and another agent may have a later one that fits.
+    if (is_held_by_most(record)) obstacle_ = misfit_;
     return false;
   }
+  misfit_.reset();
   runtime_.warn("the warden's state was old or lost: taking generation {} from an agent", record.generation);
   state_ = std::move(*state);
   verifier_.learn(state_.wardens);
@@ -166,6 +173,10 @@ void StateStore::put_on_disk(const WardenState& state) {
       Queue::log, [&files = files_, state] { return save_state(state, files); },
       [this, state](const Expected<>& outcome) {
         if (!outcome) return runtime_.halt(outcome.error());
+        // Agents held an adopted state before it was written, and their word is dated from the write.
+        for (Witness& witness : witnesses_) {
+          if (!has_written_) witness.record.reset();
+        }
         on_written(state);
       });
 }
@@ -205,7 +216,9 @@ void StateStore::add_alarms(std::vector<Alarm>& alarms) const {
   if (is_witnessed_ || is_writing_ || runtime_.now() < written_at_ + alarm_delay) return;
   if (state_.generation == 0 || latest_generation_ > state_.generation) {
     return alarms.push_back(
-        {"state_unwitnessed", "the warden's state is old or lost, and no agent has given it the latest"});
+        {"state_unwitnessed",
+         misfit_ ? misfit_->message
+                 : "the warden's state is old or lost, and no agent has given it the latest"});
   }
   const auto holders =
       std::ranges::count_if(witnesses_, [&](const Witness& one) { return one.counts && holds_record(one); });

@@ -68,6 +68,7 @@ class StateStore {
   bool supersedes(const WardenRecord& record) const;
   bool adopt(const WardenRecord& record);
   bool knows_more(const Witness& witness) const;
+  bool is_held_by_most(const WardenRecord& record) const;
   bool holds_record(const Witness& witness) const;
   bool has_majority(const std::function<bool(const Witness&)>& holds) const;
   void send_record();
@@ -96,6 +97,7 @@ class StateStore {
   std::optional<WardenState> saved_;
   std::optional<WardenState> adopted_;  // until it is written
   u64 latest_generation_ = 0;           // that any agent has shown
+  std::optional<Error> misfit_;         // why the last state that an agent gave was not taken
   std::optional<Error> obstacle_;
 };
 

@@ -252,7 +252,7 @@ Warden::~Warden() = default;
 
 void Warden::on_agent_report(HostId host, AgentReport report) {
   if (parts_->store.on_report(host, report.record)) {
-    parts_->marks.copy_from(parts_->state);
+    parts_->marks.doubt();
     if (parts_->owes_rebuild) rebuild_now();
   }
   report.record = {};
@@ -314,7 +314,9 @@ Time Warden::poll() {
   parts.pass_on_newest_wardens();
   const bool is_clock_confirmed = parts.clocks.confirms(now);
   if (!is_clock_confirmed) parts.unconfirmed_until = now;
-  if (is_clock_confirmed && is_saved()) {
+  const bool is_state_saved = is_saved();
+  if (is_state_saved) parts.marks.settle(parts.state);
+  if (is_clock_confirmed && is_state_saved) {
     parts.act();
     parts.notice_future_times(parts.runtime.now());
     if (!parts.state.announced && parts.clocks.is_announced(now)) parts.state.announced = now;
@@ -326,8 +328,8 @@ Time Warden::poll() {
     if (parts.vault.wants_new_replica()) parts.replicas.begin_rebuild("a shard's wipe needs fresh word");
   }
   parts.doors.observe();
-  parts.store.poll([&] { parts.marks.copy_to(parts.state); });
-  parts.marks.poll(parts.state);
+  if (!parts.marks.has_unsaved_doubt()) parts.store.poll([&] { parts.marks.copy_to(parts.state); });
+  parts.marks.poll();
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;
   return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), wake);

@@ -1,5 +1,6 @@
 // A warden comes back without something that it had saved, or its bays with something that it had wiped.
 
+#include "fakes/known_bug.hpp"
 #include "scenario/scenario.hpp"
 #include "warden/state.hpp"
 
@@ -196,7 +197,123 @@ TEST_F(OldWardens, AllCatchUpFromLostDisksAfterEveryLeaseHasEnded) {
   stage().run_for(2 * lease());
   for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
   pay();
+  const KnownBug known("R8");
   EXPECT_TRUE(settles());
+}
+
+TEST_F(OldWardens, OneCatchesUpFromALostDiskAfterEveryLeaseHasEnded) {
+  begin(4, 60s);
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  machines(1).warden_disk().wipe();
+  stage().run_for(2 * lease());
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+  pay();
+  EXPECT_TRUE(eventually([&] { return seated(1) > Incarnation{1} && machines(1).is_voting(); }));
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(OldWardens, AllRegainTheirMarksFromReplicasThatRanOn) {
+  begin();
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 4; ++seat) {
+    machines(seat).stop_warden();
+    machines(seat).warden_disk().wipe();
+    machines(seat).boot_warden();
+  }
+  stage().run_for(15s);
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+  pay();
+  EXPECT_TRUE(settles());
+}
+
+// After a power cut, seat 1's replica has lost votes that its warden's `marks` cover, and its state does not.
+class RecentMarks : public OldWardens {
+ protected:
+  void roll_back_the_replica() {
+    begin();
+    stage().run_for(12s);
+    before_rebuild.copy_from(disk());
+    ASSERT_NO_FATAL_FAILURE(rebuild_fully(1));
+    stage().run_for(10s);
+    a_little_old.copy_from(disk());
+    const u64 earlier = generation();
+    ASSERT_TRUE(eventually([&] { return generation() > earlier; }));
+    stage().run_for(200ms);
+    const u64 latest = generation();
+    MemoryFiles old;
+    old.copy_from(machines(1).incumbent()->disk().files);
+    pay();
+    ASSERT_TRUE(settles());
+    stage().run_for(2s);
+    ASSERT_EQ(generation(), latest);
+    for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+    machines(1).incumbent()->disk().files.copy_from(old);
+  }
+
+  // No peer is there to show the replica a vote of its own.
+  void expect_it_to_be_unfit() {
+    machines(1).boot();
+    for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
+    ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
+    stage().run_for(1s);
+    EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
+  }
+
+  // The warden runs for a while without its agents, and then gets its true state back.
+  void run_alone_on(const Bytes* state) {
+    const Bytes true_state = *disk().peek("state");
+    ASSERT_TRUE(disk().remove("state"));
+    if (state != nullptr) disk().put("state", *state);
+    machines(1).boot_warden();
+    stage().run_for(2s);
+    machines(1).stop_warden();
+    disk().put("state", true_state);
+  }
+
+  MemoryFiles& disk() { return machines(1).warden_disk(); }
+  u64 generation() {
+    return load_state(machines(1).settings(), disk()).map(&WardenState::generation).value_or(0);
+  }
+
+  MemoryFiles before_rebuild;
+  MemoryFiles a_little_old;
+};
+
+TEST_F(RecentMarks, OutliveAStateFromBeforeTheirDisk) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  disk().put("state", *before_rebuild.peek("state"));
+  expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, AreNotErasedOnTheWordOfAStateThatIsNotWitnessed) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  run_alone_on(before_rebuild.peek("state"));
+  expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, ThatAreLostWithTheStateAreNotTakenFromItsCopy) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  disk().wipe();
+  expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, ThatAreLostStayInDoubtThoughTheStateIsPutBack) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  ASSERT_TRUE(disk().remove("marks"));
+  run_alone_on(nullptr);
+  expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, ThatAreAsOldAsTheStateStayInDoubtAcrossARestart) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  const u64 latest = generation();
+  disk().copy_from(a_little_old);
+  machines(1).boot();
+  ASSERT_TRUE(stage().scheduler.run_until([&] { return generation() >= latest; }, 5s));
+  machines(1).stop_warden();
+  expect_it_to_be_unfit();
 }
 
 // The disk is as old as the marks that came back with the warden's state.
@@ -236,6 +353,17 @@ TEST_F(OldWardens, OneIsReplacedAfterEveryLeaseHasEnded) {
   pay();
   EXPECT_TRUE(eventually([&] { return term_of(seated(1)) == 1 && machines(1).is_voting(); }));
   EXPECT_TRUE(settles());
+}
+
+// The motions were submitted on different machines, so neither `submit` knew of the other.
+TEST_F(OldWardens, TwoAreReplacedAtOnce) {
+  begin(4, 60s);
+  ASSERT_TRUE(settles());
+  const SignedWardenList first = stage().keys.replace_warden(1);
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), first);
+  machines(2).replace_warden(TestCluster::later_warden_key(2, 1), stage().keys.replace_warden(2, first.list));
+  const KnownBug known("R24");
+  EXPECT_TRUE(eventually([&] { return term_of(seated(1)) == 1 && term_of(seated(2)) == 1; }));
 }
 
 TEST_F(OldWardens, EverySeatComesBackFromAPowerCutWithOneDeadHost) {

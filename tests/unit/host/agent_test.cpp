@@ -26,7 +26,7 @@ struct Agents : testing::Test, Machine {
   void kill(Bay /*bay*/) override { acts.emplace_back("kill"); }
   void wipe(Bay /*bay*/) override { acts.emplace_back("wipe"); }
   Term warden_term() override { return 0; }
-  WardenRecord saved_record() override { return {}; }
+  WardenRecord saved_record() override { return {.generation = saved_generation}; }
   void save_record(const WardenRecord& record) override { records.push_back(record.generation); }
   void report_to_warden(const AgentReport& report) override {
     if (!report.bays.empty()) bay = report.bays.front();
@@ -55,7 +55,15 @@ struct Agents : testing::Test, Machine {
     return {0, 5, Grant{{{.key = to, .starts = scheduler.now(), .expires = scheduler.now() + length}}}};
   }
 
+  void finish_saving() {
+    if (saves_done == records.size()) return;
+    saved_generation = records[saves_done++];
+    agent.on_record_saved({});
+  }
+
   const PublicKey key{1};
+  std::size_t saves_done = 0;
+  u64 saved_generation = 0;
   Acts acts;
   bool is_linked = true;
   std::vector<u64> records;  // the generations that it was asked to save
@@ -198,11 +206,22 @@ TEST_F(Agents, EndWhatAReplacedWardenStarted) {
 }
 
 TEST_F(Agents, SaveOnlyEverLaterRecordsOfTheWardenThatTheyObey) {
-  for (const u64 generation : {2, 2, 1, 3}) after(WardenRecord{.generation = generation});
+  for (const u64 generation : {2, 2, 1, 3}) {
+    after(WardenRecord{.generation = generation});
+    finish_saving();
+  }
   after(WardenRecord{.term = 1, .generation = 4});
-  EXPECT_EQ(records, std::vector<u64>{2});
-  agent.on_record_saved({});
   EXPECT_EQ(records, (std::vector<u64>{2, 3}));
+}
+
+TEST_F(Agents, SaveOnlyLaterRecordsThanThoseThatAreStillBeingSaved) {
+  for (const u64 generation : {2, 2, 1}) after(WardenRecord{.generation = generation});
+  finish_saving();
+  EXPECT_EQ(records, std::vector<u64>{2});
+  for (const u64 generation : {3, 5, 4}) after(WardenRecord{.generation = generation});
+  finish_saving();
+  finish_saving();
+  EXPECT_EQ(records, (std::vector<u64>{2, 3, 5}));
 }
 
 TEST_F(Agents, KeepOnlyTheLatestRecordWaitingBehindASlowDisk) {

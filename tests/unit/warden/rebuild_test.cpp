@@ -385,6 +385,29 @@ TEST(Warden, DoesNothingOnADamagedOrMissingStateUntilItHasItsAgents) {
   }
 }
 
+// Agents that have recorded nothing cannot show that a warden has never run.
+TEST(Warden, DoesNothingWithoutAStateThoughAllItsAgentsAnswerWithEmptyRecords) {
+  for (const bool is_missing : {false, true}) {
+    SeatRig rig;
+    rig.run_for(30s);
+    rig.kill_warden();
+    for (const auto& host : rig.hosts) host->power_off();
+    rig.run_for(1s);
+    rig.files.put("state", Bytes(rig.files.peek("state")->size(), 1));
+    if (is_missing) rig.files.wipe();
+    for (const auto& host : rig.hosts) {
+      host->lose_record();
+      host->power_on();
+    }
+    rig.on_warden_acts = [] { ADD_FAILURE() << "it acts without a state"; };
+    rig.start_warden();
+    rig.run_for(30s);
+    EXPECT_TRUE(rig.has_alarm("state_unwitnessed"));
+    EXPECT_FALSE(has_state(rig.files).value());
+    for (const auto& host : rig.hosts) EXPECT_EQ(host->saved_record().generation, 0U);
+  }
+}
+
 // No handover commits, so the first disk is resumed again and again, with a slack of 15 s.
 TEST(SlowDisks, OneThatTakesLongerToReadThanTheSlackGetsALongerLeaseWhichTheWindowCovers) {
   SeatRig rig;

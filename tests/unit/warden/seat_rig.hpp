@@ -45,6 +45,7 @@ class RigHost final : public Machine {
   void power_off();
   void deliver(const ToAgent& message);
   void tick();
+  void lose_record() { record_ = {}; }
   void meet_new_warden() {
     ++term_;
     agent_->on_new_warden();

@@ -26,12 +26,16 @@ class StateStores : public testing::Test, WardenLinks {
                      [&](const WardenState& saved, Time /*since*/) { saved_lists.push_back(saved.wardens); });
     for (int step = 0; step < 100; ++step) {
       for (const HostId host : reporting) {
+        if (step > 0 && reports_once.contains(host)) continue;
         WardenRecord record = records_[host];
         if (asked_.erase(host) == 0 || !gives_state) record.contents.clear();
         store.on_report(host, record);
       }
       if (takes_newest_list) state.wardens = verifier.wardens();
-      if (store.is_saved() && changes-- > 0) state.last_serial += step_size;
+      if (store.is_saved() && changes-- > 0) {
+        state.last_serial += step_size;
+        state.strays = strays;
+      }
       store.poll();
       scheduler_.run_for(10ms);
     }
@@ -49,6 +53,8 @@ class StateStores : public testing::Test, WardenLinks {
   bool takes_newest_list = false;
   u64 step_size = 1;  // of each change
   std::set<HostId> records_once;
+  std::set<HostId> reports_once;
+  std::vector<Disk> strays;  // after a change
   bool gives_state = true;
   bool is_stopped = false;
   std::vector<SignedWardenList> saved_lists;
@@ -164,6 +170,38 @@ TEST_F(StateStores, AStateThatWasWrittenWithAnAddedHostIsNotTakenUnderTheOldConf
   disk.copy_from(old);
   EXPECT_FALSE(run(6, 0, {3, 4, 5}, {3, 4, 5}));
   EXPECT_TRUE(is_stopped);
+}
+
+TEST_F(StateStores, OneAgentsOldStateThatDoesNotFitIsPassedOver) {
+  ASSERT_TRUE(save_state({.hosts = 3}, disk));
+  const std::set<HostId> all{0, 1, 2};
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  // It has a disk in a bay that the configuration has given up since.
+  strays = {Disk{.place = {0, 9}}};
+  ASSERT_TRUE(run(3, 1, all, all));
+  WardenState later = decode<WardenState>(record_at(0).contents).value();
+  later.strays.clear();
+  ++later.generation;
+  strays.clear();
+  ASSERT_TRUE(save_state(later, disk));
+  ASSERT_TRUE(run(3, 1, {1, 2}, {1, 2}));
+
+  disk.copy_from(old);
+  EXPECT_TRUE(run(3, 0, all, all));
+  EXPECT_FALSE(is_stopped);
+}
+
+// They may have been told of a successor since they last spoke.
+TEST_F(StateStores, AgentsMustVouchAgainOnceAnAdoptedStateIsWritten) {
+  ASSERT_TRUE(save_state({.hosts = 3}, disk));
+  const std::set<HostId> all{0, 1, 2};
+  fakes::MemoryFiles old;
+  old.copy_from(disk);
+  ASSERT_TRUE(run(3, 2, all, all));
+  disk.copy_from(old);
+  reports_once = {1, 2};
+  EXPECT_FALSE(run(3, 0, all, all));
 }
 
 TEST_F(StateStores, ANewWardenSavesNoStateThatLacksItsAgentsNewsEvenAfterARestart) {
