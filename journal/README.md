@@ -150,6 +150,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W51: A warden that catches up erases its own marks](w51-a-warden-erases-its-marks.md)
 - [W52: Lost marks are taken from a state that is 10 s old](w52-lost-marks-are-taken-from-the-state.md)
 - [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
+- [W60: `recover` answers other survivors with an earlier run's findings](w60-other-survivors-get-old-findings.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -211,6 +212,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R27: Removing a host from `warden.toml` shifts its wipe to a live host](r27-a-removed-host-shifts-a-wipe.md)
 - [R28: A second `recover` sticks beside the first one's old disks](r28-a-second-recovery-sticks.md)
 - [R35: A disk that hangs stops a shard's rebuilds](r35-a-hung-disk-stops-a-shard.md)
+- [R36: `recover` steers honest survivors to give up saved transfers, or leaves no way on](r36-honest-survivors-are-steered-to-a-loss.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
@@ -230,6 +232,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G17: The TypeScript client gets no answer if its patience is very long](g17-long-patience-gets-no-answer.md)
 - [G18: Look-ups lapse before their caller comes back](g18-look-ups-lapse-before-the-retry.md)
 - [G19: A bad sector beyond the end of its log keeps the outbox from opening](g19-a-bad-sector-beyond-the-log.md)
+- [G20: A payment that is refused for full vaults holds up its gateway's reads](g20-a-refused-payment-holds-up-reads.md) (open)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

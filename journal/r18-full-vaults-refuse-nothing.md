@@ -8,6 +8,7 @@
 
 **Fix.** The warden gives each replica a limit, `max_unsafe_history`, which is 50 GB by default. While the replica keeps more segments than that which 2f+1 seats' vaults do not hold, its seat's doors refuse
 as busy every order that has a transfer. Other reads, operators' orders and handovers go on, and the refusal ends by itself. The vaults of f seats cannot bring it about.
+But a gateway's reads waited behind its refused payment ([G20](g20-a-refused-payment-holds-up-reads.md)).
 
 **What remains.** The doors apply the limit, and execution does not, since replicas do not agree on what is safe. So a hostile seat's doors can still let transfers in, and the disks then fill at that seat's share of the
 rate. A gateway is told only that the door is busy. The limit is a setting, and nothing compares it with the size of the disk.

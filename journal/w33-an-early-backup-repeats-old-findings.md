@@ -9,6 +9,8 @@ when it was given only vaults that had no later segment, and when vaults with la
 
 **Fix.** A later segment or a damaged log counts unless some log is the older cluster's, as when the first command is repeated. A log counts even if it is given for the wrong seat. Vaults alone never bear out findings that rested on logs, so they are recovered on trust.
 
+That rule had more holes, and [W60](w60-other-survivors-get-old-findings.md) replaced it.
+
 **What remains.** An early copy with no survivor that shows anything is the same as a cluster that never ran. `recover` then repeats the findings, and now warns that they say nothing of later service.
 
 **Tests.** `test_recover_run_again_hides_the_loss.py`.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "cluster/provision.hpp"
 #include "cluster/signs_of_life.hpp"
 #include "io/cluster_files.hpp"
@@ -73,48 +75,99 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
   return {};
 }
 
-// What disks show of the life of a recovered cluster.
-struct Signs {
-  bool has_blocks = false;    // a replica of this very cluster has locked or executed one
-  bool has_old_logs = false;  // of another cluster
-  bool has_more = false;      // a later segment or a damaged log, neither of which names its cluster
-  bool has_vaults = false;
-};
-
-// A directory that is not there shows nothing: a recovery in place has moved those that it was given.
-void note_signs(const Cluster& cluster, const Survivors::Directory& directory, Signs& signs) {
-  if (!fs::is_directory(directory.path)) return;
-  const auto is_new = [&genesis = cluster.genesis()](const Remains::HeldSegments& held) {
-    return held.range.end > genesis.descent->journal_size >> genesis.segment_bits;
-  };
-  signs.has_vaults = signs.has_vaults || directory.role == Role::vault;
-  // As each seat's in turn, since the operators may have named the wrong one.
-  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
-    OpenDisks open{.limit = most_folders};
-    const auto remains = open_disks_under(seat, directory.role, directory.path, 0, open).and_then([&] {
-      return read_remains(cluster, open.disks);
-    });
-    if (remains && remains->survivors.contains(seat)) {
-      signs.has_blocks = signs.has_blocks || remains->reach.at(seat) > Height{} || !remains->locks.empty();
-    } else if (remains && remains->flaws.contains({seat, LogFlaw::Kind::foreign})) {
-      continue;
-    }
-    if (!remains || !remains->flaws.empty() || std::ranges::any_of(remains->segments, is_new))
-      signs.has_more = true;
-    return;
+Expected<OpenDisks> open_disks(const Survivors& survivors) {
+  OpenDisks open;
+  for (const auto& [seat, directory] : survivors.directories) {
+    open.limit = open.disks.size() + most_folders;
+    KEELHOLD_TRY(open_disks_under(seat, directory.role, directory.path, 0, open));
   }
-  signs.has_old_logs = true;
+  return open;
 }
 
-bool show_service(const Cluster& cluster, const Survivors& survivors) {
-  Signs signs;
-  for (const auto& [seat, directory] : survivors.directories) note_signs(cluster, directory, signs);
-  // Beside the older cluster's logs, these are the disks that the recovery itself was given.
-  if (signs.has_blocks || (signs.has_more && !signs.has_old_logs)) return true;
-  // Vaults lack the journal's unsealed end, so they cannot bear out findings that rest on logs.
-  const bool has_only_vaults = std::ranges::all_of(
-      survivors.directories, [](const auto& named) { return named.second.role == Role::vault; });
-  return signs.has_vaults && has_only_vaults && !cluster.genesis().descent->survivors.empty();
+// Whether the cluster was recovered, and has never run from this directory. A warden renames its key before
+// it does anything else, and an agent takes its lock. But it may have run from a copy, as one on many
+// machines always does.
+bool is_unstarted(const Cluster& cluster, const ClusterDirectory& directory) {
+  if (!cluster.genesis().descent) return false;
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    const auto key = load_key(directory.warden_home(seat) / unused_key_name);
+    if (!key || key->public_key() != cluster.genesis().seats[seat].warden) return false;
+  }
+  if (const auto plan = load_plan(directory.plan()); !plan || !plan->one_machine) return false;
+  std::error_code none;
+  return std::ranges::none_of(fs::directory_iterator(directory.hosts(), none),
+                              [](const fs::path& home) { return fs::exists(home / "lock"); });
+}
+
+// The seats that have a log, and no block in it.
+std::set<Seat> blank_logs(const Remains& remains) {
+  std::set<Seat> seats = remains.survivors;
+  std::erase_if(seats, [&](Seat seat) { return remains.reach.at(seat) > Height{}; });
+  for (const auto& [height, held] : remains.locks) seats.erase(held.author.seat);
+  return seats;
+}
+
+// Whether all of the directory's own disks are there, and hold only what the recovery put on them.
+bool has_fresh_disks(const Cluster& cluster, const ClusterDirectory& directory) {
+  const auto open = survivors_in(directory).and_then(open_disks);
+  if (!open) return false;
+  const auto remains = read_remains(cluster, open->disks);
+  const auto is_later = [&genesis = cluster.genesis()](const Remains::HeldSegments& held) {
+    return held.range.end > genesis.descent->journal_size >> genesis.segment_bits;
+  };
+  return remains && remains->flaws.empty() && blank_logs(*remains).size() == cluster.seats() &&
+         std::ranges::none_of(remains->segments, is_later);
+}
+
+// A recovery in place replaces these disks, and a copy of the directory has them under another name.
+std::optional<fs::path> among_hosts(const ClusterDirectory& directory, const fs::path& folder) {
+  const fs::path path = fs::weakly_canonical(fs::absolute(folder)).lexically_relative(directory.hosts());
+  return path.empty() || *path.begin() == ".." ? std::nullopt : std::optional(path);
+}
+
+// Each file's name, size and first bytes, which in a log name its cluster. Other disks may later be mounted
+// in the same place.
+void describe_files(const fs::path& folder, std::multiset<std::string>& lines) {
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder, fs::directory_options::skip_permission_denied, error);
+       !error && entry != fs::end(entry); entry.increment(error)) {
+    if (entry.depth() >= deepest_disk) entry.disable_recursion_pending();
+    std::error_code ignored;
+    if (!fs::is_regular_file(entry->symlink_status(ignored))) continue;
+    std::string head(4 * kib, '\0');
+    std::ifstream(entry->path(), std::ios::binary).read(head.data(), std::ssize(head));
+    lines.insert(fmt::format("{} {} {}", entry->path().string(), entry->file_size(ignored),
+                             to_hex(sha256({bytes_of(head)}))));
+  }
+}
+
+// Tells one set of survivors from another, in whatever order they are named.
+Bytes fingerprint(const ClusterDirectory& directory, const Survivors& survivors) {
+  std::multiset<std::string> lines;
+  for (const auto& [seat, given] : survivors.directories) {
+    const auto own = among_hosts(directory, given.path);
+    const fs::path path = own.value_or(fs::weakly_canonical(fs::absolute(given.path))) / "";
+    lines.insert(fmt::format("{} {} {}", seat, name_of(given.role), path.string()));
+    if (!own) describe_files(path, lines);
+  }
+  std::string text;
+  for (const std::string& line : lines) text += line + '\n';
+  return encode(sha256({bytes_of(text)}));
+}
+
+// Holds the fingerprint of what a recovery in place was given.
+fs::path fingerprint_file(const ClusterDirectory& directory) {
+  return directory.recovered() / "survivors";
+}
+
+// The disks in an early copy of the directory have intact logs, but the replicas that served wrote to others.
+Expected<> discount_blank_logs(const Cluster& cluster, const OpenDisks& open, Descent& descent) {
+  const auto remains = read_remains(cluster, open.disks);
+  KEELHOLD_TRY(remains);
+  std::set<LogFlaw> flaws(descent.flaws.begin(), descent.flaws.end());
+  for (const Seat seat : blank_logs(*remains)) flaws.insert({seat, LogFlaw::Kind::unseated});
+  descent.flaws.assign(flaws.begin(), flaws.end());
+  return {};
 }
 
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
@@ -122,14 +175,14 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   KEELHOLD_TRY(check_survivors(cluster, survivors));
   auto keys = load_gateway_keys(cluster, lost);
   KEELHOLD_TRY(keys);
-  OpenDisks open;
-  for (const auto& [seat, directory] : survivors.directories) {
-    open.limit = open.disks.size() + most_folders;
-    KEELHOLD_TRY(open_disks_under(seat, directory.role, directory.path, 0, open));
-  }
+  const auto open = open_disks(survivors);
+  KEELHOLD_TRY(open);
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
-  return salvage(cluster, {open.disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks},
-                 sink);
+  auto salvaged = salvage(
+      cluster, {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks}, sink);
+  if (salvaged && is_unstarted(cluster, lost))
+    KEELHOLD_TRY(discount_blank_logs(cluster, *open, salvaged->descent));
+  return salvaged;
 }
 
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {
@@ -257,6 +310,8 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
   if (directory.root() == lost.root()) {
     KEELHOLD_TRY(provision(next, {}));
     fs::remove_all(next.recovered());
+    fs::create_directory(next.recovered());
+    KEELHOLD_TRY(store_file(fingerprint_file(next), fingerprint(lost, survivors), Readers::owner));
     kept = kept_name(cluster->id());
   }
   KEELHOLD_TRY(sync_tree(next.root()));
@@ -394,20 +449,18 @@ Expected<Motion> recover_into(const ClusterDirectory& lost, const Survivors& sur
   return load_motion(directory.founding_motion());
 }
 
-// A warden renames its key before it does anything else, and an agent takes its lock. But the cluster may
-// have run from a copy of this directory, as one on many machines always does.
+// Other survivors than the first run's may be all that is left of a life that this directory knows nothing
+// of, whatever they seem to hold. So they are never answered with that run's findings.
 bool is_recovered_and_unused(const ClusterDirectory& directory, const Survivors& survivors) {
   const auto cluster = load_cluster(directory.genesis());
-  if (!cluster || !cluster->genesis().descent) return false;
-  for (Seat seat = 0; seat < cluster->seats(); ++seat) {
-    const auto key = load_key(directory.warden_home(seat) / unused_key_name);
-    if (!key || key->public_key() != cluster->genesis().seats[seat].warden) return false;
-  }
-  if (const auto plan = load_plan(directory.plan()); !plan || !plan->one_machine) return false;
-  if (show_service(*cluster, survivors)) return false;
-  std::error_code none;
-  return std::ranges::none_of(fs::directory_iterator(directory.hosts(), none),
-                              [](const fs::path& home) { return fs::exists(home / "lock"); });
+  if (!cluster || !is_unstarted(*cluster, directory)) return false;
+  if (!has_fresh_disks(*cluster, directory)) return false;
+  const auto is_own = [&](const auto& given) {
+    return among_hosts(directory, given.second.path).has_value();
+  };
+  if (std::ranges::all_of(survivors.directories, is_own)) return true;
+  const auto first = load_file(fingerprint_file(directory), kib);
+  return first && *first == fingerprint(directory, survivors);
 }
 
 Expected<fs::path> recover_in_place(const ClusterDirectory& directory, const Survivors& survivors,

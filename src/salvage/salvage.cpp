@@ -19,16 +19,26 @@ tl::unexpected<Error> disputed(std::string_view what) {
       what);
 }
 
-tl::unexpected<Error> disputed(const Remains& remains, const Trail& trail) {
+tl::unexpected<Error> disputed(const Remains& remains, const Trail& trail, const LockChoices& choices) {
   std::string what;
   for (const LogFlaw& flaw : remains.flaws) what += to_string(flaw) + "; ";
   what += *trail.dispute;
   if (!trail.is_dispute_about_locks) return disputed(what);
+  if (!choices.accepted.empty()) {
+    const Seat furthest = std::ranges::max(choices.accepted, {}, [&](Seat seat) {
+      return remains.reach.contains(seat) ? remains.reach.at(seat) : Height{};
+    });
+    return failure(
+        "{0}. They may also hold saved transfers, and accepting those seats' locks is not enough. Add more "
+        "survivors, or --trust-seat {1} to keep all that seat {1} has, which is furthest ahead of the seats "
+        "that you accept. Only if you cannot trust it, add --leave-out-unconfirmed to give up the rest and "
+        "list its requests",
+        what, furthest);
+  }
   return failure(
       "{}. They may also hold saved transfers. Add more survivors, or --accept-locks N for each seat that "
-      "you "
-      "know was not broken into. If that is not enough, add --leave-out-unconfirmed to list their requests "
-      "and not execute them, or --trust-seat N",
+      "you know was not broken into. If that is not enough, --trust-seat N keeps all that seat N has. If you "
+      "can vouch for no seat, add --leave-out-unconfirmed to list their requests and not execute them",
       what);
 }
 
@@ -179,6 +189,11 @@ class Salvager {
       if (range.end > sealed()) ahead.insert(disk.seat);
     }
     if (!orders_.trusted) {
+      // The operators have given up those seats' last blocks, and so the segments that those blocks sealed.
+      const auto is_unfollowed = [&](Seat seat) { return trail_.unfollowed.contains(seat); };
+      if (orders_.locks.leave_out && ahead.size() < cluster_.weak_quorum() &&
+          std::ranges::all_of(ahead, is_unfollowed))
+        return false;
       return disputed(fmt::format("nothing confirms {}, and seats {} claim segments up to {}",
                                   segment_name(sealed()), ahead, segment_name(segments_end() - 1)));
     }
@@ -272,7 +287,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   const Trail believed =
       checked.dispute ? follow_trail(cluster, *remains, orders.trusted, orders.locks) : Trail{};
   if (believed.dispute)
-    return orders.trusted ? failure("{}", *believed.dispute) : disputed(*remains, believed);
+    return orders.trusted ? failure("{}", *believed.dispute) : disputed(*remains, believed, orders.locks);
   if (checked.dispute && orders.trusted && !believed.state && remains->survivors.contains(*orders.trusted)) {
     return failure(
         "seat {} has no intact checkpoint: trust another, or remove the replicas' disks to recover from "

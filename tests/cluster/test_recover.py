@@ -107,6 +107,24 @@ def test_a_damaged_log_is_reported_and_the_operators_sign_for_it(cluster):
     assert "do not sign it" in cluster.run(*compare, "--ignore-seat", 2, check=False).stderr
 
 
+def test_honest_survivors_have_a_way_on_when_one_is_far_behind(cluster):
+    """R36"""
+    for process in cluster.seat_processes(3):
+        process.pause()
+    admin("fund", "--dir", cluster.dir, "--account", 1, "--amount", 5)
+    load = cluster.start_load(rate=400)
+    wait_until("a segment is sealed", lambda: any(cluster.dir.glob("hosts/seat2-*/disks/*/segment-0000000000")))
+    load.finish()
+    saved = cluster.transfer(0, 1, 900, "--timeout", 60)
+    cluster.kill_everything()
+    lose_disks(cluster, 0, 1)
+    refusal = cluster.run("recover", "--accept-locks", 3, "--accept-locks", 2, check=False).stderr
+    assert "--trust-seat 2" in refusal.partition("--leave-out-unconfirmed")[0], refusal
+    assert cluster.json("recover", "--examine", "--trust-seat", 2)["entries"] > saved["position"]
+    shorter = cluster.json("recover", "--leave-out-unconfirmed")
+    assert shorter["left_out_transfers"] > 0 and shorter["intact_logs"] == [3] and "NOT known" in "".join(shorter["text"])
+
+
 def test_the_operators_sign_for_the_locks_that_they_accept(cluster):
     for process in cluster.seat_processes(3):
         process.pause()

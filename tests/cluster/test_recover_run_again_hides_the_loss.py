@@ -81,7 +81,7 @@ def test_a_recovery_that_never_served_is_not_recovered_into_another_directory(ne
     assert "has never served" in said.get("error", ""), said
 
 
-@pytest.mark.parametrize("place", ["in-place", "into", "beside-unused-replicas"])
+@pytest.mark.parametrize("place", ["in-place", "into", "beside-unused-replicas", "put-back"])
 def test_a_directory_from_before_the_first_start_does_not_hide_what_only_vaults_hold(new_cluster, scratch, place):
     cluster = new_cluster(doors=0)
     cluster.down()
@@ -95,6 +95,10 @@ def test_a_directory_from_before_the_first_start_does_not_hide_what_only_vaults_
     flags = [word for disks in cluster.dir.glob("hosts/seat0-vault*/disks") for word in ("--vault", f"0={disks}")]
     if place == "beside-unused-replicas":
         flags += ["--survivor", f"0={early}/hosts/seat0-replica0/disks"]
+    if place == "put-back":
+        flags = []
+        for disks in cluster.dir.glob("hosts/seat0-vault*/disks"):
+            shutil.copytree(disks, early / disks.relative_to(cluster.dir), dirs_exist_ok=True)
     if place == "into":
         flags += ["--into", scratch / "new", "--plan", early / "cluster.toml"]
     said = json.loads(keelhold("recover", "--dir", early, "--json", "--trust-seat", 0, *flags, check=False).stdout)
@@ -115,6 +119,45 @@ def test_vaults_that_lack_the_unsealed_end_do_not_bear_out_an_earlier_recovery(n
     said = json.loads(keelhold(*command).stdout)
     assert "NOT known" in "".join(said["text"]), said
     assert json.loads(keelhold(*command).stdout)["text"] == said["text"]
+
+
+def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scratch):
+    """W60. The operators mount the survivors' disks in the same places after each disaster."""
+    cluster = new_cluster(doors=0)
+    cluster.transfer(0, 1, 5)
+    cluster.down()
+
+    def mount():
+        shutil.rmtree(scratch / "mnt", ignore_errors=True)
+        for seat in range(4):
+            for disks in cluster.dir.glob(f"hosts/seat{seat}-replica*/disks"):
+                shutil.copytree(disks, scratch / "mnt" / str(seat) / disks.parent.name)
+        return [word for seat in range(4) for word in ("--survivor", f"{seat}={scratch}/mnt/{seat}")]
+
+    def examine(*flags):
+        return json.loads(keelhold("recover", "--dir", early, "--examine", "--json", *flags, check=False).stdout)
+
+    mounted = mount()
+    first = cluster.json("recover", *mounted)
+    assert "Complete" in "".join(first["text"]) and cluster.json("recover", *mounted) == first
+    early = shutil.copytree(cluster.dir, scratch / "early", ignore=shutil.ignore_patterns("lost-*"))
+    assert examine()["text"] == examine(*mounted)["text"] == first["text"]
+    cluster.up()
+    saved = cluster.transfer(0, 1, 900)
+    assert saved["outcome"] == "ok"
+    cluster.down()
+
+    (scratch / "empty").mkdir()
+    vault = ["--vault", f"0={scratch}/empty"]  # no segment has been sealed
+    unused = [word for seat in range(4) for word in ("--survivor", f"{seat}={early}/hosts/seat{seat}-replica0/disks")]
+    for others in mounted[:2], mounted + vault, unused[:2] + vault, unused + vault:
+        said = examine("--trust-seat", 0, *others)
+        assert "error" in said or "NOT known" in "".join(said["text"]), (others, said)
+    assert examine(*mount())["entries"] > saved["position"]
+    for disks in cluster.dir.glob("hosts/seat0-replica*/disks"):  # one seat's are put back, beside three that were never used
+        shutil.rmtree(early / disks.relative_to(cluster.dir), ignore_errors=True)
+        shutil.copytree(disks, early / disks.relative_to(cluster.dir))
+    assert examine("--trust-seat", 0)["intact_logs"] == [0]
 
 
 def test_two_recoveries_do_not_work_in_one_directory(new_cluster, scratch):
