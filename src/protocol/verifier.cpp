@@ -22,7 +22,9 @@ bool Verifier::is_genuine(const Lease& lease) {
 bool Verifier::is_superseded(const Lease& lease) const {
   const Appointment& latest = latest_[lease.terms.seat];
   const u64 term = term_of(lease.terms.incarnation);
-  return term < latest.term || (term == latest.term && latest.key == nobody);
+  if (term != latest.term) return term < latest.term;
+  // Two lists that do not know of each other may give one key to two seats. It then holds neither.
+  return latest.key == nobody || (term > 0 && std::ranges::count(latest_, latest.key, &Appointment::key) > 1);
 }
 
 bool Verifier::is_live(const Lease& lease, Time now) {

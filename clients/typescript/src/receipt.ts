@@ -128,11 +128,17 @@ function isAttested(genesis: Genesis, known: Wardens[], { header, endorsements }
   if (!endorsements.every((endorsement) => isGenuine(genesis, endorsement, header.digest))) return false;
   // Any of the leases may bring the news that another's warden has been replaced.
   const appointments = [...known, ...endorsements.map(({ lease }) => lease.wardens)].flatMap((one) => one.appointments);
+  // Of two keys for one term, neither counts.
+  const inForce = appointments.filter((one) =>
+    appointments.every(({ seat, term, key }) => seat !== one.seat || term < one.term || (term === one.term && toHex(key) === toHex(one.key))),
+  );
   return endorsements.every(({ lease }) => {
     const own = lease.incarnation / INCARNATIONS_PER_TERM;
     const rivals = appointments.filter(({ seat, term }) => seat === lease.seat && term >= own);
-    // Of two keys for one term, neither counts.
-    return rivals.every(({ term }) => term <= own) && new Set(rivals.map(({ key }) => toHex(key))).size <= 1;
+    const keys = new Set(rivals.map(({ key }) => toHex(key)));
+    // Nor does one key for two seats.
+    const isShared = inForce.some(({ seat, key }) => seat !== lease.seat && keys.has(toHex(key)));
+    return rivals.every(({ term }) => term <= own) && keys.size <= 1 && !isShared;
   });
 }
 

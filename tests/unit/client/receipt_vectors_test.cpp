@@ -257,6 +257,11 @@ class VectorWriter {
         four_.receipt({under(wardens), four_.endorse({.seat = 1, .wardens = rival})}));
     add_signed_by("a new warden, for one whose list names a rival", flaw, under(wardens))["warden_list"] =
         to_hex(encode(rival));
+    const SignedWardenList twin = four_.appoint(WardenList().with_next(1, second.public_key()));
+    add("one new warden for two seats, by two lists", flaw,
+        four_.receipt(
+            {under(wardens),
+             four_.endorse({.seat = 1, .incarnation = start_of_term(1) + 1, .wardens = twin}, second)}));
     add("an old warden, for one who has the list", flaw, four_.good())["warden_list"] =
         to_hex(encode(wardens));
     add_signed_by("a new warden, for one who has the list", "proved", under(wardens))["warden_list"] =

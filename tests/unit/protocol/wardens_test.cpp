@@ -125,6 +125,22 @@ TEST_F(AbandonedWardens, ARivalForTheSameTermEndsBothKeysInEitherOrder) {
   EXPECT_FALSE(verifier.is_live(heirs.lease, now));
 }
 
+TEST_F(AbandonedWardens, AKeyThatTwoListsGiveToTwoSeatsHoldsNeitherUntilOneIsReplaced) {
+  const SignedWardenList other = sign(WardenList().with_next(2, stolen_key.public_key()));
+  const Endorsement twin = endorsement(2, stolen_key, first, other);
+  EXPECT_TRUE(fools_a_stranger({twin, uninformed}));
+  EXPECT_FALSE(fools_a_stranger({forged, twin}));
+  EXPECT_FALSE(fools_a_stranger({twin, forged}));
+  Verifier verifier(cluster);
+  ASSERT_TRUE(verifier.learn(abandoned));
+  ASSERT_TRUE(verifier.learn(other));
+  EXPECT_FALSE(verifier.is_live(forged.lease, now));
+  EXPECT_FALSE(verifier.is_live(twin.lease, now));
+  ASSERT_TRUE(verifier.learn(sign(other.list.with_next(2, new_key.public_key()))));
+  EXPECT_TRUE(verifier.is_live(forged.lease, now));
+  EXPECT_FALSE(verifier.is_live(twin.lease, now));
+}
+
 TEST_F(AbandonedWardens, AWithdrawalEndsOnlyTheAbandonedKey) {
   const SignedWardenList withdrawal = sign(WardenList().with_next(1, new_key.public_key(), 1));
   const Endorsement successor = endorsement(1, new_key, start_of_term(2) + 1, withdrawal);
