@@ -10,6 +10,9 @@ so the shard was never rebuilt again. The only alarm blamed the new copy.
 **Fix.** A replica or vault stops reporting while a write has been under way for 10 s, so it is killed like any that hangs. An agent stops reporting while a killed process has outlasted its kill by 10 s. The warden
 then raises `host_silent`, and rebuilds elsewhere. It wipes nothing on that account.
 
-**Tests.** `test_a_process_whose_disk_hangs_is_replaced`, `Agents.FallSilentWhileAKilledProcessDoesNotEnd`.
+A tester of that fix found two faults in it. An idle vault dies at once, and then its wipe hangs, so the agent now watches its own writes and wipes too. And the first fix timed whole jobs, so a seat whose disks
+needed over 15 s for a checkpoint could never be rebuilt. Each call to the disk is now timed by itself (`DiskCall`).
 
-**Cost.** A write that takes more than 15 s now ends its process, which is resumed or replaced. One process that cannot be killed takes its whole host out of use until it ends.
+**Tests.** `test_a_process_whose_disk_hangs_is_replaced`, `test_a_host_whose_wipe_hangs_is_called_silent`, `DiskCalls.*`, `Agents.FallSilentWhileAKilledProcessDoesNotEnd`.
+
+**Cost.** A single write or sync that takes more than 15 s now ends its process, which is resumed or replaced. One process that cannot be killed takes its whole host out of use until it ends.

@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "io/disk_call.hpp"
 #include "vault/segment_file.hpp"
 
 namespace keelhold {
@@ -27,7 +28,7 @@ Expected<> sync_directory(const fs::path& path) {
   return {};
 }
 
-void shrink_gradually(const fs::path& path) {
+void shrink_gradually(const fs::path& path, DiskCall& call) {
   const Descriptor file(::open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   struct stat about{};
   if (!file || ::fstat(file.get(), &about) != 0 || !S_ISREG(about.st_mode) || about.st_nlink != 1) return;
@@ -37,6 +38,7 @@ void shrink_gradually(const fs::path& path) {
   const off_t steps = used_bytes / bytes_freed_at_once + 1;
   for (off_t step = steps - 1; step >= 0 && ::ftruncate(file.get(), about.st_size / steps * step) == 0;
        --step) {
+    call.on_progress();
     if (used_bytes >= bytes_freed_at_once / 8) std::this_thread::sleep_for(pause_between_frees);
   }
 }
@@ -79,16 +81,21 @@ Expected<Descriptor> HostDisks::claim(Bay bay) const {
 }
 
 Expected<> HostDisks::wipe(Bay bay) const {
+  DiskCall call;
   const auto lock = claim(bay);
   KEELHOLD_TRY(lock);
   try {
     fs::permissions(path(bay), fs::perms::owner_all);
     for (const auto& entry : fs::recursive_directory_iterator(path(bay))) {
+      call.on_progress();
       if (entry.is_symlink()) continue;
       if (entry.is_directory()) fs::permissions(entry.path(), fs::perms::owner_all);
-      shrink_gradually(entry.path());
+      shrink_gradually(entry.path(), call);
     }
-    for (const auto& entry : fs::directory_iterator(path(bay))) fs::remove_all(entry.path());
+    for (const auto& entry : fs::directory_iterator(path(bay))) {
+      fs::remove_all(entry.path());
+      call.on_progress();
+    }
     // It may have been given access lists or flags that later files would inherit. A mount point has to stay.
     if (::rmdir(path(bay).c_str()) == 0) fs::create_directory(path(bay));
   } catch (const fs::filesystem_error& error) {

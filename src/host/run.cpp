@@ -14,6 +14,7 @@
 #include "host/watchdog.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
+#include "io/disk_call.hpp"
 #include "io/disk_files.hpp"
 #include "io/floods.hpp"
 #include "io/link.hpp"
@@ -203,7 +204,11 @@ class Host final : public Machine {
   }
 
   void report_to_warden(const AgentReport& report) override {
-    if (!warden_) return;
+    // Such a host is of no more use than one that is down, and the warden knows how to do without those.
+    const bool disk_hangs = DiskCall::hangs();
+    if (std::exchange(disk_hung_, disk_hangs) != disk_hangs && disk_hangs)
+      loop_.warn("a disk hangs: not reporting until it writes again");
+    if (!warden_ || disk_hangs) return;
     AgentReport measured = report;
     measured.host = host_report_;
     measured.host.clock = report.host.clock;
@@ -327,6 +332,7 @@ class Host final : public Machine {
   Master master_;
   Files& home_files_;
   const Digest cluster_id_;
+  bool disk_hung_ = false;
   WardenRecord record_;
   LogicLoop& loop_;
   const std::filesystem::path home_;

@@ -9,6 +9,7 @@
 
 #include "base/time.hpp"
 #include "io/descriptor.hpp"
+#include "io/disk_call.hpp"
 #include "io/threads.hpp"
 
 namespace keelhold {
@@ -79,6 +80,7 @@ class DiskFile final : public File {
 
   Expected<> write(u64 offset, ByteView bytes) override {
     while (!bytes.empty()) {
+      const DiskCall call;
       const ssize_t put = pwrite(descriptor_.get(), bytes.data(), std::min(bytes.size(), writeback_step),
                                  static_cast<off_t>(offset));
       if (put < 0) return system_failure("cannot write", name_);
@@ -92,12 +94,14 @@ class DiskFile final : public File {
   }
 
   Expected<> truncate(u64 size) override {
+    const DiskCall call;
     if (ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0)
       return system_failure("cannot truncate", name_);
     return {};
   }
 
   Expected<> sync() override {
+    const DiskCall call;
     if (lost_writes_) return failure("cannot sync {}: an earlier write to it was lost", name_);
     dirty_bytes_ = 0;
     if (fdatasync(descriptor_.get()) == 0) return {};
@@ -137,6 +141,7 @@ class DiskFiles final : public Files {
       : path_(std::move(path)), directory_(std::make_shared<Directory>(std::move(descriptor))) {}
 
   Expected<std::shared_ptr<File>> create(const std::string& name) override {
+    const DiskCall call;
     return open_with(name, O_RDWR | O_CREAT | O_TRUNC);
   }
 
@@ -162,6 +167,7 @@ class DiskFiles final : public Files {
   }
 
   Expected<> rename(const std::string& from, const std::string& to) override {
+    const DiskCall call;
     KEELHOLD_TRY(check_name(from));
     KEELHOLD_TRY(check_name(to));
     const auto replaced = open(to);  // so that Directory::close() frees it
@@ -172,6 +178,7 @@ class DiskFiles final : public Files {
   }
 
   Expected<> remove(const std::string& name) override {
+    const DiskCall call;
     KEELHOLD_TRY(check_name(name));
     const auto removed = open(name);  // so that Directory::close() frees it
     if (unlinkat(directory_->get(), name.c_str(), 0) != 0)
@@ -180,6 +187,7 @@ class DiskFiles final : public Files {
   }
 
   Expected<> sync_names() override {
+    const DiskCall call;
     if (fsync(directory_->get()) != 0) return system_failure("cannot sync", path_.native());
     return {};
   }

@@ -8,6 +8,7 @@
 #include "base/overloaded.hpp"
 #include "io/clock.hpp"
 #include "io/cluster_files.hpp"
+#include "io/disk_call.hpp"
 #include "io/disk_files.hpp"
 #include "io/floods.hpp"
 #include "io/pipe_channel.hpp"
@@ -21,9 +22,6 @@ namespace {
 constexpr Duration report_period = 100ms;
 // The wall clock may jump past the lease's end, and a timer would not notice.
 constexpr Duration lease_check_period = 100ms;
-// A process whose disk hangs can neither vote nor keep segments, though its logic runs. It falls silent, and
-// is replaced like any that hangs.
-constexpr Duration write_patience = 10s;
 constexpr int exit_failed = 1;
 constexpr int exit_misused = 2;
 
@@ -198,7 +196,9 @@ void LeasedProcess::run(const Duties& duties) {
   state_->loop.run([&] {
     const Time next_poll = duties.poll();
     if (const Time now = state_->loop.now(); now >= next_report) {
-      const bool disk_hangs = state_->loop.longest_write() > write_patience;
+      // It can then neither vote nor keep segments, though its logic runs. It is replaced like any that
+      // hangs.
+      const bool disk_hangs = DiskCall::hangs();
       if (std::exchange(disk_hung, disk_hangs) != disk_hangs)
         state_->loop.warn("its disk {}", disk_hangs ? "hangs, so it reports no more" : "writes again");
       if (!disk_hangs) report(duties.report());

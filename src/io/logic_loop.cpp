@@ -34,17 +34,7 @@ void LogicLoop::start_bulk_write() {
                             }});
 }
 
-Duration LogicLoop::longest_write() {
-  return writing_since_.empty() ? Duration{} : now() - *writing_since_.begin();
-}
-
 void LogicLoop::start(Queue queue, Job job) {
-  if (queue == Queue::log || queue == Queue::bulk_write) {
-    job.done = [this, since = writing_since_.insert(now()), done = std::move(job.done)] {
-      writing_since_.erase(since);
-      if (done) done();
-    };
-  }
   pool_of(queue).submit([this, work = std::move(job.work), done = std::move(job.done)]() mutable {
     work();
     work = nullptr;  // what it captured is freed here, and before `done` can look

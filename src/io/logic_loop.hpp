@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "base/runtime.hpp"
 #include "io/event_loop.hpp"
@@ -27,9 +26,6 @@ class LogicLoop final : public EventLoop, public Runtime {
 
   [[noreturn]] void exit(int status, std::string_view reason) { logger_.exit(status, reason); }
 
-  // How long the oldest unfinished job on Queue::log or Queue::bulk_write has been under way.
-  Duration longest_write();
-
   Logger& logger() { return logger_; }
 
   using EventLoop::run;
@@ -51,7 +47,6 @@ class LogicLoop final : public EventLoop, public Runtime {
   Logger logger_;
   std::array<u64, 32> random_words_{};
   std::size_t random_words_left_ = 0;
-  std::multiset<Time> writing_since_;
   std::deque<Job> bulk_writes_;  // the first has been started
   WorkerPool compute_;
   WorkerPool vote_checkers_;
