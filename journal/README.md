@@ -232,7 +232,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G17: The TypeScript client gets no answer if its patience is very long](g17-long-patience-gets-no-answer.md)
 - [G18: Look-ups lapse before their caller comes back](g18-look-ups-lapse-before-the-retry.md)
 - [G19: A bad sector beyond the end of its log keeps the outbox from opening](g19-a-bad-sector-beyond-the-log.md)
-- [G20: A payment that is refused for full vaults holds up its gateway's reads](g20-a-refused-payment-holds-up-reads.md) (open)
+- [G20: A payment that is refused for full vaults holds up its gateway's reads](g20-a-refused-payment-holds-up-reads.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

@@ -7,6 +7,11 @@ No answer was wrong. Gateways with no waiting payment were served.
 
 **Cause.** A refusal pauses the whole gateway, which is right in an overload, and the refused request is the first to go out again. So nothing ever gets past it.
 
-**Open.** Reads must pass a refused payment, without making it go out more often, and without undoing the pause in an overload.
+**Fix.** While a refused payment waits, one request at a time with no transfer in it may pass. It takes no room in the window, and its answer shortens no pause, so the payment goes out as often as before.
+If it is refused too, it waits for the pause, and no other passes meanwhile.
 
-**Tests.** `RefusedPayments.HoldUpNoRead`, which is expected to fail.
+**What remains.** A read that was put in one order with the payment shares its fate, and must be asked again. `/v1/health` does not show that payments are refused, and no alarm says so apart from those for the vaults.
+
+**Tests.** `RefusedPayments.*`.
+
+**Cost.** A cluster that stays busy may see two requests a second from a gateway that both pays and reads, where it saw one.

@@ -566,9 +566,10 @@ void Gateway::send_orders() {
     const bool fills_a_request = asks_.size() + unsent_.size() >= limits::operations_per_request;
     if ((!fills_a_request && router_.is_backed_up()) || !send_order()) return;
   }
+  if (!asks_.empty() && router_.may_pass() && runtime_.now() >= held_until_) send_order(true);
 }
 
-bool Gateway::send_order() {
+bool Gateway::send_order(bool is_passing) {
   std::vector<Operation> operations;
   std::vector<OnResult> ask_handlers;
   for (; !asks_.empty() && operations.size() < limits::operations_per_request; asks_.pop_front()) {
@@ -576,7 +577,8 @@ bool Gateway::send_order() {
     operations.push_back(asks_.front().operation);
     ask_handlers.push_back(std::move(asks_.front().done));
   }
-  std::vector<TransferId> ids = take_unsent(limits::operations_per_request - operations.size());
+  std::vector<TransferId> ids;
+  if (!is_passing) ids = take_unsent(limits::operations_per_request - operations.size());
   for (const TransferId id : ids) operations.emplace_back(unsettled_.at(id).transfer);
   if (operations.empty()) return false;
   if (!ids.empty()) is_paying_ = outbox_.is_durable();
@@ -593,7 +595,11 @@ bool Gateway::send_order() {
     tracer_.end_answer();
     if (!ids.empty()) is_paying_ = false;
   };
-  router_.submit(sign(std::move(operations)), std::move(on_answer));
+  if (is_passing) {
+    router_.submit_passing(sign(std::move(operations)), std::move(on_answer));
+  } else {
+    router_.submit(sign(std::move(operations)), std::move(on_answer));
+  }
   return true;
 }
 

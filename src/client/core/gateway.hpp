@@ -180,7 +180,7 @@ class Gateway final : public DoorLogic {
   void hold_back();
   TransferId floor() const;
   void send_orders();
-  bool send_order();
+  bool send_order(bool is_passing = false);
   std::vector<TransferId> take_unsent(std::size_t most);
   Request sign(std::vector<Operation> operations);
 

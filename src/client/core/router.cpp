@@ -27,6 +27,12 @@ constexpr u32 comparisons_per_rotation = 32;
 constexpr Duration extras_period = 5s;
 constexpr Duration outage_min = 2s;
 
+bool is_payment(const ToDoor& submit) {
+  const auto* request = std::get_if<GatewayRequest>(&std::get<Submit>(submit).request);
+  const auto is_transfer = [](const Operation& one) { return std::holds_alternative<Transfer>(one); };
+  return request != nullptr && std::ranges::any_of(request->order.operations, is_transfer);
+}
+
 }  // namespace
 
 Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKey& own_key,
@@ -43,6 +49,17 @@ Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKe
       free_hedges_(std::max<u32>(trust.cluster().f(), free_hedges_min)) {}
 
 void Router::submit(Request request, OnAnswer done) {
+  enqueue(std::move(request), std::move(done));
+  send_waiting();
+}
+
+void Router::submit_passing(Request request, OnAnswer done) {
+  KEELHOLD_ASSERT(!passing_);
+  passing_ = enqueue(std::move(request), std::move(done));
+  send_waiting();
+}
+
+Router::Requests::iterator Router::enqueue(Request request, OnAnswer done) {
   const Digest digest = request_digest(request);
   const std::size_t operations = operation_count(request);
   waiting_.push_back({Submit{std::move(request)}, digest, operations, std::move(done)});
@@ -52,7 +69,7 @@ void Router::submit(Request request, OnAnswer done) {
   const bool is_new = requests_.emplace(digest, std::prev(waiting_.end())).second;
   KEELHOLD_ASSERT(is_new);
   ++counts_.requests;
-  send_waiting();
+  return std::prev(waiting_.end());
 }
 
 void Router::sign(Query::Question& question) const {
@@ -191,12 +208,18 @@ void Router::measure(const PendingRequest& request, DoorId door) {
 }
 
 void Router::finish(Requests::iterator request, const Answer& answer) {
+  const bool has_passed = passing_ && &**passing_ == &*request;
   const PendingRequest finished = std::move(*request);
   requests_.erase(finished.digest);
   (finished.route ? in_flight_ : waiting_).erase(request);
   if (finished.route) operations_in_flight_ -= finished.operations;
-  window_.on_answer();
-  last_refusal_.reset();
+  if (finished.was_refused && is_payment(finished.submit)) --refused_payments_;
+  if (has_passed) {
+    passing_.reset();
+  } else {
+    window_.on_answer();
+    last_refusal_.reset();
+  }
   if (trial_.visit == search_.visit() && trial_.request == finished.digest) on_trial_answer();
   finished.done(answer);
 }
@@ -209,6 +232,8 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
   ++counts_.refusals;
   last_refusal_ = refusal.reason;
   if (refusal.reason == RefusalReason::not_open) return pool_.on_not_open(door);
+  if (!std::exchange(found->second->was_refused, true) && is_payment(found->second->submit))
+    ++refused_payments_;
   const Seat seat = found->second->route->seat;
   if (window_.on_refusal(in_flight_.size(), pool_.timeout(), trust_.cluster().weak_quorum()))
     eject(seat, Evidence::ambiguous);
@@ -217,6 +242,11 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
 }
 
 // Sending
+
+bool Router::can_send() const {
+  const std::size_t passing = passing_ && (*passing_)->route ? 1 : 0;
+  return !pool_.routes().empty() && window_.allows(in_flight_.size() - passing);
+}
 
 Route Router::target() const {
   if (hedge_ && hedge_->winner() != hedge_->legs.end()) return hedge_->winner()->route;
@@ -230,21 +260,27 @@ void Router::send_waiting() {
       !is_ejected(target())) {
     take_back_all(in_flight_.front().route->door);
   }
-  while (!waiting_.empty() && can_send()) {
-    in_flight_.splice(in_flight_.end(), waiting_, waiting_.begin());
-    PendingRequest& request = in_flight_.back();
-    request.route = target();
-    request.is_stopgap = is_ejected(*request.route) && !pool_.are_all_open();
-    request.last_sent = runtime_.now();
-    operations_in_flight_ += request.operations;
-    request.allowance = time_per_operation * operations_in_flight_;
-    send(request, request.route->door);
-    if (request.first_sent) continue;
-    request.first_sent = request.last_sent;
-    if (!make_canary_ || canary_ || hedge_) continue;
-    if (const auto route = pool_.scores().next_canary(pool_.routes()))
-      canary_ = Canary{*route, send_canary(route->door), request.last_sent};
-  }
+  // Once it has been refused itself, it waits for the pause like any other.
+  if (passing_ && !(*passing_)->route && !pool_.routes().empty() &&
+      (!(*passing_)->was_refused || runtime_.now() >= window_.paused_until()))
+    launch(*passing_);
+  while (!waiting_.empty() && can_send()) launch(waiting_.begin());
+}
+
+void Router::launch(Requests::iterator waiting) {
+  in_flight_.splice(in_flight_.end(), waiting_, waiting);
+  PendingRequest& request = in_flight_.back();
+  request.route = target();
+  request.is_stopgap = pool_.scores().ejection(request.route->seat) > 0 && !pool_.are_all_open();
+  request.last_sent = runtime_.now();
+  operations_in_flight_ += request.operations;
+  request.allowance = time_per_operation * operations_in_flight_;
+  send(request, request.route->door);
+  if (request.first_sent) return;
+  request.first_sent = request.last_sent;
+  if (!make_canary_ || canary_ || hedge_) return;
+  if (const auto route = pool_.scores().next_canary(pool_.routes()))
+    canary_ = Canary{*route, send_canary(route->door), request.last_sent};
 }
 
 void Router::send(const PendingRequest& request, DoorId door) {

@@ -40,6 +40,10 @@ class Router final : public DoorLogic {
 
   // The answer has one result for each operation. The same request must not be under way already.
   void submit(Request request, OnAnswer done);
+  // A refused payment may wait for hours, while doors still take reads. So one request at a time, with no
+  // transfer in it, may pass it. That takes no room in the window, and its answer shortens no pause.
+  bool may_pass() const { return refused_payments_ > 0 && !passing_ && !pool_.routes().empty(); }
+  void submit_passing(Request request, OnAnswer done);
   // The newest attested header that some door will show. Only an ordered request proves that none is newer.
   void fetch_header(std::function<void(const AttestedHeader&)> done);
   // Returns the query's number.
@@ -74,6 +78,7 @@ class Router final : public DoorLogic {
     u64 visit = 0;               // the last whose door was given it
     std::optional<Route> route;  // while in flight
     bool is_stopgap = false;     // it went to an ejected door, for want of a better one
+    bool was_refused = false;
     std::optional<Time> first_sent;
     Time last_sent;
     Duration allowance{};  // what it may take beyond a small request, for itself and those ahead of it
@@ -97,7 +102,8 @@ class Router final : public DoorLogic {
     Time deadline = never;  // set once another door has shown that the cluster works
   };
 
-  bool can_send() const { return !pool_.routes().empty() && window_.allows(in_flight_.size()); }
+  bool can_send() const;
+  Requests::iterator enqueue(Request request, OnAnswer done);
   void sign(Query::Question& question) const;
   void on_answer(DoorId door, Answer answer);
   void on_refusal(DoorId door, const Refusal& refusal);
@@ -108,6 +114,7 @@ class Router final : public DoorLogic {
 
   Route target() const;
   void send_waiting();
+  void launch(Requests::iterator waiting);
   void send(const PendingRequest& request, DoorId door);
   Digest send_canary(DoorId door);
   void take_back(Requests::iterator request);
@@ -146,6 +153,8 @@ class Router final : public DoorLogic {
   Requests in_flight_;  // in the order in which they were sent
   std::size_t operations_in_flight_ = 0;
   std::unordered_map<Digest, Requests::iterator, DigestHash> requests_;
+  std::size_t refused_payments_ = 0;  // that are still unanswered
+  std::optional<Requests::iterator> passing_;
   std::optional<Canary> canary_;
   u32 comparisons_ = 0;         // canaries, and hedges that had a loser
   std::optional<Hedge> hedge_;  // one at a time

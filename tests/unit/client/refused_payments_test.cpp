@@ -1,6 +1,7 @@
 // Doors refuse every order that has a transfer while the vaults are full, which may be for hours.
 
-#include "fakes/known_bug.hpp"
+#include <numeric>
+
 #include "unit/client/gateway_fixture.hpp"
 
 namespace keelhold::fakes {
@@ -30,11 +31,32 @@ class RefusedPayments : public OneGateway {
 TEST_F(RefusedPayments, HoldUpNoRead) {
   refuse_payments();
   EXPECT_NE(pay({0, 1, 5}, 5s).fate, Fate::decided);
-  const KnownBug known("G20");
+  refusals = 0;
   for (int reads = 0; reads < 20; ++reads) {
     ASSERT_TRUE(read(0, 0, 500ms));
     run_for(130ms);
   }
+  EXPECT_LE(refusals, 8) << "the reads' answers made the payment go out more often";
+}
+
+TEST_F(RefusedPayments, AreMadeOnceDoorsTakeThemThoughReadsNeverStop) {
+  refuse_payments();
+  EXPECT_NE(pay({0, 1, 5}, 5s).fate, Fate::decided);
+  is_full = false;
+  const Time deadline = in(3s);
+  while (service.ledger.accounts()[0].balance == opening_balance && in(0s) < deadline) read(0);
+  EXPECT_EQ(read(0).has_value() ? service.ledger.accounts()[0].balance : 0, opening_balance - 5);
+}
+
+TEST_F(RefusedPayments, LetFewReadsPassIfDoorsRefuseThoseToo) {
+  for (Manners& manners : service.manners) manners = {.refuses = RefusalReason::busy, .retry_after = 1s};
+  EXPECT_NE(pay({0, 1, 5}, 5s).fate, Fate::decided);
+  std::ranges::fill(service.submits, 0);
+  for (int reads = 0; reads < 100; ++reads) EXPECT_FALSE(read(0, 0, 100ms));
+  // In these 10 s the payment and one read each go out about once a second, and the search sends copies.
+  EXPECT_LE(std::accumulate(service.submits.begin(), service.submits.end(), u64{0}), 50U);
+  for (Manners& manners : service.manners) manners = {};
+  EXPECT_TRUE(read(0));
 }
 
 }  // namespace
