@@ -18,8 +18,13 @@ TEST_P(SalvagesAtAnyMoment, AnyTwoSeatsHaveAllThatWasExecutedAnywhere) {
   stage().run_for(GetParam() * 170us);
   cut_all_power();
   for (Seat one = 0; one < 4; ++one) {
-    for (Seat other = 0; other < one; ++other)
-      EXPECT_TRUE(keeps_everything(salvage_from(disks_of({one, other})))) << one << " and " << other;
+    for (Seat other = 0; other < one; ++other) {
+      auto salvaged = salvage_from(disks_of({one, other}));
+      // A block that only one of the two has locked may be forged, so the operators must vouch for it (W20).
+      if (!salvaged && salvaged.error().message.find("locks that too few seats hold") != std::string::npos)
+        salvaged = salvage_from(disks_of({one, other}), {}, {.accepted = {one, other}});
+      EXPECT_TRUE(keeps_everything(salvaged)) << one << " and " << other;
+    }
   }
 }
 
