@@ -87,6 +87,7 @@ class Round:
         """Returns how many entries of the journal must have been kept."""
         flags = ["--trust-seat", str(self.survivors[0])] * (len(self.survivors) == 1)
         if "--accept-locks" in self.keelhold("recover", "--examine", "--json", *flags, check=False):
+            assert len(self.survivors) < 2 * (self.replicas // 3) + 1, "2f+1 intact logs need no flag"
             flags += [word for seat in self.survivors for word in ("--accept-locks", str(seat))]
             counts["locks accepted"] += 1
         began = time.monotonic()

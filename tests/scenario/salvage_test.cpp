@@ -19,11 +19,24 @@ TEST_P(SalvagesAtAnyMoment, AnyTwoSeatsHaveAllThatWasExecutedAnywhere) {
   cut_all_power();
   for (Seat one = 0; one < 4; ++one) {
     for (Seat other = 0; other < one; ++other) {
-      auto salvaged = salvage_from(disks_of({one, other}));
-      // A block that only one of the two has locked may be forged, so the operators must vouch for it (W20).
-      if (!salvaged && salvaged.error().message.find("locks that too few seats hold") != std::string::npos)
-        salvaged = salvage_from(disks_of({one, other}), {}, {.accepted = {one, other}});
-      EXPECT_TRUE(keeps_everything(salvaged)) << one << " and " << other;
+      SCOPED_TRACE(fmt::format("{} and {}", one, other));
+      const std::vector<SurvivingDisk> disks = disks_of({one, other});
+      const auto unaided = salvage_from(disks);
+      if (unaided) {
+        EXPECT_TRUE(keeps_everything(unaided));
+        continue;
+      }
+      // W20: a last lock that only one of them holds looks just like a forged one. Nothing else may be
+      // refused.
+      EXPECT_THAT(unaided.error().message, HasSubstr("rest on locks that too few seats hold"));
+      const Remains remains = read_remains(stage().cluster(), disks).value();
+      ASSERT_FALSE(remains.locks.empty());
+      std::set<Seat> holders;
+      for (const auto& [height, held] : remains.locks) {
+        if (height == remains.locks.rbegin()->first) holders.insert(held.author.seat);
+      }
+      EXPECT_EQ(holders.size(), 1U);
+      EXPECT_TRUE(keeps_everything(salvage_from(disks, {}, {{one, other}})));
     }
   }
 }
