@@ -183,6 +183,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S22: Used-up leaders stretch the longest delay](s22-used-up-leaders-stretch-the-bound.md)
 - [S23: Runs of several seats bring a checkpoint every second](s23-runs-of-several-seats-bring-checkpoints.md)
 - [S25: Useless summaries stall payments beside an ending lease](s25-useless-summaries-beside-an-ending-lease.md)
+- [S26: A replica shuts its seat's doors](s26-a-replica-shuts-its-seats-doors.md)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
 - [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)

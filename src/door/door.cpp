@@ -26,6 +26,7 @@ void Door::on_peer_up(PeerId peer, const Lease& lease) {
 void Door::on_peer_down(PeerId peer) {
   ingress_.on_replica_down(peer);
   registry_.on_link_down(peer);
+  note_fullness(peer, false);
 }
 
 void Door::on_peer_message(PeerId peer, PeerMessage message) {
@@ -46,10 +47,21 @@ void Door::on_peer_message(PeerId peer, PeerMessage message) {
 void Door::on_news(PeerId from, ClusterNews news) {
   // A false list costs signature checks, so a link gets one try.
   if (!verifier_.learn(news.wardens)) return on_peer_down(from);
+  note_fullness(from, news.is_full);
   if (from != ingress_.own_replica()) return;
   ingress_.set_quorum_delay(std::clamp<Duration>(news.quorum_delay, 0s, 1s));
-  ingress_.set_full(news.is_full);
   doors_ = std::move(news.doors);
+}
+
+// It takes f + 1 seats, or a faulty replica could shut an honest door.
+void Door::note_fullness(PeerId replica, bool is_full) {
+  full_replicas_.erase(replica);
+  if (is_full) full_replicas_.insert(replica);
+  std::bitset<limits::seats> seats;
+  for (const auto& [peer, lease] : ingress_.replicas()) {
+    if (full_replicas_.contains(peer)) seats.set(lease.terms.seat);
+  }
+  ingress_.set_full(seats.count() >= verifier_.cluster().weak_quorum());
 }
 
 void Door::on_caller_message(CallerId caller, ToDoor message) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "door/gateway_registry.hpp"
 #include "door/ingress.hpp"
 
@@ -31,6 +33,7 @@ class Door final : public PeerLogic, public CallerLogic {
 
  private:
   void on_news(PeerId from, ClusterNews news);
+  void note_fullness(PeerId replica, bool is_full);
   void on_probe(CallerId caller, const Probe& probe);
   DoorState state() const;
 
@@ -42,6 +45,7 @@ class Door final : public PeerLogic, public CallerLogic {
   Ingress ingress_;
   std::vector<Lease> doors_;  // as its own seat's replica last listed them
   std::size_t next_door_ = 0;
+  std::set<PeerId> full_replicas_;
 };
 
 }  // namespace keelhold

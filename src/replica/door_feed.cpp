@@ -159,7 +159,7 @@ void DoorFeed::on_beat(const Executor& state) {
 void DoorFeed::send_news(bool to_other_seats) {
   have_doors_changed_ = false;
   wardens_told_ = process_.verifier.wardens();
-  ClusterNews news{wardens_told_};
+  ClusterNews news{.wardens = wardens_told_, .is_full = is_full_};
   const auto doors_of = [&](bool own_seat) {
     return writers_where([&](const Lease& lease) {
       return is_door(lease) && (lease.terms.seat == process_.seat()) == own_seat;
@@ -168,10 +168,10 @@ void DoorFeed::send_news(bool to_other_seats) {
   // Two lists that do not know of each other have no single successor, and a door must hear of both.
   for (Seat seat = 0; to_other_seats && seat < process_.cluster.seats(); ++seat) {
     const SignedWardenList& list = process_.verifier.news_of(seat);
-    if (!wardens_told_.list.covers(list.list)) links_.send(doors(), ClusterNews{list});
+    if (!wardens_told_.list.covers(list.list))
+      links_.send(doors(), ClusterNews{.wardens = list, .is_full = is_full_});
   }
-  if (to_other_seats && !wardens_told_.list.appointments.empty()) links_.send(doors_of(false), news);
-  news.is_full = is_full_;
+  if (to_other_seats) links_.send(doors_of(false), news);
   news.quorum_delay = process_.gauge.delay();
   for (const PeerId door : doors()) {
     if (news.doors.size() < doors_in_news_max) news.doors.push_back(writers_.at(door));

@@ -59,5 +59,24 @@ TEST_F(FullVaults, DoorsRefuseTransfersOnlyWhileMoreThanFSeatsVaultsAreAway) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(FullVaults, ADoorDoesNotTakeOneReplicasWordForIt) {
+  begin_with_doors();
+  Process& liar = take_over(1);
+  int lies = 0;
+  liar.hooks.send_to_peer = [&](PeerId peer, PeerMessage message) {
+    if (auto* news = std::get_if<ClusterNews>(std::get_if<DoorLinkMessage>(&message))) {
+      news->is_full = true;
+      ++lies;
+    }
+    liar.node().send_to(peer, message);
+  };
+  stage().run_for(3s);
+  ASSERT_GT(lies, 0);
+  const Request request = stage().keys.request(1, {Transfer{1, 1, 0, 1}});
+  submit(1, TestCluster::gateway_key(1), request);
+  EXPECT_TRUE(eventually([&] { return result_of(request).has_value(); }));
+  liar.hooks = {};
+}
+
 }  // namespace
 }  // namespace keelhold::sim
