@@ -214,6 +214,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R28: A second `recover` sticks beside the first one's old disks](r28-a-second-recovery-sticks.md)
 - [R35: A disk that hangs stops a shard's rebuilds](r35-a-hung-disk-stops-a-shard.md)
 - [R36: `recover` steers honest survivors to give up saved transfers, or leaves no way on](r36-honest-survivors-are-steered-to-a-loss.md)
+- [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md) (open)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The first is unknown. The second takes the pid from `status` without waiting for the seat to have a process.
 
-**Open.** Nothing has been tried yet.
+**Open.** The script now waits for each process, which has not been run in the soak. Nothing has been tried for the flooder.
 
 `make mutants` also failed on `leader-grace-fresh-in-relay`, because its scenario had come to depose both leaders at the same instant with and without that bug. The check now has
 a test of its own, `LeaderMonitors.*`.

@@ -11,6 +11,9 @@
 The findings are repeated only if the directory's own disks are all as the recovery left them, and either nothing else is named or the fingerprint is the same. Any other survivors are recovered from, or refused.
 In a directory that was never started, a log with no block then counts as missing, or the copy's own unused disks would make up 2f+1 intact logs. The special cases for vaults and for old logs are gone.
 
+A tester of that fix found two more faults. Rescued disks that were put anywhere under `D/hosts` passed for the directory's own, and were never opened, so now only the hosts' own `disks` do. And a second run on the
+earlier cluster's disks took its segments for the new one's, so `recover` refuses to trust a seat that has only another cluster's logs.
+
 **What remains.** An early copy, with no other disks named, cannot be told from a cluster that never ran. `recover` repeats the findings, and warns that they say nothing of later service.
 
 **Tests.** `test_only_the_first_runs_survivors_get_its_findings_again`.

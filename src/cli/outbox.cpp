@@ -69,12 +69,15 @@ Result await(PayingGateway& paying, const Call& call) {
 
 using Saved = Expected<std::vector<Transfer>>;
 
-// Holds the payment with that first id back again, if it was released and this ledger lacks it.
-Expected<bool> hold_if_lost(PayingGateway& paying, TransferId id, Duration patience) {
+enum class Earlier : u8 { never_held, in_order, held_again };
+
+// What became of the payment with that first id. If it was released, and this ledger lacks it, it is held
+// again.
+Expected<Earlier> hold_if_lost(PayingGateway& paying, TransferId id, Duration patience) {
   Gateway& gateway = *paying.gateway;
   std::optional<Transfer> last;
   for (;; id = last->id) {
-    if (gateway.held().contains(id)) return false;
+    if (gateway.held().contains(id)) return last ? Earlier::held_again : Earlier::in_order;
     const auto release = await<Saved>(paying, [&](auto done) { paying.outbox->find(release_key(id), done); });
     KEELHOLD_TRY(release);
     if (release->empty()) break;
@@ -84,11 +87,12 @@ Expected<bool> hold_if_lost(PayingGateway& paying, TransferId id, Duration patie
     });
     if (entry.fate == Fate::unknown || entry.fate == Fate::unused)
       return failure("run this again: {}", gateway.trouble());
-    if (entry.fate == Fate::decided && entry.transfer == *last) return false;
+    if (entry.fate == Fate::decided && entry.transfer == *last) return Earlier::in_order;
   }
-  if (!last) return false;
+  if (!last) return Earlier::never_held;
   const auto hold = [&](auto done) { gateway.hold_again(*last, paying.client.now() + patience, done); };
-  return await<TransferReply>(paying, hold).fate == Fate::held;
+  if (await<TransferReply>(paying, hold).fate == Fate::held) return Earlier::held_again;
+  return failure("run this again: {}", gateway.trouble());
 }
 
 // `recover` may have lost the start of a batch that an earlier command released. Its end must not go first.
@@ -104,17 +108,22 @@ Expected<> check_none_before_is_lost(PayingGateway& paying, std::span<const Tran
       if (replaced->empty()) break;
       first = replaced->front().id;
     }
-    for (TransferId before = first - 1; before > last_first; --before, ++lost) {
-      const auto was_lost = hold_if_lost(paying, before, patience);
-      KEELHOLD_TRY(was_lost);
-      if (!*was_lost) break;
+    // No batch is longer than a request.
+    std::size_t passed = 0;
+    for (TransferId before = first - 1; before > last_first && passed < limits::operations_per_request;
+         --before) {
+      const auto earlier = hold_if_lost(paying, before, patience);
+      KEELHOLD_TRY(earlier);
+      if (*earlier == Earlier::never_held) break;
+      passed = *earlier == Earlier::held_again ? 0 : passed + 1;
+      lost += *earlier == Earlier::held_again ? 1 : 0;
     }
     last_first = first;
   }
   if (lost == 0) return {};
   return failure(
       "nothing was released: the ledger lacks {} payments that were released before these, so they are "
-      "held back again. See `keelhold outbox list`, and run this again",
+      "held back again. See `keelhold outbox list`, and release them too, or discard them",
       lost);
 }
 

@@ -122,7 +122,18 @@ bool has_fresh_disks(const Cluster& cluster, const ClusterDirectory& directory) 
 // A recovery in place replaces these disks, and a copy of the directory has them under another name.
 std::optional<fs::path> among_hosts(const ClusterDirectory& directory, const fs::path& folder) {
   const fs::path path = fs::weakly_canonical(fs::absolute(folder)).lexically_relative(directory.hosts());
-  return path.empty() || *path.begin() == ".." ? std::nullopt : std::optional(path);
+  // Only what has_fresh_disks() reads. Rescued disks may have been put anywhere else in there.
+  const std::string host = path.empty() ? "" : path.begin()->string();
+  const bool has_role =
+      host.find("-replica") != std::string::npos || host.find("-vault") != std::string::npos;
+  if (!host.starts_with("seat") || !has_role) return std::nullopt;
+  const auto below = std::next(path.begin());
+  if (below != path.end() && !below->empty()) return *below == "disks" ? std::optional(path) : std::nullopt;
+  std::error_code none;
+  const bool has_more = std::ranges::any_of(fs::directory_iterator(folder, none), [](const fs::path& entry) {
+    return entry.filename() != "disks" && fs::is_directory(entry);
+  });
+  return has_more ? std::nullopt : std::optional(path);
 }
 
 // Each file's name, size and first bytes, which in a log name its cluster. Other disks may later be mounted
@@ -177,6 +188,21 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   KEELHOLD_TRY(keys);
   const auto open = open_disks(survivors);
   KEELHOLD_TRY(open);
+  if (survivors.trusted && is_unstarted(cluster, lost)) {
+    // Segments do not name their cluster, so those beside an earlier cluster's log may be that one's.
+    const auto remains = read_remains(cluster, open->disks);
+    KEELHOLD_TRY(remains);
+    const Seat seat = *survivors.trusted;
+    if (remains->flaws.contains({seat, LogFlaw::Kind::foreign}) && !remains->survivors.contains(seat)) {
+      return failure(
+          "seat {} has only another cluster's logs, so its segments may be that cluster's too. If this "
+          "cluster "
+          "has served, leave those disks out. To recover the earlier one anew, give its lost-* directory as "
+          "--dir, "
+          "with --into",
+          seat);
+    }
+  }
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
   auto salvaged = salvage(
       cluster, {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks}, sink);

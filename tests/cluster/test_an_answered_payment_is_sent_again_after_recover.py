@@ -48,21 +48,22 @@ def test_what_is_missing_is_paid_again_once(cluster, new_gateway, how, key):
 
 
 def test_the_end_of_a_batch_is_not_released_before_a_start_that_was_lost(cluster, new_gateway):
-    """W35. The second payment is good only after the first."""
+    """W35. The last payment is good only after the first."""
     def outbox(*words):
         return keelhold("outbox", *words, "--dir", cluster.dir, "--timeout", PATIENCE_S, check=False)
 
-    batch = {"transfers": [payment(0, 4, 900), payment(4, 1, 1500)]}
+    batch = {"transfers": [payment(0, 4, 900), payment(0, 3, 1), payment(4, 1, 1500)]}
     gateway = new_gateway(cluster, "--timeout", 1)
     wait_until("it has started", lambda: gateway.get("/v1/health").code == 200)
     admin("revoke-gateway", "--dir", cluster.dir, "--gateway", 0)
-    first = gateway.post("/v1/batches", "batch", batch, NAMED).body["transfers"][0]["id"]
+    first, middle, last = (one["id"] for one in gateway.post("/v1/batches", "batch", batch, NAMED).body["transfers"])
     gateway.stop()
     key = cluster.home / "key"
     key.write_bytes((cluster.dir / "keys" / "gateways").read_bytes()[:32])
     admin("admit-gateway", "--dir", cluster.dir, "--gateway", 0, "--institution", 0, "--public-key", admin("show", key)["public_key"])
     survivor = cluster.followers()[-1]
-    assert outbox("list").stdout.count("is held back") == 2
+    assert outbox("list").stdout.count("is held back") == 3
+    assert outbox("discard", "--id", middle).returncode == 0
     for _ in range(2):  # the second time round, the first is in its log
         cluster.position()
         reached = max(seat["executed"] for seat in cluster.seats())
@@ -78,5 +79,6 @@ def test_the_end_of_a_batch_is_not_released_before_a_start_that_was_lost(cluster
     cluster.up()
 
     assert "lacks 1 payments" in outbox("release", "--all").stderr
+    assert "lacks 1 payments" in outbox("release", "--id", last).stderr
     assert outbox("release", "--all").stdout.count("which is settled") == 2
     assert cluster.json("balance", 4, "--timeout", PATIENCE_S)["balance"] == 400

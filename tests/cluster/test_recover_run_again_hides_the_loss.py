@@ -153,7 +153,12 @@ def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scrat
     for others in mounted[:2], mounted + vault, unused[:2] + vault, unused + vault:
         said = examine("--trust-seat", 0, *others)
         assert "error" in said or "NOT known" in "".join(said["text"]), (others, said)
+    assert "another cluster's logs" in examine("--trust-seat", 0, *mounted[:2])["error"]
     assert examine(*mount())["entries"] > saved["position"]
+    for seat in range(4):
+        shutil.copytree(scratch / "mnt" / str(seat), early / "hosts" / f"rescued-{seat}")
+    rescued = [word for seat in range(4) for word in ("--survivor", f"{seat}={early}/hosts/rescued-{seat}")]
+    assert examine(*rescued)["entries"] > saved["position"]
     for disks in cluster.dir.glob("hosts/seat0-replica*/disks"):  # one seat's are put back, beside three that were never used
         shutil.rmtree(early / disks.relative_to(cluster.dir), ignore_errors=True)
         shutil.copytree(disks, early / disks.relative_to(cluster.dir))
