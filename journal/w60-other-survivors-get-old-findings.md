@@ -13,6 +13,7 @@ In a directory that was never started, a log with no block then counts as missin
 
 A tester of that fix found two more faults. Rescued disks that were put anywhere under `D/hosts` passed for the directory's own, and were never opened, so now only the hosts' own `disks` do. And a second run on the
 earlier cluster's disks took its segments for the new one's, so `recover` refuses to trust a seat that has only another cluster's logs.
+A third: blank logs were discounted only in the report, so one seat's blocks were executed beside three of them with no flag. They are now discounted first.
 
 **What remains.** An early copy, with no other disks named, cannot be told from a cluster that never ran. `recover` repeats the findings, and warns that they say nothing of later service.
 

@@ -99,14 +99,6 @@ bool is_unstarted(const Cluster& cluster, const ClusterDirectory& directory) {
                               [](const fs::path& home) { return fs::exists(home / "lock"); });
 }
 
-// The seats that have a log, and no block in it.
-std::set<Seat> blank_logs(const Remains& remains) {
-  std::set<Seat> seats = remains.survivors;
-  std::erase_if(seats, [&](Seat seat) { return remains.reach.at(seat) > Height{}; });
-  for (const auto& [height, held] : remains.locks) seats.erase(held.author.seat);
-  return seats;
-}
-
 // Whether all of the directory's own disks are there, and hold only what the recovery put on them.
 bool has_fresh_disks(const Cluster& cluster, const ClusterDirectory& directory) {
   const auto open = survivors_in(directory).and_then(open_disks);
@@ -171,16 +163,6 @@ fs::path fingerprint_file(const ClusterDirectory& directory) {
   return directory.recovered() / "survivors";
 }
 
-// The disks in an early copy of the directory have intact logs, but the replicas that served wrote to others.
-Expected<> discount_blank_logs(const Cluster& cluster, const OpenDisks& open, Descent& descent) {
-  const auto remains = read_remains(cluster, open.disks);
-  KEELHOLD_TRY(remains);
-  std::set<LogFlaw> flaws(descent.flaws.begin(), descent.flaws.end());
-  for (const Seat seat : blank_logs(*remains)) flaws.insert({seat, LogFlaw::Kind::unseated});
-  descent.flaws.assign(flaws.begin(), flaws.end());
-  return {};
-}
-
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
                            const SegmentSink& sink) {
   KEELHOLD_TRY(check_survivors(cluster, survivors));
@@ -204,11 +186,10 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
     }
   }
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
-  auto salvaged = salvage(
-      cluster, {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks}, sink);
-  if (salvaged && is_unstarted(cluster, lost))
-    KEELHOLD_TRY(discount_blank_logs(cluster, *open, salvaged->descent));
-  return salvaged;
+  return salvage(cluster,
+                 {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
+                  is_unstarted(cluster, lost)},
+                 sink);
 }
 
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {

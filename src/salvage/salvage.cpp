@@ -275,9 +275,19 @@ class Salvager {
 
 }  // namespace
 
+std::set<Seat> blank_logs(const Remains& remains) {
+  std::set<Seat> seats = remains.survivors;
+  std::erase_if(seats, [&](Seat seat) { return remains.reach.at(seat) > Height{}; });
+  for (const auto& [height, held] : remains.locks) seats.erase(held.author.seat);
+  return seats;
+}
+
 Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink) {
-  const auto remains = read_remains(cluster, orders.disks);
+  auto remains = read_remains(cluster, orders.disks);
   KEELHOLD_TRY(remains);
+  if (orders.blank_logs_are_missing) {
+    for (const Seat seat : blank_logs(*remains)) remains->flaws.insert({seat, LogFlaw::Kind::unseated});
+  }
   if (remains->checkpoints.empty() && remains->segments.empty()) {
     return failure(
         "these disks hold no checkpoint or segment of this cluster: check which seat each one belongs to");

@@ -22,7 +22,12 @@ struct SalvageOrders {
   std::optional<Seat> trusted;          // settles what cannot be proved
   bool refuse_damage = false;           // rather than only report it, where it may hide a saved transfer
   LockChoices locks;
+  // The disks in an early copy of a directory have intact logs, but the replicas that served wrote to others.
+  bool blank_logs_are_missing = false;
 };
+
+// The seats that have a log, and no block in it.
+std::set<Seat> blank_logs(const Remains& remains);
 
 struct Salvaged {
   Ledger ledger;

@@ -144,7 +144,7 @@ def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scrat
     assert examine()["text"] == examine(*mounted)["text"] == first["text"]
     cluster.up()
     saved = cluster.transfer(0, 1, 900)
-    assert saved["outcome"] == "ok"
+    assert saved["outcome"] == "ok" and cluster.transfer(0, 1, 1)["outcome"] == "ok"
     cluster.down()
 
     (scratch / "empty").mkdir()
@@ -163,6 +163,7 @@ def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scrat
         shutil.rmtree(early / disks.relative_to(cluster.dir), ignore_errors=True)
         shutil.copytree(disks, early / disks.relative_to(cluster.dir))
     assert examine("--trust-seat", 0)["intact_logs"] == [0]
+    assert "error" in examine(), "blank logs do not bear out one seat's word"
 
 
 def test_two_recoveries_do_not_work_in_one_directory(new_cluster, scratch):

@@ -197,8 +197,14 @@ TEST_F(OldWardens, AllCatchUpFromLostDisksAfterEveryLeaseHasEnded) {
   stage().run_for(2 * lease());
   for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
   pay();
-  const KnownBug known("R8");
-  EXPECT_TRUE(settles());
+  {
+    const KnownBug known("R8");
+    EXPECT_TRUE(eventually([&] { return member().is_answered(never); }));
+  }
+  for (Seat seat = 0; seat < 4; ++seat)
+    EXPECT_GT(machines(seat).warden()->status().resumes, 0U) << "it has caught up";
+  // No door serves meanwhile, so only an answer can be checked.
+  if (member().is_answered(never)) EXPECT_TRUE(settles());
 }
 
 TEST_F(OldWardens, OneCatchesUpFromALostDiskAfterEveryLeaseHasEnded) {

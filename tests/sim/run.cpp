@@ -182,6 +182,15 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
          [&] { return is_answered(world, calm_since) || shows_open_bug(); });
   if (!is_answered(world, calm_since) && shows_open_bug()) {
     stage.count("runs stopped by the open bug R8");
+    // It excuses the stall, and no wrong answer.
+    const auto entries = read_journal(stage, history_limit);
+    if (!entries) stage.count("of those, runs in which no door gave the journal");
+    const auto checked = entries.and_then([&](const auto& journal) {
+      return careless.check(journal)
+          .and_then([&] { return check_record(world.plan.shape.opening, world.record, journal); })
+          .and_then([&] { return drills.check(journal); });
+    });
+    if (entries && !checked) stage.fail("{}", checked.error().message);
     return {stage.failure(), stage.network.trace(), stage.counts()};
   }
   nemesis.end_attacks();
