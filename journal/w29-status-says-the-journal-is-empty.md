@@ -7,6 +7,7 @@
 **Cause.** A warden that was silent, or had seen no header yet, counted as claiming zero.
 
 **Fix.** As in the console, the figures need 2f+1 wardens that have seen a header, and the leader needs f+1 voting replicas. Otherwise they are a dash, or null.
+That left a new cluster without an epoch until its first block, so a warden with no header now passes on the figures of its replica, if that votes.
 
 **Tests.** `Surveys.GiveNoJournalSizeUnlessAQuorumOfWardensHasSeenAHeader`.
 

@@ -13,15 +13,20 @@ void make_printable(std::string& text) {
   std::ranges::replace_if(text, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
 }
 
-// Leaves out the f highest claims. With fewer than 2f + 1, the rest could all be lies. A warden that is
-// silent, or has seen no header, claims nothing.
+// Leaves out the f highest claims. With fewer than 2f + 1, the rest could all be lies. A silent warden claims
+// nothing. One that has seen no header, as before the first block, passes on the word of its voting replica.
 template <class Figure>
 std::optional<Figure> reached_by_an_honest_seat(const std::vector<SeatSurvey>& seats,
-                                                Figure WardenStatus::* figure) {
+                                                Figure WardenStatus::* figure, Figure ReplicaReport::* own) {
   std::vector<Figure> claims;
   claims.reserve(seats.size());
   for (const SeatSurvey& seat : seats) {
-    if (seat.answered && seat.status.block_time != Time{}) claims.push_back(seat.status.*figure);
+    if (!seat.answered) continue;
+    if (seat.status.block_time != Time{}) {
+      claims.push_back(seat.status.*figure);
+    } else if (seat.is_voting()) {
+      claims.push_back(*seat.status.incumbent.replica.*own);
+    }
   }
   const std::size_t f = (seats.size() - 1) / 3;
   if (claims.size() <= 2 * f) return {};
@@ -63,11 +68,11 @@ std::size_t Survey::voting() const {
 }
 
 std::optional<Epoch> Survey::epoch() const {
-  return reached_by_an_honest_seat(seats, &WardenStatus::epoch);
+  return reached_by_an_honest_seat(seats, &WardenStatus::epoch, &ReplicaReport::epoch);
 }
 
 std::optional<u64> Survey::journal_size() const {
-  return reached_by_an_honest_seat(seats, &WardenStatus::journal_size);
+  return reached_by_an_honest_seat(seats, &WardenStatus::journal_size, &ReplicaReport::journal_size);
 }
 
 std::optional<Seat> Survey::leader() const {

@@ -87,7 +87,7 @@ def test_a_trace_of_another_ledger_moves_nothing(cluster):
 def test_status_has_the_promised_fields(cluster):
     cluster.wait_until_whole()
     status = cluster.status()
-    assert "epoch" in status and cluster.epoch() == 0 and status["leader"] in range(4)
+    assert status["epoch"] == 0 and status["leader"] in range(4)
     assert [seat["seat"] for seat in status["seats"]] == [0, 1, 2, 3]
     for seat in status["seats"]:
         assert {"incarnation", "pid", "variant", "host", "data_dir", "age_s", "voting", "rebuilds",

@@ -24,5 +24,16 @@ TEST(Surveys, GiveNoJournalSizeUnlessAQuorumOfWardensHasSeenAHeader) {
   EXPECT_FALSE(survey.epoch());
 }
 
+TEST(Surveys, TakeTheVotingReplicasWordBeforeTheFirstBlock) {
+  Survey survey;
+  survey.seats.resize(4);
+  for (SeatSurvey& seat : survey.seats) {
+    seat.answered = true;
+    seat.status.incumbent.replica = ReplicaReport{.phase = ReplicaPhase::voting, .journal_size = 7};
+  }
+  EXPECT_EQ(survey.journal_size(), 7U);
+  EXPECT_EQ(survey.epoch(), Epoch{});
+}
+
 }  // namespace
 }  // namespace keelhold
