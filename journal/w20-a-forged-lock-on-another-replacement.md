@@ -29,4 +29,4 @@ No rule can do without that refusal. The forged disks can be the same as those o
 **Tests.** `StaleLocks.*`, `LoneLocks.*`, `test_the_operators_sign_for_the_locks_that_they_accept`. In the simulator's `replacement_drill.cpp`, liars now forge locks whatever the replacement holds.
 `SalvagesAtAnyMoment.*` demanded that any two honest seats recover with no flag, which no safe rule allows. It now accepts this one refusal, only if the last lock really has one holder, and then demands everything with `--accept-locks`.
 
-**Cost.** A recovery from fewer than 2f+1 honest seats of a busy cluster often needs `--accept-locks`, where it needed no flag. The findings in a recovered cluster's genesis file have one more field.
+**Cost.** A recovery from fewer than 2f+1 honest seats of a busy cluster often needs `--accept-locks`, where it needed no flag. A tester counted 39 of 66 at four seats and 15 of 30 at seven when all seats stopped at once, and 1 of 21 when the lost seats stopped first. The findings in a recovered cluster's genesis file have one more field.

@@ -38,3 +38,18 @@ Each is the single worst event of a run, and the ranges overlap, so three runs d
 ## What is no better
 The surge deposed an honest leader 6 to 9 times in a run, against 7 or 8 before. The target of none is still missed ([performance](../docs/performance.md)).
 The count is `view_changes`, the most that any one replica reported. It does not say which rule deposed the leader.
+
+## Later fixes
+Their effect on latency at peak has not been measured. Each bug's own file says what it cost; these are the largest.
+
+| Fix | Cost |
+|---|---|
+| [W7](w7-a-gateway-restored-with-its-memory.md) | A gateway with an outbox has one paying order in flight. On a busy machine its payroll fell from 42,000 to 48,000 transfers a second to 23,000 to 39,000. `bench` keeps no outbox, so no run at peak is under this rule |
+| [W20](w20-a-forged-lock-on-another-replacement.md) | A recovery from fewer than 2f+1 busy seats often needs `--accept-locks` |
+| [S5](s5-hostile-lanes-outrun-a-successor.md) | All lanes together carry at most about 208,000 requests a second |
+| [S20](s20-doors-wait-for-an-ending-lease.md) | A hostile leader can date an entry up to 7 s early, where it was 2 s |
+| [R8](r8-an-old-warden-never-catches-up.md) | It caused [R37](r37-the-true-directories-no-longer-mend-the-cluster.md), which is open |
+| [R16](r16-a-start-outlasts-its-lease.md) | A slow start can widen the window of vulnerability by up to 16 minutes |
+| [R35](r35-a-hung-disk-stops-a-shard.md) | A write or sync that takes over 15 s ends its process |
+
+These formats changed, with no migration: orders, an admission's entry, the log, checkpoints, the outbox, lists of images, a recovery's findings, the warden's state and marks, the agent's record, and messages between peers.

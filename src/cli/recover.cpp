@@ -213,8 +213,15 @@ Action recover_command(CLI::App& command) {
   // off because a trusted liar can mint money. Turn it on when `recover` asks, for a seat that is known not
   // to have been broken into. See journal/what-recover-promises.md.
   command.add_option("--trust-seat", options->trusted, "Believe this seat where nothing can be proved");
+  // Keeps the transfers in blocks that too few survivors hold. Of recoveries from f+1 busy seats that stopped
+  // at once, 39 of 66 needed it at four seats, and 15 of 30 at seven. It is off because a forged lock can pay
+  // a transfer and its replacement. Turn it on when `recover` asks, for a seat that is known not to have been
+  // broken into. See journal/w20-a-forged-lock-on-another-replacement.md.
   command.add_option("--accept-locks", options->accepted_locks,
                      "Execute the signed transfers in blocks that only this seat has; repeat it");
+  // Lets such a recovery go on with nobody's word. It is off because it may give up saved transfers, which it
+  // only lists; how many was not measured. Turn it on when no survivor is known to be sound. See the same
+  // entry.
   command.add_flag("--leave-out-unconfirmed", options->leave_out_unconfirmed,
                    "List the requests of blocks that are in doubt, and do not execute them");
   command.add_option("--ignore-seat", options->ignored, "Leave this seat's disks out; repeat it");

@@ -93,6 +93,7 @@ int run(int argc, char** argv) {
   app.add_flag("--only-clocks", campaign.only_clocks, "Skip the seeds in which no clock steps");
   app.add_flag("--only-drills", campaign.only_drills, "Skip the seeds that never run `recover`");
   app.add_flag("--only-wardens", campaign.only_wardens, "Skip the seeds in which no warden is stolen");
+  // Likewise, for stalls and for rebuilds that stop. See journal/simulator.md.
   app.add_flag("--only-sieges", campaign.only_sieges, "Skip the seeds that have other faults than attackers");
   app.add_flag("--only-outages", campaign.only_outages, "Skip the seeds that have no lasting outages");
   app.add_option("--jobs", campaign.jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
