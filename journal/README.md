@@ -151,6 +151,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W52: Lost marks are taken from a state that is 10 s old](w52-lost-marks-are-taken-from-the-state.md)
 - [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
 - [W60: `recover` answers other survivors with an earlier run's findings](w60-other-survivors-get-old-findings.md)
+- [W61: A withdrawn list is refused for a false reason](w61-a-withdrawn-list-is-refused-for-a-false-reason.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)

@@ -15,3 +15,6 @@ That word reaches the warden through its own replica, which may lie. So the ward
 
 **Cost.** The seat lacks that shard until it has been fetched from other seats, and the replica is rebuilt out of turn. The warden cannot tell which shard's junk fills the host, so sound shards on it may go
 the same way. The warden's state has a new field.
+
+The independent check found the bug again on a real, full ext4. The new copy's directory could not be made, so neither could its wipe, which began by making it. A wipe of a bay that does not exist now
+succeeds at once (`HostDisks.WipingABayThatWasNeverMadeNeedsNoSpace`).

@@ -17,6 +17,8 @@ Expected<ListsInForce> compare_with_hosts(const Cluster& cluster, const ClusterD
   if (!surveyor) return found;
   const auto known = list_in_force(cluster, directory.images());
   KEELHOLD_TRY(known);
+  // This directory has missed nothing, and install_approval() says why it refuses the list.
+  if (known->version > list.replaces && digest_of(*known) != digest_of(list)) return found;
   // A withdrawal skips numbers, and would undo an upgrade that has taken one of them elsewhere.
   const u64 lowest = known->version < list.version ? known->version + 1 : list.version;
   const Digest digest = digest_of(list);

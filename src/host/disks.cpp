@@ -82,6 +82,8 @@ Expected<Descriptor> HostDisks::claim(Bay bay) const {
 
 Expected<> HostDisks::wipe(Bay bay) const {
   DiskCall call;
+  // On a full disk it could not be made, and cannot be now.
+  if (std::error_code error; !fs::exists(path(bay), error) && !error) return {};
   const auto lock = claim(bay);
   KEELHOLD_TRY(lock);
   try {

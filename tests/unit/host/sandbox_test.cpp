@@ -191,6 +191,13 @@ TEST_F(SandboxTest, LeavesNothingBehindWhenItsStarterDies) {
   EXPECT_TRUE(disks_.claim(0));
 }
 
+TEST(HostDisks, WipingABayThatWasNeverMadeNeedsNoSpace) {
+  const Scratch scratch;
+  const HostDisks disks(scratch.path);
+  EXPECT_TRUE(disks.wipe(0));
+  EXPECT_TRUE(fs::is_empty(scratch.path));
+}
+
 TEST(HostDisks, AWipeEmptiesItsOwnDiskAndFollowsNoLink) {
   const Scratch scratch;
   const HostDisks disks(scratch.path);
