@@ -14,7 +14,7 @@ CORES := $(shell nproc)
 # A compiler can take 1 GB.
 JOBS ?= $(shell awk '/MemTotal/ { n = int($$2 / 1e6); print n < 1 ? 1 : n < $(CORES) ? n : $(CORES) }' /proc/meminfo)
 # Each test of real processes runs a cluster of its own.
-CLUSTERS ?= $(shell echo $$((($(CORES) + 3) / 4)))
+CLUSTERS ?= $(shell echo $$((($(CORES) + 2) / 3)))
 SEEDS ?= 1..100000
 FUZZ_SECONDS ?= 600
 
@@ -25,7 +25,9 @@ SOURCES = $(shell find src tests bench attack clients cmake -name '*.[ch]pp')
 .PHONY: all demo test soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools \
   $(COMPILATIONS) $(SANITIZERS)
 
-all: programs $(COMPILATIONS)
+# Each of these builds ends with one slow file, so a large machine runs the three at once.
+all: programs
+	@$(MAKE) --no-print-directory -o packages $(if $(shell test $(JOBS) -ge 12 && echo yes),-j3 JOBS=$$(($(JOBS) / 3))) $(COMPILATIONS)
 
 packages:
 	@scripts/install-packages $$(cat scripts/packages.txt)

@@ -17,10 +17,13 @@ if(KEELHOLD_SANITIZER STREQUAL "address")
     # That one reads a log 260,000 times. The fuzzers damage logs instead.
     sanitized_test(${program} ${program} ${without_soak}:LogTest.DamageToAnySyncedVote*)
   endforeach()
-  foreach(shard RANGE 11)
+  foreach(shard RANGE 23)
     sanitized_test(scenarios-${shard}
-      ${CMAKE_COMMAND} -E env GTEST_TOTAL_SHARDS=12 GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:scenarios> ${without_soak})
+      ${CMAKE_COMMAND} -E env GTEST_TOTAL_SHARDS=24 GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:scenarios> ${without_soak})
+    # The longest tests start first.
+    set_tests_properties(address:scenarios-${shard} PROPERTIES COST 200)
   endforeach()
+  set_tests_properties(address:unit_client PROPERTIES COST 300)
   sanitized_test(simulator keelhold-sim --seeds 1..15 --jobs 8)
   sanitized_test(fuzzers ${CMAKE_SOURCE_DIR}/scripts/fuzz ${CMAKE_BINARY_DIR}/corpus 5 8)
   set_tests_properties(address:simulator address:fuzzers PROPERTIES PROCESSORS 8)

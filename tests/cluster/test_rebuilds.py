@@ -5,7 +5,9 @@ import time
 import pytest
 
 from harness import PATIENCE_S, Process, disks, holds_for, paused, wait_until
-from harness.rebuilds import KILL_SLACK_S, SHORT_PERIOD, RebuildWatch, lease_s
+from harness.attacker import Attacker
+from harness.processes import families
+from harness.rebuilds import KILL_SLACK_S, SHORT_PERIOD, RebuildWatch, lease_s, leased_processes
 
 soak = pytest.mark.soak
 
@@ -29,6 +31,40 @@ def test_rebuilds_go_on_with_f_seats_silent(new_cluster, replicas, times):
         load = cluster.start_load()
         watch.wait_for(range(replicas - cluster.f), times)
         load.finish()
+        cluster.verify()
+
+
+@soak
+def test_nothing_gets_older_than_twenty_minutes_with_a_hostile_seat_and_a_lost_host(new_cluster):
+    """On the default schedule, for 42 minutes."""
+    cluster = new_cluster(drill=True, history="1MB", segment_bits=8)
+    load = cluster.start_load(rate=30)
+    seat = cluster.seat(1)
+    agent = next(host["agent_pid"] for host in seat["hosts"] if host["host"] == seat["shards"][0]["host"])
+    lost = families([agent])
+    places, oldest_s, first_seen = set(), 0, {}
+
+    def is_young():
+        nonlocal oldest_s
+        oldest_s = max([oldest_s] + [process.age_s() for process in leased_processes(cluster) - lost])
+        # A restart makes a new process on the old disk, so each incarnation is timed too.
+        for seat in cluster.seats():
+            parts = [("replica", seat)] + [(("shard", shard["shard"]), shard) for shard in seat["shards"]]
+            for name, part in parts + [(("door", door["door"]), door) for door in seat["doors"]]:
+                if part["host"] != lost_host:
+                    since = first_seen.setdefault((seat["seat"], name, part["incarnation"]), time.monotonic())
+                    oldest_s = max(oldest_s, time.monotonic() - since)
+                    places.add((seat["seat"], name))
+        return oldest_s < 20 * 60
+
+    lost_host = seat["shards"][0]["host"]
+    with paused(lost), Attacker(cluster, "--seat", 3, "--persist", "bad-state") as attacker:
+        attacker.seat()
+        holds_for(42 * 60, "everything is younger than 20 minutes", is_young, interval_s=2)
+        assert {(seat, name) for seat in range(4) for name in ("replica", ("shard", 0), ("door", 0))} <= places
+        for place in places:
+            assert sum(seen[:2] == place for seen in first_seen) >= 3, f"{place} was not rebuilt twice"
+        print(f"oldest: {oldest_s:.0f} s; {len(first_seen)} incarnations; {load.finish()}")
         cluster.verify()
 
 

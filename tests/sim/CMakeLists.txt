@@ -14,7 +14,7 @@ if(NOT KEELHOLD_SANITIZER)
   find_library(quick_allocator libtcmalloc_minimal.a REQUIRED)
   target_link_libraries(keelhold-sim PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${quick_allocator}>")
 endif()
-add_test(NAME simulator COMMAND keelhold-sim --seeds 1..300 --jobs 2)
+add_test(NAME simulator COMMAND keelhold-sim --seeds 1..300 --jobs 3)
 
 add_executable(simulator_test simulator_test.cpp)
 target_link_libraries(simulator_test PRIVATE keelhold_sim GTest::gmock_main)
