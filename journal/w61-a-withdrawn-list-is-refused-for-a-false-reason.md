@@ -8,6 +8,6 @@
 
 **Fix.** A list that the directory itself rules out is refused for that reason.
 
-**Tests.** That test. It failed twice on a busy machine, and passes without the fix if it outruns the hosts.
+**Tests.** That test, which now also asks once the hosts have the withdrawal. Mutant `withdrawn-list-blamed-on-the-directory`.
 
 **Cost.** None.

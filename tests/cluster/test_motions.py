@@ -6,7 +6,7 @@ from harness import Cluster, keelhold
 from harness.images import copy_images
 from harness.machines import admin, make_key
 from harness.programs import BUILD
-from harness.waiting import wait_until
+from harness.waiting import holds_for, wait_until
 
 FIRST_OF_TERM_2 = 2_000_000_001
 
@@ -68,6 +68,8 @@ def test_every_kind_of_motion_can_be_withdrawn(cluster, scratch):
     images = abandon("images", "approve-images", "--images", scratch / "bad")
     assert withdraw(images)["version"] == 3
     assert "propose it again" in refusal("submit", images)
+    wait_until("the hosts have the withdrawal", lambda: all("image list 3 is in force" in cluster.log(seat) for seat in range(4)))
+    holds_for(2, "it is refused for the same reason", lambda: "propose it again" in refusal("submit", images))
 
     warden = abandon("warden", "replace-warden", "--seat", 2, "--public-key", make_key(scratch / "stolen"))
     assert withdraw(warden)["wardens"][0]["term"] == 2
