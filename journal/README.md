@@ -152,6 +152,11 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
 - [W60: `recover` answers other survivors with an earlier run's findings](w60-other-survivors-get-old-findings.md)
 - [W61: A withdrawn list is refused for a false reason](w61-a-withdrawn-list-is-refused-for-a-false-reason.md)
+- [W62: A payment that `recover` lost is called void, and is then paid twice](w62-a-lost-payment-is-called-void.md)
+- [W63: The end of a batch is released before a start that the outbox had forgotten](w63-the-end-of-a-forgotten-batch-goes-first.md)
+- [W64: `transfer` reports a plain failure of a payment that is made later](w64-a-failed-commit-hides-a-payment-in-doubt.md)
+- [W85: A second withdrawal of images undoes an upgrade](w85-a-second-withdrawal-undoes-an-upgrade.md)
+- [W86: `recover` on an early backup still says "Complete"](w86-an-early-backup-says-complete.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -216,6 +221,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R35: A disk that hangs stops a shard's rebuilds](r35-a-hung-disk-stops-a-shard.md)
 - [R36: `recover` steers honest survivors to give up saved transfers, or leaves no way on](r36-honest-survivors-are-steered-to-a-loss.md)
 - [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md) (open)
+- [R38: `recover` fails if seat 0's warden is among what was lost](r38-recover-needs-the-first-warden.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
@@ -236,6 +242,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G18: Look-ups lapse before their caller comes back](g18-look-ups-lapse-before-the-retry.md)
 - [G19: A bad sector beyond the end of its log keeps the outbox from opening](g19-a-bad-sector-beyond-the-log.md)
 - [G20: A payment that is refused for full vaults holds up its gateway's reads](g20-a-refused-payment-holds-up-reads.md)
+- [G31: `outbox release` refuses for ever, because of a payment that it is releasing](g31-a-release-stands-in-its-own-way.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

@@ -58,7 +58,6 @@ None was reproduced, except where that is said.
 - Seven seats at 30 ms, with two floods and pauses, stalled in two runs on an overloaded machine whose delaying relay dropped packets. It has not been run on a quiet one.
 - A hostile new copy of a shard that refuses to fill keeps the old one in place for a lease (seen in the simulator). Taken again each time, it might do so for ever.
 - While an honest lease is ending, a hostile follower that talks only to the leader might cost an honest leader its view.
-- `outbox release` does not look for the start of a batch that settled under its first id and was then lost in a recovery.
 - A host that has missed an upgrade still adopts a withdrawal that the upgrade overtook.
 - A read, an open or a listing that hangs is not timed, as writes are.
 - `/v1/health` says 200 while doors refuse payments because the vaults are full, and a new door admits transfers until it has heard that.

@@ -1,5 +1,7 @@
 #include "api/keyed_transfers.hpp"
 
+#include <ranges>
+
 namespace keelhold {
 namespace {
 
@@ -116,10 +118,12 @@ void KeyedTransfers::ask_again(TransferName name, const Payment& payment, Time d
   done = checking_discard({asked}, deadline, std::move(done));
   const auto take = [=, this](const TransferReply& reply) {
     if (reply.fate != Fate::void_id && reply.fate != Fate::id_conflict) return done(reply);
-    outbox_.find(held_key(name.id), [=, this](const Expected<std::vector<Transfer>>& released) {
-      if (!released) return done({asked});
-      if (released->empty() || !is_same(payment, released->front())) return done(reply);
-      follow_release(released->front(), deadline, done);
+    outbox_.find_with({name.id}, [=, this](const Expected<std::vector<std::vector<Transfer>>>& keys) {
+      if (!keys) return done({asked});
+      for (const Transfer& saved : *keys | std::views::join) {
+        if (saved.id == name.id && is_same(payment, saved)) return follow_release(saved, deadline, done);
+      }
+      done(reply);
     });
   };
   if (!gateway_.ask_again(asked, deadline, take)) done({asked});

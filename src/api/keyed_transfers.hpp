@@ -28,7 +28,7 @@ class KeyedTransfers {
   // For a bare id, Gateway::look_up(). With an origin the reply is about that one payment, through its
   // releases, and is `decided`, `held` or `unknown`.
   void look_up(TransferName name, Time deadline, Gateway::OnTransfer done);
-  // The same for Gateway::ask_again(). A payment that this outbox has released is never called void.
+  // The same for Gateway::ask_again(). A payment that a key or a release leads to is never called void.
   void ask_again(TransferName name, const Payment& payment, Time deadline, Gateway::OnTransfer done);
 
  private:

@@ -258,7 +258,7 @@ Expected<Matter> outbid(const Cluster& cluster, const Options& options, const Im
         "approve-images",
         list->version);
   }
-  list->replaces = list->version;
+  list->replaces = approved_by(*list);
   list->withdraws = digest_of(abandoned);
   list->version = std::max(list->version, abandoned.version) + 1;
   if (list->version == 0)

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "api/responses.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
@@ -71,23 +73,25 @@ using Saved = Expected<std::vector<Transfer>>;
 
 enum class Earlier : u8 { never_held, in_order, held_again };
 
-// What became of the payment with that first id. If it was released, and this ledger lacks it, it is held
-// again.
-Expected<Earlier> hold_if_lost(PayingGateway& paying, TransferId id, Duration patience) {
+// What became of the payment with that first id, which is `last` if its key is known. If this ledger lacks
+// it, it is held again.
+Expected<Earlier> hold_if_lost(PayingGateway& paying, TransferId first, std::optional<Transfer> last,
+                               Duration patience) {
   Gateway& gateway = *paying.gateway;
-  std::optional<Transfer> last;
-  for (;; id = last->id) {
-    if (gateway.held().contains(id)) return last ? Earlier::held_again : Earlier::in_order;
+  for (TransferId id = first;; id = last->id) {
+    if (gateway.held().contains(id)) return id != first ? Earlier::held_again : Earlier::in_order;
+    if (last) {
+      const auto entry = await<TransferReply>(paying, [&](auto done) {
+        if (!gateway.look_up(id, paying.client.now() + patience, done)) done(TransferReply{*last});
+      });
+      if (entry.fate == Fate::unknown || entry.fate == Fate::unused)
+        return failure("run this again: {}", gateway.trouble());
+      if (entry.fate == Fate::decided && entry.transfer == *last) return Earlier::in_order;
+    }
     const auto release = await<Saved>(paying, [&](auto done) { paying.outbox->find(release_key(id), done); });
     KEELHOLD_TRY(release);
     if (release->empty()) break;
     last = release->front();
-    const auto entry = await<TransferReply>(paying, [&](auto done) {
-      if (!gateway.look_up(last->id, paying.client.now() + patience, done)) done(TransferReply{*last});
-    });
-    if (entry.fate == Fate::unknown || entry.fate == Fate::unused)
-      return failure("run this again: {}", gateway.trouble());
-    if (entry.fate == Fate::decided && entry.transfer == *last) return Earlier::in_order;
   }
   if (!last) return Earlier::never_held;
   const auto hold = [&](auto done) { gateway.hold_again(*last, paying.client.now() + patience, done); };
@@ -95,11 +99,12 @@ Expected<Earlier> hold_if_lost(PayingGateway& paying, TransferId id, Duration pa
   return failure("run this again: {}", gateway.trouble());
 }
 
-// `recover` may have lost the start of a batch that an earlier command released. Its end must not go first.
+// `recover` may have lost the start of a batch, which had settled or been released. Its end must not go
+// first.
 Expected<> check_none_before_is_lost(PayingGateway& paying, std::span<const TransferId> ids,
                                      Duration patience) {
-  std::size_t lost = 0;
-  TransferId last_first = 0;
+  if (ids.empty()) return {};
+  std::set<TransferId> firsts;
   for (TransferId first : ids) {
     for (;;) {
       const auto replaced =
@@ -108,11 +113,28 @@ Expected<> check_none_before_is_lost(PayingGateway& paying, std::span<const Tran
       if (replaced->empty()) break;
       first = replaced->front().id;
     }
+    firsts.insert(first);
+  }
+  const auto batches = await<Expected<std::vector<std::vector<Transfer>>>>(
+      paying, [&](auto done) { paying.outbox->find_with(firsts, done); });
+  KEELHOLD_TRY(batches);
+  std::map<TransferId, Transfer> keyed;
+  for (const Transfer& transfer : *batches | std::views::join) keyed.emplace(transfer.id, transfer);
+
+  std::size_t lost = 0;
+  TransferId last_first = 0;
+  for (const TransferId first : firsts) {
     // No batch is longer than a request.
     std::size_t passed = 0;
     for (TransferId before = first - 1; before > last_first && passed < limits::operations_per_request;
          --before) {
-      const auto earlier = hold_if_lost(paying, before, patience);
+      // A release's id is no payment's first, so no batch reaches over it.
+      const auto replaced =
+          await<Saved>(paying, [&](auto done) { paying.outbox->find_replaced(before, done); });
+      KEELHOLD_TRY(replaced);
+      if (!replaced->empty()) break;
+      const auto known = keyed.contains(before) ? std::optional(keyed.at(before)) : std::nullopt;
+      const auto earlier = hold_if_lost(paying, before, known, patience);
       KEELHOLD_TRY(earlier);
       if (*earlier == Earlier::never_held) break;
       passed = *earlier == Earlier::held_again ? 0 : passed + 1;
@@ -122,7 +144,7 @@ Expected<> check_none_before_is_lost(PayingGateway& paying, std::span<const Tran
   }
   if (lost == 0) return {};
   return failure(
-      "nothing was released: the ledger lacks {} payments that were released before these, so they are "
+      "nothing was released: the ledger lacks {} payments that went before these, so they are "
       "held back again. See `keelhold outbox list`, and release them too, or discard them",
       lost);
 }

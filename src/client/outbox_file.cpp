@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <numeric>
 
 #include "base/hash.hpp"
 #include "io/cluster_files.hpp"
@@ -392,6 +393,22 @@ Expected<std::vector<Transfer>> OutboxFile::find(std::string_view key) {
   return {};
 }
 
+Expected<std::vector<std::vector<Transfer>>> OutboxFile::find_with(const std::set<TransferId>& ids) {
+  std::vector<std::vector<Transfer>> found;
+  u64 sum = 0;
+  KEELHOLD_TRY(run("SELECT rowid, record FROM keys", 0, {}, [&](sqlite3_stmt* statement) -> Expected<> {
+    auto row = unseal<Keyed>(statement);
+    if (!row) return damaged("a row does not match its checksum");
+    sum += row->second;
+    if (std::ranges::any_of(row->first.transfers, [&](const Transfer& one) { return ids.contains(one.id); }))
+      found.push_back(std::move(row->first.transfers));
+    return {};
+  }));
+  if (sum != std::reduce(bucket_sums_.begin(), bucket_sums_.end()))
+    return damaged("an idempotency key is missing");
+  return found;
+}
+
 Expected<> OutboxFile::execute(const char* sql) {
   if (handle_ == nullptr) return failure("outbox {} is closed", path_.string());
   errno = 0;
@@ -432,7 +449,7 @@ Expected<std::vector<OutboxFile::Row<T>>> OutboxFile::select(const char* sql, u6
 
 tl::unexpected<Error> OutboxFile::last_error() {
   // SQLite reports EIO from a read as a corrupt database.
-  const bool has_read_failed = errno == EIO;
+  const bool has_read_failed = errno == EIO && sqlite3_errcode(handle_) != SQLITE_IOERR;
   const std::string said = sqlite3_errmsg(handle_);
   constexpr std::array signs_of_damage{SQLITE_CORRUPT, SQLITE_NOTADB, SQLITE_ERROR,   SQLITE_CONSTRAINT,
                                        SQLITE_TOOBIG,  SQLITE_SCHEMA, SQLITE_MISMATCH};

@@ -58,6 +58,8 @@ class OutboxFile {
   Expected<> commit(const Changes& changes);
   // Empty only if it is certain that the key was never saved, or has expired.
   Expected<std::vector<Transfer>> find(std::string_view key);
+  // The transfers of each key that has one of these ids. It reads every key.
+  Expected<std::vector<std::vector<Transfer>>> find_with(const std::set<TransferId>& ids);
   // See Outbox::has_saved(). A row that is lost can only make it say no.
   Expected<bool> has_saved(TransferId id, Origin origin);
 

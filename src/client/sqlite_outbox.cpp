@@ -10,6 +10,10 @@ namespace fs = std::filesystem;
 // Forgetting is not urgent, so it waits for a save to share a sync with, or for this many.
 constexpr std::size_t most_uncommitted_forgets = 1024;
 
+constexpr const char* in_doubt =
+    ". The outcome of the payments that were being saved is unknown, and they may yet be made. Retry their "
+    "keys, or run `keelhold outbox list`, which finishes and reports them, before you pay anew";
+
 // Like held_key(), for a release's own id: the transfer that it replaced.
 std::string replaced_key(TransferId id) {
   return fmt::format("replaced by {}", id);
@@ -136,6 +140,16 @@ void SqliteOutbox::find(std::string key, std::function<void(Expected<std::vector
       std::move(found));
 }
 
+void SqliteOutbox::find_with(std::set<TransferId> ids,
+                             std::function<void(Expected<std::vector<std::vector<Transfer>>>)> found) {
+  with_file(
+      [ids = std::move(ids)](OutboxFile& file) -> Expected<std::vector<std::vector<Transfer>>> {
+        if (file.damage()) return tl::unexpected(*file.damage());
+        return file.find_with(ids);
+      },
+      std::move(found));
+}
+
 void SqliteOutbox::sort_by_first_id(std::vector<TransferId> ids,
                                     std::function<void(Expected<std::vector<TransferId>>)> done) {
   with_file(
@@ -163,11 +177,13 @@ void SqliteOutbox::has_saved(TransferId id, Origin origin, std::function<void(Ex
 void SqliteOutbox::commit_if_due() {
   if (is_committing_ || (on_saved_.empty() && changes_.to_forget.size() < most_uncommitted_forgets)) return;
   is_committing_ = true;
+  const bool pays = !changes_.to_save.empty();
   with_file([changes = take_changes()](OutboxFile& file) { return file.commit(changes); },
-            [this, on_saved = std::exchange(on_saved_, {})](const Expected<>& committed) {
+            [this, pays, on_saved = std::exchange(on_saved_, {})](const Expected<>& committed) {
               // Starting again would mend nothing. No later commit is tried, and reads go on.
               if (!committed && damage_) return;
-              if (!committed) return runtime_.halt(committed.error());
+              // A commit whose sync failed may still be read, and kept, by the next process.
+              if (!committed) return runtime_.halt({committed.error().message + (pays ? in_doubt : "")});
               is_committing_ = false;
               commit_if_due();
               for (const auto& saved : on_saved) saved();

@@ -47,6 +47,10 @@ class SqliteOutbox final : public Outbox {
   // The transfers of a save under `key` that has finished, forgotten or not. None if there was no such save,
   // and an error if that cannot be told.
   void find(std::string key, std::function<void(Expected<std::vector<Transfer>>)> found);
+  // The same for every key that stands for one of these ids, release_key() and held_key() too. It reads all
+  // keys, and no payment is saved meanwhile.
+  void find_with(std::set<TransferId> ids,
+                 std::function<void(Expected<std::vector<std::vector<Transfer>>>)> found);
   // The ids of held payments, in the order in which those were first taken in. One that was released and is
   // held again has a later id by now.
   void sort_by_first_id(std::vector<TransferId> ids,

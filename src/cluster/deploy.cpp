@@ -76,9 +76,14 @@ Expected<PlanKeys> make_keys(const ClusterPlan& plan, const Ancestor* ancestor,
   };
   PlanKeys keys;
   if (ancestor != nullptr) {
-    const auto config = load_warden_config(ancestor->directory.warden_config(0));
-    KEELHOLD_TRY(config);
-    keys = {ancestor->cluster.genesis().operators, ancestor->cluster.genesis().clerk, config->console};
+    // Any warden's home may be among what was lost, or all of them.
+    auto console = load_key(ancestor->directory.console_key()).map(&SigningKey::public_key);
+    for (Seat seat = ancestor->cluster.seats(); seat-- > 0;) {
+      if (const auto config = load_warden_config(ancestor->directory.warden_config(seat)))
+        console = config->console;
+    }
+    KEELHOLD_TRY(console);
+    keys = {ancestor->cluster.genesis().operators, ancestor->cluster.genesis().clerk, *console};
   } else {
     keys = {.clerk = make(directory.clerk_key()), .console = make(directory.console_key())};
     while (keys.operators.size() < plan.operators)

@@ -111,14 +111,22 @@ bool has_fresh_disks(const Cluster& cluster, const ClusterDirectory& directory) 
          std::ranges::none_of(remains->segments, is_later);
 }
 
+// The seat and the role for which survivors_in() reads the host with that name.
+std::optional<std::pair<Seat, Role>> owner_of(const Cluster& cluster, std::string_view host) {
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    for (const Role role : {Role::replica, Role::vault}) {
+      if (host.starts_with(fmt::format("seat{}-{}", seat, name_of(role)))) return std::pair(seat, role);
+    }
+  }
+  return std::nullopt;
+}
+
 // A recovery in place replaces these disks, and a copy of the directory has them under another name.
-std::optional<fs::path> among_hosts(const ClusterDirectory& directory, const fs::path& folder) {
+std::optional<fs::path> among_hosts(const Cluster& cluster, const ClusterDirectory& directory,
+                                    const fs::path& folder) {
   const fs::path path = fs::weakly_canonical(fs::absolute(folder)).lexically_relative(directory.hosts());
   // Only what has_fresh_disks() reads. Rescued disks may have been put anywhere else in there.
-  const std::string host = path.empty() ? "" : path.begin()->string();
-  const bool has_role =
-      host.find("-replica") != std::string::npos || host.find("-vault") != std::string::npos;
-  if (!host.starts_with("seat") || !has_role) return std::nullopt;
+  if (path.empty() || !owner_of(cluster, path.begin()->string())) return std::nullopt;
   const auto below = std::next(path.begin());
   if (below != path.end() && !below->empty()) return *below == "disks" ? std::optional(path) : std::nullopt;
   std::error_code none;
@@ -145,10 +153,10 @@ void describe_files(const fs::path& folder, std::multiset<std::string>& lines) {
 }
 
 // Tells one set of survivors from another, in whatever order they are named.
-Bytes fingerprint(const ClusterDirectory& directory, const Survivors& survivors) {
+Bytes fingerprint(const Cluster& cluster, const ClusterDirectory& directory, const Survivors& survivors) {
   std::multiset<std::string> lines;
   for (const auto& [seat, given] : survivors.directories) {
-    const auto own = among_hosts(directory, given.path);
+    const auto own = among_hosts(cluster, directory, given.path);
     const fs::path path = own.value_or(fs::weakly_canonical(fs::absolute(given.path))) / "";
     lines.insert(fmt::format("{} {} {}", seat, name_of(given.role), path.string()));
     if (!own) describe_files(path, lines);
@@ -188,7 +196,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
   return salvage(cluster,
                  {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
-                  is_unstarted(cluster, lost)},
+                  /*blank_logs_are_missing=*/cluster.genesis().descent.has_value()},
                  sink);
 }
 
@@ -318,7 +326,7 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
     KEELHOLD_TRY(provision(next, {}));
     fs::remove_all(next.recovered());
     fs::create_directory(next.recovered());
-    KEELHOLD_TRY(store_file(fingerprint_file(next), fingerprint(lost, survivors), Readers::owner));
+    KEELHOLD_TRY(store_file(fingerprint_file(next), fingerprint(*cluster, lost, survivors), Readers::owner));
     kept = kept_name(cluster->id());
   }
   KEELHOLD_TRY(sync_tree(next.root()));
@@ -409,14 +417,9 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   Survivors survivors;
   std::error_code none;
   for (const fs::directory_entry& home : fs::directory_iterator(directory.hosts(), none)) {
-    for (Seat seat = 0; seat < cluster->seats(); ++seat) {
-      for (const Role role : {Role::replica, Role::vault}) {
-        const bool is_its =
-            home.path().filename().native().starts_with(fmt::format("seat{}-{}", seat, name_of(role)));
-        if (is_its && fs::is_directory(home.path() / "disks"))
-          survivors.directories.emplace(seat, Survivors::Directory{home.path() / "disks", role});
-      }
-    }
+    const auto owner = owner_of(*cluster, home.path().filename().native());
+    if (owner && fs::is_directory(home.path() / "disks"))
+      survivors.directories.emplace(owner->first, Survivors::Directory{home.path() / "disks", owner->second});
   }
   return survivors;
 }
@@ -463,11 +466,11 @@ bool is_recovered_and_unused(const ClusterDirectory& directory, const Survivors&
   if (!cluster || !is_unstarted(*cluster, directory)) return false;
   if (!has_fresh_disks(*cluster, directory)) return false;
   const auto is_own = [&](const auto& given) {
-    return among_hosts(directory, given.second.path).has_value();
+    return among_hosts(*cluster, directory, given.second.path).has_value();
   };
   if (std::ranges::all_of(survivors.directories, is_own)) return true;
   const auto first = load_file(fingerprint_file(directory), kib);
-  return first && *first == fingerprint(directory, survivors);
+  return first && *first == fingerprint(*cluster, directory, survivors);
 }
 
 Expected<fs::path> recover_in_place(const ClusterDirectory& directory, const Survivors& survivors,

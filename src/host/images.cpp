@@ -175,6 +175,17 @@ Digest Approval::subject() const {
   return founding_settings ? digest_of(FoundingSubject{*founding_settings, list}) : digest_of(list);
 }
 
+u64 approved_by(const ImageList& list) {
+  return list.withdraws ? list.replaces : list.version;
+}
+
+bool follows(const ImageList& list, const ImageList& last) {
+  if (list.version <= last.version) return false;
+  if (!list.withdraws) return list.replaces >= last.version;
+  // A withdrawal skips numbers, which an upgrade may have taken since. It must not bring older images back.
+  return list.replaces > approved_by(last) || encode(list.compilations) == encode(last.compilations);
+}
+
 Expected<ImageList> list_in_force(const Cluster& cluster, const fs::path& store) {
   if (!fs::exists(store / approval_name)) return ImageList{};
   return load_approval(cluster, store / approval_name).map([](const Approval& last) { return last.list; });
@@ -233,7 +244,7 @@ Expected<> install_approval(const Cluster& cluster, const Approval& approval, co
   if (!lock || ::flock(lock.get(), LOCK_EX) != 0) return system_failure("cannot lock", store.string());
   const auto last = list_in_force(cluster, store);
   KEELHOLD_TRY(last);
-  if ((list.version <= last->version || list.replaces < last->version) && encode(list) != encode(*last)) {
+  if (!follows(list, *last) && encode(list) != encode(*last)) {
     return failure("list {} has been approved since this was proposed: propose it again", last->version);
   }
   KEELHOLD_TRY(check_diversity(list));
@@ -308,9 +319,7 @@ Expected<> ApprovedImages::adopt() {
   if (list_.version == 0) KEELHOLD_TRY(recall());
   const auto approval = load_approval(cluster_, store_ / approval_name, list_.version);
   KEELHOLD_TRY(approval);
-  // A withdrawal skips a number, which an upgrade may have taken since.
-  const bool may_replace =
-      approval->list.replaces >= list_.version || approval->list.withdraws == digest_of(list_);
+  const bool may_replace = follows(approval->list, list_) || approval->list.withdraws == digest_of(list_);
   if (approval->list.version > list_.version && may_replace) {
     KEELHOLD_TRY(check_diversity(approval->list));
     list_ = approval->list;

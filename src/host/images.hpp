@@ -22,6 +22,11 @@ struct Approval {
   Digest subject() const;
 };
 
+// The version of the list that approved these images. A withdrawal only approves them again.
+u64 approved_by(const ImageList& list);
+// Whether `list` may take the place of `last`.
+bool follows(const ImageList& list, const ImageList& last);
+
 // Version 0 if the store has none yet.
 Expected<ImageList> list_in_force(const Cluster& cluster, const std::filesystem::path& store);
 

@@ -7,7 +7,7 @@ stops it with SIGTERM, so that it has forgotten them. The member retries the old
 import shutil
 
 import pytest
-from harness import PATIENCE_S, keelhold, wait_until
+from harness import PATIENCE_S, keelhold, paused, wait_until
 from harness.gateway import payment
 from harness.machines import admin
 
@@ -82,3 +82,74 @@ def test_the_end_of_a_batch_is_not_released_before_a_start_that_was_lost(cluster
     assert "lacks 1 payments" in outbox("release", "--id", last).stderr
     assert outbox("release", "--all").stdout.count("which is settled") == 2
     assert cluster.json("balance", 4, "--timeout", PATIENCE_S)["balance"] == 400
+
+
+def test_nor_before_a_start_that_had_settled_and_was_forgotten(cluster, new_gateway):
+    """W63. The outbox forgets 1,024 payments at a time, so the killed gateway keeps only the end of the second batch."""
+    def outbox(*words):
+        return keelhold("outbox", *words, "--dir", cluster.dir, "--timeout", PATIENCE_S, check=False)
+
+    filler = {"transfers": [payment(8, 12, 1)] * 1000}
+    batch = {"transfers": [payment(0, 4, 900)] + [payment(0, 3, 1)] * 30 + [payment(4, 1, 1500)]}
+    gateway = new_gateway(cluster, "--timeout", 1)
+    wait_until("it has started", lambda: gateway.get("/v1/health").code == 200)
+    survivor = cluster.followers()[-1]
+    for process in cluster.seat_processes(survivor):
+        process.pause()
+    with paused(cluster.seat_processes((survivor + 1) % 4)):
+        # Both are saved before either settles.
+        for key, body in ("filler", filler), ("batch", batch):
+            assert gateway.post("/v1/batches", key, body, NAMED).body["transfers"][0]["status"] == "unknown"
+    for _ in range(2):  # the second time, the outbox is read after it has forgotten them
+        wait_until("they settle", lambda: gateway.post("/v1/batches", "batch", batch, NAMED).code == 200)
+    gateway.process.kill()
+    gateway.process.wait()
+    cluster.kill_everything()
+    for seat in set(range(4)) - {survivor}:
+        for disks in cluster.dir.glob(f"hosts/seat{seat}-*/disks"):
+            shutil.rmtree(disks)
+    cluster.run("recover", "--trust-seat", survivor)
+    cluster.up()
+
+    assert outbox("list").stdout.count("is held back") == 8
+    assert "lacks 24 payments" in outbox("release", "--all").stderr
+    assert outbox("release", "--all").stdout.count("which is settled") == 32
+    assert cluster.json("balance", 4, "--timeout", PATIENCE_S)["balance"] == 400
+
+
+def test_a_payment_that_was_held_three_times_does_not_stand_in_its_own_way(new_cluster, new_gateway):
+    """G31. The id before the later payment's first is one that another payment had in between."""
+    cluster = new_cluster(doors=0)
+    cluster.transfer(1, 2, 1)
+    gateway = new_gateway(cluster, "--timeout", PATIENCE_S)
+    gateway.stop()
+
+    def release():
+        return keelhold("outbox", "release", "--all", "--dir", cluster.dir, "--timeout", PATIENCE_S)
+
+    def retry(*keys):
+        gateway.start()
+        told = [gateway.post("/v1/transfers", key, payment(0, 1, 7), NAMED).body["status"] for key in keys]
+        gateway.stop()
+        return told
+
+    def lose(*actions):
+        cluster.down()
+        kept = shutil.copytree(cluster.dir / "hosts", cluster.home / "kept")
+        cluster.up()
+        for action in actions:
+            action()
+        cluster.down()
+        shutil.rmtree(cluster.dir / "hosts")
+        kept.rename(cluster.dir / "hosts")
+        cluster.run("recover")
+        cluster.up()
+
+    lose(lambda: retry("first", "other"))
+    assert retry("first", "other") == ["held"] * 2
+    lose(release, lambda: retry("later"))
+    assert retry("first", "other", "later") == ["held"] * 3
+    lose(release)
+    assert retry("first", "other", "later") == ["held"] * 3
+    assert release().stdout.count("which is settled") == 3
+    assert retry("first", "other", "later") == ["settled"] * 3

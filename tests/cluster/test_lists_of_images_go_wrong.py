@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -117,3 +118,15 @@ def test_a_withdrawal_does_not_undo_an_upgrade_that_came_while_it_was_being_sign
         return "propose this again" in said.get("error", "")
 
     wait_until("the withdrawal is refused", is_refused)
+
+
+def test_hosts_that_have_an_upgrade_do_not_confirm_an_office_whose_withdrawal_skipped_it(cluster, scratch):
+    """W85."""
+    second = scratch / "second-office"
+    join(cluster.dir, second)
+    shutil.copytree(cluster.dir / "keys", second / "keys")
+    abandoned = propose_upgrade(cluster, scratch, "abandoned")
+    assert admin("withdraw", abandoned, "--dir", second)["version"] == 3
+    admin("submit", propose_upgrade(cluster, scratch, "mended"), "--dir", cluster.dir)
+    wait_until("a second withdrawal is refused", lambda: "propose this again" in admin(
+        "withdraw", abandoned, "--dir", second, "--propose", scratch / f"{time.monotonic()}.motion", check=False).get("error", ""))

@@ -176,3 +176,41 @@ def test_two_recoveries_do_not_work_in_one_directory(new_cluster, scratch):
         assert "already holds" in cluster.json(*into, check=False).get("error", "")
     assert os.listdir(scratch / "new") == ["up.lock"]
     cluster.run(*into)
+
+
+def test_an_early_backups_unused_disks_prove_nothing_whatever_is_put_beside_them(new_cluster, scratch):
+    """W86."""
+    cluster = new_cluster(doors=0)
+    cluster.transfer(0, 1, 5)
+    cluster.down()
+    cluster.run("recover")
+    early = shutil.copytree(cluster.dir, scratch / "early", ignore=shutil.ignore_patterns("lost-*"))
+    cluster.up()
+    saved = cluster.transfer(0, 1, 900)
+    cluster.down()
+
+    def examine(*flags):
+        return json.loads(keelhold("recover", "--dir", early, "--examine", "--json", *flags, check=False).stdout)
+
+    named = []
+    for seat in range(4):
+        rescued = early / "hosts" / f"seat{seat}-rescued-replica" / "disks"
+        shutil.copytree(cluster.dir / "hosts" / f"seat{seat}-replica0" / "disks", rescued)
+        named += ["--survivor", f"{seat}={rescued}"]
+    assert examine(*named)["entries"] > saved["position"]
+    for home in cluster.dir.glob("hosts/*-vault*"):  # with their locks
+        shutil.copytree(home, early / "hosts" / home.name, dirs_exist_ok=True)
+    said = examine()
+    assert "error" in said or "NOT known" in "".join(said["text"]), said
+
+
+def test_the_first_wardens_home_may_be_lost_too(new_cluster):
+    """R38."""
+    cluster = new_cluster(doors=0)
+    cluster.transfer(0, 1, 5)
+    cluster.down()
+    for lost in *cluster.dir.glob("hosts/seat0-*"), cluster.dir / "wardens" / "seat0":
+        shutil.rmtree(lost)
+    assert cluster.json("recover")["entries"] == 1
+    cluster.up()
+    cluster.wait_until_whole()

@@ -721,6 +721,21 @@ TEST_F(OutboxFaults, ARecoveryThatLosesThePaymentsOfManyProcessesLeavesTheOutbox
   EXPECT_EQ(paid(), 21U);
 }
 
+// "Void" would have the member pay anew, and the key's retry would then be held, and released.
+TEST_F(OutboxFaults, ALostPaymentThatAKeyLeadsToIsNeverCalledVoid) {
+  const Snapshot surviving = service.ledger.snapshot();
+  EXPECT_EQ(machine.post("rent"), "settled");
+  recover_from(surviving);
+  EXPECT_EQ(machine.ask_again("1", 7), "void");
+  EXPECT_EQ(machine.ask_again("1"), "held");
+  const Snapshot without_the_release = service.ledger.snapshot();
+  EXPECT_TRUE(machine.release(1));
+  EXPECT_EQ(machine.ask_again("2"), "settled");
+  recover_from(without_the_release);
+  EXPECT_EQ(machine.ask_again("2"), "held");
+  EXPECT_EQ(paid(), 0U);
+}
+
 TEST_F(OutboxFaults, AReleaseIsNotReleasedAgainIfARecoveryHasPaidWhatItReplaced) {
   const Snapshot surviving = service.ledger.snapshot();
   leave_unsent(machine, "rent");

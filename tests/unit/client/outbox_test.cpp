@@ -1,3 +1,4 @@
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -77,6 +78,26 @@ TEST_F(WithDirectory, WhatWasSavedSurvivesAKill) {
   const OutboxContents contents = open(runtime).value()->recover();
   EXPECT_EQ(contents.transfers, std::vector{transfers[0]});
   EXPECT_EQ(contents.next_id, 9U);
+}
+
+TEST_F(WithDirectory, AFailedCommitSaysWhetherAPaymentIsInDoubt) {
+  for (const bool pays : {false, true}) {
+    FakeRuntime runtime(service.scheduler);
+    const auto outbox = std::move(open(runtime).value());
+    rlimit usual{};
+    ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &usual), 0);
+    const rlimit full{0, usual.rlim_max};
+    const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+    setrlimit(RLIMIT_FSIZE, &full);
+    pays ? outbox->save(std::vector<Transfer>{{1, 0, 1, 7}}, [] {})
+         : outbox->save_state({.admissions = 1}, [] {});
+    run_for(1s);
+    setrlimit(RLIMIT_FSIZE, &usual);
+    std::signal(SIGXFSZ, handler);
+    ASSERT_TRUE(runtime.halted());
+    EXPECT_EQ(runtime.halted()->message.find("may yet be made") != std::string::npos, pays)
+        << runtime.halted()->message;
+  }
 }
 
 TEST_F(WithDirectory, AKeyOutlivesItsTransfersAndARestartButNotItsLifetime) {

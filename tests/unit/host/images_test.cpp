@@ -60,6 +60,30 @@ TEST_F(ImagesTest, AWithdrawalDoesNotUndoAnUpgradeThatOvertookIt) {
   EXPECT_EQ(installed.error().message, "list 2 has been approved since this was proposed: propose it again");
 }
 
+TEST_F(ImagesTest, NorDoesASecondWithdrawalFromAnOfficeThatMissedTheUpgrade) {
+  ASSERT_TRUE(approve("one"));
+  const ImageList founding = list_in_force(cluster_.cluster(), store_).value();
+  const auto withdrawal_after = [](ImageList list) {
+    list.replaces = approved_by(list);
+    list.withdraws = Digest{};
+    list.version += 2;
+    return list;
+  };
+  const ImageList second = withdrawal_after(withdrawal_after(founding));
+  ASSERT_TRUE(approve("two"));
+  const ImageList upgrade = list_in_force(cluster_.cluster(), store_).value();
+  ApprovedImages images = start_host();
+  const auto version_after = [&](const ImageList& list) {
+    EXPECT_TRUE(store_file(store_ / "approved", encode(sign(list)), Readers::everyone));
+    EXPECT_TRUE(images.refresh());
+    return images.list().version;
+  };
+  EXPECT_EQ(version_after(upgrade), 2U);
+  EXPECT_EQ(version_after(second), 2U);
+  EXPECT_EQ(version_after(withdrawal_after(upgrade)), 4U);
+  EXPECT_EQ(version_after(withdrawal_after(withdrawal_after(upgrade))), 6U);
+}
+
 TEST_F(ImagesTest, AListWhoseProgramIsDamagedIsRefusedAndTheLastOneStays) {
   ASSERT_TRUE(approve("one"));
   const ImageList list = propose("two");
