@@ -381,6 +381,7 @@ TEST_F(BadDisks, EveryWardenSurvivesOneFlippedBitAfterAnother) {
       for (const std::string& name : files.names())
         files.flip_bit(name, 8 * (half * files.peek(name)->size() / 2 + 40));
       machines(seat).boot_warden();
+      EXPECT_FALSE(repair_state(files).value()) << "the warden has left a damaged copy";
     }
     stage().run_for(100ms);
   }

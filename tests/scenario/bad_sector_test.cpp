@@ -76,6 +76,13 @@ TEST_F(BadSectors, AtDifferentPlacesInThreeSeatsHeal) {
   EXPECT_TRUE(settles_with({0, 1, 2, 3}));
 }
 
+// No seat has a whole log, so each must read past its own bad sector.
+TEST_F(BadSectors, AtDifferentPlacesInEverySeatHeal) {
+  begin_with_an_older_log();
+  for (const Seat seat : all_seats) spoil_sector(seat, Height{3U + 4U * seat});
+  EXPECT_TRUE(settles_with({0, 1, 2, 3}));
+}
+
 TEST_F(BadSectors, InTwoSeatsHealWhileAnotherIsDown) {
   begin_with_an_older_log();
   for (const Seat seat : {0, 1}) spoil_sector(seat, Height{4U + 5U * seat});

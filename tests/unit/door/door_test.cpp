@@ -45,6 +45,14 @@ TEST_F(NewDoor, AnswersOnlyAQuotaOfProbesWhileItKnowsNoGateway) {
   EXPECT_GT(throttled, 0U);
 }
 
+TEST_F(OpenDoor, ChargesStrangersForTheirHandshakes) {
+  for (Seat seat = 0; seat < seats; ++seat) serve_registry(member(seat), first_page(), Height{1});
+  const SigningKey stranger = keys.gateway_key(999);
+  ASSERT_FALSE(door.is_gateway(stranger.public_key()));
+  for (int count = 0; count < 20'000 && throttled == 0; ++count) call(stranger);
+  EXPECT_GT(throttled, 0U);
+}
+
 TEST_F(OpenDoor, AnswersOnceOnTheWordOfAnyFPlusOneSeats) {
   const Executed executed = execute(pay());
   tell({4, 5}, executed);
