@@ -26,8 +26,10 @@ Expected<> start(PayingGateway& paying, Time deadline, Output& output) {
   Gateway& gateway = *paying.gateway;
   const auto tell = [&output](const TransferReply& reply) {
     if (reply.fate == Fate::held) return;
-    output.say("Id {} is {}: {}.", reply.transfer.id, status_of(reply), describe(reply.transfer));
-    output.json["ended"].push_back({{"id", reply.transfer.id}, {"status", status_of(reply)}});
+    // Only a retry of its key shows whether `recover` had paid it under an earlier id.
+    const std::string_view status = is_discard(reply) ? "decided" : status_of(reply);
+    output.say("Id {} is {}: {}.", reply.transfer.id, status, describe(reply.transfer));
+    output.json["ended"].push_back({{"id", reply.transfer.id}, {"status", status}});
   };
   gateway.start(never, [](const auto& /*header*/) {}, tell);
   const auto is_ready = [&] {
