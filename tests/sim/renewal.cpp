@@ -37,9 +37,13 @@ std::optional<std::string> Renewal::missing_in(const SeatMachines& seat) const {
   std::set<SegmentNumber> shards;
   for (const SeatMachines::Room& room : all_rooms(seat)) {
     const Lease& lease = *room.disk().last_lease;
+    Process* process = room.process();
+    // A new warden has nothing to wipe where its predecessor's process wrote no file.
+    if (process == nullptr && term_of(lease.terms.incarnation) < seat.term() &&
+        room.disk().files.names().empty())
+      continue;
     if (lease.terms.incarnation <= newest_.at({seat.seat(), lease.terms.role}))
       return fmt::format("{} is not replaced and wiped", name_of(lease));
-    Process* process = room.process();
     if (process != nullptr && process->door() != nullptr && process->door()->report().serving) ++doors;
     if (process != nullptr && process->vault() != nullptr) shards.insert(process->grant().range.first);
   }

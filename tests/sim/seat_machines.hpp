@@ -33,6 +33,7 @@ class SeatMachines final : WardenLinks {
   std::function<void(const Lease&)> on_lease;
 
   Seat seat() const { return settings_.seat; }
+  Term term() const { return term_; }
   const WardenSettings& settings() const { return settings_; }
   const std::vector<std::unique_ptr<Host>>& hosts() const { return hosts_; }
   MemoryFiles& warden_disk() { return warden_disk_; }
