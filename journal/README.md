@@ -93,6 +93,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [What the changes for speed silently took away](what-speed-took-away.md)
 - [What a stolen warden adds, and other late finds](a-stolen-warden.md)
 - [The attacks that won](attacks-that-won.md)
+- [A siege: strangers and hostile seats at once](a-siege.md)
 - [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 
@@ -171,6 +172,11 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [C12: A member works out another's payment](c12-a-member-works-out-anothers-payment.md)
 - [C13: A chunked body trips an assertion in Beast](c13-a-chunked-body-trips-an-assertion.md)
 - [C14: A list of wardens may name a key twice](c14-a-list-of-wardens-repeats-a-key.md)
+- [C15: Strangers make a door shed an honest gateway](c15-strangers-make-a-door-shed-a-gateway.md)
+- [C16: Strangers fill the memory for TCP of a door's machine](c16-strangers-fill-a-doors-tcp-memory.md)
+- [C17: A frame between seats decodes to 64 times its size](c17-a-frame-decodes-to-64-times-its-size.md)
+- [C18: The watcher's key reads every layout's seed](c18-the-watcher-reads-every-layout.md)
+- [C19: A read, an open or a listing that hangs is not timed](c19-a-read-that-hangs-is-not-timed.md)
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
 - [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
 - [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)

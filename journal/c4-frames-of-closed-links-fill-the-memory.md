@@ -10,8 +10,7 @@ and the pace was charged for its bytes alone.
 **Fix.** A frame waits with its link, and goes when the link does. A seat has at most two of a carrier's four decoders, so others' frames do not wait behind
 its queue. What a refused frame made the decoder allocate is charged to its seat's pace.
 
-**Not changed.** A frame may still decode to 64 times its size, so a hostile seat can hold 512 MB on each carrier that it reaches (three, at a replica) for
-as long as the decoding lasts. A lower limit for long frames would be wrong in the mesh: batches that each passed it must still pass when an honest replica sends many in one reply.
+**What was left.** A frame could still decode to 64 times its size, until [C17's fix](c17-a-frame-decodes-to-64-times-its-size.md).
 
 **Tests.** `Decoders.*`; in the soak, `test_a_hostile_seat_fills_a_replicas_memory_with_undecoded_frames.py`.
 

@@ -53,12 +53,19 @@ A cap on each step of the floor would only slow the thief, and would add a rule 
 - **A plan that repeats a warden's key.** `deploy` refuses it, and so does each machine's `join`, whoever wrote the founding (`check_keys` in `cluster/deploy.cpp`). A later list could repeat one: that is [C14](c14-a-list-of-wardens-repeats-a-key.md).
 - **A warden that is replaced after every lease has ended.** The other 2f+1 seats resume and seat its replica (`OldWardens.OneIsReplacedAfterEveryLeaseHasEnded`). What stops the bank is replacing more than f: see [R24](r24-two-wardens-replaced-at-once.md).
 
+## Suspected of the sandbox, and left as limits
+Both need a process that has been broken into, and harm only its own machine. [The threat model](../docs/auditor/threat-model.md) states them.
+- **It can use up the machine's memory for TCP.** The guide gives each seat machines of its own, and keeps doors off replicas' machines. So a hostile replica or vault slows only a seat that is already one of the f, and a hostile door only doors beside it.
+  The kill needs no TCP: the agent and the watchdog go by their own clocks. It was not tried, since no namespace confines that limit. [The remedies](what-the-kernel-shares.md#what-is-left) cost more than they give.
+  That a mere stranger could do the same to an honest door is a bug, [C16](c16-strangers-fill-a-doors-tcp-memory.md).
+- **On a host with two processors it can delay its own kill.** It cannot prevent it: it has at most 1,024 threads, none above the watchdog's priority, and 1,000 of them [delayed it by 20 ms](limits-without-privileges.md#what-went-wrong) in five runs. Where the kernel schedules them in one group with the watchdog, it can be seconds.
+  Nothing rests on the moment of the kill. Every honest peer ends the link with the lease, by its own clock, and the bay is neither wiped nor used again until the process has gone. A third processor removes the delay.
+
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
 - Seven seats at 30 ms, with two floods and pauses, stalled in two runs on an overloaded machine whose delaying relay dropped packets. It has not been run on a quiet one.
 - A hostile new copy of a shard that refuses to fill keeps the old one in place for a lease (seen in the simulator). Taken again each time, it might do so for ever.
 - While an honest lease is ending, a hostile follower that talks only to the leader might cost an honest leader its view.
 - A host that has missed an upgrade still adopts a withdrawal that the upgrade overtook.
-- A read, an open or a listing that hangs is not timed, as writes are.
 - `/v1/health` says 200 while doors refuse payments because the vaults are full, and a new door admits transfers until it has heard that.
 - A `warden.toml` that is reordered before the warden's first start is not checked. Disks that root writes with `join`, after a unit has run, stay root's.

@@ -23,6 +23,7 @@ struct Approved {
 };
 
 Expected<> verify(const Approved& approved, Seat seat, Role role, const DiskStatus& disk) {
+  if (disk.layout == LayoutSeed{}) return failure("a watcher's key is told no layout: use the office's");
   const auto image = link_image(approved.list, approved.store, seat, disk.variant, role, disk.layout);
   KEELHOLD_TRY(image);
   if (image->digest != disk.image) return failure("the approved image gives {}", to_hex(image->digest));

@@ -128,7 +128,7 @@ class Describer {
     Json all{{"incarnation", disk.incarnation.value},
              {"pid", is_alive(disk.pid) ? Json(disk.pid) : Json()},
              {"variant", disk.variant},
-             {"layout", disk.image != Digest{} ? Json(to_hex(disk.layout)) : Json()},
+             {"layout", disk.layout != LayoutSeed{} ? Json(to_hex(disk.layout)) : Json()},
              {"program_sha256", disk.image != Digest{} ? Json(to_hex(disk.image)) : Json()},
              {"host", host.name},
              {"address", to_string(host.addresses_of(disk.place.bay).peers)},

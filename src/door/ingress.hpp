@@ -35,6 +35,8 @@ class Ingress {
   // To be asked once for each probe, before it is answered.
   bool may_answer_probe(CallerId caller);
   std::optional<Seat> seat_of_warden(CallerId caller) const;
+  // Who pays for a caller with that key until it names its gateway. Nothing for a stranger.
+  std::optional<u32> member_of(const PublicKey& key) const;
 
   void on_replica_up(PeerId peer, const Lease& lease);
   void on_replica_down(PeerId peer);
@@ -99,7 +101,8 @@ class Ingress {
   void give_up_on_lost_results();
   void refuse_pending();
 
-  std::optional<Payer> admin_payer(CallerId caller) const;
+  std::optional<Payer> admin_payer(const PublicKey& key) const;
+  std::optional<Payer> payer_with(const PublicKey& key) const;
   std::optional<Payer> payer_of(CallerId caller) const;
   Payer payer_of_messages(CallerId caller) const;
   // Nothing unless the caller may send this request.

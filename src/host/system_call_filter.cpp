@@ -84,7 +84,7 @@ Expected<> write_system_call_filter(const Descriptor& out) {
     allow("setsockopt", {is(1, IPPROTO_TCP), is(2, option)});
   // Urgent data on the agent's sockets would take the agent through kernel code that has had flaws.
   allow("sendto", {is(3, 0, ~u32{MSG_NOSIGNAL | MSG_DONTWAIT | MSG_MORE})});
-  allow("getsockopt", {is(1, SOL_SOCKET), is(2, SO_ERROR)});
+  for (const u32 option : {SO_ERROR, SO_MEMINFO}) allow("getsockopt", {is(1, SOL_SOCKET), is(2, option)});
   for (const u32 command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_SETLEASE}) allow("fcntl", {is(1, command)});
   for (const u32 option : {PR_SET_NAME, PR_GET_NAME, PR_SET_NO_NEW_PRIVS}) allow("prctl", {is(0, option)});
   allow("prctl", {is(0, PR_SET_DUMPABLE), is(1, 0)});

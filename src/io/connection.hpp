@@ -23,6 +23,8 @@ class Connection {
   std::size_t buffered_bytes() const;
   // The first of those.
   std::size_t partly_read_bytes() const;
+  // What the kernel holds besides. It costs a system call.
+  std::size_t kernel_bytes() const;
 
  private:
   struct State;

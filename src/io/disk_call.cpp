@@ -21,9 +21,9 @@ Calls& calls() {
 
 }  // namespace
 
-DiskCall::DiskCall() {
+DiskCall::DiskCall(std::chrono::seconds grace) : grace_(grace) {
   const std::scoped_lock lock(calls().mutex);
-  since_ = calls().since.insert(steady_clock::now());
+  since_ = calls().since.insert(steady_clock::now() + grace_);
 }
 
 DiskCall::~DiskCall() {
@@ -33,7 +33,7 @@ DiskCall::~DiskCall() {
 
 void DiskCall::on_progress() {
   const std::scoped_lock lock(calls().mutex);
-  calls().since.erase(std::exchange(since_, calls().since.insert(steady_clock::now())));
+  calls().since.erase(std::exchange(since_, calls().since.insert(steady_clock::now() + grace_)));
 }
 
 bool DiskCall::hangs(steady_clock::duration patience) {

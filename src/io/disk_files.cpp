@@ -17,6 +17,8 @@ namespace {
 
 // At most two steps of one file wait in front of anybody else's sync.
 constexpr std::size_t writeback_step = 256 * kib;
+// So that a long read of a slow disk shows progress.
+constexpr std::size_t read_step = 4 * mib;
 constexpr off_t shrink_step = 8 * mib;
 constexpr Duration shrink_pause = 2ms;
 
@@ -64,13 +66,15 @@ class DiskFile final : public File {
   }
 
   Expected<Bytes> read(u64 offset, std::size_t count) override {
+    DiskCall call(DiskCall::grace_for_reads);
     const auto end = size();
     KEELHOLD_TRY(end);
     if (offset > *end || count > *end - offset) return too_short(offset, count);
     Bytes bytes(count);
     for (std::size_t done = 0; done < count;) {
-      const ssize_t got =
-          pread(descriptor_.get(), bytes.data() + done, count - done, static_cast<off_t>(offset + done));
+      if (done > 0) call.on_progress();
+      const ssize_t got = pread(descriptor_.get(), bytes.data() + done, std::min(count - done, read_step),
+                                static_cast<off_t>(offset + done));
       if (got < 0) return unreadable(system_failure("cannot read", name_));
       if (got == 0) return too_short(offset, count);
       done += static_cast<std::size_t>(got);
@@ -146,15 +150,18 @@ class DiskFiles final : public Files {
   }
 
   Expected<std::shared_ptr<File>> open(const std::string& name) override {
+    const DiskCall call(DiskCall::grace_for_reads);
     const bool writable = faccessat(directory_->get(), name.c_str(), W_OK, 0) == 0;
     return open_with(name, writable ? O_RDWR : O_RDONLY);
   }
 
   Expected<std::vector<std::string>> list() override {
+    DiskCall call(DiskCall::grace_for_reads);
     std::vector<std::string> names;
     std::error_code error;
     for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
          entry.increment(error)) {
+      call.on_progress();
       // A file that cannot be examined is listed: leaving it out would say that it is missing.
       std::error_code ignored;
       const std::filesystem::file_type type = entry->symlink_status(ignored).type();

@@ -11,6 +11,8 @@
 namespace keelhold {
 namespace {
 
+constexpr u32 strangers_account = ~u32{0};
+
 // For each thread.
 constexpr CarrierRules caller_rules{
     .frames = {.frame_bytes = limits::to_door_bytes,
@@ -19,12 +21,11 @@ constexpr CarrierRules caller_rules{
     .when_send_queue_is_full = WhenFull::close,
     .inbox = {.source_cost = 64 * kib, .total_cost = 16 * mib},
     .buffered_bytes = 32 * mib,
+    .open_account = strangers_account,
     .least_turn = 400us,
     // A request meets these threads twice, and those that vote some twenty times.
     .priority = Priority::lowered};
 constexpr std::size_t kernel_buffer_bytes = 128 * kib;
-constexpr u16 strangers_account = 0;
-constexpr u16 gateways_account = 1;
 
 // For files, peers, and handshakes under way.
 constexpr std::size_t reserved_descriptors = 3000;
@@ -36,7 +37,7 @@ struct DoorServer::State {
 
   struct Caller {
     PublicKey key{};
-    bool is_gateway = false;
+    bool is_member = false;
     bool answered = false;
   };
 
@@ -68,22 +69,23 @@ struct DoorServer::State {
   void admit(Session session) {
     const PublicKey key = session.peer_key;
     if (logic == nullptr || !make_room_for(key)) return;
-    const bool is_gateway = is_known(key);
-    if (is_gateway) listener->reserve_room_for(session.peer_address.ip);
+    const std::optional<u32> member = member_of(key);
+    if (member) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
-    callers[caller] = {key, is_gateway};
+    callers[caller] = {key, member.has_value()};
     by_key.emplace(key, caller);
     unanswered.insert(caller);
     limit_kernel_buffers(session.socket, kernel_buffer_bytes);
-    carrier_of(caller).attach(caller, std::move(session), is_gateway ? gateways_account : strangers_account);
+    carrier_of(caller).attach(caller, std::move(session), member.value_or(strangers_account));
     logic->on_caller_up(caller, key);
   }
 
   // A door that is joining knows no gateway. It greets every caller again when it opens.
   void look_up_again(CallerId id, Caller& caller) {
-    if (caller.is_gateway || !is_known(caller.key)) return;
-    caller.is_gateway = true;
-    carrier_of(id).move_to(id, gateways_account);
+    const std::optional<u32> member = caller.is_member ? std::nullopt : member_of(caller.key);
+    if (!member) return;
+    caller.is_member = true;
+    carrier_of(id).move_to(id, *member);
   }
 
   // A key's newest connections win, since its oldest may be dead without this end knowing.
@@ -97,7 +99,7 @@ struct DoorServer::State {
 
   // A key is looked up this late because a replica that has just started knows none.
   void drop_least_useful() {
-    while (!unanswered.empty() && is_known(callers.at(*unanswered.begin()).key)) {
+    while (!unanswered.empty() && member_of(callers.at(*unanswered.begin()).key)) {
       unanswered_but_known.insert(unanswered.extract(unanswered.begin()));
     }
     const auto& candidates = unanswered.empty() ? unanswered_but_known : unanswered;
@@ -122,7 +124,7 @@ struct DoorServer::State {
   LogicLoop& loop;
   DoorLimits limits;
   CallerLogic* logic = nullptr;
-  IsKnown is_known;
+  MemberOf member_of;
 
   CallerId next_caller = 1;
   boost::unordered_flat_map<CallerId, Caller> callers;
@@ -156,8 +158,8 @@ DoorServer::DoorServer(std::unique_ptr<State> state) : state_(std::move(state)) 
 
 DoorServer::~DoorServer() = default;
 
-void DoorServer::start(CallerLogic& logic, IsKnown is_known) {
-  state_->is_known = std::move(is_known);
+void DoorServer::start(CallerLogic& logic, MemberOf member_of) {
+  state_->member_of = std::move(member_of);
   state_->logic = &logic;
 }
 

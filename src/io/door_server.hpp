@@ -24,8 +24,9 @@ class DoorServer final : public CallerLinks {
   ~DoorServer() override;
 
   // Starts taking callers. Both are called on `loop`.
-  using IsKnown = std::function<bool(const PublicKey&)>;
-  void start(CallerLogic& logic, IsKnown is_known = [](const PublicKey& /*key*/) { return false; });
+  // `member_of` tells whose a key is, or nothing for a stranger's. Each member answers for its own memory.
+  using MemberOf = std::function<std::optional<u32>(const PublicKey&)>;
+  void start(CallerLogic& logic, MemberOf member_of = [](const PublicKey& /*key*/) { return std::nullopt; });
 
   const Address& address() const;
 

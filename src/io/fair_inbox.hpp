@@ -24,7 +24,7 @@ template <class Item>
 class FairInbox {
  public:
   using Source = u64;
-  using Account = u16;  // of any number of sources
+  using Account = u32;  // of any number of sources
 
   struct Round {
     std::vector<std::pair<Source, Item>> items;

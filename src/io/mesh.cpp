@@ -35,6 +35,17 @@ constexpr CarrierRules peer_rules(ReadingPace pace) {
           .pace = pace};
 }
 
+// One machine runs many vaults, and a hostile seat reaches them all. They are sent nothing longer than news.
+constexpr CarrierRules vault_rules() {
+  CarrierRules rules = peer_rules(pace_of_history);
+  rules.frames.frame_bytes = 1 * mib;
+  rules.inbox.total_cost = 16 * mib;
+  rules.buffered_bytes = 64 * mib;
+  return rules;
+}
+static_assert(MeshNews::most_leases * Credentials::max_hello_bytes < vault_rules().frames.frame_bytes);
+static_assert(2 * limits::entries_per_slice * JournalEntry::encoded_bytes < vault_rules().frames.frame_bytes);
+
 // Each lease has been a hello.
 std::size_t most_bytes(const Cluster& /*cluster*/, const News& news) {
   if (news.leases.size() > MeshNews::most_leases) return 0;
@@ -79,14 +90,14 @@ struct Mesh::State {
           return std::visit([&](const auto& kind) { return most_bytes(cluster, kind); }, frame) + 1;
         },
         [this](PeerId peer) { on_overflow(peer); }};
-    const auto add_carriers = [&](std::size_t count, const char* name, ReadingPace pace) {
-      while (count-- > 0)
-        carriers.push_back(std::make_unique<PeerCarrier>(name, loop, peer_rules(pace), handlers));
+    const auto add_carriers = [&](std::size_t count, const char* name, const CarrierRules& rules) {
+      while (count-- > 0) carriers.push_back(std::make_unique<PeerCarrier>(name, loop, rules, handlers));
     };
-    add_carriers(1, own_role == Role::door ? "mesh" : "mesh-history", pace_of_history);
+    add_carriers(1, own_role == Role::door ? "mesh" : "mesh-history",
+                 own_role == Role::vault ? vault_rules() : peer_rules(pace_of_history));
     if (own_role != Role::replica) return;
-    add_carriers(cluster.f(), "mesh", pace_of_replicas(cluster));
-    add_carriers(door_carriers, "mesh-doors", pace_of_doors);
+    add_carriers(cluster.f(), "mesh", peer_rules(pace_of_replicas(cluster)));
+    add_carriers(door_carriers, "mesh-doors", peer_rules(pace_of_doors));
   }
 
   // A replica has other carriers for vaults and for doors than for replicas, so that neither history nor

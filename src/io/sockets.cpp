@@ -1,5 +1,6 @@
 #include "io/sockets.hpp"
 
+#include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -101,6 +102,13 @@ Expected<std::optional<Descriptor>> accept_from(const Descriptor& listener, Addr
 void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes) {
   set_option(socket, SOL_SOCKET, SO_RCVBUF, static_cast<int>(bytes));
   set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(bytes));
+}
+
+std::size_t bytes_in_kernel(const Descriptor& socket) {
+  std::array<u32, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return std::size_t{memory[SK_MEMINFO_RMEM_ALLOC]} + memory[SK_MEMINFO_WMEM_QUEUED];
 }
 
 bool has_hung_up(const Descriptor& socket) {

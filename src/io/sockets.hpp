@@ -21,6 +21,8 @@ Expected<std::optional<Descriptor>> accept_from(const Descriptor& listener, Addr
 
 // Keeps the kernel from growing the socket's buffers to megabytes.
 void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes);
+// The memory of what is unread, also behind a gap, and of what is not yet acknowledged.
+std::size_t bytes_in_kernel(const Descriptor& socket);
 
 // Without taking any of its input.
 bool has_hung_up(const Descriptor& socket);

@@ -39,7 +39,11 @@ class Replica final : public PeerLogic, public CallerLogic {
   void on_caller_down(CallerId caller) override;
   void on_caller_message(CallerId caller, ToDoor message) override;
 
-  bool is_gateway(const PublicKey& key) const { return serves_gateways() && tag_keys_.knows(key); }
+  // It cannot look a gateway up by its key, so all gateways count as one member.
+  std::optional<u32> member_of(const PublicKey& key) const {
+    const auto admin = ingress_.member_of(key);
+    return !admin && serves_gateways() && tag_keys_.knows(key) ? std::optional(0U) : admin;
+  }
 
   void on_drain(const Drain& drain) { ingress_.drain(drain); }
 

@@ -21,7 +21,7 @@ struct DiskStatus {
   Usage usage;
   // Of the program that runs, by its agent's word.
   Digest image{};
-  LayoutSeed layout{};
+  LayoutSeed layout{};  // zero for a watcher
 };
 
 struct DoorStatus {

@@ -115,7 +115,12 @@ def test_a_watcher_sees_all_and_can_ask_for_nothing(cluster, scratch):
     with Console(cluster, "--key", key) as console:
         wait_until("only the wardens that know the key answer",
                    lambda: [seat["answers"] for seat in console.state()["seats"]] == [True, True, True, False])
+        wait_until("the office's key reads a layout", lambda: cluster.seat(0)["layout"])
         shutil.copy(key, cluster.dir / "keys" / "console")
+        seat = cluster.seat(0)
+        assert seat["program_sha256"] and not any(one["layout"] for one in (seat, *seat["shards"], *seat["doors"])), "C18"
+        relinked = cluster.run("relink", "--seat", 0, check=False)
+        assert relinked.returncode != 0 and "watcher" in relinked.stdout + relinked.stderr
         assert cluster.run("rebuild", "--seat", 0, check=False).returncode != 0
         assert "an operator asked" not in cluster.log(0)
 

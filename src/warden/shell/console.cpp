@@ -12,6 +12,15 @@ constexpr Duration redial_beat = 25ms;
 constexpr FrameLimits warden_limits{.frame_bytes = 1 * kib, .send_queue_bytes = 4 * mib};
 constexpr FrameLimits caller_limits{.frame_bytes = 4 * mib, .send_queue_bytes = 1 * kib};
 
+// With a layout's seed, anybody can work out every address in that process.
+void hide_layouts(WardenStatus& status) {
+  status.incumbent.layout = {};
+  if (status.successor) status.successor->layout = {};
+  for (DiskStatus& disk : status.kept) disk.layout = {};
+  for (DiskStatus& disk : status.shards) disk.layout = {};
+  for (DoorStatus& door : status.doors) door.process.layout = {};
+}
+
 }  // namespace
 
 std::vector<std::optional<WardenStatus>> ask_wardens(const std::vector<WardenContact>& wardens,
@@ -57,6 +66,7 @@ void ConsoleServer::accept(Session session) {
   if (callers_.size() >= most_callers) callers_.erase(callers_.begin());
   const u64 id = ++last_caller_;
   using CallerLink = Link<ToWarden, WardenStatus>;
+  callers_[id].is_watcher = !may_rebuild;
   callers_[id].link = std::make_unique<CallerLink>(
       loop_, std::move(session), warden_limits,
       CallerLink::Handlers{.on_message =
@@ -77,6 +87,7 @@ void ConsoleServer::answer(AlarmLog& alarm_log) {
     WardenStatus status = full_status(warden_, loop_.now());
     status.usage = usage_of(::getpid());
     alarm_log.note(status);
+    if (caller.is_watcher) hide_layouts(status);
     caller.link->send(status);
     caller.question.reset();
   }

@@ -39,6 +39,7 @@ class ConsoleServer {
  private:
   struct Caller {
     std::unique_ptr<Link<ToWarden, WardenStatus>> link;
+    bool is_watcher = false;
     std::optional<ToWarden> question;
   };
 

@@ -6,6 +6,7 @@
 
 #include "io/handshaker.hpp"
 #include "loop_helpers.hpp"
+#include "protocol/links.hpp"
 
 namespace keelhold {
 namespace {
@@ -72,6 +73,50 @@ TEST_F(Decoders, OneAccountNeitherTakesThemAllNorLeavesThemItsClosedConnectionsF
   send_from(hostile);
   ASSERT_TRUE(run_until(loop, [&] { return last_heard == last_id; }));
   EXPECT_LE(hostile_frames_decoded, 3);
+}
+
+// C17: whether a carrier takes it.
+template <class Message>
+bool is_decoded(const Message& message) {
+  EventLoop loop;
+  Handshaker handshaker;
+  std::optional<bool> is_taken;
+  Carrier<Message, Bytes> carrier("test", loop,
+                                  {.frames = {limits::peer_message_bytes, 1 * mib},
+                                   .inbox = {1 * mib, 100 * mib},
+                                   .buffered_bytes = 100 * mib},
+                                  {[&](u64 /*id*/, const Message& /*message*/) { is_taken = true; },
+                                   [&](u64 /*id*/, const Error& /*reason*/) { is_taken = false; }});
+  const auto listener =
+      Listener::open(loop, handshaker, any_loopback_port, {fresh_key()}, [&](Session session) {
+        append_frame(session.early_input, encode(message));
+        carrier.attach(1, std::move(session));
+      }).value();
+  std::optional<Session> sender;
+  const Dial dial(loop, handshaker, listener->address(), {fresh_key()},
+                  [&](Expected<Session> session) { sender = std::move(session).value(); });
+  EXPECT_TRUE(run_until(loop, [&] { return is_taken.has_value(); }));
+  return is_taken.value_or(false);
+}
+
+TEST(DecodedSizes, OnlyAShortFrameMayGrowFortyTimes) {
+  using Sparse = std::vector<std::optional<AdmittedGateway>>;
+  EXPECT_TRUE(is_decoded(Sparse(gateways_per_page)));
+  EXPECT_FALSE(is_decoded(Sparse(1 * mib)));
+}
+
+// Whatever a hostile writer puts into its batches, honest replicas must be able to pass them on.
+TEST(DecodedSizes, TheLongestReplyOfTheDensestBatchesPasses) {
+  const auto reads = [](std::size_t count) {
+    return GatewayRequest{.order = {.operations = std::vector<Operation>(count, ReadAccount{})}};
+  };
+  for (const std::vector<Request>& requests :
+       {std::vector<Request>{reads(28'000)}, std::vector<Request>(1500, reads(0)),
+        std::vector<Request>(5000, ledger_read({})), std::vector<Request>(2000, HandoverRequest{})}) {
+    const SharedBatch batch = make_batch({}, requests);
+    const std::size_t count = (limits::peer_message_bytes - kib) / batch->bytes();
+    EXPECT_TRUE(is_decoded(Contents{.batches = std::vector(count, batch)}));
+  }
 }
 
 }  // namespace

@@ -31,7 +31,9 @@ class DoorServers : public testing::Test, public CallerLogic {
 
   void open(DoorLimits limits = {}) {
     door = DoorServer::open(loop, any_loopback_port, door_key, limits).value();
-    door->start(*this, [this](const PublicKey& key) { return key == known_key.public_key(); });
+    door->start(*this, [this](const PublicKey& key) {
+      return key == known_key.public_key() ? std::optional(0U) : std::nullopt;
+    });
   }
 
   Caller& dial(const SigningKey& key) {

@@ -35,7 +35,9 @@ class FullInboxes : public testing::Test, public CallerLogic {
   bool is_request_heard_after(std::size_t times, const ToDoor& message = Probe{}) {
     const auto door = DoorServer::open(loop, any_loopback_port, fresh_key(), {.threads = 1}).value();
     const SigningKey gateway_key = fresh_key();
-    door->start(*this, [&](const PublicKey& key) { return is_known && key == gateway_key.public_key(); });
+    door->start(*this, [&](const PublicKey& key) {
+      return is_known && key == gateway_key.public_key() ? std::optional(0U) : std::nullopt;
+    });
     std::vector<Session> sessions;
     std::list<Dial> dials;
     while (dials.size() <= strangers) {

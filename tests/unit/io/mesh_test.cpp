@@ -391,6 +391,20 @@ TEST_F(Meshes, ASilentPeerIsDropped) {
   EXPECT_TRUE(run_until(loop, [&] { return process->ups == 1 && process->peers.empty(); }));
 }
 
+// C17: a hostile seat reaches every vault of a machine at once.
+TEST_F(Meshes, AVaultTakesOnlyShorterFrames) {
+  const auto vault = start(identity(0, listed_port, Role::vault));
+  const Identity peer = identity(1);
+  bool closed = false;
+  Connection connection(loop, knock(peer.key, peer.lease).value(), {1 * mib, 4 * mib},
+                        {[](ByteView /*frame*/) {}, [&](const Error& /*reason*/) { closed = true; }});
+  connection.send(frame_of_a_piece(600 * kib));
+  ASSERT_TRUE(run_until(loop, [&] { return vault->pieces.size() == 1; }));
+  connection.send(frame_of_a_piece(2 * mib));
+  EXPECT_TRUE(run_until(loop, [&] { return closed || vault->pieces.size() > 1; }));
+  EXPECT_EQ(vault->pieces.size(), 1U);
+}
+
 TEST_F(Meshes, APeerThatSendsGarbageIsDroppedThoughItKeepsTalking) {
   const auto process = start(identity(0));
   const Identity peer = identity(1);
