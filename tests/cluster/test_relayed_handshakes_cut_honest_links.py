@@ -53,8 +53,9 @@ def relaying(addresses, targets):
     """Listens at `addresses`. A handshake from the process `pid` goes to targets[pid], but for its last message.
 
     That is kept until the target has closed the last such connection, which it does when the true link is back.
+    Yields a list that gains the dialler's pid for each handshake.
     """
-    ended = threading.Event()
+    ended, relayed = threading.Event(), []
     held = {pid: queue.Queue() for pid in targets}
 
     def begin(dialled):
@@ -68,6 +69,7 @@ def relaying(addresses, targets):
             onward.sendall(dialled.recv(65536))
             dialled.sendall(onward.recv(65536))
             held[pid].put((time.monotonic(), onward, dialled.recv(65536)))
+            relayed.append(pid)
 
     def accept(listeners):
         while not ended.is_set():
@@ -95,7 +97,7 @@ def relaying(addresses, targets):
     for thread in threads:
         thread.start()
     try:
-        yield
+        yield relayed
     finally:
         ended.set()
         for thread in threads:

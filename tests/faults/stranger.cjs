@@ -48,9 +48,9 @@ function callees(address, role) {
   return [join([0], at), ...(role ? readdirSync(`${dir}/wardens`).map((_, number) => join([1, number, 0], at)) : [])];
 }
 
-function lease(role, own) {
+function lease(role, own, slot) {
   const now = Date.now() * 1000;
-  const terms = join(u64(seat).subarray(0, 2), role === "door" ? [2, 9] : [1, 0], u64(1), u64(1), own, Buffer.alloc(32 + 12),
+  const terms = join(u64(seat).subarray(0, 2), { door: [2, slot], vault: [1, 0], replica: [0, 0] }[role], u64(1), u64(1), own, Buffer.alloc(32 + 12),
                      u64(now), u64(now + 10e6), u64(0));
   const subject = join(digestOf("keelhold/genesis/1", readFileSync(genesis)), digestOf("keelhold/lease", terms));
   return join(terms, crypto.sign(null, subject, keyIn(wardenKey)));
@@ -65,11 +65,11 @@ function seal(secret, number, type, contents) {
   return join(header, cipher.update(join(contents, [type])), cipher.final(), cipher.getAuthTag());
 }
 
-function proof(socket, callee, role) {
+function proof(socket, callee, role, slot = 9) {
   const { privateKey, publicKey } = crypto.generateKeyPairSync("ed25519");
   const own = publicKey.export({ format: "der", type: "spki" }).subarray(-32);
   const subject = join("keelhold/dialler", socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding"), callee);
-  return counted(own, crypto.sign(null, subject, privateKey), counted(role ? lease(role, own) : []));
+  return counted(own, crypto.sign(null, subject, privateKey), counted(role ? lease(role, own, slot) : []));
 }
 
 const call = (address, callee, tail, role) => new Promise((resolve) => {
@@ -91,8 +91,10 @@ const call = (address, callee, tail, role) => new Promise((resolve) => {
     join(...tails[tail](proof(socket, callee, role)).map((record, number) => seal(secret, number, ...record)))), 20));
 });
 
+module.exports = { call, callees, counted, join, proof, u64 };
+
 const outcomes = {}, waiting = addresses.split(",");
-Promise.all(Array.from({ length: 12 }, async () => {
+if (require.main === module) Promise.all(Array.from({ length: 12 }, async () => {
   for (let address; (address = waiting.pop());) {
     for (const role of wardenKey ? ["", "door", "vault"] : [""]) {
       // Where a good proof gets no session, the tail is tried all the same, but only in its worst form.

@@ -22,6 +22,7 @@ class Console:
         self._process = subprocess.Popen([KEELHOLD, "console", "--dir", cluster.dir, "--listen", "127.0.0.1:0", *flags],
                                          stdout=subprocess.PIPE, text=True)
         self.url = re.search(r"http://\S+/", self._process.stdout.readline())[0]
+        self.pid = self._process.pid
 
     def __enter__(self):
         return self
