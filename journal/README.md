@@ -228,6 +228,11 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R36: `recover` steers honest survivors to give up saved transfers, or leaves no way on](r36-honest-survivors-are-steered-to-a-loss.md)
 - [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md) (open)
 - [R38: `recover` fails if seat 0's warden is among what was lost](r38-recover-needs-the-first-warden.md)
+- [R45: A new copy of a shard that never fills is never given up](r45-a-copy-that-never-fills.md)
+- [R46: A vault host that answers, and can run nothing, stops a shard's rebuilds](r46-a-bad-vault-host-stops-a-shard.md)
+- [R47: Hosts that are moved before a warden's first start hide the first disks](r47-hosts-are-moved-before-the-first-start.md)
+- [R48: Root writes first disks that the unit cannot use](r48-roots-disks-in-a-units-home.md)
+- [R49: A replaced warden is never told, and runs on](r49-a-replaced-warden-runs-on.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)

@@ -8,7 +8,7 @@
 
 **Fix.** The state records each number's name, role and key. A warden refuses to start, or to take a state from its agents, if a host is missing, renamed or moved, or if a key has moved to another host. The error names the host to put back. It also refuses two hosts with one name or one key. A host may still get a new address, or a key that no other has.
 
-**What remains.** Until its first start a warden has no state to compare the list with.
+Until its first start a warden has no state, and [compares the list with the genesis file](r47-hosts-are-moved-before-the-first-start.md).
 
 **Tests.** `Wipes.GoToNoOtherHostWhenTheConfigurationChanges`, and `test_operators_tools_mislead.py`.
 

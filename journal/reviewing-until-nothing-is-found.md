@@ -52,6 +52,8 @@ A cap on each step of the floor would only slow the thief, and would add a rule 
 ## Suspected of wardens, and dismissed
 - **A plan that repeats a warden's key.** `deploy` refuses it, and so does each machine's `join`, whoever wrote the founding (`check_keys` in `cluster/deploy.cpp`). A later list could repeat one: that is [C14](c14-a-list-of-wardens-repeats-a-key.md).
 - **A warden that is replaced after every lease has ended.** The other 2f+1 seats resume and seat its replica (`OldWardens.OneIsReplacedAfterEveryLeaseHasEnded`). What stops the bank is replacing more than f: see [R24](r24-two-wardens-replaced-at-once.md).
+- **A host that has missed an upgrade adopts a withdrawal that the upgrade overtook.** It does, and cannot know better: the operators signed the withdrawal, and it names the programs that this host was running anyway.
+  When the upgrade arrives the host raises `images_ignored`, and the runbook's step ends that (`ImagesTest.AHostThatTookAnOvertakenWithdrawal*`).
 
 ## Suspected of the sandbox, and left as limits
 Both need a process that has been broken into, and harm only its own machine. [The threat model](../docs/auditor/threat-model.md) states them.
@@ -64,8 +66,5 @@ Both need a process that has been broken into, and harm only its own machine. [T
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
 - Seven seats at 30 ms, with two floods and pauses, stalled in two runs on an overloaded machine whose delaying relay dropped packets. It has not been run on a quiet one.
-- A hostile new copy of a shard that refuses to fill keeps the old one in place for a lease (seen in the simulator). Taken again each time, it might do so for ever.
 - While an honest lease is ending, a hostile follower that talks only to the leader might cost an honest leader its view.
-- A host that has missed an upgrade still adopts a withdrawal that the upgrade overtook.
 - `/v1/health` says 200 while doors refuse payments because the vaults are full, and a new door admits transfers until it has heard that.
-- A `warden.toml` that is reordered before the warden's first start is not checked. Disks that root writes with `join`, after a unit has run, stay root's.

@@ -8,7 +8,7 @@
 
 **Fix.** A key that root makes in `wardens/NAME` or `hosts/NAME` is given to that directory's owner. No other directory's owner gets a key.
 
-**What remains.** Disks that root's `join` or `provision` writes are not handed over, so start a unit only after those, as the guide says.
+Disks are not handed over: root's `join` and `provision` [refuse such a home](r48-roots-disks-in-a-units-home.md).
 
 **Tests.** `test_operators_tools_mislead.py`.
 

@@ -1,5 +1,8 @@
 #include "cluster/provision.hpp"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <deque>
 #include <fstream>
 #include <future>
@@ -14,6 +17,7 @@
 #include "recovery/checkpoint_file.hpp"
 #include "recovery/first_disk.hpp"
 #include "vault/segment_file.hpp"
+#include "warden/shell/office.hpp"
 
 namespace keelhold {
 namespace {
@@ -75,6 +79,13 @@ Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path&
   if (!fs::exists(home / "agent.toml")) return failure("{} is not on this machine", home.string());
   if (fs::exists(home / done_mark) || fs::exists(home / "lock")) {
     return failure("{} has already been provisioned, or its agent has run", settings.hosts[host].name);
+  }
+  // systemd hands a home to the unit's user only if the home itself has another owner.
+  if (struct stat about{}; ::geteuid() == 0 && ::stat(home.c_str(), &about) == 0 && about.st_uid != 0) {
+    return failure(
+        "the owner of {0} could not use what root writes there: stop its unit, run `chown root {0}`, and try "
+        "again",
+        home.string());
   }
   if (settings.first_replica_place().host == host) {
     auto disk = open_first_disk(home, settings.first_replica_place().bay);
@@ -209,6 +220,7 @@ Expected<std::size_t> provision(const Cluster& cluster, const std::vector<Warden
     for (HostId host = 0; host < static_cast<HostId>(config.settings.hosts.size()); ++host) {
       const std::string& name = config.settings.hosts[host].name;
       if (!hosts.empty() && std::ranges::count(hosts, name) == 0) continue;
+      KEELHOLD_TRY(check_first_hosts(cluster, config));
       KEELHOLD_TRY(add_host(config.settings, host, directory.host_home(name), segments, disks));
       chosen.push_back(name);
     }

@@ -15,6 +15,8 @@ constexpr u32 most_slow_starts_borne = 4;
 constexpr Duration giving_way_delay = 15s;
 // The cluster counts as running for this long after the warden has heard from it.
 constexpr Duration cluster_heard_within = 5s;
+// A longer gap between two decisions means that the warden stood still, or could not decide.
+constexpr Duration own_pause = 1s;
 // The newest segments may still be on their way to a vault that is complete.
 constexpr SegmentNumber segments_in_flight = 2;
 
@@ -27,16 +29,27 @@ bool is_earlier_twin(const ShardDisk& one, const ShardDisk& other) {
 
 void VaultKeeper::decide() {
   wants_new_replica_ = false;
+  const Time now = runtime_.now();
+  const Duration elapsed = std::clamp<Duration>(now - std::exchange(last_decided_, now), 0s, own_pause);
   std::erase_if(state_.shards, [&](const ShardDisk& one) {
-    if (one.disk.is_ordered_to<Wipe>()) retirements_.erase(one.disk.incarnation);
-    return pool_.condition(one.disk) == Condition::wiped;
+    if (!one.disk.is_ordered_to<Wipe>()) return false;
+    retirements_.erase(one.disk.incarnation);
+    progress_.erase(one.disk.incarnation);
+    const Condition condition = pool_.condition(one.disk);
+    if (condition == Condition::stopped) failed_wipes_.insert(one.disk.incarnation);
+    if (condition == Condition::wiped) failed_wipes_.erase(one.disk.incarnation);
+    if (failed_wipes_.contains(one.disk.incarnation)) avoid_host_of(one);
+    return condition == Condition::wiped;
   });
   std::erase_if(state_.missing_shards, [&](u32 shard) { return is_regained(shard); });
   notice_cut_off_copies();
   while (state_.shard_count < shards_needed() &&
          (!copies_of(state_.shard_count).empty() || add_copy(state_.shard_count)))
     ++state_.shard_count;
-  for (u32 shard = 0; shard < state_.shard_count; ++shard) tend(shard);
+  for (u32 shard = 0; shard < state_.shard_count; ++shard) {
+    watch_progress(copies_of(shard), elapsed);
+    tend(shard);
+  }
   for (ShardDisk& copy : state_.shards) {
     if (copy.disk.is_ordered_to<Wipe>()) pool_.wipe(copy.disk);
     pool_.grant(copy.disk, Role::vault,
@@ -66,8 +79,13 @@ void VaultKeeper::tend(u32 shard) {
   Copies copies = copies_of(shard);
   const auto leaves_no_room = [&](const ShardDisk* old) { return crowds_out(*old, *copies.back()); };
   // With no host to move to, a new copy that cannot run on its disk gives way to the old one, and is wiped.
-  if (copies.size() > 1 && keeps_failing(*copies.back()) && std::ranges::none_of(copies, leaves_no_room))
-    std::swap(copies.back(), copies[copies.size() - 2]);
+  if (copies.size() > 1 && keeps_failing(*copies.back()) && std::ranges::none_of(copies, leaves_no_room)) {
+    const auto is_sound = [&](const ShardDisk* old) {
+      return !keeps_failing(*old) && pool_.condition(old->disk) != Condition::unreachable;
+    };
+    const auto sound = std::find_if(copies.rbegin() + 1, copies.rend(), is_sound);
+    std::swap(copies.back(), sound != copies.rend() ? *sound : copies[copies.size() - 2]);
+  }
   retirements_.erase(copies.back()->disk.incarnation);
   keep_alive(*copies.back());
   // A copy on a lost host takes over from nobody, so the one before it does.
@@ -115,6 +133,40 @@ bool VaultKeeper::is_cut_off(HostId host) const {
   return until != cut_off_until_.end() && runtime_.now() < until->second;
 }
 
+// Time counts only while another copy has the segments. Otherwise a new disk would do no better.
+void VaultKeeper::watch_progress(const Copies& copies, Duration elapsed) {
+  const ShardDisk& newest = *copies.back();
+  Progress& progress = progress_[newest.disk.incarnation];
+  const SegmentNumber sealed = std::min(watch_.sealed(), settings_.range_of(newest.shard).end);
+  if (const VaultReport* report = pool_.vault_report(newest.disk)) {
+    const SegmentNumber held = std::min(report->held_below, sealed);
+    const SegmentNumber present = std::min(report->present_below, sealed);
+    if (held > progress.held_below || present > progress.present_below || holds(newest, sealed))
+      progress = {std::max(held, progress.held_below), std::max(present, progress.present_below)};
+  }
+  const auto has_them = [&](const ShardDisk* old) { return has_files(*old, sealed); };
+  if (watch_.has_heard_since(runtime_.now() - cluster_heard_within) &&
+      (std::any_of(copies.begin(), copies.end() - 1, has_them) || is_held_elsewhere(newest.shard)))
+    progress.without_gain += elapsed;
+  if (is_stuck(newest)) avoid_host_of(newest);
+}
+
+// Longer than a lease, so that a clean process has had its turn, and has had time to check the disk.
+bool VaultKeeper::is_stuck(const ShardDisk& copy) const {
+  const auto progress = progress_.find(copy.disk.incarnation);
+  return progress != progress_.end() && progress->second.without_gain > schedule_.lease() + schedule_.slack();
+}
+
+// Its agent answers, but its disk may be full or read-only, or its clock wrong.
+void VaultKeeper::avoid_host_of(const ShardDisk& copy) {
+  failed_until_[copy.disk.place.host] = runtime_.now() + schedule_.slack();
+}
+
+bool VaultKeeper::has_failed(HostId host) const {
+  const auto until = failed_until_.find(host);
+  return until != failed_until_.end() && runtime_.now() < until->second;
+}
+
 bool VaultKeeper::wants_new_copy(const Copies& copies) const {
   const ShardDisk& newest = *copies.back();
   const Disk& disk = newest.disk;
@@ -140,8 +192,9 @@ bool VaultKeeper::add_copy(u32 shard) {
 }
 
 // An empty bay on the same host is better than no rebuild. That is not for a host that is only restarting.
-bool VaultKeeper::is_last_host(HostId host) const {
+bool VaultKeeper::is_last_host(HostId host, bool avoids_failed_hosts) const {
   for (HostId other = 0; other < static_cast<HostId>(settings_.hosts.size()); ++other) {
+    if (avoids_failed_hosts && has_failed(other)) continue;
     if (other != host && settings_.hosts[other].role == Role::vault && !is_cut_off(other) &&
         !pool_.is_out_of_use(other, schedule_.slack() / 4))
       return false;
@@ -149,18 +202,18 @@ bool VaultKeeper::is_last_host(HostId host) const {
   return true;
 }
 
-// A copy may only pretend to be cut off, so that alone never keeps a shard from being rebuilt.
+// A copy may only pretend to be cut off, or to fail, so that alone never keeps a shard from being rebuilt.
 std::optional<Place> VaultKeeper::fresh_place(u32 shard) const {
   const std::optional<Place> place = fresh_place(shard, false);
   return place ? place : fresh_place(shard, true);
 }
 
 // On the least loaded host that has no copy of this shard, or else beside its one copy on the last host.
-std::optional<Place> VaultKeeper::fresh_place(u32 shard, bool takes_cut_off_hosts) const {
+std::optional<Place> VaultKeeper::fresh_place(u32 shard, bool takes_avoided_hosts) const {
   std::optional<Place> best;
   std::ptrdiff_t best_load = 0;
   for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
-    if (!takes_cut_off_hosts && is_cut_off(host)) continue;
+    if (!takes_avoided_hosts && (is_cut_off(host) || has_failed(host))) continue;
     const auto is_here = [&](const ShardDisk& copy) { return copy.disk.place.host == host; };
     const auto is_twin = [&](const ShardDisk& copy) { return is_here(copy) && copy.shard == shard; };
     const auto load = std::ranges::count_if(state_.shards, is_here);
@@ -233,10 +286,14 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
         state_.missing_shards.push_back(old.shard);
     } else if (starts_too_slowly(old)) {
       slow_starts_borne_[old.shard] = std::min(disk.slow_starts, most_slow_starts_borne);
-    } else if (std::ranges::any_of(copies_of(old.shard),
+    } else if (is_last_host(disk.place.host, false) &&
+               std::ranges::any_of(copies_of(old.shard),
                                    [&](const ShardDisk* one) { return is_earlier_twin(*one, old); })) {
       crowded_.insert(old.shard);
     }
+    // A host that is only slow is given more time first.
+    if (is_later && (!starts_too_slowly(old) || disk.slow_starts > most_slow_starts_borne))
+      avoid_host_of(old);
     pool_.wipe(disk);
   } else if (runtime_.now() > std::max(disk.ordered, retirement.caught_up_at) + patience) {
     keep_alive(old);
@@ -258,7 +315,7 @@ bool VaultKeeper::starts_too_slowly(const ShardDisk& copy) const {
 
 bool VaultKeeper::keeps_failing(const ShardDisk& copy) const {
   const Disk& disk = copy.disk;
-  if (is_cut_off(copy)) return true;
+  if (is_cut_off(copy) || is_stuck(copy)) return true;
   return (disk.quick_restarts >= restarts_before_moving || starts_too_slowly(copy)) &&
          (pool_.vault_report(disk) == nullptr || runtime_.now() < disk.ordered + Pool::stable_run);
 }
@@ -306,6 +363,12 @@ void VaultKeeper::describe(WardenStatus& status) const {
   status.history_complete =
       has_vault_hosts_ && watch_.header() && watch_.sealed() <= state_.shard_count * settings_.shard_segments;
   for (u32 shard = 0; shard < state_.shard_count; ++shard) describe_shard(shard, status);
+  for (const ShardDisk& copy : state_.shards) {
+    if (!failed_wipes_.contains(copy.disk.incarnation)) continue;
+    status.alarms.push_back(
+        {"wipe_delayed", fmt::format("{} fails to wipe a copy of shard {}",
+                                     settings_.hosts[copy.disk.place.host].name, copy.shard)});
+  }
   if (state_.shard_count < shards_needed()) {
     status.alarms.push_back({"no_free_host", "the journal needs another shard, and no vault bay is free"});
   }

@@ -34,17 +34,28 @@ class VaultKeeper : Keeper {
     std::optional<u64> read;         // of the ledger, begun since it gains no more
   };
 
+  // Of a shard's newest copy, while that is not whole.
+  struct Progress {
+    SegmentNumber held_below = 0;  // the most that any process on its disk has reported
+    SegmentNumber present_below = 0;
+    Duration without_gain{};  // while its segments were to be had
+  };
+
   Copies copies_of(u32 shard) const;
   u32 shards_needed() const;
   void tend(u32 shard);
   bool wants_new_copy(const Copies& copies) const;
   bool add_copy(u32 shard);
-  bool is_last_host(HostId host) const;
+  bool is_last_host(HostId host, bool avoids_failed_hosts = true) const;
   std::optional<Place> fresh_place(u32 shard) const;
-  std::optional<Place> fresh_place(u32 shard, bool takes_cut_off_hosts) const;
+  std::optional<Place> fresh_place(u32 shard, bool takes_avoided_hosts) const;
   void notice_cut_off_copies();
   bool is_cut_off(const ShardDisk& copy) const;
   bool is_cut_off(HostId host) const;
+  void watch_progress(const Copies& copies, Duration elapsed);
+  bool is_stuck(const ShardDisk& copy) const;
+  void avoid_host_of(const ShardDisk& copy);
+  bool has_failed(HostId host) const;
   bool crowds_out(const ShardDisk& earlier, const ShardDisk& later) const;
   bool is_regained(u32 shard);
   void keep_alive(ShardDisk& copy);
@@ -70,6 +81,10 @@ class VaultKeeper : Keeper {
   std::map<u32, u64> missing_reads_;         // of the ledger, by missing shard
   std::map<Incarnation, Time> alone_since_;  // copies that have heard from too few replicas
   std::map<HostId, Time> cut_off_until_;
+  std::map<Incarnation, Progress> progress_;
+  std::map<HostId, Time> failed_until_;
+  std::set<Incarnation> failed_wipes_;
+  Time last_decided_ = runtime_.now();
   bool wants_new_replica_ = false;
 };
 

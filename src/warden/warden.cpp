@@ -277,6 +277,15 @@ std::optional<Seat> Warden::other_seat_kept_by(const PublicKey& key) const {
   return std::nullopt;
 }
 
+std::optional<Seat> Warden::other_seat_once_kept_by(const PublicKey& key,
+                                                    const SignedWardenList& wardens) const {
+  for (Seat seat = 0; seat < parts_->cluster.seats(); ++seat) {
+    if (seat != parts_->settings.seat && warden_of(parts_->cluster, wardens.list, seat).key == key)
+      return parts_->watch.verifier().learn(wardens) ? std::optional(seat) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
 PublicKey Warden::key_of_warden(Seat seat) const {
   return parts_->watch.verifier().warden(seat).key;
 }

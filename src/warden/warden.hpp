@@ -34,6 +34,8 @@ class Warden {
   void on_warden_message(Seat from, const PublicKey& key, const ClockMessage& message);
   // As far as this warden knows.
   std::optional<Seat> other_seat_kept_by(const PublicKey& key) const;
+  // By that list, which may be an old one.
+  std::optional<Seat> other_seat_once_kept_by(const PublicKey& key, const SignedWardenList& wardens) const;
   PublicKey key_of_warden(Seat seat) const;
 
   // Takes note of replaced wardens, as it also does from leases. It halts once it knows itself replaced.

@@ -1,8 +1,10 @@
 """Motions that are passed round, and wardens that are replaced."""
 
+import re
 import shutil
+import subprocess
 
-from harness import Cluster, keelhold
+from harness import KEELHOLD, Cluster, keelhold
 from harness.disks import is_empty
 from harness.machines import Machines, People, admin, join, make_key, wait_until_whole
 from harness.processes import Process
@@ -166,3 +168,21 @@ def test_bad_motions_and_keys_say_what_to_change(new_cluster, scratch):
     assert cluster.json("audit")["funded"] == 0
     admin("submit", motion, "--dir", cluster.dir)
     assert cluster.json("audit")["funded"] == 255
+
+
+def test_a_replaced_warden_that_was_away_is_told_so(new_cluster, scratch):
+    """R49. No other warden confirms its clock any more, so it asks no replica."""
+    cluster = new_cluster(doors=0)
+    home = shutil.copytree(cluster.dir / "wardens" / "seat1", scratch / "old" / "wardens" / "seat1",
+                           ignore=shutil.ignore_patterns("state*", "marks*"))
+    shutil.copy(cluster.dir / "genesis", scratch / "old")
+    config = home / "warden.toml"
+    config.write_text(re.sub(r'listen = "(.*):\d+"', r'listen = "\1:29999"', config.read_text()))
+    admin("replace-warden", "--dir", cluster.dir, "--seat", 1)
+    wait_until("the new warden's replica fills the seat", lambda: cluster.seat(1).get("incarnation", 0) >= FIRST_OF_TERM_1)
+    with subprocess.Popen([KEELHOLD, "warden", "--config", config], stderr=(home / "log").open("w")) as old:
+        try:
+            wait_until("the old warden exits", lambda: old.poll() is not None)
+        finally:
+            old.kill()
+    assert "have replaced this warden" in (home / "log").read_text()

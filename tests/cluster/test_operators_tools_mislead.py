@@ -1,4 +1,4 @@
-"""W40 to W46, R27, R28 and T4: an operator's command does what it reports, or refuses."""
+"""W40 to W46, R27, R28, R47, R48 and T4: an operator's command does what it reports, or refuses."""
 
 import json
 import os
@@ -87,6 +87,31 @@ def test_a_warden_refuses_hosts_that_are_moved_or_named_twice(deployed):
                               (swapped, "put it back")):
         config.write_text(edited)
         assert complaint in keelhold("warden", "--config", config, check=False).stderr
+
+
+def test_hosts_cannot_be_moved_before_the_first_start(deployed):
+    """R47. The first disks would be looked for on other hosts than they were written to."""
+    config = deployed / "wardens" / "seat0" / "warden.toml"
+    text = re.sub(r'listen = ".*"', 'listen = "192.0.2.1:7000"', config.read_text())
+    head, first, second, *rest = text.split("\n[[host]]")
+    added = f'\n[[host]]\nname = "added"\nrole = "vault"\nagent = "192.0.2.2:7000"\nkey = "{"ab" * 32}"\n'
+    for edited, complaint in (("\n[[host]]".join([head, second, first, *rest]), "put it back"),
+                              (text.replace("first_shards = 1", "first_shards = 9") + added, "list just those")):
+        config.write_text(edited)
+        assert complaint in keelhold("warden", "--config", config, check=False).stderr
+        assert complaint in error_of("provision", "--dir", deployed, "--host", "seat0-vault0")
+    config.write_text(text + added)  # which moves no shard
+    assert "set `listen`" in keelhold("warden", "--config", config, check=False).stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a second user")
+def test_root_writes_no_disk_that_a_unit_could_not_use(deployed):
+    """R48. The unit was started too early, so systemd has given the home to its user."""
+    provision = ["provision", "--dir", deployed, "--host", "seat0-vault0"]
+    os.chown(deployed / "hosts" / "seat0-vault0", NOBODY, NOBODY)
+    assert "chown root" in error_of(*provision)
+    os.chown(deployed / "hosts" / "seat0-vault0", 0, NOBODY)
+    assert not error_of(*provision)
 
 
 def test_relink_fails_while_a_host_is_silent(new_cluster):

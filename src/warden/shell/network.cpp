@@ -8,6 +8,7 @@ constexpr Duration redial_beat = 50ms;
 constexpr Duration warden_redial_interval = 500ms;
 // A machine that lost power closes no connection.
 constexpr Duration silence_limit = 4s;
+constexpr int most_queries_when_replaced = 40;
 constexpr FrameLimits agent_limits{.frame_bytes = 16 * mib, .send_queue_bytes = 256 * kib};
 constexpr FrameLimits clock_limits{.frame_bytes = limits::warden_list_bytes + 64,
                                    .send_queue_bytes = 16 * kib};
@@ -40,13 +41,33 @@ void WardenNetwork::send_to_warden(Seat seat, const ClockMessage& message) {
 }
 
 bool WardenNetwork::accept_warden(Session& session) {
-  if (const auto wardens = decode<SignedWardenList>(session.peer_hello)) warden_->learn(*wardens);
+  const auto wardens = decode<SignedWardenList>(session.peer_hello);
+  if (wardens) warden_->learn(*wardens);
   const std::optional<Seat> seat = warden_->other_seat_kept_by(session.peer_key);
-  if (!seat) return false;
+  if (!seat) {
+    const auto former = wardens ? warden_->other_seat_once_kept_by(session.peer_key, *wardens) : std::nullopt;
+    if (former) tell_replaced_warden(*former, std::move(session));
+    return former.has_value();
+  }
   WardenLine& line = wardens_.at(*seat).accepted;
   line.key = session.peer_key;
   line.link = std::make_unique<ClockLink>(loop_, std::move(session), clock_limits, handlers_of(*seat, line));
   return true;
+}
+
+// Nobody confirms its clock, so it asks no replica, and would never find out. It gets one answer, which
+// confirms nothing, and is cut off if it goes on for long.
+void WardenNetwork::tell_replaced_warden(Seat seat, Session session) {
+  std::unique_ptr<ClockLink>& link = wardens_.at(seat).replaced;
+  const auto on_message = [this, &link, heard = 0](const ClockMessage& message) mutable {
+    const auto* query = std::get_if<ClockQuery>(&message);
+    if (query == nullptr || ++heard > most_queries_when_replaced) return link.reset();
+    if (heard == 1) link->send(ClockReading{query->nonce, {}, warden_->wardens(), true});
+  };
+  link = std::make_unique<ClockLink>(
+      loop_, std::move(session), clock_limits,
+      ClockLink::Handlers{.on_message = on_message,
+                          .on_down = [&link](const Error& /*reason*/) { link.reset(); }});
 }
 
 WardenNetwork::ClockLink::Handlers WardenNetwork::handlers_of(Seat seat, WardenLine& line) {

@@ -22,7 +22,7 @@ class WardenNetwork final : public WardenLinks {
 
   void send_to_warden(Seat seat, const ClockMessage& message) override;
 
-  // Takes the session if another seat's warden is at the other end.
+  // Takes the session if another seat's warden, or one that it has replaced, is at the other end.
   bool accept_warden(Session& session);
 
   // Dials agents and wardens, and hangs up where the other end has fallen silent.
@@ -56,9 +56,11 @@ class WardenNetwork final : public WardenLinks {
     Address address;
     WardenLine dialled;
     WardenLine accepted;
+    std::unique_ptr<ClockLink> replaced;  // from an earlier warden of that seat
   };
 
   ClockLink::Handlers handlers_of(Seat seat, WardenLine& line);
+  void tell_replaced_warden(Seat seat, Session session);
   void dial_agent(HostId host);
   void dial_door(const Address& door);
 

@@ -122,6 +122,25 @@ TEST_F(ImagesTest, AHostGivesUpOnlyTheAbandonedListForAWithdrawal) {
   EXPECT_EQ(version_after_withdrawing(upgrade), 3U);
 }
 
+TEST_F(ImagesTest, AHostThatTookAnOvertakenWithdrawalSaysSoAndTakesTheListThatFollowsIt) {
+  ASSERT_TRUE(approve("one"));
+  ImageList withdrawal = propose("one");
+  ++withdrawal.version;
+  const ImageList upgrade = propose("two");
+  ApprovedImages images = start_host();
+  const auto version_after = [&](const ImageList& list) {
+    EXPECT_TRUE(store_file(store_ / "approved", encode(sign(list)), Readers::everyone));
+    EXPECT_TRUE(images.refresh());
+    return images.list().version;
+  };
+  EXPECT_EQ(version_after(withdrawal), 3U);
+  EXPECT_EQ(version_after(upgrade), 3U);
+  EXPECT_TRUE(images.ignores_store());
+  version_after(withdrawal);  // the newest list is copied to the office
+  EXPECT_EQ(version_after(propose("two")), 4U);
+  EXPECT_FALSE(images.ignores_store());
+}
+
 TEST_F(ImagesTest, AChangedImageIsNotStarted) {
   ASSERT_TRUE(approve("one"));
   ApprovedImages images = start_host();

@@ -60,6 +60,8 @@ void RigHost::kill(Bay bay) {
 
 void RigHost::wipe(Bay bay) {
   if (disks.contains(bay)) rig_.check_wipe(disks.at(bay));
+  if (wipes_fail)
+    return runtime_->post(latency, [this, bay] { agent_->on_wiped(bay, failure("read-only")); });
   disks.erase(bay);
   runtime_->post(latency, [this, bay] { agent_->on_wiped(bay, {}); });
 }
@@ -111,7 +113,7 @@ void RigHost::tick() {
       const SegmentRange range = process.grant->range;
       SegmentNumber& held = disks.at(bay).held_below;
       held = std::max(held, range.first);
-      if (rig_.vaults_copy && held < std::min(rig_.sealed, range.end)) ++held;
+      if (rig_.vaults_copy && disks.at(bay).fills && held < std::min(rig_.sealed, range.end)) ++held;
       agent_->on_process_message(bay,
                                  VaultReport{range, rig_.sealed, std::max(held, disks.at(bay).claims_below)});
     }

@@ -26,6 +26,7 @@ class RigHost final : public Machine {
     std::optional<SegmentNumber> segment;
     bool hangs = false;
     bool crashes = false;
+    bool fills = true;
   };
 
   struct Process {
@@ -68,6 +69,7 @@ class RigHost final : public Machine {
   void report_to_warden(const AgentReport& report) override;
 
   bool doors_serve = true;
+  bool wipes_fail = false;
   std::map<Bay, Disk> disks;
   std::map<Bay, Process> processes;
 

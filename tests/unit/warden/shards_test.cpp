@@ -149,7 +149,9 @@ TEST_F(HostileShard, OfTwoCopiesThatCannotRunTheLaterIsWipedOnceOtherSeatsHoldIt
   ASSERT_TRUE(rig.run_until([&] { return !second.disks.empty() && second.disks.at(0).held_below > 0; }, 20s));
   first.disks.at(0).crashes = second.disks.at(0).crashes = true;
   rig.held_elsewhere_below = 49;
-  const auto is_wiped = [](const RigHost& host) { return host.disks.empty() || !host.disks.at(0).crashes; };
+  const auto is_wiped = [](const RigHost& host) {
+    return !host.disks.contains(0) || !host.disks.at(0).crashes;
+  };
   EXPECT_FALSE(rig.run_until([&] { return is_wiped(first) || is_wiped(second); }, 5min));
 
   rig.held_elsewhere_below = 50;

@@ -1,0 +1,110 @@
+// Vault hosts whose agents answer, and on which no copy of a shard is ever finished.
+
+#include <gtest/gtest.h>
+
+#include "unit/warden/seat_rig.hpp"
+
+namespace keelhold {
+namespace {
+
+class BadVaultHosts : public testing::Test {
+ protected:
+  void begin(int vault_hosts) {
+    rig.emplace([&](WardenSettings& settings) {
+      for (int count = 2; count < vault_hosts; ++count) settings.hosts.push_back(settings.hosts.back());
+    });
+    rig->sealed = 5;
+    // As a real vault reports.
+    rig->tamper_bay = [](BayReport& bay) {
+      if (bay.process && bay.process->vault)
+        bay.process->vault->present_below = bay.process->vault->held_below;
+    };
+  }
+
+  RigHost& host(HostId index) { return *rig->hosts[rig->settings.first_shard_place(0).host + index]; }
+
+  bool is_rebuilt(u64 times, Duration limit, const std::function<void()>& fault) {
+    return rig->run_until(
+        [&] {
+          fault();
+          return rig->warden->status().shard_rebuilds >= times;
+        },
+        limit);
+  }
+
+  static void crash_all(RigHost& host) {
+    for (auto& [bay, disk] : host.disks) disk.crashes = true;
+  }
+
+  static void fill_none(RigHost& host) {
+    for (auto& [bay, disk] : host.disks) disk.fills = false;
+  }
+
+  std::optional<SeatRig> rig;
+};
+
+// Its disk is full, its clock is wrong, or it lacks the programs.
+TEST_F(BadVaultHosts, NothingRunsOnTheOtherHost) {
+  begin(2);
+  EXPECT_TRUE(is_rebuilt(3, 3min, [&] { crash_all(host(1)); }));
+}
+
+TEST_F(BadVaultHosts, TheOtherHostHasBecomeReadOnly) {
+  begin(2);
+  ASSERT_TRUE(rig->run_until([&] { return !host(1).disks.empty(); }, 20s));
+  host(1).wipes_fail = true;
+  EXPECT_TRUE(is_rebuilt(4, 3min, [] {}));
+  EXPECT_TRUE(rig->has_alarm("wipe_delayed"));
+  host(1).wipes_fail = false;
+  EXPECT_TRUE(rig->run_until([&] { return !rig->has_alarm("wipe_delayed"); }, 15s));
+}
+
+// No other seat's word is to be had, as while one is down.
+TEST_F(BadVaultHosts, NothingRunsOnEitherOtherHost) {
+  begin(3);
+  EXPECT_TRUE(is_rebuilt(2, 3min, [&] {
+    crash_all(host(1));
+    crash_all(host(2));
+  }));
+}
+
+// It reaches the replicas and no vault, or an intruder takes each process there and does not fill the copy.
+TEST_F(BadVaultHosts, NoCopyFillsOnTheOtherHost) {
+  begin(2);
+  EXPECT_TRUE(is_rebuilt(2, 4min, [&] { fill_none(host(1)); }));
+}
+
+// An intruder has filled the disk, and spoiled the segment that is checked last.
+TEST_F(BadVaultHosts, EachProcessOfANewCopyCrashesAfterAWhile) {
+  begin(3);
+  EXPECT_TRUE(is_rebuilt(1, 2min, [&] {
+    fill_none(host(1));
+    for (auto& [bay, process] : host(1).processes)
+      host(1).disks.at(bay).crashes = process.grant && rig->scheduler.now() > process.granted + 12s;
+  }));
+}
+
+TEST_F(BadVaultHosts, ACopyThatGainsOneSegmentInEachLeaseIsFinished) {
+  begin(3);
+  Time next = rig->scheduler.now();
+  EXPECT_TRUE(is_rebuilt(1, 4min, [&] {
+    fill_none(host(1));
+    if (host(1).disks.empty() || rig->scheduler.now() < next) return;
+    ++host(1).disks.at(0).held_below;
+    next = rig->scheduler.now() + 35s;
+  }));
+  EXPECT_EQ(rig->warden->status().shards.back().incarnation, Incarnation{2});
+}
+
+// With no room on any host, the copy that is whole is worth more than a rebuild.
+TEST_F(BadVaultHosts, TheWholeCopyStaysWhileNoNewOneRunsAnywhere) {
+  begin(2);
+  rig->held_elsewhere_below = rig->sealed;
+  EXPECT_FALSE(is_rebuilt(1, 3min, [&] {
+    crash_all(host(1));
+    for (auto& [bay, disk] : host(0).disks) disk.crashes = bay != 0;
+  }));
+}
+
+}  // namespace
+}  // namespace keelhold
