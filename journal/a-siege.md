@@ -10,6 +10,8 @@ Its first run showed [C17](c17-a-frame-decodes-to-64-times-its-size.md), and its
 
 It ends with `audit` and the checker. It fails if an attack was never played. The processes of a seat that is being held may end, since the test kills some and the others' leases run out.
 
+With C2's fix taken out, every request was still answered, in the pauses between the attack's rounds of 8 s. The longest waited 9.4 s. So the test now also fails if one waits 6 s.
+
 ## Totals
 One run of each, at 100 requests a second with a rebuild every 20 s. The machine's 32 cores were shared, with a load average near 200, so the waits say little and the attacks were slower than they could be. All four compilations were clang's.
 

@@ -32,6 +32,8 @@ from strangers import listening_addresses, send_endless_header, send_mangled_req
 # Rebuilds move processes to other ports, so the attacks look for ports anew this often.
 ROUND_S = 8
 MOST_ROUNDS = 20
+# Shorter than a round, or an attack that stops the service would pass because it pauses between two.
+LONGEST_WAIT_MS = 6000
 REBUILDS = ("rebuilds", "door_rebuilds", "shard_rebuilds")
 # In use, at most. A replica's is its target without a flood, and one machine runs many vaults (C17).
 MOST_MB = {"keelhold-replica": 1000, "keelhold-vault": 200, "keelhold-door": 400, "keelhold": 300}
@@ -167,6 +169,7 @@ def test_a_siege_stops_no_payment_no_rebuild_and_no_process(network, new_cluster
     assert all(process.alive() for process in keepers) and gateway.process.poll() is None
     gateway.stop()
     cluster.verify()
+    assert report["max_ms"] < LONGEST_WAIT_MS
     assert all(by_strangers[name] > 0 for name in ("stranger answered", "bytes of header", "probes", "tiny records")), "each attack was played"
     assert all(by_seats[name] > 0 for name in ("replicas' handshakes", "wardens' handshakes", "costly frames")), "each attack was played"
     assert all(peaks[program, "VmHWM"] < most and peaks[program, "VmPeak"] < MOST_MAPPED_MB for program, most in MOST_MB.items())
