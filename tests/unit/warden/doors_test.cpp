@@ -111,6 +111,26 @@ TEST_P(AddedDoorHost, OneReturnsLongBeforeItsTurnWhenThoseHostsDo) {
 
 INSTANTIATE_TEST_SUITE_P(Doors, AddedDoorHost, testing::Values(1, 2, 3));
 
+// Of hosts that are otherwise alike, the first would be chosen.
+TEST(NamedDoorHosts, KeepTheOnlyDoorThoughAnAddedHostComesFirst) {
+  SeatRig rig(
+      [](WardenSettings& settings) {
+        settings.doors = 1;
+        settings.hosts[6].bays = settings.hosts[7].bays = 1;
+        settings.hosts.insert(settings.hosts.begin() + 6,
+                              {"added", Role::door, {{0x0a636363, 7400}, {0x0a636363, 7500}}, 3});
+      },
+      2);
+  const auto has_moved = [&] {
+    return std::ranges::any_of(rig.warden->status().doors, [&](const DoorStatus& door) {
+      return rig.settings.hosts[door.process.place.host].name == "added";
+    });
+  };
+  rig.run_for(5s);  // the first door goes to whichever host answers first
+  EXPECT_FALSE(rig.run_until(has_moved, 45s));
+  EXPECT_GE(rig.warden->status().door_rebuilds, 2U);
+}
+
 TEST_F(DoorKeeping, APredecessorIsToldItsSuccessorWhichHasAnotherSlot) {
   const DoorStatus old = status()[0];
   ASSERT_TRUE(rig.run_until([&] { return process_of(old).draining; }, 10s));
