@@ -49,7 +49,7 @@ void StateTransfer::on_piece(PeerId from, const Piece& piece) {
   if (!pages) {
     process_.runtime.warn("a source sent a false piece of checkpoint {}", target_.height);
     source->second.rests_until = process_.now() + rest_after_bad_piece;
-    wanted.asked_at = {};
+    wanted.asked_at = wanted.overdue_at = {};
     met_damage_ = true;
     return;
   }
@@ -103,11 +103,15 @@ void StateTransfer::ask(PeerId id, Source& source) {
     // The missing piece that was asked for longest ago, or never.
     std::optional<u32> best;
     for (u32 index = 0; index < pieces_.size(); ++index) {
-      if (pieces_[index].pages || source.asked.contains(index)) continue;
-      if (!best || pieces_[index].asked_at < pieces_[*best].asked_at) best = index;
+      const Wanted& piece = pieces_[index];
+      const bool is_awaited = piece.overdue_at != never && now < piece.overdue_at;
+      if (piece.pages || is_awaited || source.asked.contains(index)) continue;
+      if (!best || piece.asked_at < pieces_[*best].asked_at) best = index;
     }
-    if (!best || now < pieces_[*best].asked_at + patience()) return;
-    pieces_[*best].asked_at = source.asked[*best] = now;
+    if (!best) return;
+    Wanted& piece = pieces_[*best];
+    piece.asked_at = source.asked[*best] = now;
+    piece.overdue_at = std::min(piece.overdue_at, now + patience());
     peers_.send(id, FetchPiece{target_, *best});
   }
 }

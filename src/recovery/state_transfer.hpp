@@ -8,7 +8,7 @@ namespace keelhold {
 
 // Fetches a checkpoint that f + 1 seats vouch for, from all of them at once.
 //
-// A source gets its next request only when it has answered one, and an idle source repeats what another is
+// A source gets its next request only when it has answered one, and every idle source repeats what another is
 // slow with. So a slow source costs a moment at the end, and a lying one a single piece.
 class StateTransfer {
  public:
@@ -40,6 +40,7 @@ class StateTransfer {
     Digest digest{};
     std::optional<Snapshot> pages;
     Time asked_at;
+    Time overdue_at = never;  // from then on, every source may be asked. Nothing puts it off
   };
 
   struct Source {

@@ -178,5 +178,47 @@ TEST_F(StateTransfers, KeepNoPieceThatTheNextTargetLacks) {
   EXPECT_TRUE(is_complete_with(agreed.manifest, agreed.pages));
 }
 
+// Two faulty seats have the oldest links, and sites are 30 ms apart. Each of those links sits on its request,
+// and sends a false piece just before another would be asked.
+struct HoardedPieces : Laggards, PeerLinks {
+  void send(std::span<const PeerId> to, const PeerMessage& message) override {
+    if (std::get_if<FetchPiece>(std::get_if<RecoveryMessage>(&message)) == nullptr) return;
+    const bool is_faulty = sources.find(to.front())->lease.terms.seat >= seats - f;
+    runtime.post(is_faulty ? 105ms : 30ms, [=, this, from = to.front()] {
+      transfer.on_piece(from, {agreed.name, 0, is_faulty ? Bytes{} : encode(agreed.pages)});
+    });
+  }
+
+  bool is_fetched_beside(int links_of_a_seat) {
+    for (Seat seat = 0; seat < seats; ++seat) gauge.on_sample(seat, 30ms);
+    const auto link = [&](Seat seat) {
+      sources.add(++last_link, member(seat).lease);
+      sources.find(last_link)->checkpoints = {agreed.name};
+    };
+    for (; links_of_a_seat > 0; --links_of_a_seat) std::ranges::for_each(std::array<Seat, f>{5, 6}, link);
+    std::ranges::for_each(std::array<Seat, 4>{0, 2, 3, 4}, link);
+    transfer.aim_at(agreed.name);
+    runtime.drive([this] {
+      if (transfer.is_stalled()) transfer.aim_at(agreed.name);
+      transfer.on_manifest(agreed.manifest);
+      return transfer.poll();
+    });
+    runtime.wake();
+    return scheduler.run_until([this] { return transfer.is_complete(); }, 1min);
+  }
+
+  const OnePage agreed{1};
+  ReplicaPeers sources{cluster, *this};
+  StateTransfer transfer{process, sources};
+};
+
+TEST_F(HoardedPieces, ControlOneComesBesideOneLinkOfEachFaultySeat) {
+  EXPECT_TRUE(is_fetched_beside(1));
+}
+
+TEST_F(HoardedPieces, OneComesBesideAllTheLinksThatFaultySeatsMayHave) {
+  EXPECT_TRUE(is_fetched_beside(4));
+}
+
 }  // namespace
 }  // namespace keelhold
