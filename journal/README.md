@@ -196,6 +196,10 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S23: Runs of several seats bring a checkpoint every second](s23-runs-of-several-seats-bring-checkpoints.md)
 - [S25: Useless summaries stall payments beside an ending lease](s25-useless-summaries-beside-an-ending-lease.md)
 - [S26: A replica shuts its seat's doors](s26-a-replica-shuts-its-seats-doors.md)
+- [S27: A near seat that never votes makes leaders change for good](s27-a-mute-near-seat-changes-leaders.md)
+- [S28: Faulty seats' links keep the last piece of a checkpoint from a successor](s28-faulty-links-hoard-a-piece.md)
+- [S29: While an honest lease ends, a follower deposes honest leaders](s29-a-follower-deposes-beside-an-ending-lease.md)
+- [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
 - [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)

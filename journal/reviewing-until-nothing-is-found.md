@@ -41,6 +41,7 @@ A cap on each step of the floor would only slow the thief, and would add a rule 
 ## Read, and not reproduced
 - [A near seat that answers pings and never votes](watching-the-leader.md#a-near-seat-that-has-gone) was said to make leaders change for good. In one scenario, with one seat 15 ms away and a faulty one that complained of every leader,
   six leaders fell within 74 ms, and then none for 3 s. Every request was answered. Keeping the timeouts doubled after f+1 quick changes was tried. It was not kept, since no test failed without it, and it gives a slow leader a longer bound.
+  It was reproduced later, with that seat further away: see [S27](s27-a-mute-near-seat-changes-leaders.md).
 - After a disaster, a stale lock can make `recover` pay a transfer that was reported void. It reports that part of the journal as not proved, and [does not pay the replacement too](w20-a-forged-lock-on-another-replacement.md).
 - A bad first sector was suspected of hiding a whole log file from `recover`. It does not: the later frames' locks and batches are used, and the log is reported as damaged (`DamagedSalvages.ABadFirstSector*`).
   A replica does pass over such a file. The sector holds the salt, without which a request could pass for a frame. It now [regains the blocks from any one seat](r10-a-block-at-only-one-other-seat.md).
@@ -63,8 +64,12 @@ Both need a process that has been broken into, and harm only its own machine. [T
 - **On a host with two processors it can delay its own kill.** It cannot prevent it: it has at most 1,024 threads, none above the watchdog's priority, and 1,000 of them [delayed it by 20 ms](limits-without-privileges.md#what-went-wrong) in five runs. Where the kernel schedules them in one group with the watchdog, it can be seconds.
   Nothing rests on the moment of the kill. Every honest peer ends the link with the lease, by its own clock, and the bay is neither wiped nor used again until the process has gone. A third processor removes the delay.
 
+## Suspected of ordering and the ledger, and dismissed
+- **A lane waits 5 s for an honest lease to end.** That was [S20](s20-doors-wait-for-an-ending-lease.md). `OverdueRebuilds.*`, `UselessSummaries.*` and `BesideAnEndingLease.*` pay through a lease's last seconds.
+- **A key with no money grows the journal with declines.** It does, since an id has one verdict for ever. But a decline takes one entry, and as much of the member's quota as a payment does. Every member has a cent to pass
+  between two of its accounts, so refusing declines would stop no thief. The quotas bound the rate, and revoking the key ends it. A hostile seat without a gateway's key adds no entry, since a replayed order has spent its ids.
+
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
 - Seven seats at 30 ms, with two floods and pauses, stalled in two runs on an overloaded machine whose delaying relay dropped packets. It has not been run on a quiet one.
-- While an honest lease is ending, a hostile follower that talks only to the leader might cost an honest leader its view.
 - `/v1/health` says 200 while doors refuse payments because the vaults are full, and a new door admits transfers until it has heard that.

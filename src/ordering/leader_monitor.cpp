@@ -145,8 +145,12 @@ Time LeaderMonitor::notice_certificates(const Tips& proposed) {
   table_version_seen_ = summaries_.version();
   table_seen_at_ = now;
 
-  // The leader must be able to pass them on in its turn.
-  Summaries lasting = summaries_.lasting(summaries_.all(), 2 * lease_margin);
+  // The leader must be able to pass them on in its turn. Whether it needs an ending lease depends on what
+  // faulty seats tell it, so only the backstop holds it to one.
+  Summaries lasting = summaries_.all();
+  std::erase_if(lasting, [&](const SharedSummary& summary) {
+    return summary->endorsement.lease.terms.expires < now + 2 * lease_margin;
+  });
   Tips tips = certified_tips(context_.cluster, lasting);
   if (advances(tips, proposed) && (owed_.empty() || advances(tips, owed_.back().tips)))
     owed_.push_back({std::move(tips), std::move(lasting), now});
@@ -205,7 +209,7 @@ Time LeaderMonitor::decision_deadline(bool expects_blocks) {
   const Height reached =
       std::max(std::min(views_.widely_decided(), agreement_.decided()), context_.terms.start);
   const Time since = decision_.update(wanted, reached, context_.now());
-  return since == never ? never : since + 4 * (bound() + beat);
+  return since == never ? never : since + 4 * (bound() + beat * (1 << decision_doublings_));
 }
 
 Time LeaderMonitor::add_grace(Time deadline) {

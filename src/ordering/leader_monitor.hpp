@@ -34,6 +34,9 @@ class LeaderMonitor {
   // A new epoch gives nobody fresh grace.
   void go_on_from(const LeaderMonitor& earlier);
 
+  // While the backstop finds that blocks take long under honest leaders too, they have longer to be decided.
+  void set_decision_doublings(unsigned doublings) { decision_doublings_ = doublings; }
+
   // `expects_blocks` is false once this replica has executed the end of the epoch.
   Time poll(bool expects_blocks);
 
@@ -93,6 +96,7 @@ class LeaderMonitor {
   Time grace_reckoned_at_;
   std::deque<FormerLeader> former_leaders_;  // the last f - 1, the latest first
   Awaited decision_;
+  unsigned decision_doublings_ = 0;
 };
 
 }  // namespace keelhold

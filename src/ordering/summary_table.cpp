@@ -44,15 +44,18 @@ Summaries SummaryTable::lasting(Summaries summaries, Duration margin) const {
     return summary->endorsement.lease.terms.expires < now + margin;
   };
   if (std::ranges::none_of(summaries, is_ending)) return summaries;
-  SeatSet suspects;
-  for (Seat seat = 0; seat < context_.cluster.seats(); ++seat) {
-    const bool has_gone = std::max(heard_at(seat), began_) + silence < now;
+  std::vector<Time> ends;  // of the lease that each seat can be counted on for
+  for (const Author& author : seats_) {
+    const bool has_gone = std::max(author.heard_at, began_) + silence < now;
     // A seat that talks, and gives nothing that can be passed on, is no more use than a silent one.
-    const Author& author = seats_[seat];
-    const bool is_useless = author.newest ? is_ending(author.newest) : author.heard_at != Time{};
-    if (has_gone || is_useless || author.signs_badly) suspects.set(seat);
+    const bool is_useless = !author.newest && author.heard_at != Time{};
+    const Time end = author.newest ? author.newest->endorsement.lease.terms.expires : never;
+    ends.push_back(has_gone || is_useless || author.signs_badly ? Time{} : end);
   }
-  if (suspects.count() <= context_.cluster.f()) std::erase_if(summaries, is_ending);
+  const Time needed = nth_highest(std::move(ends), context_.cluster.quorum());
+  std::erase_if(summaries, [&](const SharedSummary& summary) {
+    return is_ending(summary) && summary->endorsement.lease.terms.expires < needed;
+  });
   return summaries;
 }
 

@@ -29,8 +29,8 @@ class SummaryTable {
   Summaries all() const;
   // Some seat's lease has less than `margin` left.
   bool is_any_ending(Duration margin) const;
-  // Those whose leases have `margin` left. But all, while more than f seats have less, are silent or have
-  // signed badly: one of those is honest, so a certificate may not be had without the ending leases.
+  // Those whose leases have `margin` left, or are among the 2f + 1 longest of the seats that are neither
+  // silent nor have signed badly. So while the honest seats talk, none ends before the shortest honest one.
   Summaries lasting(Summaries summaries, Duration margin) const;
 
   // Those of `summaries` that any replica would accept. A seat that signed badly is not listened to again.

@@ -13,6 +13,9 @@ constexpr Duration confirmed_query_interval = 500ms;
 constexpr Duration unconfirmed_query_interval = 100ms;
 // Bounds the work that a hostile warden can ask for.
 constexpr Duration reply_interval = 20ms;
+// A true list is checked once, and a false one each time that it is sent.
+constexpr Duration cost_of_a_check = 10ms;
+constexpr Duration burst_of_checks = 32 * cost_of_a_check;
 // For the other wardens to start, or a connection to come back, before an alarm is raised.
 constexpr Duration alarm_delay = 5s;
 
@@ -55,8 +58,12 @@ void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading&
   std::optional<Reading>& known = peers_[from].reading;
   // A thief who answers first must not keep its successor from being heard.
   if (query == queries_.end() || (known && known->key == key && known->asked >= query->asked)) return;
-  if (!verifier_.learn(reading.wardens) || key != verifier_.warden(from).key || reading.is_provisional)
-    return;
+  Allowance& allowance = list_checks_.try_emplace(key, burst_of_checks).first->second;
+  if (!allowance.allows(runtime_.now())) return;
+  const u64 checks_before = verifier_.checks();
+  const bool is_true = verifier_.learn(reading.wardens);
+  allowance.spend(runtime_.now(), static_cast<int>(verifier_.checks() - checks_before) * cost_of_a_check);
+  if (!is_true || key != verifier_.warden(from).key || reading.is_provisional) return;
   known = Reading{key, query->asked, runtime_.now(), is_date(reading.time) ? reading.time : Time{},
                   reading.wardens.list};
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
+#include "base/allowance.hpp"
 #include "base/runtime.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/verifier.hpp"
@@ -95,7 +97,9 @@ class ClockCheck {
   Time saved_counts_until_;
   std::vector<Peer> peers_;    // by seat
   std::deque<Query> queries_;  // those whose readings would still count, oldest first
-  Time last_confirmed_;        // or else when the warden started
+  // For checking the lists in readings, by the sender's key. Only wardens' keys get a link.
+  std::map<PublicKey, Allowance> list_checks_;
+  Time last_confirmed_;  // or else when the warden started
 };
 
 // Such as "3600 s ahead of".

@@ -15,6 +15,8 @@ constexpr Duration read_beat = 250ms;
 constexpr Duration lately = 750ms;
 constexpr std::size_t learned_doors_per_seat = 8;
 constexpr std::size_t leases_per_standing = 4 * limits::seats;
+// Each is checked once, unless it is false. The thread that checks them must also read the wardens' clocks.
+constexpr Duration cost_of_a_check = 1ms;
 
 }  // namespace
 
@@ -56,8 +58,12 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
       learn_synced(*synced);
     }
   }
+  Allowance& hearsay = seats_[from.seat].hearsay;
+  if (!hearsay.allows(runtime_.now())) return;
+  const u64 checks_before = verifier_.checks();
   for (const Lease& lease : standing.replicas) learn_door(lease);
   for (const Equivocation& evidence : standing.evidence) learn_evidence(evidence);
+  hearsay.spend(runtime_.now(), static_cast<int>(verifier_.checks() - checks_before) * cost_of_a_check);
 }
 
 void RosterWatch::on_answer(const Address& door, const Answer& answer) {

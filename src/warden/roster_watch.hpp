@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/allowance.hpp"
 #include "base/runtime.hpp"
 #include "protocol/evidence.hpp"
 #include "warden/links.hpp"
@@ -68,6 +69,7 @@ class RosterWatch {
     Time heard;
     Incarnation synced;  // who fills this warden's seat, on that seat's disk
     Time synced_until;
+    Allowance hearsay{200ms};  // for checking the leases and the evidence that its doors pass on
   };
 
   std::optional<Seat> replaced_warden_in(const DoorStanding& standing) const;

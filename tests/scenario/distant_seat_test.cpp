@@ -46,5 +46,26 @@ TEST_F(DistantSeats, TheBoundComesToFitOneWhenANearSeatFallsSilent) {
   EXPECT_TRUE(settles());
 }
 
+// The faulty seat passes for part of a near quorum, and complains of every leader.
+TEST_F(DistantSeats, LeadersSettleWhenANearSeatAnswersPingsAndNeverVotes) {
+  begin_with_one_seat_away_by(75ms);
+  Process& process = take_over(faulty);
+  process.hooks.send_to_peer = [&process](PeerId peer, const PeerMessage& message) {
+    if (is<Echo>(message)) process.node().send_to(peer, message);
+    if (const auto* honest = as<Progress>(message)) {
+      const Progress complaint{honest->epoch, honest->view, honest->in_view, honest->view + 1};
+      process.node().send_to(peer, OrderingMessage(complaint));
+    }
+  };
+  bool has_settled = false;
+  for (int count = 0; count < 8 && !has_settled; ++count) {
+    const ReplicaReport before = report(0);
+    read_for(2s);
+    has_settled = report(0).view == before.view && report(0).executed > before.executed;
+  }
+  EXPECT_TRUE(has_settled);
+  process.hooks = {};
+}
+
 }  // namespace
 }  // namespace keelhold::sim

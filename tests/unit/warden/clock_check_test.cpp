@@ -93,6 +93,20 @@ TEST_F(ClockChecks, ANewWardenIsHeardThoughAThiefAnswersFirst) {
   EXPECT_EQ(verifier.warden(1).key, successor);
 }
 
+TEST_F(ClockChecks, FalseListsCostFewSignatureChecksAndSilenceNobodyElse) {
+  ClockReading forged{nonce, runtime.now(), keys.replace_warden(2)};
+  forged.wardens.signatures.back().signature[0] ^= 1U;
+  for (int count = 0; count < 1000; ++count)
+    check.on_message(1, TestCluster::warden_key(1).public_key(), forged);
+  EXPECT_LT(verifier.checks(), 50U);
+  answer(2);
+  answer(3);
+  EXPECT_TRUE(is_confirmed());
+  const PublicKey successor = TestCluster::later_warden_key(1, 1).public_key();
+  check.on_message(1, successor, ClockReading{nonce, runtime.now(), keys.replace_warden(1)});
+  EXPECT_EQ(verifier.warden(1).key, successor);
+}
+
 TEST(UnconfirmedWarden, SignsAndWipesNothingUntilTheOthersAreBack) {
   SeatRig rig;
   rig.archives_hold_the_rest = false;

@@ -79,5 +79,28 @@ TEST_F(RosterWatches, CountASeatsDiskOnlyWhileItsLeaseIsLive) {
   EXPECT_FALSE(watch.is_outlived(incarnation));
 }
 
+// A stolen warden leases as many doors as are probed, and each answers every probe with false leases.
+TEST_F(RosterWatches, CheckOnlySoManySignaturesASecondForOneSeatsDoors) {
+  std::vector<Address> doors{door};
+  DoorStanding leased;
+  for (u16 port = 1; port <= 8; ++port) {
+    LeaseTerms terms = member(1).lease.terms;
+    terms.addresses.door.port = port;
+    doors.push_back(terms.addresses.door);
+    leased.replicas.push_back({terms, cluster.sign(fakes::TestCluster::warden_key(1), digest_of(terms))});
+  }
+  answer([&] { return leased; });
+  DoorStanding forged{.replicas = std::vector(64, member(1).lease)};
+  for (Lease& lease : forged.replicas) lease.signature[0] ^= 1U;
+  for (int beat = 0; beat < 20; ++beat) {
+    scheduler.run_for(50ms);
+    watch.poll(true);
+    for (const Address& one : doors) watch.on_standing(one, forged);
+  }
+  EXPECT_GT(watch.verifier().checks(), 64U);
+  EXPECT_LT(watch.verifier().checks(), 1500U);
+  EXPECT_TRUE(believes(keys.attest(header)));
+}
+
 }  // namespace
 }  // namespace keelhold
