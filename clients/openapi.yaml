@@ -172,6 +172,9 @@ paths:
     get:
       operationId: health
       summary: Have the cluster execute a read, and check that this gateway may still pay
+      description: >
+        It fails too while a payment of this gateway has waited for about 5 s, and doors refuse it. With no payment
+        waiting, the gateway cannot know of that.
       responses:
         "200":
           description: It did.

@@ -26,6 +26,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 - [A gateway pays only from the outbox that the ledger knows](one-gateway-one-outbox.md)
 - [A receipt expires](receipts-expire.md)
 - [Choosing a door: a score, a hedge, canaries and ejection](choosing-a-door.md)
+- [A door can send a signed read again](replayed-reads.md)
 - [Telling a bad door from a stall](telling-a-bad-door-from-a-stall.md) (superseded)
 - [Hedging a late request](hedging.md) (superseded)
 - [What a flooding member may cost](a-flooding-member.md)
@@ -257,6 +258,10 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G18: Look-ups lapse before their caller comes back](g18-look-ups-lapse-before-the-retry.md)
 - [G19: A bad sector beyond the end of its log keeps the outbox from opening](g19-a-bad-sector-beyond-the-log.md)
 - [G20: A payment that is refused for full vaults holds up its gateway's reads](g20-a-refused-payment-holds-up-reads.md)
+- [G21: One silent door holds up all reads while payments are refused](g21-a-silent-door-holds-reads-behind-a-refused-payment.md)
+- [G22: The last honest door gives no history if its replica is the faulty one](g22-the-last-honest-door-has-no-history.md)
+- [G23: A replica can fill the connections of its seat's doors](g23-a-replica-fills-its-doors-connections.md)
+- [G24: The health check and a new door do not know that payments are refused](g24-full-vaults-go-unreported.md)
 - [G31: `outbox release` refuses for ever, because of a payment that it is releasing](g31-a-release-stands-in-its-own-way.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)

@@ -10,7 +10,8 @@ No answer was wrong. Gateways with no waiting payment were served.
 **Fix.** While a refused payment waits, one request at a time with no transfer in it may pass. It takes no room in the window, and its answer shortens no pause, so the payment goes out as often as before.
 If it is refused too, it waits for the pause, and no other passes meanwhile.
 
-**What remains.** A read that was put in one order with the payment shares its fate, and must be asked again. `/v1/health` does not show that payments are refused, and no alarm says so apart from those for the vaults.
+**What remains.** A read that was put in one order with the payment shares its fate, and must be asked again. No alarm says that payments are refused, apart from those for the vaults.
+See also [G21](g21-a-silent-door-holds-reads-behind-a-refused-payment.md) and [G24](g24-full-vaults-go-unreported.md).
 
 **Tests.** `RefusedPayments.*`.
 

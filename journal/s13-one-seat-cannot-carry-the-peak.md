@@ -23,3 +23,5 @@ In a quiet cluster, each of f hostile seats can now order 40,000 requests a seco
 
 Hostile doors in all other seats can imitate an ordinary load, and replicas then cannot tell the last honest door from one that floods. By calculation it is left at least 20,000 requests a second at four
 seats, 17,000 at seven and 13,000 at sixteen. The peak then needs gateways to put several transfers in a request, which they do while they are kept waiting.
+That was enough in the simulator, at four seats, with the imitated load that leaves least (`SoakCrowdedSeats.OneCarriesThePeakBesideDoorsThatImitateLoad`). From the fourth second on, 30,000 transfers settled in each,
+and no gateway waited for a second. More seats were not tried.

@@ -230,6 +230,11 @@ void Service::get_health(const Call& call) {
       return respond(refusal(
           {problems::outbox_unsafe, fmt::format("Payments are refused, since {}.", refused->message)}));
     if (!attested || !gateway_.is_started()) return respond(no_answer());
+    if (gateway_.router().are_payments_refused()) {
+      return respond(refusal({problems::unavailable,
+                              "Doors refuse payments: the cluster is overloaded, or its vaults are full. "
+                              "Reads are answered, and waiting payments are sent again."}));
+    }
     respond(health_response(settings_.cluster, settings_.gateway, attested->header, gateway_.unsettled()));
   };
   if (gateway_.refusal() || !gateway_.fresh_header(call.deadline, done)) done(std::nullopt);

@@ -76,6 +76,8 @@ class Ingress {
     std::optional<GatewayId> gateway;  // once it has named its own
     TransferId next_id = 0;            // above all that it has sent on this connection
     Time next_probe;
+    std::map<Seat, std::size_t>
+        reply_bytes;  // that each seat may still send it, for queries that it was given
   };
 
   struct Pending {
@@ -91,6 +93,7 @@ class Ingress {
   void throttle(CallerId caller, const Payer& payer);
   void on_submit(CallerId caller, Request request);
   void on_query(CallerId caller, const HistoryQuery& query);
+  std::optional<PeerId> replica_of(Seat seat) const;
   void on_query_reply(PeerId from, QueryReply reply);
   void on_results(PeerId from, const Lease& lease, BlockResults results);
   void answer(Answer answer, std::span<const BatchTimes> times, Time now);

@@ -55,6 +55,8 @@ void DoorFeed::on_writer_up(PeerId peer, const Lease& lease, const Executor* sta
   if (!is_door(lease)) return;
   have_doors_changed_ = true;
   if (state == nullptr) return;
+  // First, since what follows lets the door open.
+  if (is_full_) links_.send_to(peer, ClusterNews{.wardens = process_.verifier.wardens(), .is_full = true});
   links_.send_to(peer, signed_header(state->height()));
   links_.send_to(peer, registry_index(*state));
 }

@@ -20,6 +20,11 @@ constexpr std::size_t proven_entry_bytes = kib;
 constexpr std::size_t backlog_max = 2'000'000;
 constexpr std::size_t institution_backlog_max = 100'000;
 constexpr std::size_t caller_backlog_max = 20'000;
+// The same for a door of another seat, and for one institution's part of that.
+constexpr std::size_t other_backlog_max = 100'000;
+constexpr std::size_t other_institution_backlog_max = 20'000;
+// Their flow among the seat's own doors, whose links are numbered from 1.
+constexpr u32 other_seats = 0;
 
 constexpr std::size_t queries_per_job = 8;
 constexpr std::size_t checking_max = 4 * queries_per_job;
@@ -49,12 +54,15 @@ std::optional<InstitutionId> ForwardedQueries::institution_of(const Item& item, 
   return admitted->institution;
 }
 
-void ForwardedQueries::on_query(PeerId door, const ForwardedQuery& query, const Executor* state) {
+void ForwardedQueries::on_query(PeerId door, std::optional<Seat> other_seat, const ForwardedQuery& query,
+                                const Executor* state) {
   if (query.caller > caller_mask) return;
   auto link = std::ranges::find(doors_, door, [](const auto& entry) { return entry.second; });
   if (link == doors_.end()) link = doors_.emplace(++last_link_, door).first;
-  Item item{link->first << caller_bits | query.caller, query.asker, query.query, cost_of(query.query)};
+  Item item{link->first << caller_bits | query.caller, query.asker, query.query, cost_of(query.query),
+            other_seat};
   const auto institution = state != nullptr ? institution_of(item, *state) : std::nullopt;
+  if (institution && other_seat) return queue_from_other_seat(std::move(item), *institution);
   if (!institution || !has_room(*institution, item)) return send(item.caller, empty_reply_to(item.query));
   const auto flow = static_cast<u32>(item.caller);
   waiting_.push(std::move(item), static_cast<u32>(link->first), *institution, flow);
@@ -69,6 +77,17 @@ bool ForwardedQueries::has_room(InstitutionId institution, const Item& item) con
   const std::size_t own = callers->cost_of(static_cast<u32>(item.caller));
   if (own == 0) return callers->cost() < 4 * institution_backlog_max;
   return own < caller_backlog_max && callers->cost() < institution_backlog_max;
+}
+
+// By link, and then by institution.
+void ForwardedQueries::queue_from_other_seat(Item item, InstitutionId institution) {
+  const auto link = static_cast<u32>(item.caller >> caller_bits);
+  const auto* links = waiting_.find(other_seats);
+  const auto* own = links != nullptr ? links->find(link) : nullptr;
+  if (own != nullptr &&
+      (own->cost() >= other_backlog_max || own->cost_of(institution) >= other_institution_backlog_max))
+    return send(item.caller, empty_reply_to(item.query));
+  waiting_.push(std::move(item), other_seats, link, institution);
 }
 
 void ForwardedQueries::on_link_down(PeerId door) {
@@ -123,7 +142,8 @@ std::vector<ForwardedQueries::Admitted> ForwardedQueries::take_admitted(const Ex
     const auto institution = institution_of(item, state);
     const auto* walk = std::get_if<WalkAccount>(&item.query);
     if (institution && (walk == nullptr || institution == state.machine().ledger().owner(walk->account))) {
-      admitted.emplace_back(item.caller, item.query, *institution);
+      admitted.emplace_back(item.caller, item.query,
+                            item.other_seat ? operators - 1 - *item.other_seat : *institution);
     } else {
       send(item.caller, empty_reply_to(item.query));
     }

@@ -12,6 +12,10 @@ namespace keelhold {
 // one quota of time, which doors, then institutions and then connections divide equally. Doors come first,
 // since a query waits before its signature is checked, and a door can put any institution's name on it.
 //
+// A query that names this seat as its source may come from any door. All of those together have one door's
+// share of the time, and in the archive each seat's count as one more institution. So another seat's doors
+// take nothing from a member by repeating what it has signed.
+//
 // To the archive it looks like the callers' connections.
 class ForwardedQueries final : public CallerLinks {
  public:
@@ -20,8 +24,9 @@ class ForwardedQueries final : public CallerLinks {
   ForwardedQueries(const Cluster& cluster, Runtime& runtime, PeerLinks& links)
       : cluster_(cluster), runtime_(runtime), links_(links) {}
 
-  // `state` is null while the replica has none.
-  void on_query(PeerId door, const ForwardedQuery& query, const Executor* state);
+  // `other_seat` is the door's, unless that is this replica's. `state` is null while the replica has none.
+  void on_query(PeerId door, std::optional<Seat> other_seat, const ForwardedQuery& query,
+                const Executor* state);
   void on_link_down(PeerId door);
 
   // Starts to check signatures, as far as the quota allows.
@@ -39,10 +44,12 @@ class ForwardedQueries final : public CallerLinks {
     PublicKey asker{};
     HistoryQuery query;
     std::size_t cost = 0;  // in microseconds of the quota
+    std::optional<Seat> other_seat;
   };
 
   std::optional<InstitutionId> institution_of(const Item& item, const Executor& state) const;
   bool has_room(InstitutionId institution, const Item& item) const;
+  void queue_from_other_seat(Item item, InstitutionId institution);
   void check_signatures(std::vector<Item> items);
 
   const Cluster& cluster_;

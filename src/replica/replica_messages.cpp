@@ -1,6 +1,7 @@
 // Hands each message to the part that it concerns.
 
 #include "base/overloaded.hpp"
+#include "protocol/query_source.hpp"
 #include "replica/replica.hpp"
 
 namespace keelhold {
@@ -91,7 +92,10 @@ void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage me
   if (const auto* query = std::get_if<LaneQuery>(ordering)) return on_lane_query(from, writer, *query);
   const auto* link = std::get_if<DoorLinkMessage>(&message);
   if (const auto* query = std::get_if<ForwardedQuery>(link)) {
-    if (writer.terms.seat == identity_.seat()) queries_.on_query(from, *query, state());
+    const u64 number = std::visit([](const auto& kind) { return kind.query; }, query->query);
+    const Seat seat = writer.terms.seat;
+    if (source_in(number).value_or(seat) != identity_.seat()) return;
+    queries_.on_query(from, seat != identity_.seat() ? std::optional(seat) : std::nullopt, *query, state());
   } else if (const auto* fetch = std::get_if<FetchRegistryPage>(link)) {
     if (state_) door_feed_.on_fetch(from, *fetch, *state_);
   } else {

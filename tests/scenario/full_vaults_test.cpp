@@ -59,6 +59,35 @@ TEST_F(FullVaults, DoorsRefuseTransfersOnlyWhileMoreThanFSeatsVaultsAreAway) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(FullVaults, ANewDoorHearsOfItBeforeItOpens) {
+  Plan plan = calm_plan(
+      {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 2000}, .door_hosts = 2});
+  plan.wardens.doors = 1;
+  plan.wardens.unsafe_history_bytes = 2 * 16 * JournalEntry::encoded_bytes;
+  begin(plan);
+  for (const Seat seat : {2, 3}) {
+    for (const auto& host : machines(seat).hosts()) {
+      if (host->role() != Role::vault) continue;
+      stage().add_cut([site = host->site()](Site from, Site to) { return from == site || to == site; });
+    }
+  }
+  member().pay(std::vector(64, Payment{.debit = 0, .credit = 1, .amount = 1}));
+  stage().run_for(3s);
+  const u64 before = report(0).journal_size;
+  // A door that has lost its links has forgotten what they said, as if it were new.
+  for (TransferId id = 1; id <= 5; ++id) {
+    Process& door = door_of(1);
+    stage().network.reset_links([&](const FakeNode& one, const FakeNode& other) {
+      return &one == &door.node() || &other == &door.node();
+    });
+    ASSERT_TRUE(eventually([&] { return !door.door()->report().serving; }));
+    ASSERT_TRUE(eventually([&] { return door.door()->report().serving; }));
+    inject(door, TestCluster::gateway_key(1).public_key(), stage().keys.request(1, {Transfer{id, 1, 0, 1}}));
+    stage().run_for(1130ms);
+  }
+  EXPECT_EQ(report(0).journal_size, before);
+}
+
 TEST_F(FullVaults, ADoorDoesNotTakeOneReplicasWordForIt) {
   begin_with_doors();
   Process& liar = take_over(1);

@@ -111,8 +111,8 @@ std::optional<Result> Scenario::result_of(const Request& request) const {
 }
 
 void Scenario::inject(Process& process, const PublicKey& sender, const Request& request) {
-  process.replica()->on_caller_up(++last_injector_, sender);
-  process.replica()->on_caller_message(last_injector_, Submit{request});
+  process.caller_logic()->on_caller_up(++last_injector_, sender);
+  process.caller_logic()->on_caller_message(last_injector_, Submit{request});
   process.runtime().wake();
 }
 

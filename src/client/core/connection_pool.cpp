@@ -64,6 +64,12 @@ bool ConnectionPool::is_greeted(DoorId id) const {
   return std::ranges::any_of(connections_, [&](const Connection& one) { return one.id == id && one.state; });
 }
 
+Seat ConnectionPool::seat_of(DoorId id) const {
+  const auto found = std::ranges::find(connections_, id, &Connection::id);
+  KEELHOLD_ASSERT(found != connections_.end());
+  return found->seat;
+}
+
 bool ConnectionPool::are_all_open() const {
   const auto is_open = [&](const Route& route) { return find(route.seat, DoorState::open) != nullptr; };
   return std::cmp_greater_equal(std::ranges::count_if(routes_, is_open), wanted_);

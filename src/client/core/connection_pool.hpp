@@ -33,6 +33,8 @@ class ConnectionPool {
   Duration timeout() const { return scores_.timeout(routes_); }
   bool are_all_open() const;
   bool is_greeted(DoorId id) const;
+  // It must be connected.
+  Seat seat_of(DoorId id) const;
   // The replicas' keys, as the primary gives them.
   std::span<const PublicKey> members() const;
   // The doors that stopped serving since the last call. What was sent there must be sent again.

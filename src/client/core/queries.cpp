@@ -1,5 +1,7 @@
 #include "client/core/queries.hpp"
 
+#include "protocol/query_source.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -15,6 +17,7 @@ constexpr u32 tries_out_of_turn = 4;
 constexpr Duration overtaken_retry_gap = 4s;
 // Honest replicas send short pages too.
 constexpr Duration dripping_time_min = 300ms;
+constexpr Duration detour_time = 10min;
 
 }  // namespace
 
@@ -33,30 +36,37 @@ void Queries::amend(u64 number, Query::Question question) {
 }
 
 void Queries::on_reply(DoorId door, u64 number, const FromDoor& reply) {
-  const auto found = asking_.find(number);
+  const auto found = asking_.find(without_source(number));
   if (found == asking_.end()) return;
   Asking& asking = found->second;
+  const std::optional<Seat> source = source_in(number);
+  const bool is_awaited = asking.door == door && asking.source == source;
+  const bool is_visited = pool_.visited_door() == door;
   // A door that was given up on may still be the first with a good answer.
   const Query::Finding finding = asking.query.examine(reply);
   const bool was_stuck = asking.failures >= failures_to_take_turns;
-  if (finding == Query::Finding::answered && asking.visit != 0 && pool_.visited_door() == door)
+  if (finding == Query::Finding::answered && asking.visit != 0 && is_visited) {
+    detour_ = {pool_.seat_of(door), source, runtime_.now() + detour_time};
     pool_.favour_visited();
+  }
   if (finding == Query::Finding::answered || finding == Query::Finding::in_part) {
     if (finding == Query::Finding::in_part) {
-      on_short_page(door, asking);
+      on_short_page(door, is_awaited, asking);
     } else {
       asking_.erase(found);
     }
     if (was_stuck) retry_at_once();
     return;
   }
-  if (asking.door == door) on_failed(asking);
-  if (finding == Query::Finding::lie) pool_.dismiss(door);
+  if (is_awaited) on_failed(asking);
+  // A door cannot check a reply. The lie may be its replica's, and a visit must wait for the other sources.
+  if (finding == Query::Finding::lie && !source && !is_visited) pool_.dismiss(door);
 }
 
-void Queries::on_short_page(DoorId door, Asking& asking) {
+void Queries::on_short_page(DoorId door, bool is_awaited, Asking& asking) {
   // A page that comes out of turn has no say in which door is next.
-  if (asking.door == door) last_to_fail_ = std::exchange(asking.door, std::nullopt);
+  if (is_awaited) last_to_fail_ = std::exchange(asking.door, std::nullopt);
+  if (is_awaited && asking.source) detour_ = {};
   if (!asking.door) asking.next_try = {};
   if (pool_.visited_door() == door) asking.visit = 0;
   asking.failures = asking.silences = 0;
@@ -85,7 +95,11 @@ void Queries::hand_over(DoorId door, u64 visit, Time sent_by) {
   });
   if (oldest == nullptr || oldest->first_sent > sent_by || std::exchange(oldest->visit, visit) == visit)
     return;
-  std::visit([&](const auto& question) { pool_.send(door, question); }, oldest->query.question);
+  send(*oldest, door, std::nullopt);
+  if (std::holds_alternative<Probe>(oldest->query.question)) return;
+  const Seat own = pool_.seat_of(door);
+  for (std::size_t step = 1; step <= cluster_.f(); ++step)
+    send(*oldest, door, static_cast<Seat>((own + step) % cluster_.seats()));
 }
 
 void Queries::on_lost(DoorId door) {
@@ -95,6 +109,7 @@ void Queries::on_lost(DoorId door) {
 }
 
 void Queries::on_failed(Asking& asking) {
+  if (asking.source) detour_ = {};
   last_to_fail_ = std::exchange(asking.door, std::nullopt);
   const Duration pause = jittered(runtime_, doubled(first_pause, asking.failures, longest_pause));
   asking.next_try = runtime_.now() + pause;
@@ -140,7 +155,20 @@ void Queries::send(Asking& asking) {
   const Duration timeout = std::min(pool_.timeout(), longest_first_timeout);
   const auto rounds = static_cast<u32>(asking.silences / pool_.routes().size());
   asking.next_try = runtime_.now() + doubled(timeout, rounds, longest_timeout);
-  std::visit([&](const auto& question) { pool_.send(*asking.door, question); }, asking.query.question);
+  const bool takes_detour = runtime_.now() < detour_.until &&
+                            pool_.seat_of(*asking.door) == detour_.of_door &&
+                            !std::holds_alternative<Probe>(asking.query.question);
+  asking.source = takes_detour ? detour_.source : std::nullopt;
+  send(asking, *asking.door, asking.source);
+}
+
+void Queries::send(const Asking& asking, DoorId door, std::optional<Seat> source) {
+  std::visit(
+      [&](auto question) {
+        question.query = with_source(question.query, source);
+        pool_.send(door, question);
+      },
+      asking.query.question);
 }
 
 bool Queries::tend(Asking& asking) {

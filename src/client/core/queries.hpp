@@ -23,7 +23,8 @@ struct Query {
 // Puts each query to one door after another until one answers it well.
 class Queries {
  public:
-  Queries(Runtime& runtime, ConnectionPool& pool) : runtime_(runtime), pool_(pool) {}
+  Queries(const Cluster& cluster, Runtime& runtime, ConnectionPool& pool)
+      : cluster_(cluster), runtime_(runtime), pool_(pool) {}
 
   u64 ask(Query query);
   void amend(u64 number, Query::Question question);
@@ -34,6 +35,7 @@ class Queries {
   // Of the oldest query that is being tried; `never` if there is none.
   Time first_sent();
   // Gives a visited door the oldest query, if that was first sent by then. The others try it in their turn.
+  // The door's own replica may be faulty, so those of f more seats are asked through it as well.
   void hand_over(DoorId door, u64 visit, Time sent_by);
 
  private:
@@ -41,6 +43,7 @@ class Queries {
     Query query;
     Time asked;
     std::optional<DoorId> door;  // while an answer is due from it
+    std::optional<Seat> source;  // of that try, unless it is the door's own replica
     Time next_try;
     u32 failures = 0;
     u32 silences = 0;  // among those
@@ -49,23 +52,33 @@ class Queries {
     u64 visit = 0;  // the last whose door was given it
   };
 
+  // Another seat's replica, which answered through a visited door. It is asked there until it fails once.
+  struct Detour {
+    Seat of_door = 0;
+    std::optional<Seat> source;
+    Time until;
+  };
+
   // Sends it if it is due. False if nobody wants it any more.
   bool tend(Asking& asking);
   void overtake(u64 first_in_line, WakeTime& wake);
   void retry_overtaken(u64 first_in_line, WakeTime& wake);
   void for_each_tried(const std::function<void(Asking&)>& act);
-  void on_short_page(DoorId door, Asking& asking);
+  void on_short_page(DoorId door, bool is_awaited, Asking& asking);
   DoorId next_door() const;
   void send(Asking& asking);
+  void send(const Asking& asking, DoorId door, std::optional<Seat> source);
   void on_failed(Asking& asking);
   void expire(Asking& asking);
   void retry_at_once();
 
+  const Cluster& cluster_;
   Runtime& runtime_;
   ConnectionPool& pool_;
   u64 last_number_ = 0;
   std::map<u64, Asking> asking_;
   std::optional<DoorId> last_to_fail_;
+  Detour detour_;
   Time last_turn_;
   Time next_retry_;  // of a query that has used its tries out of turn
   u64 visit_ = 0;

@@ -26,6 +26,8 @@ constexpr u32 comparisons_per_rotation = 32;
 // Keeping the extra doors through a slowdown costs one dial in this time. In an outage they are free.
 constexpr Duration extras_period = 5s;
 constexpr Duration outage_min = 2s;
+// An overload has payments refused too, but not for this long after they are overdue.
+constexpr Duration lasting_refusal = 4s;
 
 bool is_payment(const ToDoor& submit) {
   const auto* request = std::get_if<GatewayRequest>(&std::get<Submit>(submit).request);
@@ -43,7 +45,7 @@ Router::Router(Trust& trust, Runtime& runtime, DoorLinks& links, const SigningKe
       make_canary_(std::move(make_canary)),
       pool_(trust, runtime, links, own_key.public_key()),
       window_(runtime),
-      queries_(runtime, pool_),
+      queries_(trust.cluster(), runtime, pool_),
       search_(runtime, pool_, own_key.public_key()),
       hedge_price_(answers_per_copy * std::max<u32>(trust.cluster().f(), 1)),
       free_hedges_(std::max<u32>(trust.cluster().f(), free_hedges_min)) {}
@@ -112,6 +114,14 @@ bool Router::is_backed_up() const {
   const PendingRequest& oldest = in_flight_.front();
   return runtime_.now() - oldest.last_sent >
          2 * quickest_answer_ + backlog_min + time_per_operation * oldest.operations;
+}
+
+bool Router::are_payments_refused() const {
+  return std::ranges::any_of(requests_, [&](const auto& entry) {
+    const PendingRequest& request = *entry.second;
+    return request.refused_by.count() >= trust_.cluster().weak_quorum() &&
+           runtime_.now() >= request.overdue_at + lasting_refusal;
+  });
 }
 
 std::string_view Router::trouble() const {
@@ -213,14 +223,16 @@ void Router::finish(Requests::iterator request, const Answer& answer) {
   requests_.erase(finished.digest);
   (finished.route ? in_flight_ : waiting_).erase(request);
   if (finished.route) operations_in_flight_ -= finished.operations;
-  if (finished.was_refused && is_payment(finished.submit)) --refused_payments_;
+  if (finished.refused_by.any()) --refused_payments_;
   if (has_passed) {
     passing_.reset();
   } else {
     window_.on_answer();
     last_refusal_.reset();
   }
-  if (trial_.visit == search_.visit() && trial_.request == finished.digest) on_trial_answer();
+  for (Trial* trial : {&trial_, &read_trial_}) {
+    if (trial->visit == search_.visit() && trial->request == finished.digest) on_trial_answer(*trial);
+  }
   finished.done(answer);
 }
 
@@ -228,12 +240,17 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
   // Counted as late, or a door could keep its good score, and with it all the canaries, by refusing them.
   if (is_canary(door, refusal.request)) return end_canary(pool_.timeout());
   const auto found = requests_.find(refusal.request);
-  if (found == requests_.end() || !found->second->route || found->second->route->door != door) return;
+  if (found == requests_.end()) return;
+  // Of a copy too, since the payment's own door may hold it and say nothing.
+  if (refusal.reason != RefusalReason::not_open && is_payment(found->second->submit)) {
+    if (found->second->refused_by.none()) ++refused_payments_;
+    found->second->refused_by.set(pool_.seat_of(door));
+  }
+  if (!found->second->route || found->second->route->door != door) return;
   ++counts_.refusals;
   last_refusal_ = refusal.reason;
   if (refusal.reason == RefusalReason::not_open) return pool_.on_not_open(door);
-  if (!std::exchange(found->second->was_refused, true) && is_payment(found->second->submit))
-    ++refused_payments_;
+  found->second->was_refused = true;
   const Seat seat = found->second->route->seat;
   if (window_.on_refusal(in_flight_.size(), pool_.timeout(), trust_.cluster().weak_quorum()))
     eject(seat, Evidence::ambiguous);
@@ -535,12 +552,28 @@ void Router::search(WakeTime& wake) {
     trial_ = {search_.visit(), oldest->digest, now};
     hand_over(*oldest, *door);
   }
+  if (refused_payments_ > 0) try_oldest_read(*door, wake);
   if (!trial_.is_answered) return;
   for (Requests* requests : {&in_flight_, &waiting_}) {
     for (PendingRequest& request : *requests) {
       if (now >= request.overdue_at) hand_over(request, *door);
     }
   }
+}
+
+// No honest door may answer that payment for hours, so it tells nothing about the visited one.
+void Router::try_oldest_read(DoorId door, WakeTime& wake) {
+  PendingRequest* oldest = nullptr;
+  for (Requests* requests : {&in_flight_, &waiting_}) {
+    for (PendingRequest& request : *requests) {
+      if ((oldest == nullptr || request.overdue_at < oldest->overdue_at) && !is_payment(request.submit))
+        oldest = &request;
+    }
+  }
+  if (oldest == nullptr || oldest->visit == search_.visit()) return;
+  if (runtime_.now() < oldest->overdue_at) return wake.offer(oldest->overdue_at);
+  read_trial_ = {search_.visit(), oldest->digest, runtime_.now()};
+  hand_over(*oldest, door);
 }
 
 void Router::hand_over(PendingRequest& request, DoorId door) {
@@ -550,9 +583,9 @@ void Router::hand_over(PendingRequest& request, DoorId door) {
 }
 
 // If the answer came this soon, it was most likely the visited door's doing, and not the end of a stall.
-void Router::on_trial_answer() {
-  trial_.is_answered = true;
-  if (runtime_.now() - trial_.sent < std::max(hedge_timeout_max, pool_.timeout())) pool_.favour_visited();
+void Router::on_trial_answer(Trial& trial) {
+  trial.is_answered = true;
+  if (runtime_.now() - trial.sent < std::max(hedge_timeout_max, pool_.timeout())) pool_.favour_visited();
 }
 
 Time Router::poll() {

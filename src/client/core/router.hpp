@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <list>
 #include <unordered_map>
 
@@ -7,6 +8,7 @@
 #include "client/core/hedge.hpp"
 #include "client/core/queries.hpp"
 #include "client/core/send_window.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 
@@ -44,6 +46,8 @@ class Router final : public DoorLogic {
   // transfer in it, may pass it. That takes no room in the window, and its answer shortens no pause.
   bool may_pass() const { return refused_payments_ > 0 && !passing_ && !pool_.routes().empty(); }
   void submit_passing(Request request, OnAnswer done);
+  // The doors of f + 1 seats have refused a payment that has now waited for some seconds.
+  bool are_payments_refused() const;
   // The newest attested header that some door will show. Only an ordered request proves that none is newer.
   void fetch_header(std::function<void(const AttestedHeader&)> done);
   // Returns the query's number.
@@ -79,6 +83,7 @@ class Router final : public DoorLogic {
     std::optional<Route> route;  // while in flight
     bool is_stopgap = false;     // it went to an ejected door, for want of a better one
     bool was_refused = false;
+    std::bitset<limits::seats> refused_by;  // of a payment: the seats whose doors did, a copy too
     std::optional<Time> first_sent;
     Time last_sent;
     Duration allowance{};  // what it may take beyond a small request, for itself and those ahead of it
@@ -138,7 +143,8 @@ class Router final : public DoorLogic {
   Duration large_excuse() const;
   void search(WakeTime& wake);
   void hand_over(PendingRequest& request, DoorId door);
-  void on_trial_answer();
+  void try_oldest_read(DoorId door, WakeTime& wake);
+  void on_trial_answer(Trial& trial);
 
   Trust& trust_;
   Runtime& runtime_;
@@ -149,6 +155,7 @@ class Router final : public DoorLogic {
   Queries queries_;
   DoorSearch search_;
   Trial trial_;
+  Trial read_trial_;  // beside a payment that doors refuse
   Requests waiting_;
   Requests in_flight_;  // in the order in which they were sent
   std::size_t operations_in_flight_ = 0;

@@ -7,17 +7,21 @@
 namespace keelhold::fakes {
 namespace {
 
+bool pays(const ToDoor& message) {
+  const auto* submit = std::get_if<Submit>(&message);
+  const auto is_transfer = [](const Operation& one) { return std::holds_alternative<Transfer>(one); };
+  return submit != nullptr &&
+         std::ranges::any_of(std::get<GatewayRequest>(submit->request).order.operations, is_transfer);
+}
+
 class RefusedPayments : public OneGateway {
  protected:
   void refuse_payments() {
     for (Seat seat = 0; seat < service.cluster().seats(); ++seat) {
       service.manners[seat].misread = [this, seat](ToDoor& message) {
-        const auto* submit = std::get_if<Submit>(&message);
-        const auto pays = [](const Operation& one) { return std::holds_alternative<Transfer>(one); };
-        if (submit == nullptr || !is_full ||
-            std::ranges::none_of(std::get<GatewayRequest>(submit->request).order.operations, pays))
-          return;
+        if (!is_full || service.manners[seat].withholds || !pays(message)) return;
         ++refusals;
+        const auto* submit = std::get_if<Submit>(&message);
         service.doors[seat]->tell_all(Refusal{request_digest(submit->request), RefusalReason::busy, 1s});
         message = Probe{};
       };
@@ -37,6 +41,54 @@ TEST_F(RefusedPayments, HoldUpNoRead) {
     run_for(130ms);
   }
   EXPECT_LE(refusals, 8) << "the reads' answers made the payment go out more often";
+}
+
+// The payment stays with the silent door, and is the oldest request for as long as the others refuse it.
+TEST_F(RefusedPayments, HoldUpNoReadBesideASilentDoor) {
+  refuse_payments();
+  service.manners[first_seat()].withholds = true;
+  EXPECT_NE(pay({0, 1, 5}, 5s).fate, Fate::decided);
+  EXPECT_TRUE(read(0, 0, 33s));
+  EXPECT_TRUE(read(0, 0, 500ms)) << "the door that answered did not become the primary";
+}
+
+// By refusing reads, it has left the gateway room for one request, and the payment takes that.
+TEST_F(RefusedPayments, HoldUpNoReadBesideADoorThatHasNarrowedTheWindow) {
+  for (Manners& manners : service.manners) manners.refuses = RefusalReason::busy;
+  EXPECT_FALSE(read(0, 0, 1s));
+  const Payment payment{0, 1, 5};
+  ASSERT_TRUE(gateway()->transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
+  for (Manners& manners : service.manners) manners = {};
+  refuse_payments();
+  // Whichever door gets the payment first falls silent.
+  bool has_chosen = false;
+  for (Manners& manners : service.manners) {
+    manners.misread = [&, refuse = manners.misread](ToDoor& message) {
+      if (pays(message) && !std::exchange(has_chosen, true)) manners.withholds = true;
+      refuse(message);
+    };
+  }
+  run_for(5s);
+  ASSERT_TRUE(has_chosen);
+  EXPECT_TRUE(read(0, 0, 33s));
+}
+
+TEST_F(RefusedPayments, AreReportedUntilTheyAreMade) {
+  refuse_payments();
+  EXPECT_NE(pay({0, 1, 5}, 2s).fate, Fate::decided);
+  EXPECT_FALSE(gateway()->router().are_payments_refused()) << "that may be a short overload";
+  run_for(4s);
+  EXPECT_TRUE(gateway()->router().are_payments_refused());
+  is_full = false;
+  run_for(3s);
+  EXPECT_FALSE(gateway()->router().are_payments_refused());
+}
+
+TEST_F(RefusedPayments, AreNotReportedOnOneSeatsWord) {
+  service.manners[first_seat()].refuses = RefusalReason::busy;
+  service.is_stalled = true;
+  EXPECT_NE(pay({0, 1, 5}, 10s).fate, Fate::decided);
+  EXPECT_FALSE(gateway()->router().are_payments_refused());
 }
 
 TEST_F(RefusedPayments, AreMadeOnceDoorsTakeThemThoughReadsNeverStop) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/query_source.hpp"
 #include "unit/door/lone_door.hpp"
 
 namespace keelhold {
@@ -221,6 +222,33 @@ TEST_F(OpenDoor, LeavesHistoryToItsOwnSeatsReplica) {
   EXPECT_EQ(answers(), 1U);
 }
 
+TEST_F(OpenDoor, AsksAnotherSeatOnlyWhatItsCallerMeansForThatSeat) {
+  const CallerId caller = call(keys.gateway_key(0));
+  const u64 number = with_source(7, 2);
+  ask(caller, FindVerdict{number, 0, 1, 1});
+  ask(caller, FindVerdict{8, 0, 1, 1});
+  EXPECT_EQ((sent_to<DoorLinkMessage, ForwardedQuery>(member(2)).size()), 1U);
+  deliver(member(2), QueryReply{caller, Entries{8}});
+  deliver(member(own_seat), QueryReply{caller, Entries{number}});
+  deliver(member(3), QueryReply{caller, Entries{with_source(7, 3)}});
+  EXPECT_TRUE(told_callers<Entries>().empty());
+  deliver(member(2), QueryReply{caller, Entries{number}});
+  EXPECT_EQ(told_callers<Entries>().size(), 1U);
+  ask(caller, FindVerdict{with_source(9, 200), 0, 1, 1});
+  EXPECT_EQ(told_callers<Entries>().size(), 2U);
+}
+
+// A connection that has 2 MiB waiting is closed, and with it go the answers to its transfers.
+TEST_F(OpenDoor, PassesOnNoMoreHistoryThanWasAskedFor) {
+  const CallerId caller = call(keys.gateway_key(0));
+  const Entries page{7, std::vector(limits::entries_per_query, ProvenEntry{.path = MerklePath(31)})};
+  deliver(member(own_seat), QueryReply{caller, page});
+  EXPECT_TRUE(told_callers<Entries>().empty());
+  ask(caller, WalkAccount{.query = 7, .gateway = 0, .count = 256, .journal_size = 2'000'000'000});
+  for (int count = 0; count < 10; ++count) deliver(member(own_seat), QueryReply{caller, page});
+  EXPECT_EQ(told_callers<Entries>().size(), 1U);
+}
+
 TEST_F(OpenDoor, ThrottlesAnOperatorsKeyThatFloodsItsReplicaWithQueries) {
   pay();
   const CallerId caller = call(keys.operator_key(0));
@@ -229,15 +257,23 @@ TEST_F(OpenDoor, ThrottlesAnOperatorsKeyThatFloodsItsReplicaWithQueries) {
   EXPECT_GT(throttled, 0U);
 }
 
-// Institution 1 has another's public key admitted as its own gateway, and then uses up its quota.
+// Institution 1 has another's public key admitted as its own gateway, and then uses up its quota. A debt is
+// one gateway's, so it takes many of those to leave the claimed one a small part.
 TEST_F(OpenDoor, ThrottlesNoKeyForAMemberThatClaimsIt) {
   const std::vector<SigningKey> victims{keys.warden_key(2), keys.operator_key(0), keys.gateway_key(0)};
   RegistryPage page = first_page();
   for (const SigningKey& key : victims) page.gateways.emplace_back(AdmittedGateway{1, key.public_key()});
+  std::vector<SigningKey> flooders;
+  for (GatewayId gateway = 100; gateway < 250; ++gateway) {
+    flooders.push_back(keys.gateway_key(gateway));
+    page.gateways.emplace_back(AdmittedGateway{1, flooders.back().public_key()});
+  }
   for (Seat seat = 0; seat < seats; ++seat) serve_registry(member(seat), page, Height{1});
   ASSERT_TRUE(door.is_gateway(victims[0].public_key()));
 
-  for (int count = 0; count < 100'000; ++count) call(keys.gateway_key(1));
+  for (int round = 0; round < 20; ++round) {
+    for (const SigningKey& key : flooders) call(key);
+  }
   ASSERT_GT(throttled, 0U);
   for (const SigningKey& key : victims) {
     throttled = 0;
