@@ -208,7 +208,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R5: A lost vault host holds up its shard's rebuilds](r5-a-lost-vault-host-holds-up-rebuilds.md)
 - [R6: A vault that hangs up starves an emptied one](r6-a-vault-that-hangs-up-starves-another.md)
 - [R7: One agent's word, or one flipped bit, ends a warden](r7-one-bad-file-ends-a-warden.md)
-- [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md) (open)
+- [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md)
 - [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
 - [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
 - [R11: A later list of wardens stalls a new warden](r11-a-later-list-stalls-a-new-warden.md)
@@ -231,7 +231,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R28: A second `recover` sticks beside the first one's old disks](r28-a-second-recovery-sticks.md)
 - [R35: A disk that hangs stops a shard's rebuilds](r35-a-hung-disk-stops-a-shard.md)
 - [R36: `recover` steers honest survivors to give up saved transfers, or leaves no way on](r36-honest-survivors-are-steered-to-a-loss.md)
-- [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md) (open)
+- [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md)
 - [R38: `recover` fails if seat 0's warden is among what was lost](r38-recover-needs-the-first-warden.md)
 - [R45: A new copy of a shard that never fills is never given up](r45-a-copy-that-never-fills.md)
 - [R46: A vault host that answers, and can run nothing, stops a shard's rebuilds](r46-a-bad-vault-host-stops-a-shard.md)

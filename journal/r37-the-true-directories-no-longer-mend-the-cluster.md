@@ -8,7 +8,12 @@
 **Cause.** An old warden takes its state from its agents, doubts its marks, and acts. It writes later states, so that the true directory is old when it returns. And it resumes its whole replica with a mark that
 cannot be reached, so that the replica records for good that it has lost votes.
 
-**Open.** No fix has been built. Such a warden could write no later state, and resume nothing, until the other seats commit or its replica reports that it still votes. That touches what safety rests on, so it goes into the model first.
-R8's fix stays meanwhile: without it one old or lost warden stops until the operators replace it, while this needs more than f at once.
+**Fix.** The agents now keep the warden's marks, as they keep its state: see [R8](r8-an-old-warden-never-catches-up.md#the-marks). A warden on an old directory gets the true marks from them, so its whole replica votes.
+The cluster serves on the old directories, and again on the true ones.
 
-**Tests.** `test_the_true_directories_of_two_wardens_mend_the_cluster`, which is expected to fail.
+We had planned that such a warden would write no later state and resume nothing until the other seats commit. That would have made the true directories work, and left the cluster stopped without them.
+It is kept only for a warden whose agents have lost their marks too, which resumes nothing until then. That warden still writes states, so its true directory would not help.
+
+**Tests.** `test_the_true_directories_of_two_wardens_mend_the_cluster`, and the scenario `OldWardens.TwoServeOnOldDirectoriesAndThenOnTheTrueOnes`.
+
+**Cost.** See R8.

@@ -7,7 +7,7 @@
 **Cause.** Agents kept only a digest of the warden's state. That shows a state to be old, and gives nothing to catch up from.
 
 **Fix.** Agents keep the whole state beside its signed digest. A warden that is shown a later state of its own asks for it, and treats it as if it had found it on its disk: it acts on it only once a majority
-of agents hold that very state. So safety does not rest on which agent it asks. Its marks do not come back: see below.
+of agents hold that very state. So safety does not rest on which agent it asks. Its marks come from the agents too.
 A warden that is shown a later state when it has already begun to act ends, and catches up at its next start.
 
 [The model](../spec/README.md#a-warden-whose-state-is-old-or-lost) came first, and refutes these simpler designs.
@@ -22,11 +22,8 @@ Rebuilding the state from the roster will not do either: that forgets leases and
 
 **What went wrong.** The first version counted the marks as lost, so that no replica which it resumed could vote. In 2 of 97 seeds more than f seats then had no vote, and the cluster stopped for good with every log
 intact. Before, putting the wardens' true disks back would have mended that. The second took the marks from the state, and lost confirmed transfers ([W51](w51-a-warden-erases-its-marks.md), [W52](w52-lost-marks-are-taken-from-the-state.md)).
-So the marks count as lost again, but are regained from a replica that is still voting.
-
-**Open.** If more than f wardens come back old or lost, and their replicas have stopped too, the wardens catch up but those replicas never vote again. The cluster stops with `votes_lost`, and only `recover` helps.
-Such a warden cannot tell a whole disk from one that was rolled back after the last mark that its agents hold. Peers cannot either, since the only other seat that saw the vote may be down or hostile.
-Giving the marks to the agents every second would narrow that gap without closing it, and was not built. `OldWardens.AllCatchUpFromLostDisksAfterEveryLeaseHasEnded` is expected to fail.
+The third counted the marks as lost again, unless a replica was still voting. A power cut with more than f such wardens then stopped the cluster, and their true disks no longer helped ([R37](r37-the-true-directories-no-longer-mend-the-cluster.md)).
+The fourth is [below](#the-marks).
 
 **Tests.** `test_a_warden_with_an_old_disk_never_catches_up.py`, the scenarios `OldWardens.*` and `BadDisks.AWardenWithAnOldState*`, and `StateStores.*` in `unit_warden`. In the simulator, wardens now go on from old and empty disks.
 
@@ -39,3 +36,27 @@ One agent's old state that did not fit the configuration halted the warden, whic
 These cases still fail closed, each with an alarm or a message:
 - Two rollbacks in the midst of saves can leave rival states, of which none can get a majority while a host is down. With three rivals, the warden may have to be replaced.
 - A state above 4 MiB is recorded without its contents, and so is one that outgrows the agent's file on a full disk.
+
+## The marks
+The warden now sends its marks, signed, to all its agents whenever it writes them to its own file, which is about once a second. It keeps the highest that any agent shows. A saved state means that a majority has reported,
+so losing the warden's disk loses no mark that a majority held. W52's copy was 10 s old, and this one is as new as the file. It also finds out an old `marks` file beside the latest state, which used to be a limit.
+
+A mark is kept by bay, and gives way only to a higher one or to a later disk's. So no mark is ever forgotten on the word of a state ([W51](w51-a-warden-erases-its-marks.md)), and none is regained from a running replica. Both rules are gone.
+
+The model came first, and refutes these simpler designs.
+
+| Design | Counterexample |
+|---|---|
+| Agents keep the last marks that they were sent | Earlier marks arrive late, and replace the later ones |
+| Believe any one agent that has marks | The two that had the latest have lost them |
+| Send marks to every agent from the start | A warden on an old directory gives its old marks to agents that have lost theirs, and then believes them |
+
+Saving the whole state every second was rejected on paper. No state is written while most agents are away, so the replica's own host would not get the marks of that time.
+
+**What no fix can do.** Suppose that a warden is cut off from most of its agents while its replica votes on. Then its disk is lost, and every host that it could reach is rolled back to that moment, with the replica's disk.
+All that is left is the same as after a power cut at that moment, when the replica must vote again. So it votes, and counts among the f, as it does when its warden was down for that time. The third version refused both.
+
+**Tests.** `OldWardens.AllCatchUpFromLostDisksAfterEveryLeaseHasEnded`, `OldWardens.WaitForTheHostsThatHaveTheirMarks`, `RecentMarks.*`, `LostMarks.*`, and `Agents.SaveOnlyMarks*` in `unit_host`. The simulator no longer excuses any stall after wardens were rolled back.
+
+**Cost.** While a replica votes, its warden signs once a second, and each agent of the seat writes two sectors with two syncs. The effect on latency was not measured.
+`marks` and the agents' messages have a new format, and each host has a new file, `warden-marks`. A seat has at most 128 replica bays.

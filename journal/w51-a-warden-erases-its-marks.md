@@ -7,7 +7,8 @@
 **Cause.** The warden forgot the mark of every disk that its state lacked, even if no agent had witnessed that state. A state from before the last rebuild lacks the present disk.
 
 **Fix.** Marks are forgotten only on the word of a saved state. The rule of [W52](w52-lost-marks-are-taken-from-the-state.md) covers a warden that goes on to take a later state.
+Since [marks are kept by bay](r8-an-old-warden-never-catches-up.md#the-marks), none is forgotten at all.
 
-**Tests.** `RecentMarks.Outlive*` and `RecentMarks.AreNotErased*`. In [the model](../spec/README.md#a-warden-whose-state-is-old-or-lost), `BREAK_forgetting_marks`.
+**Tests.** `RecentMarks.Outlive*` and `RecentMarks.AreNotErased*`.
 
 **Cost.** None.

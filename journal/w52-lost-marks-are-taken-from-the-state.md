@@ -17,3 +17,5 @@ A `marks` file that looks intact beside an old or lost state is doubted too, sin
 In the simulator, 5 of the 27 runs with a stolen warden in seeds 1 to 600 end so. It counts them, and checks their answers against the journal, if a door still gives that. Its excuse for the stall is wider than R8: it also covers a seat
 that awaits a new warden's replica, and it hid a planted bug that keeps marks from being regained.
 `marks` has a new format.
+
+**Since then** [the agents keep the marks](r8-an-old-warden-never-catches-up.md#the-marks) as promptly as the file does. The doubt ends when most of them have shown theirs, so the stall and its excuse are gone, and no mark is regained from a replica.

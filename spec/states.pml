@@ -2,8 +2,8 @@
  * number of times, and it takes a state from its agents. A record that was once sent may arrive at any later time. A host
  * is added to the pool of three, and a disk that is old or lost may have the configuration from before that.
  *
- * With MARKS, the seat's replica also votes, and the warden saves its mark in a second file. Either file may be lost or
- * old. The first state has one replica disk, and the later ones have its successor.
+ * With MARKS, the seat's replica also votes. The warden saves its mark in a second file, and gives it to the agents. Either
+ * file may be lost or old. With FORGETFUL, agents lose their marks too.
  *
  * Set STATES, the most that are written. */
 
@@ -29,15 +29,24 @@ byte pool;
 byte holders; /* a bit for each agent that has reported that state */
 bit has_written;
 
-/* Marks have a bit for each replica disk, which is set if a copy of that disk from before its vote is unfit. */
+/* A mark is set if a copy of the replica's disk from before its vote is unfit. */
 byte marks;
 bit doubt;
 byte file;
 bit file_doubt;
+bit is_sure;      /* it has acted since it started */
+byte shown;       /* a bit for each agent that has shown it marks, until then */
+byte kept[FEW];   /* by each agent */
+byte keepers;     /* a bit for each agent that has any */
 byte covered;     /* by a mark that was once saved */
 bit file_is_old;  /* and the warden has not yet made up for it */
 
-#define DISK(state) (state == 0 -> 0 : (states[state].generation == 1 -> 1 : 2))
+#define HELD_BY_MOST (kept[0] & kept[1] | kept[0] & kept[2] | kept[1] & kept[2])
+#ifndef FORGETFUL
+#define IS_SAVED (marks & HELD_BY_MOST)
+#else
+#define IS_SAVED (file & HELD_BY_MOST)
+#endif
 
 #define GENERATION(a) states[record[a]].generation
 #define BITS(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1))
@@ -75,12 +84,35 @@ bit file_is_old;  /* and the warden has not yet made up for it */
 #define FITS(state) (states[state].hosts <= pool)
 #endif
 
-/* Marks are forgotten only on the word of a witnessed state. */
-#ifndef BREAK_forgetting_marks
-#define KEPT_MARKS marks
+/* The doubt ends once a majority of the agents have shown marks. */
+#ifndef BREAK_marks_of_a_majority
+#define MOST_HAVE_SHOWN IS_MAJORITY(shown, FEW)
 #else
-#define KEPT_MARKS (marks & DISK(own))
+#define MOST_HAVE_SHOWN shown
 #endif
+
+/* An agent takes no marks that are lower than those that it has. */
+#ifndef BREAK_lowering_marks
+#define COVERS(new, old) ((old & ~new) == 0)
+#else
+#define COVERS(new, old) 1
+#endif
+
+/* An agent that has shown no marks is given some only by a warden that is sure of its own. */
+#ifndef BREAK_first_marks
+#define MAY_GIVE(a) (is_sure || shown >> a & 1)
+#else
+#define MAY_GIVE(a) 1
+#endif
+
+/* The accepted limit: a mark that only the warden's file had is lost with that file. Nothing that is left differs from a
+ * run in which the replica never cast that vote, so a warden that resumes whole disks must resume this one too. */
+inline lose_file() {
+#ifdef BREAK_limit_of_one_file
+  covered = covered | file;
+#endif
+  file = 0
+}
 
 /* A warden that takes a state from an agent doubts its marks, and saves that doubt before the state. */
 inline doubt_marks() {
@@ -95,11 +127,15 @@ inline doubt_marks() {
 }
 
 inline start(state, hosts) {
-#ifdef MARKS
-  /* An old file of marks beside a later state is an accepted limit. */
+#ifdef FORGETFUL
+  /* An old file of marks beside a later state, when agents have lost theirs too, is an accepted limit. */
   covered = (file_is_old && !file_doubt && state != own -> 0 : covered);
+#endif
+#ifdef MARKS
   marks = file | states[state].marks;
   doubt = file_doubt;
+  is_sure = 0;
+  shown = 0;
 #endif
   own = state;
   pool = hosts;
@@ -121,10 +157,12 @@ active proctype warden() {
        IS_WITNESSED ->
        assert((states[last_saved].line & ~states[own].line) == 0); /* NOTHING_SAVED_IS_FORGOTTEN */
 #ifdef MARKS
-       marks = (doubt -> DISK(own) : marks & DISK(own));
+       marks = (doubt && !MOST_HAVE_SHOWN -> 1 : marks);
        file_is_old = file_is_old && !doubt;
        doubt = 0;
-       assert((covered & DISK(own) & ~marks) == 0); /* NO_SAVED_MARK_IS_FORGOTTEN */
+       is_sure = 1;
+       shown = 0;
+       assert(((covered | file) & ~marks) == 0); /* NO_SAVED_MARK_IS_FORGOTTEN */
 #endif
        last_saved = own
      }
@@ -144,11 +182,11 @@ active proctype warden() {
 #ifndef MARKS
   :: d_step { start(0, AGENTS) }
 #else
-  :: d_step { own && own == last_saved -> marks = marks | DISK(own) } /* The replica votes. */
-  :: d_step { marks = KEPT_MARKS; file = marks; file_doubt = doubt; covered = covered | marks }
-  :: d_step { file = 0; file_doubt = 1; start(own, FEW) } /* The file is lost. */
+  :: d_step { last_saved -> marks = 1 } /* The replica votes. */
+  :: d_step { file = marks; file_doubt = doubt; covered = covered | IS_SAVED }
+  :: d_step { lose_file(); file_doubt = 1; start(own, FEW) } /* The file is lost. */
   :: d_step { /* Both files come back from before the first vote. */
-       last_saved > 1 -> file = 0; file_doubt = 0; file_is_old = 1; own = 1; start(1, FEW)
+       last_saved > 1 -> lose_file(); file_doubt = 0; file_is_old = 1; own = 1; start(1, FEW)
      }
 #endif
   od
@@ -157,7 +195,26 @@ active proctype warden() {
 active [AGENTS] proctype agent() {
 #define SELF (_pid - 1)
   do
-  :: d_step { SELF < pool && own && record[SELF] == own -> holders = holders | 1 << SELF }
+  :: d_step { /* It reports. */
+       SELF < pool ->
+#ifdef MARKS
+       marks = marks | kept[SELF];
+       shown = (is_sure -> 0 : shown | keepers & 1 << SELF);
+#endif
+       holders = holders | (own && record[SELF] == own) << SELF
+     }
+#ifdef MARKS
+  :: d_step { /* It is given the marks. */
+       SELF < pool && MAY_GIVE(SELF) && COVERS(marks, kept[SELF]) ->
+       kept[SELF] = marks;
+       keepers = keepers | 1 << SELF;
+       covered = covered | IS_SAVED
+     }
+  :: d_step { SELF < pool && COVERS(0, kept[SELF]) -> kept[SELF] = 0 } /* The earliest marks arrive late. */
+#endif
+#ifdef FORGETFUL
+  :: d_step { SELF < pool -> kept[SELF] = 0; keepers = keepers & ~(1 << SELF) }
+#endif
   :: d_step { /* The warden takes its state. Whichever it prefers, safety must not rest on that. */
        SELF < pool && record[SELF] && !has_written && FITS(record[SELF]) ->
        own = record[SELF];

@@ -40,14 +40,15 @@ constexpr FrameLimits warden_limits{.frame_bytes = WardenRecord::contents_bytes_
 class Host final : public Machine {
  public:
   Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master,
-       Files& home_files, WardenRecord record, const Sandbox& sandbox, const Watchdog& watchdog,
-       LogicLoop& loop)
+       Files& home_files, WardenRecord record, MarksRecord marks, const Sandbox& sandbox,
+       const Watchdog& watchdog, LogicLoop& loop)
       : config_(config),
         destinations_(allowed_destinations(cluster.genesis(), config)),
         master_(std::move(master)),
         home_files_(home_files),
         cluster_id_(cluster.id()),
         record_(std::move(record)),
+        marks_(std::move(marks)),
         loop_(loop),
         home_(home),
         disks_(home),
@@ -203,6 +204,17 @@ class Host final : public Machine {
         });
   }
 
+  MarksRecord saved_marks() override { return marks_; }
+
+  void save_marks(const MarksRecord& marks) override {
+    loop_.run(
+        Queue::log, [this, marks] { return save_warden_marks(home_files_, cluster_id_, marks); },
+        [this, marks](const Expected<>& saved) {
+          if (saved) marks_ = marks;
+          agent_.on_marks_saved(saved);
+        });
+  }
+
   void report_to_warden(const AgentReport& report) override {
     // Such a host is of no more use than one that is down, and the warden knows how to do without those.
     const bool disk_hangs = DiskCall::hangs();
@@ -334,6 +346,7 @@ class Host final : public Machine {
   const Digest cluster_id_;
   bool disk_hung_ = false;
   WardenRecord record_;
+  MarksRecord marks_;
   LogicLoop& loop_;
   const std::filesystem::path home_;
   const HostDisks disks_;
@@ -375,6 +388,9 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(record);
   // Another seat's may be far ahead, and would keep this host from witnessing anything.
   if (record->seat != config->seat) *record = {};
+  auto marks = load_warden_marks(**files, cluster->id());
+  KEELHOLD_TRY(marks);
+  if (marks->seat != config->seat) *marks = {};
 
   // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -388,7 +404,7 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   const Watch watchdog_ending(loop, watchdog->process().descriptor(),
                               [&] { loop.halt(failure("the watchdog has ended").value()); });
   Handshaker handshaker;
-  Host host(*config, home, *cluster, std::move(*master), **files, *record, sandbox, *watchdog, loop);
+  Host host(*config, home, *cluster, std::move(*master), **files, *record, *marks, sandbox, *watchdog, loop);
   const Expected<std::unique_ptr<Listener>> listener =
       Listener::open(loop, handshaker, config->listen, {.key = *key, .callee = HolderOf{key->public_key()}},
                      [&](Session session) {

@@ -65,11 +65,7 @@ void Pool::on_report(HostId host, AgentReport report) {
     const BayReport* said = replica.disk.leased ? bay(replica.disk.place) : nullptr;
     if (said != nullptr && said->process) allow_for_slow_start(replica.disk, *said->process);
     if (said == nullptr || !said->process || !said->process->replica) continue;
-    marks_.note(replica.disk.incarnation, said->process->replica->disk.mark);
-    const auto& grant = replica.disk.grant;
-    if (grant && said->process->key == grant->lease.terms.key &&
-        said->process->replica->phase == ReplicaPhase::voting)
-      marks_.regain(replica.disk.incarnation, said->process->replica->disk.mark);
+    marks_.note(replica.disk, said->process->replica->disk.mark);
   }
 }
 
@@ -272,7 +268,7 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
                               .starts = now,
                               .expires = record_lease(disk, role, schedule_, now),
                               .wardens = state_.wardens});
-  if (role == Role::replica) duties.mark = marks_.of(disk.incarnation);
+  if (role == Role::replica) duties.mark = marks_.of(disk);
   if (role == Role::replica) duties.unsafe_history_bytes = settings_.unsafe_history_bytes;
   disk.grant = duties;
   disk.pid = report->process->pid;

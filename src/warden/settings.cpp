@@ -25,6 +25,10 @@ Expected<> check_pool(const WardenSettings& settings) {
     return failure("seat {} needs at least {} replica hosts, so that a successor always finds a fresh one",
                    settings.seat, fewest_replica_hosts);
   }
+  std::size_t replica_bays = 0;
+  for (const HostId host : hosts_of(settings, Role::replica)) replica_bays += settings.hosts[host].bays;
+  if (replica_bays > MarksRecord::bays_max)
+    return failure("a seat has at most {} replica bays", MarksRecord::bays_max);
   if (hosts_of(settings, Role::vault).size() == 1) {
     return failure("seat {} needs a second vault host to rebuild its shards on", settings.seat);
   }

@@ -143,6 +143,11 @@ bool StateStore::has_majority(const std::function<bool(const Witness&)>& holds) 
   return true;
 }
 
+bool StateStore::is_majority(const std::function<bool(HostId)>& applies) const {
+  return has_majority(
+      [&](const Witness& one) { return applies(static_cast<HostId>(&one - witnesses_.data())); });
+}
+
 void StateStore::poll(const std::function<void()>& before_writing) {
   if (is_writing_ || obstacle_) return;
   if (adopted_) return put_on_disk(*std::exchange(adopted_, std::nullopt));

@@ -48,6 +48,9 @@ class StateStore {
   // Why the warden cannot go on in this run, if it cannot.
   const std::optional<Error>& obstacle() const { return obstacle_; }
 
+  // Whether the hosts of which `applies` is true would be enough to witness the state.
+  bool is_majority(const std::function<bool(HostId)>& applies) const;
+
   void add_alarms(std::vector<Alarm>& alarms) const;
 
  private:

@@ -19,6 +19,8 @@ constexpr Duration submit_beat = 250ms;
 // A longer gap between polls means that the warden itself stood still.
 constexpr Duration own_pause = 1s;
 constexpr Duration cluster_silence_limit = 5s;
+// For the agents to start, before an alarm is raised.
+constexpr Duration marks_patience = 5s;
 // One wrong clock cannot have put a confirmed time further than this ahead of a right clock.
 constexpr Duration future_margin = ClockCheck::error_max + limits::clock_skew;
 
@@ -88,6 +90,7 @@ struct Warden::Parts {
 
   Time unconfirmed_until = runtime.now();  // when the clock was last seen not to be confirmed
   Time last_poll = runtime.now();
+  Time sure_of_marks_at = runtime.now();  // when they were last seen not to be in doubt
   Time next_submit{};
   bool owes_rebuild = false;  // an operator has asked for one since this warden started
 
@@ -99,6 +102,7 @@ struct Warden::Parts {
       links,    watch.verifier(),
       state,    [this](const WardenState& saved, Time since) {
         clocks.on_saved(saved.wardens, since); }};
+  MarkCopies mark_copies{cluster, settings, key, runtime, links, marks};
   Pool pool{cluster, settings, key, runtime, clocks, state, marks};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
@@ -133,6 +137,29 @@ struct Warden::Parts {
     if (newest != state.wardens && warden_of(cluster, newest.list, settings.seat).key == key.public_key() &&
         newest.list.covers(state.wardens.list))
       state.wardens = newest;
+  }
+
+  // For when the state is saved.
+  void settle_marks() {
+    if (marks.is_in_doubt()) {
+      if (store.is_majority([this](HostId host) { return mark_copies.has_shown(host); })) {
+        marks.end_doubt();
+      } else if (watch.others_can_commit()) {
+        // Otherwise it waits, since a host that has the marks may return, and the cluster may need this vote.
+        marks.give_up(state);
+        replicas.begin_rebuild("its marks are lost");
+      } else {
+        return;
+      }
+    }
+    mark_copies.on_sure();
+  }
+
+  void add_alarms_about_marks(std::vector<Alarm>& alarms) const {
+    if (!marks.is_in_doubt() || !store.saved() || runtime.now() < sure_of_marks_at + marks_patience) return;
+    alarms.push_back({"state_unwitnessed",
+                      "the warden's marks are old or lost, and it does nothing until most of its agents have "
+                      "shown it theirs, or the other seats commit"});
   }
 
   void add_alarms_about_wardens(std::vector<Alarm>& alarms) const {
@@ -235,8 +262,9 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   const auto repaired = state->generation > 0 ? repair_state(files) : false;
   KEELHOLD_TRY(repaired);
   if (*repaired) runtime.warn("one copy of the warden's state was damaged, and is repaired from the other");
-  auto marks = Marks::load(runtime, files, *state);
+  auto marks = Marks::load(runtime, files);
   KEELHOLD_TRY(marks);
+  marks->copy_from(*state);
   // The last warden may have died between naming this state and making that name durable.
   KEELHOLD_TRY(files.sync_names());
   std::unique_ptr<Parts> parts(new Parts{cluster, std::move(settings), key, runtime, files, links,
@@ -253,8 +281,10 @@ Warden::~Warden() = default;
 void Warden::on_agent_report(HostId host, AgentReport report) {
   if (parts_->store.on_report(host, report.record)) {
     parts_->marks.doubt();
+    parts_->marks.copy_from(parts_->state);
     if (parts_->owes_rebuild) rebuild_now();
   }
+  parts_->mark_copies.on_report(host, report.marks);
   report.record = {};
   parts_->pool.on_report(host, std::move(report));
 }
@@ -323,9 +353,11 @@ Time Warden::poll() {
   parts.pass_on_newest_wardens();
   const bool is_clock_confirmed = parts.clocks.confirms(now);
   if (!is_clock_confirmed) parts.unconfirmed_until = now;
+  const bool was_in_doubt = parts.marks.is_in_doubt();
   const bool is_state_saved = is_saved();
-  if (is_state_saved) parts.marks.settle(parts.state);
-  if (is_clock_confirmed && is_state_saved) {
+  if (is_state_saved) parts.settle_marks();
+  if (!was_in_doubt) parts.sure_of_marks_at = now;
+  if (is_clock_confirmed && is_state_saved && !was_in_doubt) {
     parts.act();
     parts.notice_future_times(parts.runtime.now());
     if (!parts.state.announced && parts.clocks.is_announced(now)) parts.state.announced = now;
@@ -338,7 +370,8 @@ Time Warden::poll() {
   }
   parts.doors.observe();
   if (!parts.marks.has_unsaved_doubt()) parts.store.poll([&] { parts.marks.copy_to(parts.state); });
-  parts.marks.poll();
+  // The agents get a mark no later than the file does.
+  parts.mark_copies.poll(parts.state.term, parts.marks.poll());
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;
   return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), wake);
@@ -372,6 +405,7 @@ WardenStatus Warden::status() const {
     status.alarms.push_back({"cluster_silent", "fewer than f+1 seats show an attested header"});
   }
   parts.store.add_alarms(status.alarms);
+  parts.add_alarms_about_marks(status.alarms);
   parts.clocks.describe(status);
   parts.add_alarms_about_future_times(status.alarms);
   parts.replicas.describe(status);

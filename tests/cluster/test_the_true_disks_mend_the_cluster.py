@@ -4,16 +4,10 @@ import shutil
 import subprocess
 import time
 
-import pytest
-
 from harness import KEELHOLD, paused
 from harness.processes import families
 
 SWAPPED = (0, 1)
-
-
-class StaysSilent(Exception):
-    pass
 
 
 def restore(copy, directory):
@@ -21,7 +15,6 @@ def restore(copy, directory):
     shutil.copytree(copy, directory)
 
 
-@pytest.mark.xfail(strict=True, raises=StaysSilent, reason="R37: an old warden makes its whole replica unfit for good")
 def test_the_true_directories_of_two_wardens_mend_the_cluster(cluster):
     homes = [cluster.dir / "wardens" / f"seat{seat}" for seat in range(4)]
     cluster.transfer(4, 5, 1)
@@ -59,5 +52,4 @@ def test_the_true_directories_of_two_wardens_mend_the_cluster(cluster):
     serves(15)
     for seat in SWAPPED:
         restore(cluster.home / f"true{seat}", homes[seat])
-    if not serves(30):
-        raise StaysSilent
+    assert serves(30), "the true directories are back, and the cluster stays silent"

@@ -94,7 +94,10 @@ TEST_F(InterruptedFirstStarts, VotesOfTheFirstSecondAreKept) {
   begin();
   for (Seat seat = 0; seat < 4; ++seat) machines(seat).stop_warden();
   ASSERT_TRUE(settles());
-  for (Seat seat = 0; seat < 4; ++seat) ASSERT_TRUE(Marks::format(machines(seat).warden_disk()));
+  for (Seat seat = 0; seat < 4; ++seat) {
+    ASSERT_TRUE(Marks::format(machines(seat).warden_disk()));
+    for (const auto& host : machines(seat).hosts()) host->marks() = {};
+  }
   restart({0, 1, 2, 3});
   EXPECT_TRUE(settles());
 }

@@ -197,14 +197,57 @@ TEST_F(OldWardens, AllCatchUpFromLostDisksAfterEveryLeaseHasEnded) {
   stage().run_for(2 * lease());
   for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
   pay();
-  {
-    const KnownBug known("R8");
-    EXPECT_TRUE(eventually([&] { return member().is_answered(never); }));
-  }
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); }));
   for (Seat seat = 0; seat < 4; ++seat)
     EXPECT_GT(machines(seat).warden()->status().resumes, 0U) << "it has caught up";
-  // No door serves meanwhile, so only an answer can be checked.
-  if (member().is_answered(never)) EXPECT_TRUE(settles());
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(OldWardens, TwoServeOnOldDirectoriesAndThenOnTheTrueOnes) {
+  begin();
+  std::array<MemoryFiles, 2> old;
+  std::array<MemoryFiles, 2> latest;
+  for (const Seat seat : {0, 1}) old[seat].copy_from(machines(seat).warden_disk());
+  stage().run_for(12s);
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  for (const Seat seat : {0, 1}) latest[seat].copy_from(machines(seat).warden_disk());
+  for (auto* disks : {&old, &latest}) {
+    for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+    for (const Seat seat : {0, 1}) machines(seat).warden_disk().copy_from((*disks)[seat]);
+    for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+    ASSERT_TRUE(settles());
+  }
+}
+
+// In each seat the hosts that have lost their marks come up first, and are a majority with one that has not.
+TEST_F(OldWardens, WaitForTheHostsThatHaveTheirMarks) {
+  begin();
+  ASSERT_TRUE(settles());
+  for (Seat seat = 0; seat < 4; ++seat) {
+    machines(seat).cut_power();
+    machines(seat).warden_disk().wipe();
+    const auto& hosts = machines(seat).hosts();
+    hosts[1]->marks() = hosts[2]->marks() = {};
+    for (const HostId host : {0, 1, 2}) hosts[host]->boot();
+    machines(seat).boot_warden();
+  }
+  stage().run_for(20s);
+  EXPECT_TRUE(has_alarm(0, "state_unwitnessed"));
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(OldWardens, BelieveNoMarkThatAnAgentHasMadeUp) {
+  begin();
+  ASSERT_TRUE(settles());
+  stage().run_for(2s);
+  for (Seat seat = 0; seat < 4; ++seat) {
+    machines(seat).cut_power();
+    machines(seat).hosts()[1]->marks().marks.at(0).mark.file += 100;
+    machines(seat).boot();
+  }
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(OldWardens, OneCatchesUpFromALostDiskAfterEveryLeaseHasEnded) {
@@ -244,6 +287,7 @@ class RecentMarks : public OldWardens {
     ASSERT_NO_FATAL_FAILURE(rebuild_fully(1));
     stage().run_for(10s);
     a_little_old.copy_from(disk());
+    old_copy = machines(1).hosts()[0]->marks();
     const u64 earlier = generation();
     ASSERT_TRUE(eventually([&] { return generation() > earlier; }));
     stage().run_for(200ms);
@@ -267,6 +311,26 @@ class RecentMarks : public OldWardens {
     EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
   }
 
+  // Nothing is resumed while the other seats do not commit. Once they do, the seat is rebuilt.
+  void expect_it_never_to_vote() {
+    const Incarnation before = seated(1);
+    machines(1).boot();
+    for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
+    ASSERT_FALSE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }, 10s));
+    EXPECT_TRUE(has_alarm(1, "state_unwitnessed"));
+    machines(1).on_lease = [this, before](const Lease& lease) {
+      if (lease.terms.role != Role::replica || lease.terms.incarnation != before) return;
+      const WardenState state = load_state(machines(1).settings(), disk()).value();
+      EXPECT_EQ(state.replica(before)->disk.grant->mark.file, ~u64{0});
+    };
+    for (const Seat seat : {0, 2, 3}) machines(seat).boot();
+    EXPECT_TRUE(eventually([&] { return seated(1) > before && machines(1).is_voting(); }));
+  }
+
+  void lose_the_agents_marks() {
+    for (const auto& host : machines(1).hosts()) host->marks() = {};
+  }
+
   // The warden runs for a while without its agents, and then gets its true state back.
   void run_alone_on(const Bytes* state) {
     const Bytes true_state = *disk().peek("state");
@@ -285,6 +349,7 @@ class RecentMarks : public OldWardens {
 
   MemoryFiles before_rebuild;
   MemoryFiles a_little_old;
+  MarksRecord old_copy;  // of an agent's, as old as that
 };
 
 TEST_F(RecentMarks, OutliveAStateFromBeforeTheirDisk) {
@@ -320,6 +385,46 @@ TEST_F(RecentMarks, ThatAreAsOldAsTheStateStayInDoubtAcrossARestart) {
   ASSERT_TRUE(stage().scheduler.run_until([&] { return generation() >= latest; }, 5s));
   machines(1).stop_warden();
   expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, OutliveTheWardensDiskAndAnOldCopyOfTheReplicasWholeHost) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  disk().wipe();
+  machines(1).incumbent()->host->marks() = old_copy;
+  expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, OutliveAnOldFileBesideTheLatestState) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  disk().put("marks", *a_little_old.peek("marks"));
+  expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, OutliveTheAgentsCopies) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  lose_the_agents_marks();
+  expect_it_to_be_unfit();
+}
+
+using LostMarks = RecentMarks;
+
+TEST_F(LostMarks, AreNotTakenFromAMinorityOfTheAgents) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  ASSERT_TRUE(disk().remove("marks"));
+  lose_the_agents_marks();
+  machines(1).hosts()[0]->marks() = old_copy;
+  expect_it_never_to_vote();
+}
+
+TEST_F(LostMarks, AreNotTakenFromAnOldDirectoryEvenAfterARestart) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  const u64 latest = generation();
+  disk().copy_from(a_little_old);
+  lose_the_agents_marks();
+  machines(1).boot();
+  ASSERT_TRUE(stage().scheduler.run_until([&] { return generation() >= latest; }, 5s));
+  machines(1).stop_warden();
+  expect_it_never_to_vote();
 }
 
 // The disk is as old as the marks that came back with the warden's state.

@@ -127,7 +127,9 @@ void DiskFaults::roll_back(const Copy& old) {
   if (is_spared(disk)) return;
   FakeRuntime runtime(stage_.scheduler);
   const auto warden_disk = copy_of(world_.seats[disk.seat]->warden_disk());
-  const VoteMark saved = Marks::load(runtime, *warden_disk, {}).value().of(disk.incarnation);
+  const auto marks = Marks::load(runtime, *warden_disk).value().all();
+  const auto found = std::ranges::find(marks, disk.incarnation, &BayMark::incarnation);
+  const VoteMark saved = found != marks.end() ? found->mark : VoteMark{};
   const LogView view(stage_, *old.files);
   if (view.start && view.start->mark >= saved) return;
   if (!may_lose_votes(disk)) return;

@@ -131,6 +131,12 @@ void Host::save_record(const WardenRecord& record) {
       [this](bool /*saved*/) { agent_->on_record_saved({}); });
 }
 
+void Host::save_marks(const MarksRecord& marks) {
+  runtime_->run(
+      Queue::log, [this, marks] { return marks_ = marks, true; },
+      [this](bool /*saved*/) { agent_->on_marks_saved({}); });
+}
+
 void Host::wipe(Bay bay) {
   runtime_->post(stage_.random().between(1ms, longest_wipe), [this, bay] {
     BayDisk& wiped = disk(bay);

@@ -38,7 +38,9 @@ class Host final : Machine {
   bool is_kept_down() const { return is_kept_down_; }
   // As stop(), from inside one of its processes.
   void freeze();
-  void lose_record() { record_ = {}; }
+  void lose_record() { record_ = {}, marks_ = {}; }
+  // Its copy of the warden's marks, as on its disk.
+  MarksRecord& marks() { return marks_; }
   // From true time. If the clock is set far back, the agent ends with its processes, and is started again.
   void set_clock(Duration skew);
   bool is_up() const { return agent_ != nullptr; }
@@ -77,6 +79,8 @@ class Host final : Machine {
   Term warden_term() override { return term_; }
   WardenRecord saved_record() override { return record_; }
   void save_record(const WardenRecord& record) override;
+  MarksRecord saved_marks() override { return marks_; }
+  void save_marks(const MarksRecord& marks) override;
   void report_to_warden(const AgentReport& report) override { to_warden_(report); }
 
   // Runs `event` on the agent's thread, unless the bay's present process is gone by then.
@@ -96,6 +100,7 @@ class Host final : Machine {
   std::unique_ptr<FakeRuntime> runtime_;
   std::unique_ptr<Agent> agent_;
   WardenRecord record_;
+  MarksRecord marks_;
 };
 
 // As it arrives at the other end of a stream.

@@ -175,24 +175,8 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   Renewal renewal(world);
   workload.ease_off();
   const Time calm_since = stage.now();
-  const auto shows_open_bug = [&] {
-    return stage.now() >= calm_since + answer_limit && thief.has_cost_too_many_votes();
-  };
   expect(world, "a request is unanswered", answer_limit + outages.grace(),
-         [&] { return is_answered(world, calm_since) || shows_open_bug(); });
-  if (!is_answered(world, calm_since) && shows_open_bug()) {
-    stage.count("runs stopped by the open bug R8");
-    // It excuses the stall, and no wrong answer.
-    const auto entries = read_journal(stage, history_limit);
-    if (!entries) stage.count("of those, runs in which no door gave the journal");
-    const auto checked = entries.and_then([&](const auto& journal) {
-      return careless.check(journal)
-          .and_then([&] { return check_record(world.plan.shape.opening, world.record, journal); })
-          .and_then([&] { return drills.check(journal); });
-    });
-    if (entries && !checked) stage.fail("{}", checked.error().message);
-    return {stage.failure(), stage.network.trace(), stage.counts()};
-  }
+         [&] { return is_answered(world, calm_since); });
   nemesis.end_attacks();
   // A process's time stays ahead for this long after its machine's clock has been set right.
   const Duration slewing = plan.has_clock_faults ? 2 * limits::clock_skew * limits::clock_slew : 0s;

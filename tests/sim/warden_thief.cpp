@@ -136,6 +136,7 @@ void WardenThief::give_orders(Seat seat) {
     if (!host->obeys(0)) continue;
     const u64 generation = random_.one_of<u64>({far_ahead, std::numeric_limits<u64>::max()});
     host->deliver(WardenRecord{random_.one_of<Term>({0, 1, 2}), generation}, 0s);
+    host->deliver(MarksRecord{seat, 0, {{0, 0, {generation}, {generation, generation}}}}, 0s);
     for (Bay bay = 0; bay < host->bays(); ++bay) {
       if (random_.percent(30)) host->deliver(BayOrder{bay, far_ahead, Kill{}}, 0s);
       // The simulator would hold an order to wipe against the warden, so the disk just vanishes.
@@ -234,7 +235,6 @@ void WardenThief::roll_back(Seat seat, Duration length) {
   if (generation_of(*old) == generation_of(*true_state)) return;
   stage_.note("warden {} comes back on an old state", seat);
   stage_.count("wardens rolled back");
-  record.was_rolled_back = true;
   // Half of them have to catch up for good.
   if (random_.percent(50)) record.true_state = true_state;
   machines.stop_warden();
@@ -246,22 +246,6 @@ void WardenThief::roll_back(Seat seat, Duration length) {
   if (term(seat) == 0 && random_.percent(30)) machines.warden_disk().wipe();
   machines.boot_warden();
   in_storm(length, [this, seat] { restore(seat); });
-}
-
-bool WardenThief::has_cost_too_many_votes() {
-  std::size_t unfit = 0;
-  std::size_t replaced = 0;
-  for (Seat seat = 0; seat < seats_.size(); ++seat) {
-    const auto room = machines(seat).incumbent();
-    if (term_of(stage_.watch.seated(seat)) < term(seat)) {
-      ++replaced;
-    } else if (seats_[seat].was_rolled_back && room && room->process() != nullptr &&
-               room->process()->replica() != nullptr &&
-               room->process()->replica()->report().phase == ReplicaPhase::unfit) {
-      ++unfit;
-    }
-  }
-  return unfit > 0 && unfit + replaced > stage_.cluster().f();
 }
 
 void WardenThief::restore(Seat seat) {

@@ -34,8 +34,6 @@ class WardenThief {
   void calm();
   // Every stolen or stuck warden has been replaced, and every window has been bounded since.
   bool has_healed();
-  // The open bug R8: more than f seats can never vote again, some because their wardens were rolled back.
-  bool has_cost_too_many_votes();
 
  private:
   struct StolenKey {
@@ -51,7 +49,6 @@ class WardenThief {
     std::set<Host*> used_hosts;
     std::optional<Time> replace_at;
     bool has_healed = false;
-    bool was_rolled_back = false;
   };
 
   void step();

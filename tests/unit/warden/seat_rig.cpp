@@ -73,6 +73,13 @@ void RigHost::save_record(const WardenRecord& record) {
   });
 }
 
+void RigHost::save_marks(const MarksRecord& marks) {
+  runtime_->post(latency, [this, marks] {
+    marks_ = marks;
+    agent_->on_marks_saved({});
+  });
+}
+
 void RigHost::report_to_warden(const AgentReport& report) {
   AgentReport sent = report;
   if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);

@@ -66,6 +66,8 @@ class RigHost final : public Machine {
   Term warden_term() override { return term_; }
   WardenRecord saved_record() override { return record_; }
   void save_record(const WardenRecord& record) override;
+  MarksRecord saved_marks() override { return marks_; }
+  void save_marks(const MarksRecord& marks) override;
   void report_to_warden(const AgentReport& report) override;
 
   bool doors_serve = true;
@@ -82,6 +84,7 @@ class RigHost final : public Machine {
   std::unique_ptr<Agent> agent_;
   Term term_ = 0;
   WardenRecord record_;
+  MarksRecord marks_;
 };
 
 class SeatRig final : public WardenLinks {
