@@ -168,6 +168,18 @@ struct Warden::Parts {
           {"warden_lists_differ",
            fmt::format("this seat's leases cannot say that seat {}'s warden is replaced", seat)});
     }
+    if (!watch.header() || runtime.now() < watch.advanced_at() + cluster_silence_limit) return;
+    std::size_t waiting = 0;
+    for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+      if (watch.verifier().warden(seat).term > term_of(watch.header()->roster[seat])) ++waiting;
+    }
+    if (waiting > cluster.f()) {
+      alarms.push_back(
+          {"too_many_wardens_replaced",
+           fmt::format("the cluster has stopped: {} seats wait for a new warden's replica, and it "
+                       "bears {}: see `keelhold recover`",
+                       waiting, cluster.f())});
+    }
   }
 
   // For when the clock is confirmed. Before that, it might be the one that is wrong.

@@ -133,6 +133,24 @@ def test_a_second_warden_is_not_replaced_while_the_first_seat_is_still_empty(new
     assert bytes.fromhex(second) not in (cluster.dir / "warden-list").read_bytes()
 
 
+def test_a_new_warden_does_not_start_while_another_seat_is_still_empty(cluster, scratch):
+    """Both motions are submitted, on different machines, before either takes effect."""
+    heir = scratch / "heir"
+    config = heir / "wardens" / "seat2" / "warden.toml"
+    config.parent.mkdir(parents=True)
+    shutil.copy(cluster.dir / "genesis", heir)
+    shutil.copy(cluster.dir / "wardens" / "seat2" / "warden.toml", config)
+    admin("replace-warden", "--dir", heir, "--seat", 2, "--propose", motion := scratch / "seat2.motion")
+    for operator in (0, 1):
+        admin("sign", motion, "--key", cluster.dir / "keys" / f"operator-{operator}")
+    admin("submit", motion, "--dir", heir)
+    admin("replace-warden", "--dir", cluster.dir, "--seat", 1, "--public-key", make_key(scratch / "first" / "key"))
+    cluster.rebuild(3)  # so that a lease tells of that replacement
+    assert "stops the cluster for good" in keelhold("warden", "--config", config, check=False).stderr
+    assert (config.parent / "key.new").exists()
+    assert cluster.transfer(0, 1, 1)["outcome"] == "ok"
+
+
 def test_bad_motions_and_keys_say_what_to_change(new_cluster, scratch):
     cluster = new_cluster()
     motion, operator = scratch / "fund.motion", cluster.dir / "keys" / "operator-0"

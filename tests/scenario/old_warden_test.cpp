@@ -466,7 +466,7 @@ TEST_F(OldWardens, OneIsReplacedAfterEveryLeaseHasEnded) {
   EXPECT_TRUE(settles());
 }
 
-// The motions were submitted on different machines, so neither `submit` knew of the other.
+// The new wardens were started in the same moment, so neither knew that the other had been.
 TEST_F(OldWardens, TwoAreReplacedAtOnce) {
   begin(4, 60s);
   ASSERT_TRUE(settles());
@@ -475,6 +475,17 @@ TEST_F(OldWardens, TwoAreReplacedAtOnce) {
   machines(2).replace_warden(TestCluster::later_warden_key(2, 1), stage().keys.replace_warden(2, first.list));
   const KnownBug known("R24");
   EXPECT_TRUE(eventually([&] { return term_of(seated(1)) == 1 && term_of(seated(2)) == 1; }));
+}
+
+TEST_F(OldWardens, AnAlarmNamesTheStepOnlyOnceTooManyAreReplaced) {
+  begin();
+  const SignedWardenList first = stage().keys.replace_warden(1);
+  machines(1).cut_power();
+  machines(1).replace_warden(TestCluster::later_warden_key(1, 1), first);
+  stage().run_for(10s);
+  EXPECT_FALSE(has_alarm(0, "too_many_wardens_replaced"));
+  machines(2).replace_warden(TestCluster::later_warden_key(2, 1), stage().keys.replace_warden(2, first.list));
+  EXPECT_TRUE(eventually([&] { return has_alarm(0, "too_many_wardens_replaced"); }, 10s));
 }
 
 TEST_F(OldWardens, EverySeatComesBackFromAPowerCutWithOneDeadHost) {
