@@ -220,7 +220,7 @@ TEST_F(OldWardens, TwoServeOnOldDirectoriesAndThenOnTheTrueOnes) {
   }
 }
 
-// In each seat the hosts that have lost their marks come up first, and are a majority with one that has not.
+// In each seat the hosts that have lost their marks come up first, and are a majority with two others.
 TEST_F(OldWardens, WaitForTheHostsThatHaveTheirMarks) {
   begin();
   ASSERT_TRUE(settles());
@@ -229,7 +229,7 @@ TEST_F(OldWardens, WaitForTheHostsThatHaveTheirMarks) {
     machines(seat).warden_disk().wipe();
     const auto& hosts = machines(seat).hosts();
     hosts[1]->marks() = hosts[2]->marks() = {};
-    for (const HostId host : {0, 1, 2}) hosts[host]->boot();
+    for (const HostId host : {0, 1, 2, 3}) hosts[host]->boot();
     machines(seat).boot_warden();
   }
   stage().run_for(20s);
@@ -318,12 +318,10 @@ class RecentMarks : public OldWardens {
     for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
     ASSERT_FALSE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }, 10s));
     EXPECT_TRUE(has_alarm(1, "state_unwitnessed"));
-    machines(1).on_lease = [this, before](const Lease& lease) {
-      if (lease.terms.role != Role::replica || lease.terms.incarnation != before) return;
-      const WardenState state = load_state(machines(1).settings(), disk()).value();
-      EXPECT_EQ(state.replica(before)->disk.grant->mark.file, ~u64{0});
-    };
     for (const Seat seat : {0, 2, 3}) machines(seat).boot();
+    const auto state = [&] { return load_state(machines(1).settings(), disk()).value(); };
+    ASSERT_TRUE(eventually([&] { return state().rebuild.has_value(); }));
+    EXPECT_EQ(state().replica(before)->mark.file, ~u64{0}) << "it could be resumed, and vote";
     EXPECT_TRUE(eventually([&] { return seated(1) > before && machines(1).is_voting(); }));
   }
 

@@ -6,6 +6,8 @@
 namespace keelhold::sim {
 namespace {
 
+// Fixed, so that this steady background work takes nothing from the random numbers of a seed.
+constexpr Duration marks_delay = 5ms;
 constexpr Duration pipe_delay = 50us;
 constexpr Duration longest_start = 50ms;
 constexpr Duration longest_wipe = 50ms;
@@ -132,9 +134,10 @@ void Host::save_record(const WardenRecord& record) {
 }
 
 void Host::save_marks(const MarksRecord& marks) {
-  runtime_->run(
-      Queue::log, [this, marks] { return marks_ = marks, true; },
-      [this](bool /*saved*/) { agent_->on_marks_saved({}); });
+  runtime_->post(marks_delay, [this, marks] {
+    marks_ = marks;
+    agent_->on_marks_saved({});
+  });
 }
 
 void Host::wipe(Bay bay) {
