@@ -28,8 +28,10 @@ void allow_for_slow_start(Disk& disk, const ProcessReport& process) {
   if (!disk.grant || !process.granted || !is_starting(process)) return;
   const LeaseTerms& terms = disk.grant->lease.terms;
   const Duration length = terms.expires - terms.starts;
-  if (process.key == terms.key && process.silent_for > length / 2)
-    disk.least_lease = std::max(disk.least_lease, 2 * length);
+  if (process.key != terms.key) return;
+  // From here on, seats that restart out of step might never have a quorum up at once.
+  if (process.silent_for > length / limits::seats) disk.reads_slowly = true;
+  if (process.silent_for > length / 2) disk.least_lease = std::max(disk.least_lease, 2 * length);
 }
 
 std::optional<u32> flood_claimed_in(const AgentReport& report) {

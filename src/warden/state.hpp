@@ -25,7 +25,8 @@ struct Disk {
   BayOrder order{.action = Kill{}};
   Time ordered;
   u32 quick_restarts = 0;  // in a row
-  u32 slow_starts = 0;     // processes that were given up before their first report
+  bool reads_slowly = false;
+  u32 slow_starts = 0;  // processes that were given up before their first report
 
   // For the process that the standing order started. There is never a second.
   std::optional<Grant> grant;

@@ -8,6 +8,7 @@ namespace {
 
 // The warden's clock may be ahead, and that of whoever checks a lease behind.
 constexpr Duration skew_allowance = 2 * limits::clock_skew;
+constexpr Duration shortest_lease = 1s;
 
 // One disk's term of the formula. `leases_span` matters only if a lease was lengthened for a slow start, or
 // the schedule has been shortened since.
@@ -62,13 +63,19 @@ Duration longest_exposure(const WardenState& state, const Schedule& schedule, Ti
   return longest;
 }
 
+// All seats' slow replicas start again at the same moments, so that they also come to vote together.
+Duration until_common_end(const Schedule& schedule, Time now) {
+  return shortest_lease + schedule.lease() - (now + shortest_lease).time_since_epoch() % schedule.lease();
+}
+
 }  // namespace
 
 Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now) {
   if (!disk.leased) disk.first_leased = now;
   const bool is_resumed_replica = disk.leased && role == Role::replica;
   Time expires = now + schedule.lease();
-  const Duration least = std::max(schedule.slack(), disk.least_lease);
+  Duration least = std::max(schedule.slack(), disk.least_lease);
+  if (disk.reads_slowly) least = std::min(least, until_common_end(schedule, now));
   if (is_resumed_replica) expires = std::min(expires, std::max(disk.leased_until, now + least));
   disk.leases_span = std::max(disk.leases_span, expires - (is_resumed_replica ? disk.first_leased : now));
   disk.leased_until = std::max(disk.leased_until, expires);

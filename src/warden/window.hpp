@@ -20,8 +20,8 @@ namespace keelhold {
 // A replica that is resumed may read a disk that an attacker wrote, and sign what it finds there. So its
 // lease is no longer than the seat needs to finish its rebuild: it ends with the disk's earlier leases, or
 // after the slack if that is later. Only a disk that is too slow to read in that time gets longer, up to a
-// full lease, and W then covers that lease too. A vault believes nothing on its disk, and always gets a full
-// lease.
+// full lease, and W then covers that lease too. A slow disk's lease may also be cut short, to end with other
+// seats'. A vault believes nothing on its disk, and always gets a full lease.
 Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now);
 
 // The disk has been ordered wiped, so nothing is ever started on it again. It keeps the window open until its

@@ -68,5 +68,31 @@ TEST_F(SlowStarts, SoItDoesIfReadingTakesLongerThanALease) {
   EXPECT_TRUE(comes_back_if_reading_takes(20s, {0, 1, 2, 3}, false));
 }
 
+// Each seat votes for a third of each lease, and two of them are half a lease behind the others.
+TEST_F(SlowStarts, SoItDoesIfTheSeatsRestartOutOfStep) {
+  begin(4, 1min);
+  EXPECT_TRUE(settles());
+  const Duration lease = stage().cluster().genesis().max_lease;
+  const auto slow_down = [&](Duration reading) {
+    for (Seat seat = 0; seat < 4; ++seat) {
+      for (const SeatMachines::Room& room : machines(seat).rooms()) {
+        if (room.host->role() == Role::replica) room.disk().reading_time = reading;
+      }
+    }
+  };
+  slow_down(1h);
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+  stage().run_for(3 * lease);  // until each gets full leases
+  slow_down(lease * 2 / 3);
+  for (Seat seat = 0; seat < 4; ++seat) {
+    if (seat == 2) stage().run_for(lease / 2);
+    const auto room = machines(seat).incumbent();
+    room->host->crash(room->bay, "it crashed");
+  }
+  pay();
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 4 * lease)) << world().describe_seats();
+}
+
 }  // namespace
 }  // namespace keelhold::sim

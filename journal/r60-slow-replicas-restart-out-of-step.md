@@ -1,0 +1,15 @@
+# R60: Slow replicas that restart out of step never make a quorum
+
+**How it showed.** Every disk took 15 to 18 s to read, and a full lease was 23 s. Two replicas' leases ended 8 s before the other two's, so each pair voted only while the other was reading. No payment or handover ever committed.
+On the default schedule, all four disks would have to take over 10 minutes, or three over 80 s while the fourth seat is down.
+
+**Found by** the simulator, with seed 4009.
+
+**Cause.** A replica is started again whenever its lease ends. [R16](r16-a-start-outlasts-its-lease.md) gave each one time to vote, but not at the same time as the others.
+
+**Fix.** Once a process has spent over a sixteenth of a lease reading a disk, no lease that prolongs that disk's first runs past the next whole multiple of a full lease, by the clock. So all slow replicas start together at least once in each.
+Leases only get shorter, so the window of vulnerability and the model stay as they are.
+
+**Tests.** `SlowStarts.SoItDoesIfTheSeatsRestartOutOfStep`. Mutant `slow-starts-out-of-step`.
+
+**Cost.** A slow replica whose rebuild is overdue restarts up to once more in each full lease. The warden's state has a new field.
