@@ -233,6 +233,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R36: `recover` steers honest survivors to give up saved transfers, or leaves no way on](r36-honest-survivors-are-steered-to-a-loss.md)
 - [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md)
 - [R38: `recover` fails if seat 0's warden is among what was lost](r38-recover-needs-the-first-warden.md)
+- [R39: Hosts at new addresses hide the cluster from itself](r39-hosts-at-new-addresses-hide-the-cluster.md)
 - [R45: A new copy of a shard that never fills is never given up](r45-a-copy-that-never-fills.md)
 - [R46: A vault host that answers, and can run nothing, stops a shard's rebuilds](r46-a-bad-vault-host-stops-a-shard.md)
 - [R47: Hosts that are moved before a warden's first start hide the first disks](r47-hosts-are-moved-before-the-first-start.md)

@@ -26,7 +26,7 @@ target_link_libraries(unit_client PRIVATE keelhold_ledger keelhold_salvage keelh
 target_compile_definitions(unit_client PRIVATE RECEIPT_VECTORS="${CMAKE_SOURCE_DIR}/clients/receipt-vectors.json")
 
 # The warden is tested with real agents, and the sandbox with a program that tries to get out of it.
-target_link_libraries(unit_warden PRIVATE keelhold_host keelhold_warden_shell)
+target_link_libraries(unit_warden PRIVATE keelhold_admin keelhold_host keelhold_warden_shell)
 add_executable(intruder unit/host/intruder/main.cpp ${CMAKE_SOURCE_DIR}/src/io/seal.cpp)
 target_include_directories(intruder PRIVATE ${CMAKE_SOURCE_DIR}/src)
 set_target_properties(intruder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -8,8 +8,8 @@
 
 namespace keelhold {
 
-// Asks every replica and door in the genesis file for its newest attested header. It is for tools that cannot
-// have a read ordered, since they have no key or must work without a quorum. A seat counts only if its
+// Asks every replica and door that it knows or hears of for its newest attested header. It is for tools that
+// cannot have a read ordered, since they have no key or must work without a quorum. A seat counts only if its
 // replica answers, over a connection that proved the key of its live lease: any number of doors may be
 // hostile. A replica with doors lets only staff in, so any other key relies on one honest door.
 class RosterPoll final : public DoorLogic {
@@ -31,10 +31,13 @@ class RosterPoll final : public DoorLogic {
     std::optional<LeaseTerms> terms;  // once it has greeted
   };
 
+  void dial_added_hosts(std::span<const Lease> leases);
+
   Trust& trust_;
   Runtime& runtime_;
   std::unique_ptr<ToolShell::Links> links_;
   std::map<DoorId, Door> doors_;
+  std::map<Seat, std::set<Address>> added_;  // dialled because a lease named them
   std::set<Seat> answered_;
   std::optional<BlockHeader> header_;
 };

@@ -55,7 +55,7 @@ Expected<> propose(const Cluster& cluster, const Draft& draft, const Options& op
 
 Expected<> run(const Draft& draft, const Options& options, Output& output) {
   const ClusterDirectory directory(options.directory);
-  const auto cluster = load_cluster(directory.genesis());
+  const auto cluster = directory.load_cluster_with_hosts();
   KEELHOLD_TRY(cluster);
   if (!options.motion_file.empty()) return propose(*cluster, draft, options, output);
   const auto keys = load_quorum_of_keys(*cluster, directory, options.key_files);

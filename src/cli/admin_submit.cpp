@@ -226,7 +226,7 @@ SigningKey key_to_ask_for_roster(const Cluster& cluster, const AdminOptions& opt
 Expected<> submit(const Motion& motion, const AdminOptions& options, std::string_view to_ask_again,
                   Output& output) {
   const ClusterDirectory directory(options.directory);
-  const auto cluster = load_cluster(directory.genesis());
+  const auto cluster = directory.load_cluster_with_hosts();
   KEELHOLD_TRY(cluster);
   if (std::holds_alternative<FoundingWithdrawal>(motion.matter)) {
     KEELHOLD_TRY(check_concerns(motion, *cluster, directory.root()));

@@ -125,7 +125,7 @@ Expected<> run_audit(const Options& options, Output& output) {
   output.json["ok"] = false;
   const auto range = parse_range(options);
   KEELHOLD_TRY(range);
-  const auto cluster = load_cluster(options.directory / "genesis");
+  const auto cluster = ClusterDirectory(options.directory).load_cluster_with_hosts();
   KEELHOLD_TRY(cluster);
   const auto key = load_clerk_key(*cluster, ClusterDirectory(options.directory), options.key_files);
   KEELHOLD_TRY(key);

@@ -17,6 +17,20 @@ void ClusterDirectory::remove_parts() const {
   for (const Path& part : parts()) std::filesystem::remove_all(part);
 }
 
+Expected<Cluster> ClusterDirectory::load_cluster_with_hosts() const {
+  auto cluster = load_cluster(genesis());
+  KEELHOLD_TRY(cluster);
+  for (Seat seat = 0; seat < cluster->seats(); ++seat) {
+    const auto config = load_warden_config(warden_config(seat));
+    if (!config) continue;
+    for (const PoolHost& host : config->settings.hosts) {
+      for (Bay bay = 0; host.role != Role::vault && bay < host.bays; ++bay)
+        cluster = std::move(*cluster).with_host(seat, host.addresses_of(bay), host.role == Role::door);
+    }
+  }
+  return cluster;
+}
+
 Expected<std::vector<WardenConfig>> ClusterDirectory::load_warden_configs() const {
   if (!std::filesystem::exists(genesis())) return failure("there is no cluster in {}", root_.string());
   const auto cluster = load_cluster(genesis());

@@ -73,6 +73,8 @@ class ClusterDirectory {
   Expected<> check_vacant() const;
   void remove_parts() const;
 
+  // With the hosts of each warden's configuration that is here, which may have moved since the founding.
+  Expected<Cluster> load_cluster_with_hosts() const;
   // By seat.
   Expected<std::vector<WardenConfig>> load_warden_configs() const;
 

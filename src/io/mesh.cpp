@@ -73,12 +73,13 @@ Credentials credentials_of(const Cluster& cluster, const Identity& identity, Eve
 }  // namespace
 
 struct Mesh::State {
-  State(LogicLoop& logic_loop, const Cluster& cluster, const Identity& identity, u32 shards)
+  State(LogicLoop& logic_loop, const Cluster& cluster, const Identity& identity, u32 shards,
+        std::span<const AddedHost> added_hosts)
       : loop(logic_loop),
         verifier(cluster),
         own_role(identity.lease.terms.role),
         credentials(credentials_of(cluster, identity, loop)),
-        directory(cluster, identity.lease, shards) {
+        directory(cluster, identity.lease, shards, added_hosts) {
     verifier.learn(identity.lease.terms.wardens);
     const PeerCarrier::Handlers handlers{
         [this](PeerId peer, MeshFrame frame) { on_frame(peer, std::move(frame)); },
@@ -222,8 +223,8 @@ struct Mesh::State {
 };
 
 Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& cluster, const Identity& identity,
-                                           u32 shards) {
-  auto state = std::make_unique<State>(loop, cluster, identity, shards);
+                                           u32 shards, std::span<const AddedHost> added_hosts) {
+  auto state = std::make_unique<State>(loop, cluster, identity, shards, added_hosts);
   auto listener =
       Listener::open(loop, state->handshaker, identity.lease.terms.addresses.peers, state->credentials,
                      [mesh = state.get()](Session session) { mesh->admit(std::move(session), false); });
@@ -235,6 +236,7 @@ Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& clust
     for (const Address& host : seat.vault_hosts) state->listener->reserve_room_for(host.ip);
     for (const HostAddresses& host : seat.door_hosts) state->listener->reserve_room_for(host.peers.ip);
   }
+  for (const AddedHost& host : added_hosts) state->listener->reserve_room_for(host.addresses.peers.ip);
   return std::unique_ptr<Mesh>(new Mesh(std::move(state)));
 }
 

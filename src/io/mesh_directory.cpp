@@ -17,7 +17,8 @@ u8 lane_of(const LeaseTerms& terms) {
 
 }  // namespace
 
-MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own, u32 shards)
+MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own, u32 shards,
+                             std::span<const AddedHost> added_hosts)
     : own_(own),
       vault_links_per_seat_(spare_vault_links_per_seat +
                             links_per_shard *
@@ -34,6 +35,7 @@ MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own, u32 shard
     }
     for (const HostAddresses& host : charter.door_hosts) add(Role::door, host.peers);
   }
+  for (const auto& [seat, addresses] : added_hosts) targets_[{seat, addresses.peers}].is_added = true;
   targets_.erase(host_of(own));
 }
 
@@ -110,7 +112,7 @@ void MeshDirectory::learn(const Lease& lease) {
   if (host == host_of(own_) || !may_link(own_.terms, lease.terms)) return;
   if (!targets_.contains(host)) {
     const auto learned = std::ranges::count_if(targets_, [&](const auto& other) {
-      return other.first.first == host.first && !other.second.in_genesis;
+      return other.first.first == host.first && other.second.is_learned();
     });
     // A host is remembered until its lease ends, which is after its process has been replaced.
     if (static_cast<std::size_t>(learned) >= 2 * vault_links_per_seat_) return;
@@ -140,7 +142,7 @@ std::vector<Lease> MeshDirectory::news(const LeaseTerms& listener) const {
 
 std::vector<MeshDirectory::Host> MeshDirectory::take_due_dials(Time now) {
   std::erase_if(targets_, [&](const auto& entry) {
-    return !entry.second.in_genesis && entry.second.is_idle() && entry.second.leased_until <= now;
+    return entry.second.is_learned() && entry.second.is_idle() && entry.second.leased_until <= now;
   });
   std::vector<Host> due;
   for (auto& [host, target] : targets_) {

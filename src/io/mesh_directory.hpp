@@ -35,8 +35,9 @@ class MeshDirectory {
   // that starts there dials first, so this matters only after a partition.
   static constexpr Duration longest_redial_of_empty_host = 2s;
 
-  // `shards` is how many a seat has, by the word of this process's own warden.
-  MeshDirectory(const Cluster& cluster, const Lease& own, u32 shards = 0);
+  // The last two are this process's own warden's word: see Grant.
+  MeshDirectory(const Cluster& cluster, const Lease& own, u32 shards = 0,
+                std::span<const AddedHost> added_hosts = {});
 
   const std::map<PeerId, Peer>& peers() const { return peers_; }
 
@@ -65,6 +66,7 @@ class MeshDirectory {
  private:
   struct Target {
     bool in_genesis = false;
+    bool is_added = false;  // it is never forgotten either, but other processes may not know of it
     bool is_vault = false;
     Time leased_until;
     Time next_dial;
@@ -72,6 +74,7 @@ class MeshDirectory {
     bool dialling = false;
     std::size_t links = 0;
 
+    bool is_learned() const { return !in_genesis && !is_added; }
     bool is_idle() const { return !dialling && links == 0; }
     void put_off(Time now);
   };

@@ -19,6 +19,9 @@ struct ClockReading {
   // The sender has just started, and its state may be an old copy. The reading brings news, but confirms
   // nothing.
   bool is_provisional = false;
+  // The sender's replica hosts that the genesis file does not name. Nothing else could tell of them while no
+  // two processes are linked.
+  std::vector<HostAddresses> added_hosts;
 };
 
 using ClockMessage = std::variant<ClockQuery, ClockReading>;

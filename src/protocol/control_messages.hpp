@@ -39,6 +39,8 @@ struct Grant {
   u32 shards = 0;
   // For a replica: see WardenSettings.
   u64 unsafe_history_bytes = 0;
+  // Where else to look for replicas. The warden fills this in as it sends the grant, and does not save it.
+  std::vector<AddedHost> added_hosts;
 };
 
 // A handover is near: send the gateways away, a few at a time. Zero calls that off.

@@ -67,6 +67,14 @@ std::array<u8, 64> Cluster::signed_bytes(const Digest& subject) const {
   return bytes;
 }
 
+Cluster Cluster::with_host(Seat seat, const HostAddresses& addresses, bool is_door) && {
+  SeatCharter& known = hosts_.at(seat);
+  std::vector<HostAddresses>& hosts = is_door ? known.door_hosts : known.replica_hosts;
+  if ((!is_door || known.has_doors()) && std::ranges::count(hosts, addresses) == 0)
+    hosts.push_back(addresses);
+  return std::move(*this);
+}
+
 Signature Cluster::sign(const SigningKey& key, const Digest& subject) const {
   return key.sign(signed_bytes(subject));
 }

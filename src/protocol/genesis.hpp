@@ -26,9 +26,21 @@ struct HostAddresses {
   auto operator<=>(const HostAddresses&) const = default;
 };
 
+// A replica host that the genesis file does not name, by the word of its seat's warden. It only says where to
+// look: whoever answers there must show a lease.
+struct AddedHost {
+  // A faulty warden can have this many addresses of its choice dialled.
+  static constexpr std::size_t most_per_seat = 8;
+
+  Seat seat = 0;
+  HostAddresses addresses;
+
+  bool operator==(const AddedHost&) const = default;
+};
+
 struct SeatCharter {
   PublicKey warden{};
-  // Enough to find the seat with nothing else in hand. Hosts added later are learned from leases.
+  // Enough to find the seat with nothing else in hand. Wardens and leases tell of hosts added later.
   std::vector<HostAddresses> replica_hosts;
   std::vector<Address> vault_hosts;
   // One entry for each bay in which a door may run, in the order of their slots.
@@ -136,6 +148,10 @@ class Cluster {
   const Digest& ledger_id() const { return genesis_.descent ? genesis_.descent->origin : id_; }
   // What was known at the start. A Verifier learns of later replacements.
   const SignedWardenList& wardens() const { return wardens_; }
+  // Where a client looks for the seat: its charter, with any hosts that were given to with_host().
+  const SeatCharter& hosts_of(Seat seat) const { return hosts_.at(seat); }
+  // The same, but the seat also has a replica host, or a door's bay, at these addresses.
+  Cluster with_host(Seat seat, const HostAddresses& addresses, bool is_door) &&;
 
   Seat seats() const { return static_cast<Seat>(genesis_.seats.size()); }
   std::size_t f() const { return (genesis_.seats.size() - 1) / 3; }
@@ -156,12 +172,14 @@ class Cluster {
   bool verify(const PublicKey& key, const Digest& subject, const Signature& signature) const;
 
  private:
-  explicit Cluster(Genesis genesis) : genesis_(std::move(genesis)), id_(digest_of(genesis_)) {}
+  explicit Cluster(Genesis genesis)
+      : genesis_(std::move(genesis)), id_(digest_of(genesis_)), hosts_(genesis_.seats) {}
 
   std::array<u8, 64> signed_bytes(const Digest& subject) const;
 
   Genesis genesis_;
   Digest id_;
+  std::vector<SeatCharter> hosts_;
   SignedWardenList wardens_;
 };
 

@@ -44,13 +44,27 @@ void ClockCheck::on_saved(const SignedWardenList& wardens, Time obeyed_at) {
   saved_counts_until_ = obeyed_at + saved_list_lifetime;
 }
 
+void ClockCheck::set_added_hosts(std::vector<HostAddresses> hosts) {
+  hosts.resize(std::min(hosts.size(), AddedHost::most_per_seat));
+  peers_[seat_].added_hosts = std::move(hosts);
+}
+
+std::vector<AddedHost> ClockCheck::added_hosts() const {
+  std::vector<AddedHost> all;
+  for (Seat seat = 0; seat < cluster_.seats(); ++seat) {
+    for (const HostAddresses& addresses : peers_[seat].added_hosts) all.push_back({seat, addresses});
+  }
+  return all;
+}
+
 // It answers whether or not its own clock is confirmed, or no cluster could start.
 void ClockCheck::on_query(Seat from, const PublicKey& key, const ClockQuery& query) {
   const Time now = runtime_.now();
   if (key != verifier_.warden(from).key || now < peers_[from].next_reply) return;
   peers_[from].next_reply = now + reply_interval;
   const bool is_provisional = !saved_ || now >= saved_counts_until_;
-  links_.send_to_warden(from, ClockReading{query.nonce, now, saved_.value_or(carried_), is_provisional});
+  links_.send_to_warden(from, ClockReading{query.nonce, now, saved_.value_or(carried_), is_provisional,
+                                           peers_[seat_].added_hosts});
 }
 
 void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading& reading) {
@@ -63,7 +77,9 @@ void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading&
   const u64 checks_before = verifier_.checks();
   const bool is_true = verifier_.learn(reading.wardens);
   allowance.spend(runtime_.now(), static_cast<int>(verifier_.checks() - checks_before) * cost_of_a_check);
-  if (!is_true || key != verifier_.warden(from).key || reading.is_provisional) return;
+  if (!is_true || key != verifier_.warden(from).key) return;
+  if (reading.added_hosts.size() <= AddedHost::most_per_seat) peers_[from].added_hosts = reading.added_hosts;
+  if (reading.is_provisional) return;
   known = Reading{key, query->asked, runtime_.now(), is_date(reading.time) ? reading.time : Time{},
                   reading.wardens.list};
 }

@@ -22,6 +22,9 @@ namespace keelhold {
 // The same 2f make sure that its leases tell of every replaced warden. Each answers with the list of wardens
 // that it has saved, and counts only if this warden's leases carry that news. So once 2f + 1 seats have saved
 // a replacement, no lease is signed without it.
+//
+// They also say where their replica hosts are. So whoever gets a lease can be told where 2f + 1 seats are,
+// even if no address in the genesis file is still in use.
 class ClockCheck {
  public:
   // How long a reading counts, from when it was asked for. The warden's time only goes forwards, so a step of
@@ -46,6 +49,8 @@ class ClockCheck {
   // Most of its agents still obeyed this warden at `obeyed_at`, or later. Without a recent call, its readings
   // are provisional.
   void on_saved(const SignedWardenList& wardens, Time obeyed_at);
+  // This seat's replica hosts that the genesis file does not name, the most important first.
+  void set_added_hosts(std::vector<HostAddresses> hosts);
   // Asks again when that is due. Returns when it next will be.
   Time poll();
 
@@ -53,6 +58,8 @@ class ClockCheck {
   bool confirms(Time now) const;
   // 2f others have saved this warden's appointment.
   bool is_announced(Time now) const;
+  // Of every seat, as its present warden last said.
+  std::vector<AddedHost> added_hosts() const;
 
   void describe(WardenStatus& status) const;
 
@@ -78,6 +85,7 @@ class ClockCheck {
   struct Peer {
     std::optional<Reading> reading;
     Time next_reply;
+    std::vector<HostAddresses> added_hosts;
   };
 
   void on_query(Seat from, const PublicKey& key, const ClockQuery& query);

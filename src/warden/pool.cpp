@@ -283,7 +283,9 @@ void Pool::send_orders(WardenLinks& links) {
     if (report == nullptr || report->serial < disk.order.serial) {
       if (!disk.grant) send(disk, disk.order, links);
     } else if (disk.grant && report->process && !report->process->granted) {
-      send(disk, Relay{disk.place.bay, disk.order.serial, *disk.grant}, links);
+      Grant grant = *disk.grant;
+      grant.added_hosts = clocks_.added_hosts();
+      send(disk, Relay{disk.place.bay, disk.order.serial, std::move(grant)}, links);
     }
   });
 }

@@ -354,15 +354,20 @@ void ReplicaKeeper::check_claim_of_standstill() {
   test_read_asked_ = now;
 }
 
-// Round the pool in turn, so that a host rests as long as it can.
+// Round the pool in turn, so that a host rests as long as it can. A replica that serves gateways itself goes
+// where a new gateway finds it, unless a successor has just failed.
 std::optional<Place> ReplicaKeeper::fresh_place() const {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
+  const bool may_hide = charter_.has_doors() || (state_.rebuild && state_.rebuild->failures > 0);
+  std::optional<Place> hidden;
   for (std::size_t step = 1; step <= settings_.hosts.size(); ++step) {
     const auto host = static_cast<HostId>((state_.last_host + step) % settings_.hosts.size());
     if (incumbent != nullptr && incumbent->disk.place.host == host) continue;
-    if (const auto place = pool_.free_place(host, Role::replica)) return place;
+    const auto place = pool_.free_place(host, Role::replica);
+    if (place && (may_hide || is_in_genesis(*place))) return place;
+    if (!hidden) hidden = place;
   }
-  return {};
+  return hidden;
 }
 
 // It grows, so that a fetch which is merely slow gets through in the end.
@@ -394,6 +399,8 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   if (const ReplicaDisk* incumbent = state_.replica(state_.seated)) {
     status.next_turn = next_turn(incumbent->disk);
     if (const auto fault = fault_of(incumbent->disk)) alarm("replica_faulty", *fault);
+    if (!charter_.has_doors() && !is_in_genesis(incumbent->disk.place))
+      alarm("doors_hidden", "the replica serves gateways at an address that is not in the genesis file");
     if (lag_ && lag_->is_stuck() && status.incumbent.replica &&
         status.incumbent.replica->phase == ReplicaPhase::voting)
       status.incumbent.replica->phase = ReplicaPhase::catching_up;

@@ -34,6 +34,12 @@ RosterWatch::RosterWatch(const Cluster& cluster, Seat seat, Runtime& runtime, Wa
   }
 }
 
+void RosterWatch::set_added_hosts(const std::vector<AddedHost>& hosts) {
+  for (auto& [address, door] : doors_) door.is_added = false;
+  for (const auto& [seat, addresses] : hosts)
+    doors_.try_emplace(addresses.door, Door{seat, Time{}}).first->second.is_added = true;
+}
+
 void RosterWatch::on_standing(const Address& door, const DoorStanding& standing) {
   const auto found = doors_.find(door);
   // One answer for each probe bounds the signatures that a door can have checked.
@@ -41,9 +47,6 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
   if (standing.replicas.size() > leases_per_standing || standing.evidence.size() > cluster_.seats()) return;
   Door& from = found->second;
   from.heard = runtime_.now();
-  if (standing.state == DoorState::open || standing.state == DoorState::leaving) {
-    seats_[from.seat].serving = runtime_.now();
-  }
   const bool is_attested = standing.attested && learn_attested(*standing.attested);
   if (const auto seat = replaced_warden_in(standing))
     links_.send_to_door(door, ShowWardens{verifier_.news_of(*seat)});
@@ -55,10 +58,17 @@ void RosterWatch::on_standing(const Address& door, const DoorStanding& standing)
       // The signature says which seat speaks. The address that answered says nothing.
       Time& heard = seats_[synced->endorsement.seat()].heard;
       if (is_attested) heard = std::max(heard, from.nonce_drawn);
+      // Another seat may have had this address before, or its warden may have claimed it.
+      if (synced->endorsement.lease.terms.addresses.door == door)
+        from.shown_seat = synced->endorsement.seat();
       learn_synced(*synced);
     }
   }
-  Allowance& hearsay = seats_[from.seat].hearsay;
+  SeatNews& owner = seats_[from.shown_seat.value_or(from.seat)];
+  if (standing.state == DoorState::open || standing.state == DoorState::leaving) {
+    owner.serving = runtime_.now();
+  }
+  Allowance& hearsay = owner.hearsay;
   if (!hearsay.allows(runtime_.now())) return;
   const u64 checks_before = verifier_.checks();
   for (const Lease& lease : standing.replicas) learn_door(lease);
@@ -113,14 +123,16 @@ void RosterWatch::learn_door(const Lease& lease) {
   if (terms.role != Role::replica || !verifier_.is_live(lease, runtime_.now())) return;
   auto found = doors_.find(terms.addresses.door);
   if (found == doors_.end()) {
-    const auto learned = std::ranges::count_if(
-        doors_, [&](const auto& door) { return door.second.seat == terms.seat && door.second.forget_at; });
+    const auto learned = std::ranges::count_if(doors_, [&](const auto& door) {
+      return door.second.seat == terms.seat && door.second.forget_at > Time{};
+    });
     if (std::cmp_greater_equal(learned, learned_doors_per_seat)) return;
     found = doors_.emplace(terms.addresses.door, Door{terms.seat, terms.expires}).first;
   }
   Door& door = found->second;
   door.heard = runtime_.now();
-  if (door.forget_at) door.forget_at = std::max(*door.forget_at, terms.expires);
+  // One that only a warden has named goes when it stops, or naming would get round the limit above.
+  if (door.forget_at > Time{}) door.forget_at = std::max(*door.forget_at, terms.expires);
 }
 
 void RosterWatch::learn_evidence(const Equivocation& evidence) {
@@ -131,7 +143,9 @@ void RosterWatch::learn_evidence(const Equivocation& evidence) {
 
 Time RosterWatch::poll(bool awaited) {
   const Time now = runtime_.now();
-  std::erase_if(doors_, [&](const auto& door) { return door.second.forget_at.value_or(never) < now; });
+  std::erase_if(doors_, [&](const auto& door) {
+    return !door.second.is_added && door.second.forget_at.value_or(never) < now;
+  });
   const Duration beat = awaited ? eager_beat : calm_beat;
   Time wake = poll_read();
   for (auto& [address, door] : doors_) {

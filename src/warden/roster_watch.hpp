@@ -17,6 +17,8 @@ class RosterWatch {
   void on_standing(const Address& door, const DoorStanding& standing);
   void on_answer(const Address& door, const Answer& answer);
 
+  // These are probed like the hosts in the genesis file, until the next call.
+  void set_added_hosts(const std::vector<AddedHost>& hosts);
   // Probes what is due, more often while a handover is `awaited`. Returns when more will be.
   Time poll(bool awaited);
   // To every door that has answered lately.
@@ -54,7 +56,9 @@ class RosterWatch {
  private:
   struct Door {
     Seat seat = 0;
-    std::optional<Time> forget_at;  // for a door that the genesis file does not name
+    std::optional<Time> forget_at;   // for a door that the genesis file does not name
+    bool is_added = false;           // it is not forgotten while a warden names it
+    std::optional<Seat> shown_seat;  // whose replica last answered under a lease for this address
     Time probed;
     bool owes_answer = false;
     bool owes_result = false;

@@ -162,6 +162,22 @@ struct Warden::Parts {
                       "shown it theirs, or the other seats commit"});
   }
 
+  // Those that hold a disk come first, the incumbent's before all, since only a few can be told of.
+  std::vector<HostAddresses> added_replica_hosts() const {
+    const std::vector<HostAddresses>& in_genesis = cluster.genesis().seats[settings.seat].replica_hosts;
+    std::vector<HostAddresses> added;
+    const auto add = [&](const HostAddresses& host) {
+      if (std::ranges::count(in_genesis, host) + std::ranges::count(added, host) == 0) added.push_back(host);
+    };
+    const auto add_place = [&](Place place) { add(settings.hosts[place.host].addresses_of(place.bay)); };
+    if (const ReplicaDisk* incumbent = state.replica(state.seated)) add_place(incumbent->disk.place);
+    for (const ReplicaDisk& replica : state.replicas) add_place(replica.disk.place);
+    for (const PoolHost& host : settings.hosts) {
+      if (host.role == Role::replica) add(host.addresses);
+    }
+    return added;
+  }
+
   void add_alarms_about_wardens(std::vector<Alarm>& alarms) const {
     for (const Seat seat : seats_with_uncarried_news(state, watch.verifier())) {
       alarms.push_back(
@@ -282,6 +298,7 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   std::unique_ptr<Parts> parts(new Parts{cluster, std::move(settings), key, runtime, files, links,
                                          std::move(*state), std::move(*marks)});
   parts->watch.verifier().learn(parts->state.wardens);
+  parts->clocks.set_added_hosts(parts->added_replica_hosts());
   KEELHOLD_TRY(parts->check_still_appointed());
   return std::unique_ptr<Warden>(new Warden(std::move(parts)));
 }
@@ -363,6 +380,7 @@ Time Warden::poll() {
     return never;
   }
   parts.pass_on_newest_wardens();
+  parts.clocks.set_added_hosts(parts.added_replica_hosts());
   const bool is_clock_confirmed = parts.clocks.confirms(now);
   if (!is_clock_confirmed) parts.unconfirmed_until = now;
   const bool was_in_doubt = parts.marks.is_in_doubt();
@@ -386,6 +404,7 @@ Time Warden::poll() {
   parts.mark_copies.poll(parts.state.term, parts.marks.poll());
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;
+  parts.watch.set_added_hosts(parts.clocks.added_hosts());
   return std::min(parts.watch.poll(parts.replicas.awaits_roster() || !parts.watch.header()), wake);
 }
 

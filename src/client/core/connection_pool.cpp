@@ -44,7 +44,8 @@ ConnectionPool::ConnectionPool(Trust& trust, Runtime& runtime, DoorLinks& links,
       wanted_(usual_),
       budget_(runtime, static_cast<u32>(widest_ - usual_)),
       scores_(runtime, trust.cluster().seats()) {
-  for (const SeatCharter& charter : trust.cluster().genesis().seats) seats_.push_back({{charter, runtime}});
+  for (Seat seat = 0; seat < trust.cluster().seats(); ++seat)
+    seats_.push_back({{trust.cluster().hosts_of(seat), runtime}});
   std::size_t rank = 0;
   for (const Seat seat : preferred_seats(trust.cluster(), own_key)) seats_[seat].rank = rank++;
 }

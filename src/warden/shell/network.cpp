@@ -10,8 +10,9 @@ constexpr Duration warden_redial_interval = 500ms;
 constexpr Duration silence_limit = 4s;
 constexpr int most_queries_when_replaced = 40;
 constexpr FrameLimits agent_limits{.frame_bytes = 16 * mib, .send_queue_bytes = 256 * kib};
-constexpr FrameLimits clock_limits{.frame_bytes = limits::warden_list_bytes + 64,
-                                   .send_queue_bytes = 16 * kib};
+constexpr FrameLimits clock_limits{
+    .frame_bytes = limits::warden_list_bytes + 64 + AddedHost::most_per_seat * sizeof(HostAddresses),
+    .send_queue_bytes = 16 * kib};
 
 }  // namespace
 

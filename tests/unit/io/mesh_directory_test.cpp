@@ -37,6 +37,17 @@ class MeshDirectories : public testing::Test {
   MeshDirectory directory{keys.cluster(), lease(0)};
 };
 
+TEST_F(MeshDirectories, AHostThatTheWardenNamesIsDialledWithoutALeaseAndPassedOnAsNews) {
+  Lease moved = lease(1);
+  moved.terms.addresses.peers = {0x0a636363, 7401};
+  const AddedHost added[] = {{1, moved.terms.addresses}};
+  directory = MeshDirectory(keys.cluster(), lease(0), 0, added);
+  EXPECT_GT(count_dials(moved), 4U);
+  EXPECT_GT(count_dials(moved), 3U);
+  directory.on_up(1, moved, true, now);
+  EXPECT_EQ(directory.news(lease(2).terms), std::vector{moved});
+}
+
 TEST_F(MeshDirectories, BothEndsKeepTheSameOfTwoLinksInAnyOrder) {
   const auto keeps_link_dialled_by_seat_0 = [&](Seat own, bool first_by_seat_0) {
     MeshDirectory end(keys.cluster(), lease(own));

@@ -43,7 +43,7 @@ struct RosterWatches : testing::Test, fakes::SevenSeats, WardenLinks {
   }
   bool is_outlived_after(const Identity& signer) { return is_outlived_after(signer, header, header); }
 
-  const Address door = cluster.genesis().seats[1].replica_hosts[0].door;
+  Address door = cluster.genesis().seats[1].replica_hosts[0].door;
   BlockHeader header{.height = {10}, .roster = Roster(seats, incarnation)};
   u64 nonce = 0;
   fakes::Scheduler scheduler;
@@ -70,6 +70,37 @@ TEST_F(RosterWatches, CallAnIncarnationOutlivedOnceAQuorumOfMembersHasItsHandove
   EXPECT_FALSE(is_outlived_after(member(5), header, before));
   EXPECT_TRUE(is_outlived_after(member(5)));
   EXPECT_FALSE(watch.is_outlived(incarnation + 1));
+}
+
+TEST_F(RosterWatches, ProbeAnAddedHostOnlyWhileAWardenNamesIt) {
+  door = {0x0a636363, 7402};
+  const auto is_probed = [&] {
+    nonce = 0;
+    scheduler.run_for(2s);
+    watch.poll(true);
+    return nonce != 0;
+  };
+  watch.set_added_hosts({{1, {.door = door}}});
+  EXPECT_TRUE(is_probed());
+  LeaseTerms there = member(1).lease.terms;
+  there.addresses.door = door;
+  watch.on_standing(door, {.replicas = {grant_lease(cluster, fakes::TestCluster::warden_key(1), there)}});
+  watch.set_added_hosts({});
+  EXPECT_FALSE(is_probed());
+}
+
+TEST_F(RosterWatches, AWardenThatClaimsTheOtherSeatsAddressesDoesNotMakeThemSeemDown) {
+  for (const Seat seat : {1, 2, 3, 4, 5}) {
+    Identity moved = member(seat);
+    door = moved.lease.terms.addresses.door = {0x0a636300U + seat, 7402};
+    moved.lease = grant_lease(cluster, fakes::TestCluster::warden_key(seat), moved.lease.terms);
+    watch.set_added_hosts({{6, moved.lease.terms.addresses}});
+    watch.poll(true);
+    watch.on_standing(door, {.query = nonce,
+                             .state = DoorState::open,
+                             .synced = {{header, moved.endorse(cluster, synced_digest(header, nonce))}}});
+  }
+  EXPECT_TRUE(watch.others_can_commit());
 }
 
 TEST_F(RosterWatches, CountASeatsDiskOnlyWhileItsLeaseIsLive) {

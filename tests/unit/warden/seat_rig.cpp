@@ -187,8 +187,10 @@ void SeatRig::send_to_agent(HostId host, const ToAgent& message) {
 
 void SeatRig::send_to_door(const Address& door, const ToDoor& message) {
   const std::vector<SeatCharter>& seats = cluster.cluster().genesis().seats;
-  const auto owner =
-      std::ranges::find(seats, door, [](const SeatCharter& one) { return one.replica_hosts[0].door; });
+  const auto owner = std::ranges::find(seats, door, [&](const SeatCharter& one) {
+    const auto& added = other_added_hosts[&one - seats.data()];
+    return (added.empty() ? one.replica_hosts : added)[0].door;
+  });
   if (!runtime_->running() || !doors_answer || owner == seats.begin() || owner == seats.end()) return;
   const auto* submit = std::get_if<Submit>(&message);
   const auto reply = [&](FromDoor said) {
@@ -210,7 +212,10 @@ void SeatRig::send_to_door(const Address& door, const ToDoor& message) {
 void SeatRig::send_to_warden(Seat seat, const ClockMessage& message) {
   const auto* query = std::get_if<ClockQuery>(&message);
   if (query == nullptr || !other_clocks[seat]) return;
-  to_warden([this, seat, reading = ClockReading{query->nonce, scheduler.now() + *other_clocks[seat]}] {
+  to_warden([this, seat,
+             reading = ClockReading{.nonce = query->nonce,
+                                    .time = scheduler.now() + *other_clocks[seat],
+                                    .added_hosts = other_added_hosts[seat]}] {
     warden->on_warden_message(seat, cluster.cluster().genesis().seats[seat].warden, reading);
   });
 }

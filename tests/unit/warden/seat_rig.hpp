@@ -134,6 +134,8 @@ class SeatRig final : public WardenLinks {
   bool kills_arrive = true;
   std::array<std::optional<Duration>, 4> other_clocks{0s, 0s, 0s,
                                                       0s};  // wardens', from true time; nothing if silent
+  // As the other wardens tell of them. A seat that has any answers at the first, and nowhere else.
+  std::array<std::vector<HostAddresses>, 4> other_added_hosts;
   Seat seats_that_sync = 3;
   SegmentNumber held_elsewhere_below = 0;
   SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
