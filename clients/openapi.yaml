@@ -258,7 +258,7 @@ components:
           schema: { $ref: "#/components/schemas/Problem" }
     Unavailable:
       description: >
-        This request did nothing. Send it again later, as it is. `outbox-unsafe` lasts until the gateway's owner has
+        Send it again later, as it is. It did nothing, unless `detail` says that the outcome is unknown. `outbox-unsafe` lasts until the gateway's owner has
         done what `detail` says: the outbox is damaged or lacks payments that the ledger has, or no ids are left.
       headers:
         Retry-After: { $ref: "#/components/headers/RetryAfter" }

@@ -159,6 +159,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W64: `transfer` reports a plain failure of a payment that is made later](w64-a-failed-commit-hides-a-payment-in-doubt.md)
 - [W85: A second withdrawal of images undoes an upgrade](w85-a-second-withdrawal-undoes-an-upgrade.md)
 - [W86: `recover` on an early backup still says "Complete"](w86-an-early-backup-says-complete.md)
+- [W87: `recover` passes over hosts that were added under other names](w87-recover-skips-an-added-host.md)
+- [W88: A host that joins after an upgrade runs the replaced images, with no alarm](w88-a-late-host-runs-replaced-images.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -265,6 +267,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G23: A replica can fill the connections of its seat's doors](g23-a-replica-fills-its-doors-connections.md)
 - [G24: The health check and a new door do not know that payments are refused](g24-full-vaults-go-unreported.md)
 - [G31: `outbox release` refuses for ever, because of a payment that it is releasing](g31-a-release-stands-in-its-own-way.md)
+- [G32: While its outbox's disk hangs, a gateway says that it is healthy, and then stops answering](g32-a-hung-outbox-stops-reads.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

@@ -9,6 +9,8 @@ then held the first one again, and its release paid a second time.
 
 **Fix.** Before it says void, it reads every key of the outbox, the records of releases too. If one has that id and those contents, it follows the payment as a retry of the key would, and so holds it again.
 
+A tester of that fix was still told void after leaving out the payment's reference. So a void id that a key stands for is now followed whatever contents are given.
+
 **Tests.** `OutboxFaults.ALostPaymentThatAKeyLeadsToIsNeverCalledVoid`. Mutant `gateway-lost-key-called-void`.
 
 **Cost.** Asking about a void id reads all keys once. That was not timed on a large outbox.

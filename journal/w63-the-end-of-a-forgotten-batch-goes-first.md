@@ -6,8 +6,10 @@
 
 **Cause.** The outbox forgets 1,024 payments at a time, wherever a batch ends. [W35](w35-a-held-batch-executes-out-of-order.md)'s check looked only for earlier payments that had been released.
 
-**Fix.** The command finds each payment's batch by its key, and looks up the payments before it. It holds back again any that the ledger lacks, and then releases nothing until it is run again.
+**Fix.** The command finds each payment's batch by its key, and looks up the payments before it. It holds back again any that the ledger lacks, and then releases nothing.
 A batch of the C++ library has no key, so its caller, which was told the verdicts, must check them after a recovery.
+
+A tester of that fix ran the refused command again, and it paid the end alone. So it now refuses while an earlier payment of the same batch is held and not among those to be released.
 
 **Tests.** `test_nor_before_a_start_that_had_settled_and_was_forgotten`. Mutant `outbox-release-passes-a-forgotten-start`.
 

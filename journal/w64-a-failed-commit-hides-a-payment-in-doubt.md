@@ -8,6 +8,8 @@
 
 **Fix.** If the commit had one, the message says that its outcome is unknown, and how to learn it before paying anew. A failed write or sync is no longer called a read.
 
+A tester of that fix followed the message and still paid twice, since `outbox list` looked at another gateway than `transfer` had chosen. The message now has the number.
+
 **Tests.** `WithDirectory.AFailedCommitSaysWhetherAPaymentIsInDoubt`. Mutant `outbox-failed-commit-hides-doubt`.
 
 **Cost.** None.

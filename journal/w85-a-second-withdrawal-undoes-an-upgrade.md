@@ -10,6 +10,9 @@ All four seats "confirmed" it, and went back to the founding images.
 **Fix.** A withdrawal now names the list that approved its images, however many withdrawals lie between. It takes the place only of a list with the same images, of one whose images were approved earlier, or of the abandoned one.
 Hosts and `submit` share that rule, and a host with a list that the office has never had confirms nothing.
 
-**Tests.** `ImagesTest.NorDoesASecondWithdrawalFromAnOfficeThatMissedTheUpgrade`, `test_hosts_that_have_an_upgrade_do_not_confirm_an_office_whose_withdrawal_skipped_it`. Mutants `second-withdrawal-undoes-an-upgrade`, `skipped-upgrade-confirms-a-withdrawal`.
+A tester of that fix brought withdrawn images back, from an office that had the abandoned list in force. So the images must have been approved after the host's list itself, and hosts that were never given them confirm nothing.
+
+**Tests.** `ImagesTest.NorDoesASecondWithdrawalFromAnOfficeThatMissedTheUpgrade`, `test_hosts_that_have_an_upgrade_do_not_confirm_an_office_whose_withdrawal_skipped_it`. `ImagesTest.NorDoesAWithdrawalBringBack*`, `test_hosts_do_not_confirm_a_list_that_they_were_never_given`.
+Mutants `withdrawal-brings-back-withdrawn-images`, `second-withdrawal-undoes-an-upgrade`, `skipped-upgrade-confirms-a-withdrawal`.
 
 **Cost.** If the hosts are on an earlier withdrawal than the office's, it must hand out its list before it can withdraw again.

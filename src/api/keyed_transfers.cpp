@@ -121,7 +121,13 @@ void KeyedTransfers::ask_again(TransferName name, const Payment& payment, Time d
     outbox_.find_with({name.id}, [=, this](const Expected<std::vector<std::vector<Transfer>>>& keys) {
       if (!keys) return done({asked});
       for (const Transfer& saved : *keys | std::views::join) {
-        if (saved.id == name.id && is_same(payment, saved)) return follow_release(saved, deadline, done);
+        if (saved.id != name.id) continue;
+        if (is_same(payment, saved)) return follow_release(saved, deadline, done);
+        if (reply.fate != Fate::void_id) continue;
+        // The caller may mean this one, and have left out its reference.
+        return follow_release(saved, deadline, [=](const TransferReply& other) {
+          done(other.fate == Fate::decided ? reply_to(asked, other) : other);
+        });
       }
       done(reply);
     });

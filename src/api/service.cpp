@@ -45,6 +45,12 @@ Problem why_unreadable(AccountId account, Outcome outcome) {
   return {problems::forbidden, "The cluster does not admit this gateway's key: ask its operators."};
 }
 
+HttpResponse disk_hangs() {
+  return refusal({problems::unavailable,
+                  "The disk of this gateway's outbox does not answer, so the outcome is unknown. Have its "
+                  "owner check it, and retry with the same key."});
+}
+
 }  // namespace
 
 const std::vector<Service::Route>& Service::routes() {
@@ -104,7 +110,15 @@ void Service::serve(const Route& route, const HttpRequest& request, const Respon
   if (route.is_about_transfers && !request.headers.contains("keelhold-gateway")) {
     if (const auto served = check_serves_unnamed(); !served) return respond(refusal(served.error()));
   }
-  (this->*route.serve)({request, number->id, number->origin, runtime_.now() + settings_.timeout, respond});
+  const Time deadline = runtime_.now() + settings_.timeout;
+  if (!route.is_about_transfers)
+    return (this->*route.serve)({request, number->id, number->origin, deadline, respond});
+  if (route.method == "POST" && outbox_.is_hung()) return respond(disk_hangs());
+  // The outbox heeds no deadline, and each call that waits for it keeps a connection.
+  const auto waiter = Waiter<HttpResponse>::make(gateway_.deadlines(), deadline + SqliteOutbox::disk_patience,
+                                                 disk_hangs(), respond);
+  (this->*route.serve)({request, number->id, number->origin, deadline,
+                        [waiter](HttpResponse response) { waiter->tell(std::move(response)); }});
 }
 
 // If two gateways of one member served such requests, a retry that reached the other would pay again.
@@ -229,6 +243,7 @@ void Service::get_health(const Call& call) {
     if (const auto refused = gateway_.refusal())
       return respond(refusal(
           {problems::outbox_unsafe, fmt::format("Payments are refused, since {}.", refused->message)}));
+    if (outbox_.is_hung()) return respond(disk_hangs());
     if (!attested || !gateway_.is_started()) return respond(no_answer());
     if (gateway_.router().are_payments_refused()) {
       return respond(refusal({problems::unavailable,

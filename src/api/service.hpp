@@ -20,7 +20,11 @@ class Service {
   };
 
   Service(Settings settings, Runtime& runtime, Gateway& gateway, SqliteOutbox& outbox)
-      : settings_(std::move(settings)), runtime_(runtime), gateway_(gateway), transfers_(gateway, outbox) {}
+      : settings_(std::move(settings)),
+        runtime_(runtime),
+        gateway_(gateway),
+        outbox_(outbox),
+        transfers_(gateway, outbox) {}
 
   void handle(const HttpRequest& request, const Respond& respond);
 
@@ -72,6 +76,7 @@ class Service {
   Settings settings_;
   Runtime& runtime_;
   Gateway& gateway_;
+  const SqliteOutbox& outbox_;
   KeyedTransfers transfers_;
   std::optional<bool> serves_unnamed_;
   std::map<std::string_view, Traffic> traffic_;    // by a route's path

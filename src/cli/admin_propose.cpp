@@ -251,11 +251,11 @@ Expected<Matter> outbid(const Cluster& cluster, const Options& options, const Im
   // the store is the hosts' own.
   const auto hosts = compare_with_hosts(cluster, directory, *list);
   KEELHOLD_TRY(hosts);
-  if (hosts->answered.size() - hosts->beyond.size() < cluster.quorum() && !was_supervised(directory)) {
+  if (hosts->answered.size() - hosts->beyond.size() - hosts->behind.size() < cluster.quorum() &&
+      !was_supervised(directory)) {
     return failure(
-        "too few wardens confirm that list {} is the one in force: run this where `keelhold status` works, "
-        "or use "
-        "approve-images",
+        "too few wardens confirm that list {} is the one in force: copy `images` to the hosts, and run this "
+        "where `keelhold status` works, or use approve-images",
         list->version);
   }
   list->replaces = approved_by(*list);

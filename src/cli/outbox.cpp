@@ -1,5 +1,3 @@
-#include <ranges>
-
 #include "api/responses.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
@@ -121,7 +119,14 @@ Expected<> check_none_before_is_lost(PayingGateway& paying, std::span<const Tran
       paying, [&](auto done) { paying.outbox->find_with(firsts, done); });
   KEELHOLD_TRY(batches);
   std::map<TransferId, Transfer> keyed;
-  for (const Transfer& transfer : *batches | std::views::join) keyed.emplace(transfer.id, transfer);
+  std::map<TransferId, TransferId> batch_starts;
+  for (const std::vector<Transfer>& batch : *batches) {
+    for (const Transfer& transfer : batch) {
+      keyed.emplace(transfer.id, transfer);
+      batch_starts[transfer.id] =
+          std::min(batch_starts.try_emplace(transfer.id, transfer.id).first->second, batch.front().id);
+    }
+  }
 
   std::size_t lost = 0;
   TransferId last_first = 0;
@@ -140,14 +145,16 @@ Expected<> check_none_before_is_lost(PayingGateway& paying, std::span<const Tran
       KEELHOLD_TRY(earlier);
       if (*earlier == Earlier::never_held) break;
       passed = *earlier == Earlier::held_again ? 0 : passed + 1;
-      lost += *earlier == Earlier::held_again ? 1 : 0;
+      const bool is_of_its_batch = batch_starts.contains(first) && before >= batch_starts.at(first);
+      if (*earlier == Earlier::held_again || (is_of_its_batch && paying.gateway->held().contains(before)))
+        ++lost;
     }
     last_first = first;
   }
   if (lost == 0) return {};
   return failure(
       "nothing was released: the ledger lacks {} payments that went before these, so they are "
-      "held back again. See `keelhold outbox list`, and release them too, or discard them",
+      "held back too. See `keelhold outbox list`, and release them too, or discard them",
       lost);
 }
 
@@ -185,7 +192,7 @@ Expected<> decide(PayingGateway& paying, Verb verb, std::span<const TransferId> 
   return {};
 }
 
-void list_held(const Gateway& gateway, Output& output) {
+void list_held(GatewayId number, const Gateway& gateway, Output& output) {
   output.json["held"] = nlohmann::json::array();
   for (const auto& [id, transfer] : gateway.held()) {
     output.say("Id {} is held back: {}.", name_of(transfer), describe(transfer));
@@ -195,7 +202,7 @@ void list_held(const Gateway& gateway, Output& output) {
                                    {"amount", transfer.amount},
                                    {"reference", format_reference(transfer.reference)}});
   }
-  output.say("The gateway takes payments, and holds back {}.", gateway.held().size());
+  output.say("Gateway {} takes payments, and holds back {}.", number, gateway.held().size());
 }
 
 Expected<> run(const OutboxOptions& options, Verb verb, Output& output) {
@@ -212,7 +219,7 @@ Expected<> run(const OutboxOptions& options, Verb verb, Output& output) {
   KEELHOLD_TRY(ids);
   if (verb == Verb::release) KEELHOLD_TRY(check_none_before_is_lost(**paying, *ids, options.timeout()));
   KEELHOLD_TRY(decide(**paying, verb, *ids, options.timeout(), output));
-  list_held(gateway, output);
+  list_held(id, gateway, output);
   return {};
 }
 

@@ -43,7 +43,9 @@ Expected<> add_named(const char* flag, const std::vector<std::string>& named, Ro
 }
 
 Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
-  auto survivors = options.survivors.empty() && options.vaults.empty() ? survivors_in(lost) : Survivors{};
+  const bool names_none = options.survivors.empty() && options.vaults.empty();
+  if (names_none) KEELHOLD_TRY(check_no_other_hosts(lost));
+  auto survivors = names_none ? survivors_in(lost) : Survivors{};
   KEELHOLD_TRY(survivors);
   KEELHOLD_TRY(add_named("--survivor", options.survivors, Role::replica, *survivors));
   KEELHOLD_TRY(add_named("--vault", options.vaults, Role::vault, *survivors));

@@ -62,7 +62,8 @@ Expected<> report(const TransferReply& reply, const Payment& payment, GatewayId 
                    reply.position);
   }
   if (reply.fate == Fate::held) {
-    return failure("id {} is held back, and has moved nothing: see `keelhold outbox list`", name);
+    return failure("id {} is held back, and has moved nothing: see `keelhold outbox list --gateway {}`", name,
+                   gateway);
   }
   if (is_discard(reply) && payment.amount != 0) {
     output.json["outcome"] = "discarded";

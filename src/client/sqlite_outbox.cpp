@@ -10,9 +10,13 @@ namespace fs = std::filesystem;
 // Forgetting is not urgent, so it waits for a save to share a sync with, or for this many.
 constexpr std::size_t most_uncommitted_forgets = 1024;
 
-constexpr const char* in_doubt =
-    ". The outcome of the payments that were being saved is unknown, and they may yet be made. Retry their "
-    "keys, or run `keelhold outbox list`, which finishes and reports them, before you pay anew";
+std::string in_doubt(GatewayId gateway) {
+  return fmt::format(
+      ". The outcome of the payments that were being saved is unknown, and they may yet be made. Retry their "
+      "keys, or run `keelhold outbox list --gateway {}`, which finishes and reports them, before you pay "
+      "anew",
+      gateway);
+}
 
 // Like held_key(), for a release's own id: the transfer that it replaced.
 std::string replaced_key(TransferId id) {
@@ -45,6 +49,7 @@ Expected<std::unique_ptr<SqliteOutbox>> SqliteOutbox::open(Runtime& runtime, con
   auto contents = shared->file.open();
   if (!shared->file.damage()) KEELHOLD_TRY(contents);
   std::unique_ptr<SqliteOutbox> outbox(new SqliteOutbox(runtime, shared, std::move(stopwatch)));
+  outbox->gateway_ = gateway;
   outbox->damage_ = shared->file.damage();
   if (contents) outbox->recovered_ = std::move(*contents);
   outbox->recovered_.next_id = std::max(outbox->recovered_.next_id, least_id);
@@ -116,6 +121,7 @@ OutboxFile::Changes SqliteOutbox::take_changes() {
 
 template <class Work, class Done>
 void SqliteOutbox::with_file(Work work, Done done) {
+  if (jobs_++ == 0) progressed_ = runtime_.now();
   runtime_.run(
       Queue::log,
       [shared = shared_, work = std::move(work)] {
@@ -125,6 +131,8 @@ void SqliteOutbox::with_file(Work work, Done done) {
       },
       [this, is_alive = is_alive_, done = std::move(done)](auto outcome) {
         if (!*is_alive) return;
+        --jobs_;
+        progressed_ = runtime_.now();
         if (outcome.second && !damage_) runtime_.warn("payments are refused: {}", outcome.second->message);
         damage_ = std::move(outcome.second);
         done(std::move(outcome.first));
@@ -183,7 +191,8 @@ void SqliteOutbox::commit_if_due() {
               // Starting again would mend nothing. No later commit is tried, and reads go on.
               if (!committed && damage_) return;
               // A commit whose sync failed may still be read, and kept, by the next process.
-              if (!committed) return runtime_.halt({committed.error().message + (pays ? in_doubt : "")});
+              if (!committed)
+                return runtime_.halt({committed.error().message + (pays ? in_doubt(gateway_) : "")});
               is_committing_ = false;
               commit_if_due();
               for (const auto& saved : on_saved) saved();

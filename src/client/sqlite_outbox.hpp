@@ -18,6 +18,8 @@ class SqliteOutbox final : public Outbox {
  public:
   static constexpr Duration key_lifetime = OutboxFile::key_lifetime;
 
+  static constexpr Duration disk_patience = 10s;
+
   // A clock that nobody sets. Only differences between its readings count.
   using Stopwatch = std::function<Duration()>;
   static Duration steady_time();
@@ -39,6 +41,9 @@ class SqliteOutbox final : public Outbox {
   void forget(TransferId id) override;
   void has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) override;
   std::optional<Error> damage() const override { return damage_; }
+
+  // Work has waited for the disk for `disk_patience`, and none has finished.
+  bool is_hung() const { return jobs_ > 0 && runtime_.now() > progressed_ + disk_patience; }
 
   // What `call` saves is also kept under a new idempotency key, by the same commit: after a crash there are
   // both the key and its ids, or neither. `ledger_time` is the latest that was attested: a clock that leaps
@@ -77,6 +82,9 @@ class SqliteOutbox final : public Outbox {
   std::optional<OutboxFile::Keyed> keyed_;  // during save_under()
   std::vector<std::function<void()>> on_saved_;
   std::optional<Error> damage_;
+  GatewayId gateway_ = 0;
+  std::size_t jobs_ = 0;
+  Time progressed_;
   bool is_committing_ = false;
   std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
 };

@@ -223,7 +223,9 @@ Expected<> fit_shards(const Cluster& cluster, const ClusterPlan& plan, WardenCon
   KEELHOLD_TRY(check_settings(cluster, settings));
   config.first_shards = static_cast<u32>(first_segments(cluster) / settings.shard_segments + 1);
   if (settings.first_shard_place(config.first_shards - 1).bay < plan.vault_bays) return {};
-  return failure("seat {} has too few vault bays for {} shards", settings.seat, config.first_shards);
+  return failure(
+      "seat {} has too few vault bays for {} shards: raise vault_bays in the plan, or add vault hosts to it",
+      settings.seat, config.first_shards);
 }
 
 // The keys of the seats' machines, as the genesis file has them.

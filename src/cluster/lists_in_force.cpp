@@ -28,10 +28,17 @@ Expected<ListsInForce> compare_with_hosts(const Cluster& cluster, const ClusterD
   const auto is_beyond = [&](const auto& host) {
     return host && host->report.image_list_version >= lowest && !digests.contains(host->report.image_list);
   };
+  const auto has_images = [&](const auto& host) {
+    return host && host->report.image_list_version >= approved_by(*known);
+  };
   for (const SeatSurvey& seat : surveyor->survey(survey_limit).seats) {
     if (!seat.answered || std::ranges::none_of(seat.status.hosts, has_list)) continue;
     found.answered.push_back(seat.status.seat);
-    if (std::ranges::any_of(seat.status.hosts, is_beyond)) found.beyond.push_back(seat.status.seat);
+    if (std::ranges::any_of(seat.status.hosts, is_beyond)) {
+      found.beyond.push_back(seat.status.seat);
+    } else if (std::ranges::none_of(seat.status.hosts, has_images)) {
+      found.behind.push_back(seat.status.seat);
+    }
   }
   if (found.beyond.size() < cluster.weak_quorum()) return found;
   return failure(

@@ -13,6 +13,8 @@ struct ListsInForce {
   // knows.
   std::vector<Seat> answered;
   std::vector<Seat> beyond;
+  // Of the others, those of which no host has been given the images that the directory has in force.
+  std::vector<Seat> behind;
 };
 
 // Asks the wardens, if the directory has their addresses and the console's key. Fails if more than f seats

@@ -193,11 +193,13 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
           seat);
     }
   }
+  // A recovery leaves a directory that can be copied before it starts. Otherwise, up to f count as old disks.
+  const std::size_t most_blank_logs = cluster.genesis().descent ? 0 : cluster.f();
   const LockChoices locks{survivors.accepted_locks, survivors.leave_out_unconfirmed};
-  return salvage(cluster,
-                 {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks,
-                  /*blank_logs_are_missing=*/cluster.genesis().descent.has_value()},
-                 sink);
+  return salvage(
+      cluster,
+      {open->disks, std::move(*keys), survivors.trusted, !survivors.accept_damage, locks, most_blank_logs},
+      sink);
 }
 
 Expected<> check_new_keys(const Cluster& lost, const PlanKeys& keys) {
@@ -422,6 +424,27 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
       survivors.directories.emplace(owner->first, Survivors::Directory{home.path() / "disks", owner->second});
   }
   return survivors;
+}
+
+Expected<> check_no_other_hosts(const ClusterDirectory& directory) {
+  const auto cluster = load_cluster(directory.genesis());
+  KEELHOLD_TRY(cluster);
+  std::error_code none;
+  for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) {
+    if (owner_of(*cluster, home.filename().native()) ||
+        home.filename().native().find("-door") != std::string::npos)
+      continue;
+    const auto is_data = [](const fs::directory_entry& entry) {
+      return entry.is_regular_file() && entry.file_size() > 0;
+    };
+    if (std::ranges::any_of(fs::recursive_directory_iterator(home / "disks", none), is_data)) {
+      return failure(
+          "{} has disks, and its name does not say whose: name every surviving host's with --survivor or "
+          "--vault",
+          home.string());
+    }
+  }
+  return {};
 }
 
 Expected<Examination> examine(const ClusterDirectory& lost, const Survivors& survivors) {

@@ -25,6 +25,8 @@ struct Survivors {
 
 // The hosts' homes that are in the directory.
 Expected<Survivors> survivors_in(const ClusterDirectory& directory);
+// Fails if that would pass over a host that has data, such as one that was added under another name.
+Expected<> check_no_other_hosts(const ClusterDirectory& directory);
 
 struct Examination {
   Descent descent;

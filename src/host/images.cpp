@@ -183,7 +183,7 @@ bool follows(const ImageList& list, const ImageList& last) {
   if (list.version <= last.version) return false;
   if (!list.withdraws) return list.replaces >= last.version;
   // A withdrawal skips numbers, which an upgrade may have taken since. It must not bring older images back.
-  return list.replaces > approved_by(last) || encode(list.compilations) == encode(last.compilations);
+  return list.replaces > last.version || encode(list.compilations) == encode(last.compilations);
 }
 
 Expected<ImageList> list_in_force(const Cluster& cluster, const fs::path& store) {

@@ -285,8 +285,8 @@ std::set<Seat> blank_logs(const Remains& remains) {
 Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink) {
   auto remains = read_remains(cluster, orders.disks);
   KEELHOLD_TRY(remains);
-  if (orders.blank_logs_are_missing) {
-    for (const Seat seat : blank_logs(*remains)) remains->flaws.insert({seat, LogFlaw::Kind::unseated});
+  if (const std::set<Seat> blank = blank_logs(*remains); blank.size() > orders.most_blank_logs) {
+    for (const Seat seat : blank) remains->flaws.insert({seat, LogFlaw::Kind::unseated});
   }
   if (remains->checkpoints.empty() && remains->segments.empty()) {
     return failure(

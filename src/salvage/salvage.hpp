@@ -23,7 +23,8 @@ struct SalvageOrders {
   bool refuse_damage = false;           // rather than only report it, where it may hide a saved transfer
   LockChoices locks;
   // The disks in an early copy of a directory have intact logs, but the replicas that served wrote to others.
-  bool blank_logs_are_missing = false;
+  // So if more logs than this have no block, all of those count as missing.
+  std::size_t most_blank_logs = std::numeric_limits<std::size_t>::max();
 };
 
 // The seats that have a log, and no block in it.

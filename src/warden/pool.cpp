@@ -19,6 +19,9 @@ constexpr Duration resend_beat = 200ms;
 constexpr std::size_t repeated_crashes = 3;
 constexpr Duration crash_memory = 1h;
 
+// A new list of images, to all of a seat's hosts.
+constexpr Duration time_to_hand_out = 10s;
+
 bool is_starting(const ProcessReport& process) {
   return !process.granted || (!process.replica && !process.vault && !process.door);
 }
@@ -60,7 +63,11 @@ Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const Signing
 
 void Pool::on_report(HostId host, AgentReport report) {
   if (host >= hosts_.size()) return;
-  hosts_[host] = {std::move(report), runtime_.now(), runtime_.now()};
+  const Host& last = hosts_[host];
+  const bool has_same_list =
+      last.report && last.report->host.image_list_version == report.host.image_list_version;
+  hosts_[host] = {std::move(report), runtime_.now(), runtime_.now(),
+                  has_same_list ? last.list_since : runtime_.now()};
   count_crashes(host);
   // Whatever runs on a disk may be voting, even if this warden's clock or orders say that it has ended.
   for (ReplicaDisk& replica : state_.replicas) {
@@ -356,6 +363,15 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
                     [](HostId /*host*/, const AgentReport& report) { return report.host.refused_address; });
   raise_for_reports("images_ignored", "the list of images that the host was given is not the one in force",
                     [](HostId /*host*/, const AgentReport& report) { return report.host.ignores_images; });
+  // One agent's word only raises the alarm, or it could idle the seat.
+  raise_for_reports("images_behind", "the list of images is older than another host's",
+                    [&](HostId /*host*/, const AgentReport& report) {
+                      return std::ranges::any_of(hosts_, [&](const Host& other) {
+                        return other.report &&
+                               other.report->host.image_list_version > report.host.image_list_version &&
+                               runtime_.now() > other.list_since + time_to_hand_out;
+                      });
+                    });
   raise_for_reports("too_few_variants", "fewer than two variants are approved",
                     [](HostId /*host*/, const AgentReport& report) { return report.variants.size() < 2; });
   raise_for_reports(

@@ -86,6 +86,7 @@ class Pool {
     std::optional<AgentReport> report;
     Time heard;
     Time reported;
+    Time list_since;  // from when it has reported its list of images
   };
 
   struct Sent {

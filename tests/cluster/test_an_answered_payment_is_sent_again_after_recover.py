@@ -4,6 +4,7 @@ Up to 1,023 answered transfers stay in the outbox until the next payment, and a 
 stops it with SIGTERM, so that it has forgotten them. The member retries the old key and releases it, as the guide says, or uses a new key.
 """
 
+import json
 import shutil
 
 import pytest
@@ -111,8 +112,10 @@ def test_nor_before_a_start_that_had_settled_and_was_forgotten(cluster, new_gate
     cluster.run("recover", "--trust-seat", survivor)
     cluster.up()
 
-    assert outbox("list").stdout.count("is held back") == 8
-    assert "lacks 24 payments" in outbox("release", "--all").stderr
+    end = [word for held in json.loads(outbox("list", "--json").stdout)["held"] for word in ("--id", held["id"])]
+    assert len(end) == 2 * 8
+    for _ in range(2):
+        assert "lacks 24 payments" in outbox("release", *end).stderr
     assert outbox("release", "--all").stdout.count("which is settled") == 32
     assert cluster.json("balance", 4, "--timeout", PATIENCE_S)["balance"] == 400
 

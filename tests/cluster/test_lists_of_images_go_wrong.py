@@ -130,3 +130,13 @@ def test_hosts_that_have_an_upgrade_do_not_confirm_an_office_whose_withdrawal_sk
     admin("submit", propose_upgrade(cluster, scratch, "mended"), "--dir", cluster.dir)
     wait_until("a second withdrawal is refused", lambda: "propose this again" in admin(
         "withdraw", abandoned, "--dir", second, "--propose", scratch / f"{time.monotonic()}.motion", check=False).get("error", ""))
+
+
+def test_hosts_do_not_confirm_a_list_that_they_were_never_given(cluster, scratch):
+    second = scratch / "second-office"
+    join(cluster.dir, second)
+    shutil.copytree(cluster.dir / "keys", second / "keys")
+    copy_images(BUILD / "images", scratch / "kept-back", "kept-back-")
+    admin("approve-images", "--dir", second, "--images", scratch / "kept-back")
+    abandoned = propose_upgrade(cluster, scratch, "abandoned")
+    assert "too few wardens confirm" in admin("withdraw", abandoned, "--dir", second, check=False).get("error", "")

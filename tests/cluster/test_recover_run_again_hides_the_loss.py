@@ -198,6 +198,9 @@ def test_an_early_backups_unused_disks_prove_nothing_whatever_is_put_beside_them
         shutil.copytree(cluster.dir / "hosts" / f"seat{seat}-replica0" / "disks", rescued)
         named += ["--survivor", f"{seat}={rescued}"]
     assert examine(*named)["entries"] > saved["position"]
+    assert "its name does not say whose" in examine()["error"], "W87"
+    for rescued in early.glob("hosts/*-rescued-*"):
+        shutil.rmtree(rescued)
     for home in cluster.dir.glob("hosts/*-vault*"):  # with their locks
         shutil.copytree(home, early / "hosts" / home.name, dirs_exist_ok=True)
     said = examine()
@@ -214,3 +217,16 @@ def test_the_first_wardens_home_may_be_lost_too(new_cluster):
     assert cluster.json("recover")["entries"] == 1
     cluster.up()
     cluster.wait_until_whole()
+
+
+def test_first_disks_that_were_made_again_prove_nothing(new_cluster):
+    """W86, in a cluster that was never recovered. The hosts were reinstalled with their keys."""
+    cluster = new_cluster(doors=0)
+    cluster.transfer(0, 1, 5)
+    cluster.down()
+    for home in cluster.dir.glob("hosts/*-replica*"):
+        for made in set(home.iterdir()) - {home / "key", home / "agent.toml"}:
+            shutil.rmtree(made) if made.is_dir() else made.unlink()
+        cluster.run("provision", "--host", home.name)
+    said = cluster.json("recover", "--examine", check=False)
+    assert "error" in said or "NOT known" in "".join(said["text"]), said

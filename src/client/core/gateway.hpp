@@ -102,6 +102,8 @@ class Gateway final : public DoorLogic {
   // A hint at why an answer has not come.
   std::string trouble() const;
   const Router& router() const { return router_; }
+  // They expire on the gateway's thread.
+  Deadlines& deadlines() { return deadlines_; }
 
   void on_door_up(DoorId door, const PublicKey& key) override { router_.on_door_up(door, key); }
   void on_door_down(DoorId door) override { router_.on_door_down(door); }

@@ -185,6 +185,22 @@ class Machine {
     service_.scheduler.run_for(3s);
     return answer;
   }
+  // The code of the response, which must come within `patience`.
+  unsigned post_by_http(const std::string& key, Duration patience) {
+    Service http({.timeout = 2s}, process->runtime, **process, *outbox_);
+    unsigned status = 0;
+    process->runtime.wake();
+    http.handle({.method = "POST",
+                 .path = "/v1/transfers",
+                 .headers = {{"host", "localhost"},
+                             {"keelhold-gateway", "0"},
+                             {"idempotency-key", key},
+                             {"content-type", "application/json"}},
+                 .body = R"({"debit": "0", "credit": "1", "amount": "100"})"},
+                [&](const HttpResponse& response) { status = response.status; });
+    service_.scheduler.run_for(patience);
+    return status;
+  }
   unsigned http_status_of(const std::string& path) { return get(path).status; }
 
   // Of a stopped gateway. Keys expire only as new ones are saved.
@@ -726,7 +742,7 @@ TEST_F(OutboxFaults, ALostPaymentThatAKeyLeadsToIsNeverCalledVoid) {
   const Snapshot surviving = service.ledger.snapshot();
   EXPECT_EQ(machine.post("rent"), "settled");
   recover_from(surviving);
-  EXPECT_EQ(machine.ask_again("1", 7), "void");
+  EXPECT_EQ(machine.ask_again("1", 7), "held");
   EXPECT_EQ(machine.ask_again("1"), "held");
   const Snapshot without_the_release = service.ledger.snapshot();
   EXPECT_TRUE(machine.release(1));
@@ -996,6 +1012,18 @@ TEST_F(OutboxFaults, AskingAboutAnIdThatWasSkippedPaysNothing) {
   machine.start(0s);
   ASSERT_TRUE(service.scheduler.run_until([&] { return (*machine.process)->is_started(); }, 2s));
   EXPECT_THAT(machine.ask_again("5", 7), testing::AnyOf("void", "unknown"));
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, WhileTheDiskHangsPaymentsAndHealthChecksAreRefusedAndReadsGoOn) {
+  machine.process->runtime.stall_log(30s);
+  ASSERT_EQ(machine.post_by_http("rent", 13s), 503U);
+  ASSERT_EQ(machine.post_by_http("water", 1ms), 503U);
+  EXPECT_EQ(machine.http_status_of("/v1/health"), 503U);
+  EXPECT_EQ(machine.http_status_of("/v1/accounts/0/balance"), 200U);
+  machine.stop();
+  machine.start();
+  EXPECT_EQ(machine.post_by_http("rent", 3s), 200U);
   EXPECT_EQ(paid(), 100U);
 }
 

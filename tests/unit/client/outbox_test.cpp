@@ -95,7 +95,7 @@ TEST_F(WithDirectory, AFailedCommitSaysWhetherAPaymentIsInDoubt) {
     setrlimit(RLIMIT_FSIZE, &usual);
     std::signal(SIGXFSZ, handler);
     ASSERT_TRUE(runtime.halted());
-    EXPECT_EQ(runtime.halted()->message.find("may yet be made") != std::string::npos, pays)
+    EXPECT_EQ(runtime.halted()->message.find("outbox list --gateway 0") != std::string::npos, pays)
         << runtime.halted()->message;
   }
 }

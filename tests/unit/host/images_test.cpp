@@ -84,6 +84,16 @@ TEST_F(ImagesTest, NorDoesASecondWithdrawalFromAnOfficeThatMissedTheUpgrade) {
   EXPECT_EQ(version_after(withdrawal_after(withdrawal_after(upgrade))), 6U);
 }
 
+TEST_F(ImagesTest, NorDoesAWithdrawalBringBackImagesThatWereWithdrawn) {
+  ASSERT_TRUE(approve("one"));
+  ImageList withdrawal = propose("one");
+  ImageList other = propose("abandoned");  // its office has that list in force, and withdraws another
+  withdrawal.withdraws = digest_of(other);
+  withdrawal.version = 3;
+  other = {4, other.compilations, 2, Digest{}};
+  EXPECT_FALSE(follows(other, withdrawal));
+}
+
 TEST_F(ImagesTest, AListWhoseProgramIsDamagedIsRefusedAndTheLastOneStays) {
   ASSERT_TRUE(approve("one"));
   const ImageList list = propose("two");

@@ -431,6 +431,16 @@ TEST(SlowDisks, OneThatTakesLongerToReadThanTheSlackGetsALongerLeaseWhichTheWind
       rig.warden->window_of_vulnerability().has_passed(ends - rig.replica_grants.front().lease.terms.starts));
 }
 
+TEST(OldImages, AHostThatHasMissedAnUpgradeRaisesAnAlarm) {
+  SeatRig rig;
+  for (const auto& host : rig.hosts) host->image_list_version = 2;
+  rig.hosts[1]->image_list_version = 1;
+  EXPECT_FALSE(rig.run_until([&] { return rig.has_alarm("images_behind"); }, 5s));
+  EXPECT_TRUE(rig.run_until([&] { return rig.has_alarm("images_behind"); }, 10s));
+  rig.hosts[1]->image_list_version = 2;
+  EXPECT_TRUE(rig.run_until([&] { return !rig.has_alarm("images_behind"); }, 2s));
+}
+
 TEST(HungDisks, AWardenWhoseOwnDiskTakesNothingSaysSoAndBlamesNoDoor) {
   SeatRig rig(
       [](WardenSettings& settings) {

@@ -82,6 +82,7 @@ void RigHost::save_marks(const MarksRecord& marks) {
 
 void RigHost::report_to_warden(const AgentReport& report) {
   AgentReport sent = report;
+  sent.host.image_list_version = image_list_version;
   if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);
   rig_.to_warden([this, sent] { rig_.warden->on_agent_report(id_, sent); });
 }

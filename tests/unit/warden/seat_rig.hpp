@@ -71,6 +71,7 @@ class RigHost final : public Machine {
   void report_to_warden(const AgentReport& report) override;
 
   bool doors_serve = true;
+  u64 image_list_version = 0;
   bool wipes_fail = false;
   std::map<Bay, Disk> disks;
   std::map<Bay, Process> processes;
