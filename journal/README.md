@@ -180,6 +180,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [C17: A frame between seats decodes to 64 times its size](c17-a-frame-decodes-to-64-times-its-size.md)
 - [C18: The watcher's key reads every layout's seed](c18-the-watcher-reads-every-layout.md)
 - [C19: A read, an open or a listing that hangs is not timed](c19-a-read-that-hangs-is-not-timed.md)
+- [C20: Strangers fill the memory for TCP of a gateway's or the console's machine](c20-strangers-fill-the-http-servers-kernel.md)
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
 - [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
 - [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)

@@ -71,5 +71,10 @@ Both need a process that has been broken into, and harm only its own machine. [T
 
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
+- A vault whose reads hang is killed every 65 s, and started on the same disk with no lasting alarm, until its turn moves it (seen once on real processes).
+- Syncs that take over 2 s in more than f seats may keep view changes from finishing while that lasts, since a view's timeout stops growing at 4 s.
+- A revoked key's open connections stay on its member's account. A watcher's 64 connections could displace the office's at a warden.
+- A failed commit that only forgets payments halts `transfer` with no word that its own payment is saved.
+- `deploy` accepts port 0, and agents' ports so high that the next ones wrap.
 - Seven seats at 30 ms, with two floods and pauses, stalled in two runs on an overloaded machine whose delaying relay dropped packets. It has not been run on a quiet one.
 - `/v1/health` says 200 while doors refuse payments because the vaults are full, and a new door admits transfers until it has heard that.

@@ -42,6 +42,9 @@ constexpr Duration accept_pause = 20ms;
 constexpr std::size_t accepts_per_turn = 256;
 constexpr std::size_t starts_per_turn = 4;
 constexpr Duration longest_linger = 2s;
+// The kernel takes twice these, each way. Thousands of connections may wait, and hundreds are served.
+constexpr std::size_t waiting_kernel_bytes = 8 * kib;
+constexpr int served_kernel_bytes = 32 * kib;
 // A body passes through it. Trailers must fit in it whole, which is their only limit.
 constexpr std::size_t buffer_bytes = 2 * HttpServer::most_header_bytes;
 
@@ -240,6 +243,9 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     const std::shared_ptr<Visit> visit = visits.at(id);
     waiting.erase(visit->ip, id);
     ++served;
+    beast::error_code ignored;
+    visit->plain.socket().set_option(Socket::receive_buffer_size(served_kernel_bytes), ignored);
+    visit->plain.socket().set_option(Socket::send_buffer_size(served_kernel_bytes), ignored);
     become_idle(*visit);
     co_spawn(context, serve(*visit),
              [this, visit](const std::exception_ptr& /*failure*/) { remove(visit->id); });
@@ -349,6 +355,7 @@ Expected<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop, const Ad
   raise_open_file_limit();
   auto listener = listen_on(address);
   KEELHOLD_TRY(listener);
+  limit_kernel_buffers(*listener, waiting_kernel_bytes);
   const Address bound = local_address(*listener);
   const int for_asio = ::fcntl(listener->get(), F_DUPFD_CLOEXEC, 0);
   if (for_asio < 0) return system_failure("cannot listen on", to_string(bound));

@@ -2,8 +2,10 @@
 
 #include "http/server.hpp"
 
+#include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include "io/sockets.hpp"
 #include "unit/io/loop_helpers.hpp"
@@ -60,6 +62,31 @@ TEST_F(HttpPieces, TheHeadersLimitIsForAllOfThemTogether) {
     EXPECT_TRUE(answer_to_fields(13, cut).starts_with("HTTP/1.1 200")) << cut;
     EXPECT_TRUE(answer_to_fields(40, cut).starts_with("HTTP/1.1 413")) << cut;
   }
+}
+
+TEST_F(HttpPieces, CallersThatSendAndNeverReadLeaveLittleInTheKernel) {
+  const std::string request = "POST / HTTP/1.1\r\nContent-Length: 60000\r\n\r\n" + std::string(60'000, 'x');
+  std::string requests;
+  for (int count = 0; count < 50; ++count) requests += request;
+  const Descriptor caller = start_connecting(server->address()).value();
+  pollfd ready{caller.get(), POLLOUT};
+  for (ByteView rest = bytes_of(requests); !rest.empty() && poll(&ready, 1, 300) == 1;)
+    rest = rest.subspan(send_some(caller, rest).value());
+  std::size_t sockets = 0;
+  for (int number = 0; number < 1024; ++number) {
+    const Descriptor copy(dup(number));
+    sockaddr_in own{};
+    socklen_t size = sizeof own;
+    if (!copy || getsockname(copy.get(), reinterpret_cast<sockaddr*>(&own), &size) != 0) continue;
+    if (own.sin_family != AF_INET || ntohs(own.sin_port) != server->address().port) continue;
+    ++sockets;
+    int room = 0;
+    size = sizeof room;
+    getsockopt(copy.get(), SOL_SOCKET, SO_RCVBUF, &room, &size);
+    EXPECT_LE(room, 64 * 1024) << "a connection that waits has as much as the listener";
+    EXPECT_LT(bytes_in_kernel(copy), 256 * kib);
+  }
+  EXPECT_GE(sockets, 2U);
 }
 
 TEST_F(HttpPieces, ABodyIsTheSameWhereverItIsCut) {
