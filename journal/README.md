@@ -204,6 +204,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S28: Faulty seats' links keep the last piece of a checkpoint from a successor](s28-faulty-links-hoard-a-piece.md)
 - [S29: While an honest lease ends, a follower deposes honest leaders](s29-a-follower-deposes-beside-an-ending-lease.md)
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
+- [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md) (open)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
 - [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)

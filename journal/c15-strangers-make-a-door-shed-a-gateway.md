@@ -9,8 +9,9 @@ And a door had just two accounts: all gateways shared one, and operators and war
 
 **Fix.** The account that holds the most loses its heaviest connection, in the mesh too, where a seat is an account. At a door, each member, warden and operator is an account, as in the quotas. Frames that wait for a decoder now count.
 
-**Not changed.** A replica that is its own door cannot look a gateway up by its key. There all gateways still share one account, so a member can cost another a connection, though a stranger cannot.
+At first a replica that is its own door could not look a gateway up by its key. All its gateways shared one account, so one member's stolen keys could cost another a connection, which breaks P22.
+It now finds the gateway in its table of tag keys, and the member in the ledger. As at a door, a key that several members have is charged to none of them, and a revoked key is a stranger's.
 
-**Tests.** `Shedding.Takes*`, and [the siege](a-siege.md).
+**Tests.** `Shedding.Takes*`, `OwnDoorMembers.*`, and [the siege](a-siege.md).
 
 **Cost.** None was measured.

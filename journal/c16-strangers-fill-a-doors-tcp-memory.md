@@ -7,11 +7,15 @@ what Linux allows all connections of a machine with 16 GB. That much was not tri
 
 **Cause.** A door counted only its own buffers. "What the caller sends meanwhile waits in its own buffers" is true only once the door's kernel has taken 256 KiB.
 
-**Fix.** What the kernel holds for a stranger's connection (`SO_MEMINFO`, which the sandbox now allows) counts towards the limit of 32 MiB for each thread. Members' connections are not measured:
-there is a limit for each key, and a member that is held back must keep them.
+**Fix.** What the kernel holds for a stranger's connection (`SO_MEMINFO`, which the sandbox now allows) counts towards the limit of 32 MiB for each thread. A gateway's newest connection is not measured,
+since a member that is held back must keep it.
 
-**Not changed.** The count is made four times a second, so strangers can have a quarter of a second of the link's traffic besides. A thief with 150 gateways' keys can have the kernel hold 600 MB.
+At first no member's connection was measured. A key may have eight, so a thief with 150 gateways' keys could have the kernel hold 600 MB. That is more than Linux allows on a machine with 4 GB,
+so other members could have waited, which breaks P22. Now a connection is measured as soon as its key makes a newer one to the same door.
 
-**Tests.** `Shedding.CountsWhatTheKernelHoldsForStrangers`, and its control.
+**Not changed.** The count is made four times a second, so strangers can have a quarter of a second of the link's traffic besides.
+Each admitted key can still have the kernel hold 512 KiB, which is 75 MiB for 150 keys. That is bounded by what the operators admit, and an honest gateway that is held back may take as much, so it is a known limit.
 
-**Cost.** Four system calls a second for each stranger. While a door is joining, its gateways count as strangers.
+**Tests.** `Shedding.CountsWhatTheKernelHolds*`, and their control.
+
+**Cost.** Four system calls a second for each stranger, and for each of a key's older connections. While a door is joining, its gateways count as strangers.

@@ -12,4 +12,8 @@ the densest, which is all reads, takes a little over 8 times its size.
 
 **Tests.** `DecodedSizes.*`, `Meshes.AVaultTakesOnlyShorterFrames`; in the soak, `test_siege.py`.
 
-**Cost.** A new kind of long message must stay below 10 times its size. Hostile seats can still make each vault hold over 100 MB, with unfinished frames.
+**Cost.** A new kind of long message must stay below 10 times its size.
+
+**What remains.** By arithmetic, hostile seats can still make each vault hold about 125 MiB: 64 in buffers, 16 in its inbox, and 11 in each of four decoders. That breaks no promise. P26 asks for a bound,
+and this one does not grow with the number of hostile seats or with time. When it is reached, the seat that holds the most loses a connection. The siege fails if a vault passes 200 MB, and its largest had 33.
+[The guide](../docs/operator/installing.md) now says how much memory a vault host needs.

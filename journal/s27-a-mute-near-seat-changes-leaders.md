@@ -15,4 +15,13 @@ The leader's own bound stays as it is, so a slow leader gains nothing.
 
 **Cost.** While the patience is doubled, a block that cannot be decided costs up to 1.6 s before the view changes, where it cost 0.2.
 
-**What remains.** Leaders still change until the patience has doubled: for less than 5 s at 75 ms, up to 10 s at 50 ms, and over 10 s at 150 ms. By the rule, that comes again whenever the doubling lapses. Payments go on meanwhile.
+**What remains.** Leaders still change until the patience has doubled, and again whenever a doubling lapses. Each row is one run of 100 s in the simulator, with one payment after another beside 200 reads a second.
+
+| The far seat, each way | Changes of leader | Stretches of 10 s without one | The longest wait | [The longest delay](../docs/internals/protocol.md#the-longest-delay) that is promised |
+|---|---|---|---|---|
+| 50 ms | 400 | 3 of 10 | 0.92 s | 4.55 s |
+| 75 ms | 128 | 5 of 10 | 1.46 s | 6.05 s |
+| 150 ms | 120 | 5 of 10 | 1.76 s | 10.55 s |
+
+That breaks no promise, so it is a known limit. P15 and P18 are about answers, and every payment was answered within the bound for honest seats that far apart.
+The doubling must lapse by the clock, or a faulty leader could keep it for good. `SoakDistantSeats.*` holds the waits to that bound.

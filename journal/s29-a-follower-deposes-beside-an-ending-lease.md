@@ -15,5 +15,4 @@ A leader quotes an ending lease only if it is among the 2f+1 longest, so none en
 
 **Cost.** While more than f seats have less than 10 s left, or have sent nothing in the epoch, a leader that is slow or silent is deposed by the backstop alone, in about a second.
 
-**What remains.** From reading only: a hostile seat can show one follower an ending lease that it keeps from the leader, and with it certify a batch of a hostile lane. That follower's backstop then complains, about once a second, for the 5 s that
-the honest lease has left. Honest lanes are not late meanwhile.
+**What remains.** A hostile seat can still show one follower an ending lease that it keeps from the leader. That is [S35](s35-an-ending-lease-that-only-a-follower-sees.md), which is open.

@@ -17,6 +17,9 @@ namespace keelhold {
 // never depends on a door. Either way it knows replicas only by their messages.
 class Ingress {
  public:
+  // Callers whose key several members have are charged as this one member.
+  static constexpr u32 disputed_keys = ~u32{0} - 1;
+
   // Nothing for a gateway that is not to be served here.
   using GatewayLookup = std::function<std::optional<AdmittedGateway>(GatewayId)>;
   // Without one, a caller's messages count as a stranger's until it has named its gateway.

@@ -73,7 +73,12 @@ struct DoorServer::State {
     if (member) listener->reserve_room_for(session.peer_address.ip);
     const CallerId caller = next_caller++;
     callers[caller] = {key, member.has_value()};
-    by_key.emplace(key, caller);
+    // A gateway that is held back keeps its connection, whatever the kernel holds for it. But it needs only
+    // one.
+    if (const auto own = by_key.emplace(key, caller).first; own != by_key.begin()) {
+      const auto& [its_key, earlier] = *std::prev(own);
+      if (its_key == key) carrier_of(earlier).count_kernel_bytes(earlier);
+    }
     unanswered.insert(caller);
     limit_kernel_buffers(session.socket, kernel_buffer_bytes);
     carrier_of(caller).attach(caller, std::move(session), member.value_or(strangers_account));

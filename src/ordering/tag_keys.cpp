@@ -15,6 +15,12 @@ bool TagKeys::authenticates(const Request& request, const Digest& digest) const 
          is_tagged(cluster_, *tagged, digest, identity_.seat(), *shared.key);
 }
 
+std::span<const GatewayId> TagKeys::gateways_with(const PublicKey& key) const {
+  const auto found = by_key_.find(key);
+  if (found == by_key_.end()) return {};
+  return found->second;
+}
+
 void TagKeys::sweep(u64 gateways, const KeyOf& key_of) {
   if (deriving_) return;
   if (by_gateway_.size() < gateways) by_gateway_.resize(gateways);
@@ -39,8 +45,11 @@ void TagKeys::sweep(u64 gateways, const KeyOf& key_of) {
       [this](const Fresh& derived) {
         deriving_ = false;
         for (const auto& [gateway, shared] : derived) {
-          known_.erase(by_gateway_[gateway].gateway);
-          known_.insert(shared.gateway);
+          if (const auto old = by_key_.find(by_gateway_[gateway].gateway); old != by_key_.end()) {
+            std::erase(old->second, gateway);
+            if (old->second.empty()) by_key_.erase(old);
+          }
+          by_key_[shared.gateway].push_back(gateway);
           by_gateway_[gateway] = shared;
         }
       });

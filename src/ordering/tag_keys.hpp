@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_set>
+#include <unordered_map>
 
 #include "base/runtime.hpp"
 #include "protocol/lease.hpp"
@@ -20,8 +20,8 @@ class TagKeys {
   // False says nothing about the request: its signature decides.
   bool authenticates(const Request& request, const Digest& digest) const;
 
-  // It is, or last was, an admitted gateway's.
-  bool knows(const PublicKey& key) const { return known_.contains(key); }
+  // Those whose key it is, or last was.
+  std::span<const GatewayId> gateways_with(const PublicKey& key) const;
 
   // Looks over a few more of the gateways for keys that are new.
   void sweep(u64 gateways, const KeyOf& key_of);
@@ -38,7 +38,7 @@ class TagKeys {
   const Identity& identity_;
   Runtime& runtime_;
   std::vector<Shared> by_gateway_;
-  std::unordered_set<PublicKey, DigestHash> known_;
+  std::unordered_map<PublicKey, std::vector<GatewayId>, DigestHash> by_key_;
   GatewayId next_ = 0;
   bool deriving_ = false;
   bool warm_ = false;

@@ -39,11 +39,8 @@ class Replica final : public PeerLogic, public CallerLogic {
   void on_caller_down(CallerId caller) override;
   void on_caller_message(CallerId caller, ToDoor message) override;
 
-  // It cannot look a gateway up by its key, so all gateways count as one member.
-  std::optional<u32> member_of(const PublicKey& key) const {
-    const auto admin = ingress_.member_of(key);
-    return !admin && serves_gateways() && tag_keys_.knows(key) ? std::optional(0U) : admin;
-  }
+  // Who answers for the memory that a caller with that key takes. Nothing for a stranger.
+  std::optional<u32> member_of(const PublicKey& key) const;
 
   void on_drain(const Drain& drain) { ingress_.drain(drain); }
 

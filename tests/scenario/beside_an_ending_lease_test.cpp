@@ -1,6 +1,7 @@
 // An honest seat gets no successor, so its lease runs out. Meanwhile a hostile follower must neither stall
 // payments nor depose honest leaders.
 
+#include "fakes/known_bug.hpp"
 #include "scenario/longest_delay.hpp"
 #include "scenario/scenario.hpp"
 
@@ -73,6 +74,25 @@ class BesideAnEndingLease : public Scenario {
     process.node().send(process.node().peers(), OrderingMessage(batch));
   }
 
+  // Only the witness and the overdue seat get the batch. Only the witness gets summaries that list it, under
+  // a lease that ends just after the honest one. The others get empty ones, under a long lease.
+  void certify_a_batch_only_for_the_witness() {
+    speak_under([this](Seat listener) {
+      return listener == witness_ ? end_ + 100ms - replica(witness_).runtime().now() : lease() / 2;
+    });
+    Process& process = replica(hostile_);
+    const Tip opening{{hostile_}, {process.lease().terms.number, ++attempt_}};
+    const SharedBatch batch =
+        make_batch(header_after(report(witness_).epoch, opening), {stage().keys.request(1, {ReadNextId{}})});
+    for (const PeerId peer : process.node().peers()) {
+      const Seat seat = process.node().peer(peer)->lease().terms.seat;
+      if (seat == witness_ || seat == overdue) process.node().send_to(peer, OrderingMessage(batch));
+    }
+    LaneAck& ack = listed_for_the_witness_.emplace_back(LaneAck{opening.lane, opening.run, 1});
+    ack.digests.push_back(batch->tip().digest);
+    ack.certified = 1;
+  }
+
   Seat witness_ = 0;  // an honest follower
 
  private:
@@ -89,6 +109,7 @@ class BesideAnEndingLease : public Scenario {
     listener.replica()->on_peer_up(link.id - 1, link.identity->lease);
     listener.replica()->on_peer_down(link.id--);
     summary.lanes.clear();
+    if (seat == witness_) summary.lanes = listed_for_the_witness_;
     const Endorsement endorsement = link.identity->endorse(stage().cluster(), digest_of(summary));
     listener.replica()->on_peer_message(
         link.id, OrderingMessage(std::make_shared<const SignedSummary>(summary, endorsement)));
@@ -99,6 +120,7 @@ class BesideAnEndingLease : public Scenario {
   Time end_;
   u32 attempt_ = 1000;
   std::map<Seat, Link> links_;
+  std::vector<LaneAck> listed_for_the_witness_;
 };
 
 TEST_F(BesideAnEndingLease, ControlAFollowerTalksToAll) {
@@ -114,6 +136,13 @@ TEST_F(BesideAnEndingLease, AFollowerThatTalksOnlyToTheLeaderDeposesNobody) {
 TEST_F(BesideAnEndingLease, NorWithRunsThatItOnlyOpens) {
   speak_under([this](Seat listener) { return only_for_the_leader(listener); });
   expect_payments_under_one_leader([this] { open_a_run(); });
+}
+
+TEST_F(BesideAnEndingLease, NorWithABatchThatOnlyItsOwnEndingLeaseCertifies) {
+  stage().run_for(6s);
+  certify_a_batch_only_for_the_witness();
+  const KnownBug known("S35");
+  expect_payments_under_one_leader();
 }
 
 // The leader's clock is behind the others', so they refuse a proposal that quotes the follower's lease.

@@ -27,15 +27,17 @@ class Shedding : public testing::Test, public CallerLogic {
   void on_caller_down(CallerId caller) override { keys.erase(caller); }
   void on_caller_message(CallerId /*caller*/, ToDoor /*message*/) override { ++messages; }
 
-  std::vector<Session> call(std::size_t count, std::optional<u32> member) {
+  std::vector<Session> call(std::size_t count, std::optional<u32> member, std::size_t per_key = 1) {
     std::vector<Session> sessions;
     std::list<Dial> dials;
     const std::size_t before = keys.size();
     while (dials.size() < count) {
       const SigningKey key = fresh_key();
       members[key.public_key()] = member;
-      dials.emplace_back(loop, handshaker, door->address(), Credentials{key},
-                         [&](Expected<Session> made) { sessions.push_back(std::move(made).value()); });
+      for (std::size_t made_with_key = 0; made_with_key < per_key; ++made_with_key) {
+        dials.emplace_back(loop, handshaker, door->address(), Credentials{key},
+                           [&](Expected<Session> made) { sessions.push_back(std::move(made).value()); });
+      }
     }
     EXPECT_TRUE(run_until(loop, [&] { return sessions.size() == count && keys.size() == before + count; }));
     return sessions;
@@ -110,6 +112,17 @@ TEST_F(Shedding, CountsWhatTheKernelHoldsForStrangers) {
   send_unread(strangers);
   EXPECT_TRUE(run_until(loop, [&] { return unread_bytes() <= budget; })) << unread_bytes() / mib << " MiB";
   EXPECT_GT(keys.size(), 50U);
+}
+
+TEST_F(Shedding, CountsWhatTheKernelHoldsForAllButAKeysNewestConnection) {
+  constexpr std::size_t stolen_keys = 75;
+  const std::vector<Session> thief = call(8 * stolen_keys, 1, 8);
+  std::map<PublicKey, CallerId> newest;
+  for (const auto& [caller, key] : keys) newest[key] = caller;
+  send_unread(thief);
+  EXPECT_TRUE(run_until(loop, [&] { return unread_bytes() <= budget + stolen_keys * 256 * kib; }))
+      << unread_bytes() / mib << " MiB";
+  for (const auto& [key, caller] : newest) EXPECT_TRUE(keys.contains(caller));
 }
 
 TEST_F(Shedding, ControlAMemberThatIsHeldBackKeepsItsConnections) {
