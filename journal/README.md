@@ -157,6 +157,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W62: A payment that `recover` lost is called void, and is then paid twice](w62-a-lost-payment-is-called-void.md)
 - [W63: The end of a batch is released before a start that the outbox had forgotten](w63-the-end-of-a-forgotten-batch-goes-first.md)
 - [W64: `transfer` reports a plain failure of a payment that is made later](w64-a-failed-commit-hides-a-payment-in-doubt.md)
+- [W65: A host that came back old vouches for its own replica's mark](w65-an-old-host-vouches-for-its-own-marks.md)
 - [W85: A second withdrawal of images undoes an upgrade](w85-a-second-withdrawal-undoes-an-upgrade.md)
 - [W86: `recover` on an early backup still says "Complete"](w86-an-early-backup-says-complete.md)
 - [W87: `recover` passes over hosts that were added under other names](w87-recover-skips-an-added-host.md)
@@ -181,6 +182,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [C18: The watcher's key reads every layout's seed](c18-the-watcher-reads-every-layout.md)
 - [C19: A read, an open or a listing that hangs is not timed](c19-a-read-that-hangs-is-not-timed.md)
 - [C20: Strangers fill the memory for TCP of a gateway's or the console's machine](c20-strangers-fill-the-http-servers-kernel.md)
+- [C21: One hostile warden makes the others dial until they run out of files](c21-a-warden-makes-the-others-dial.md)
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
 - [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
 - [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)
@@ -204,6 +206,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S28: Faulty seats' links keep the last piece of a checkpoint from a successor](s28-faulty-links-hoard-a-piece.md)
 - [S29: While an honest lease ends, a follower deposes honest leaders](s29-a-follower-deposes-beside-an-ending-lease.md)
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
+- [S31: History queries fill the links that carry votes](s31-history-crowds-out-votes.md)
 - [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md) (open)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
@@ -238,6 +241,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md)
 - [R38: `recover` fails if seat 0's warden is among what was lost](r38-recover-needs-the-first-warden.md)
 - [R39: Hosts at new addresses hide the cluster from itself](r39-hosts-at-new-addresses-hide-the-cluster.md)
+- [R41: A warden gives up the mark of a replica that is still voting](r41-a-voting-replica-loses-its-mark.md)
 - [R45: A new copy of a shard that never fills is never given up](r45-a-copy-that-never-fills.md)
 - [R46: A vault host that answers, and can run nothing, stops a shard's rebuilds](r46-a-bad-vault-host-stops-a-shard.md)
 - [R47: Hosts that are moved before a warden's first start hide the first disks](r47-hosts-are-moved-before-the-first-start.md)
@@ -270,6 +274,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G24: The health check and a new door do not know that payments are refused](g24-full-vaults-go-unreported.md)
 - [G31: `outbox release` refuses for ever, because of a payment that it is releasing](g31-a-release-stands-in-its-own-way.md)
 - [G32: While its outbox's disk hangs, a gateway says that it is healthy, and then stops answering](g32-a-hung-outbox-stops-reads.md)
+- [G33: A look-up that was signed with a refused payment is never answered](g33-a-look-up-waits-with-a-refused-payment.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

@@ -10,6 +10,8 @@ On the default schedule, all four disks would have to take over 10 minutes, or t
 **Fix.** Once a process has spent over a sixteenth of a lease reading a disk, no lease that prolongs that disk's first runs past the next whole multiple of a full lease, by the clock. So all slow replicas start together at least once in each.
 Leases only get shorter, so the window of vulnerability and the model stay as they are.
 
-**Tests.** `SlowStarts.SoItDoesIfTheSeatsRestartOutOfStep`. Mutant `slow-starts-out-of-step`.
+A tester of that fix stalled real processes with disks of 12 and 31 s. The last lease before that moment was a stub, too short for the quicker seats, and the slower ones voted only then. So it is now the first lease that is cut short.
 
-**Cost.** A slow replica whose rebuild is overdue restarts up to once more in each full lease. The warden's state has a new field.
+**Tests.** `SlowStarts.SoItDoesIfTheSeatsRestartOutOfStep`, `SlowStarts.SoItDoesIfSomeAreMuchSlowerThanOthers`. Mutants `slow-starts-out-of-step` and `slow-starts-end-in-a-stub`.
+
+**Cost.** A slow replica whose rebuild is overdue restarts up to once more in each full lease. Such replicas all go down together: with disks of 1.5 s and no spare hosts, gaps in service came to 16.6 s, against 7.5 s (one run each, with the first form of the fix). The warden's state has a new field.

@@ -71,6 +71,10 @@ Both need a process that has been broken into, and harm only its own machine. [T
 
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
+- A vault host whose linker fails raises no alarm, and its shard is rebuilt on the other host alone (seen twice). With syncs of 300 ms, a copy filled more slowly than the journal grew, under `slow_copy` (seen once).
+- No test floods a replica with queries from other seats' doors, so G22's limits on those have no mutant. A seat that was asked can save up G23's allowance, and close a caller's connection.
+- A higher mark that reaches a warden late does not stop a replica that it has already resumed. No alarm says that agents fail to save marks.
+- Attested headers are outside S30's limit on signature checks.
 - A vault whose reads hang is killed every 65 s, and started on the same disk with no lasting alarm, until its turn moves it (seen once on real processes).
 - Syncs that take over 2 s in more than f seats may keep view changes from finishing while that lasts, since a view's timeout stops growing at 4 s.
 - A revoked key's open connections stay on its member's account. A watcher's 64 connections could displace the office's at a warden.

@@ -3,7 +3,7 @@
  * is added to the pool of three, and a disk that is old or lost may have the configuration from before that.
  *
  * With MARKS, the seat's replica also votes. The warden saves its mark in a second file, and gives it to the agents. Either
- * file may be lost or old. With FORGETFUL, agents lose their marks too.
+ * file may be lost or old. With FORGETFUL, agents lose their marks too, and the replica's own may have old ones.
  *
  * Set STATES, the most that are written. */
 
@@ -84,11 +84,13 @@ bit file_is_old;  /* and the warden has not yet made up for it */
 #define FITS(state) (states[state].hosts <= pool)
 #endif
 
-/* The doubt ends once a majority of the agents have shown marks. */
-#ifndef BREAK_marks_of_a_majority
+/* The doubt ends once a majority of the agents have shown marks. The replica's own, which is the first, does not count. */
+#if defined(BREAK_marks_of_a_majority)
+#define MOST_HAVE_SHOWN (shown & ~1)
+#elif defined(BREAK_own_host)
 #define MOST_HAVE_SHOWN IS_MAJORITY(shown, FEW)
 #else
-#define MOST_HAVE_SHOWN shown
+#define MOST_HAVE_SHOWN IS_MAJORITY((shown & ~1), FEW)
 #endif
 
 /* An agent takes no marks that are lower than those that it has. */
@@ -214,6 +216,7 @@ active [AGENTS] proctype agent() {
 #endif
 #ifdef FORGETFUL
   :: d_step { SELF < pool -> kept[SELF] = 0; keepers = keepers & ~(1 << SELF) }
+  :: d_step { SELF == 0 -> kept[0] = 0 } /* The replica's host comes back old, with the marks of that time. */
 #endif
   :: d_step { /* The warden takes its state. Whichever it prefers, safety must not rest on that. */
        SELF < pool && record[SELF] && !has_written && FITS(record[SELF]) ->

@@ -95,6 +95,7 @@ void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage me
     const u64 number = std::visit([](const auto& kind) { return kind.query; }, query->query);
     const Seat seat = writer.terms.seat;
     if (source_in(number).value_or(seat) != identity_.seat()) return;
+    if (seat != identity_.seat() && writer.terms.role != Role::door) return;
     queries_.on_query(from, seat != identity_.seat() ? std::optional(seat) : std::nullopt, *query, state());
   } else if (const auto* fetch = std::get_if<FetchRegistryPage>(link)) {
     if (state_) door_feed_.on_fetch(from, *fetch, *state_);

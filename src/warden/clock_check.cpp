@@ -9,6 +9,7 @@
 namespace keelhold {
 namespace {
 
+constexpr Duration hosts_change_gap = 5s;
 constexpr Duration confirmed_query_interval = 500ms;
 constexpr Duration unconfirmed_query_interval = 100ms;
 // Bounds the work that a hostile warden can ask for.
@@ -78,7 +79,14 @@ void ClockCheck::on_reading(Seat from, const PublicKey& key, const ClockReading&
   const bool is_true = verifier_.learn(reading.wardens);
   allowance.spend(runtime_.now(), static_cast<int>(verifier_.checks() - checks_before) * cost_of_a_check);
   if (!is_true || key != verifier_.warden(from).key) return;
-  if (reading.added_hosts.size() <= AddedHost::most_per_seat) peers_[from].added_hosts = reading.added_hosts;
+  // Each new address is dialled, so a faulty warden must not name ever new ones as fast as it likes.
+  Peer& peer = peers_[from];
+  peer.hosts_changed = std::min(peer.hosts_changed, runtime_.now());
+  if (reading.added_hosts != peer.added_hosts && reading.added_hosts.size() <= AddedHost::most_per_seat &&
+      runtime_.now() >= peer.hosts_changed + hosts_change_gap) {
+    peer.added_hosts = reading.added_hosts;
+    peer.hosts_changed = runtime_.now();
+  }
   if (reading.is_provisional) return;
   known = Reading{key, query->asked, runtime_.now(), is_date(reading.time) ? reading.time : Time{},
                   reading.wardens.list};

@@ -86,6 +86,7 @@ class ClockCheck {
     std::optional<Reading> reading;
     Time next_reply;
     std::vector<HostAddresses> added_hosts;
+    Time hosts_changed;
   };
 
   void on_query(Seat from, const PublicKey& key, const ClockQuery& query);

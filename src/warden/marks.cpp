@@ -97,11 +97,8 @@ void Marks::end_doubt() {
   changed_ = true;
 }
 
-void Marks::give_up(const WardenState& saved) {
-  for (const ReplicaDisk& replica : saved.replicas) {
-    if (replica.disk.leased) note(replica.disk, unreachable);
-  }
-  end_doubt();
+void Marks::give_up(const Disk& disk) {
+  note(disk, unreachable);
 }
 
 bool Marks::poll() {

@@ -17,7 +17,7 @@ namespace keelhold {
 // to a later disk's, so any copies can be merged, in any order.
 //
 // The marks are *in doubt* if the file is lost, or if the state beside it turns out to be old or lost. The
-// warden then decides nothing until most agents have shown it theirs, or it has given up on them.
+// warden then decides nothing until it has regained each disk's, or has given up on it.
 class Marks {
  public:
   // For a warden that has no disks yet.
@@ -37,8 +37,8 @@ class Marks {
   // Until it is saved, no state may be written. A restart would take the marks to be as new as that state.
   bool has_unsaved_doubt() const { return in_doubt_ && !is_doubt_saved_; }
   void end_doubt();
-  // Ends the doubt by giving each disk a mark that it cannot reach. Only a saved state is sure to name them.
-  void give_up(const WardenState& saved);
+  // Gives the disk a mark that it cannot reach.
+  void give_up(const Disk& disk);
 
   // Begins to save them if that is due, and then returns true.
   bool poll();

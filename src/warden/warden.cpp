@@ -139,18 +139,33 @@ struct Warden::Parts {
       state.wardens = newest;
   }
 
+  // For while the marks are in doubt. A process that has run on since its grant knows its own mark. Otherwise
+  // the disk's own host proves nothing, since its copy of the marks may be as old as the disk.
+  bool has_regained_mark(const Disk& disk) {
+    const ReplicaReport* report = pool.replica_report(disk);
+    if (report != nullptr &&
+        (report->phase == ReplicaPhase::voting || report->phase == ReplicaPhase::ready)) {
+      marks.note(disk, report->disk.mark);
+      return true;
+    }
+    return store.is_majority(
+        [&](HostId host) { return host != disk.place.host && mark_copies.has_shown(host); });
+  }
+
   // For when the state is saved.
   void settle_marks() {
     if (marks.is_in_doubt()) {
-      if (store.is_majority([this](HostId host) { return mark_copies.has_shown(host); })) {
-        marks.end_doubt();
-      } else if (watch.others_can_commit()) {
-        // Otherwise it waits, since a host that has the marks may return, and the cluster may need this vote.
-        marks.give_up(state);
-        replicas.begin_rebuild("its marks are lost");
-      } else {
-        return;
+      std::vector<const Disk*> unknown;
+      for (const ReplicaDisk& replica : state.replicas) {
+        if (replica.disk.leased && !has_regained_mark(replica.disk)) unknown.push_back(&replica.disk);
       }
+      if (!unknown.empty()) {
+        // A host that has the marks may yet answer, and the cluster may need this vote.
+        if (!watch.others_can_commit() || runtime.now() < sure_of_marks_at + marks_patience) return;
+        for (const Disk* disk : unknown) marks.give_up(*disk);
+        replicas.begin_rebuild("its marks are lost");
+      }
+      marks.end_doubt();
     }
     mark_copies.on_sure();
   }

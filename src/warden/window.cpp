@@ -64,8 +64,10 @@ Duration longest_exposure(const WardenState& state, const Schedule& schedule, Ti
 }
 
 // All seats' slow replicas start again at the same moments, so that they also come to vote together.
-Duration until_common_end(const Schedule& schedule, Time now) {
-  return shortest_lease + schedule.lease() - (now + shortest_lease).time_since_epoch() % schedule.lease();
+// It is the first lease that is cut short, so that each is up just before such a moment, however slow it is.
+Duration lease_in_step(Duration length, const Schedule& schedule, Time now) {
+  const Duration left = schedule.lease() - (now + shortest_lease).time_since_epoch() % schedule.lease();
+  return std::min(length, shortest_lease + left % length);
 }
 
 }  // namespace
@@ -75,7 +77,7 @@ Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now) {
   const bool is_resumed_replica = disk.leased && role == Role::replica;
   Time expires = now + schedule.lease();
   Duration least = std::max(schedule.slack(), disk.least_lease);
-  if (disk.reads_slowly) least = std::min(least, until_common_end(schedule, now));
+  if (disk.reads_slowly) least = lease_in_step(least, schedule, now);
   if (is_resumed_replica) expires = std::min(expires, std::max(disk.leased_until, now + least));
   disk.leases_span = std::max(disk.leases_span, expires - (is_resumed_replica ? disk.first_leased : now));
   disk.leased_until = std::max(disk.leased_until, expires);

@@ -1,5 +1,6 @@
 // The only honest door is in the seat of the faulty replica. Statements and look-ups must still be answered.
 
+#include "protocol/query_source.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/mutation.hpp"
 
@@ -62,6 +63,37 @@ TEST_P(LastHonestDoor, DoesSoForACallerThatGivesUpAndAsksAgain) {
     member().runtime()->wake();
   }
   EXPECT_TRUE(is_answered);
+}
+
+class LinksBetweenReplicas : public Scenario {};
+
+// The replies would share a queue with votes.
+TEST_F(LinksBetweenReplicas, CarryNoCallersQueries) {
+  begin(4);
+  ASSERT_TRUE(settles());
+  std::size_t crossed = 0;
+  drop([&](Seat from, Seat to, const PeerMessage& message) {
+    const auto* link = std::get_if<DoorLinkMessage>(&message);
+    if (from != to &&
+        (std::get_if<ForwardedQuery>(link) != nullptr || std::get_if<QueryReply>(link) != nullptr))
+      ++crossed;
+    return false;
+  });
+  const SigningKey key = TestCluster::gateway_key(0);
+  FindVerdict query{
+      .query = with_source(7, 1), .gateway = 0, .id = 1, .journal_size = report(0).journal_size};
+  query.signature = stage().cluster().sign(key, query_digest(query));
+  FakeRuntime runtime(stage().scheduler);
+  std::size_t replies = 0;
+  Caller caller(stage(), runtime, first_outside_site, key.public_key(),
+                [&](const Address& /*door*/, const FromDoor& reply) {
+                  replies += std::holds_alternative<Entries>(reply) ? 1 : 0;
+                });
+  caller.send(replica(0).lease().terms.addresses.door, query);
+  stage().run_for(1s);
+  EXPECT_EQ(replies, 1U);
+  EXPECT_EQ(crossed, 0U);
+  heal();
 }
 
 INSTANTIATE_TEST_SUITE_P(Replies, LastHonestDoor,

@@ -277,6 +277,28 @@ TEST_F(OldWardens, AllRegainTheirMarksFromReplicasThatRanOn) {
   EXPECT_TRUE(settles());
 }
 
+TEST_F(OldWardens, TwoRegainThemFromReplicasThatRanOnThoughTooFewAgentsHaveThem) {
+  begin();
+  ASSERT_TRUE(settles());
+  stage().run_for(2s);
+  for (const Seat seat : {0, 1}) {
+    machines(seat).stop_warden();
+    ASSERT_TRUE(machines(seat).warden_disk().remove("state"));
+    for (const auto& host : machines(seat).hosts()) {
+      if (host->role() == Role::replica && host.get() != machines(seat).incumbent()->host) host->cut_power();
+      if (host->role() != Role::vault) continue;
+      host->cut_power();
+      host->marks() = {};
+      host->boot();
+    }
+    machines(seat).boot_warden();
+  }
+  stage().run_for(20s);
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
+  EXPECT_TRUE(settles());
+}
+
 // After a power cut, seat 1's replica has lost votes that its warden's `marks` cover, and its state does not.
 class RecentMarks : public OldWardens {
  protected:
@@ -353,6 +375,24 @@ class RecentMarks : public OldWardens {
 TEST_F(RecentMarks, OutliveAStateFromBeforeTheirDisk) {
   ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
   disk().put("state", *before_rebuild.peek("state"));
+  expect_it_to_be_unfit();
+}
+
+// The last hosts were away when the marks were saved. With the replica's old host they are a majority.
+TEST_F(RecentMarks, AreNotTakenFromTheHostThatIsAsOldAsTheReplica) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  ASSERT_TRUE(disk().remove("marks"));
+  const auto& hosts = machines(1).hosts();
+  std::vector<Host*> old{machines(1).incumbent()->host};
+  for (std::size_t away = 1; away <= (hosts.size() - 1) / 2; ++away)
+    old.push_back(hosts[hosts.size() - away].get());
+  for (Host* host : old) {
+    host->marks() = old_copy;
+    host->boot();
+  }
+  machines(1).boot_warden();
+  for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
+  stage().run_for(5s);
   expect_it_to_be_unfit();
 }
 

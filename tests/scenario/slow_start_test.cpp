@@ -94,5 +94,21 @@ TEST_F(SlowStarts, SoItDoesIfTheSeatsRestartOutOfStep) {
   EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 4 * lease)) << world().describe_seats();
 }
 
+// A full lease is 75 s. Two seats need less than half of one, and the others nearly all.
+TEST_F(SlowStarts, SoItDoesIfSomeAreMuchSlowerThanOthers) {
+  begin(4, 1min);
+  EXPECT_TRUE(settles());
+  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
+  stage().run_for(2min);
+  for (Seat seat = 0; seat < 4; ++seat) {
+    for (const SeatMachines::Room& room : machines(seat).rooms()) {
+      if (room.host->role() == Role::replica) room.disk().reading_time = seat < 2 ? 20s : 62s;
+    }
+    machines(seat).boot();
+  }
+  pay();
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); }, 8min)) << world().describe_seats();
+}
+
 }  // namespace
 }  // namespace keelhold::sim

@@ -561,6 +561,7 @@ TransferId Gateway::floor() const {
 // A call goes out at once if the router has room. Otherwise calls wait here, and share a signature later.
 // That is what ends an overload: most of the cost is for each request, whatever it holds.
 void Gateway::send_orders() {
+  ask_apart_if_refused();
   if (router_.has_room() && runtime_.now() >= held_until_) send_session_order();
   while (!(asks_.empty() && unsent_.empty()) && router_.has_room() && runtime_.now() >= held_until_) {
     const bool fills_a_request = asks_.size() + unsent_.size() >= limits::operations_per_request;
@@ -569,19 +570,45 @@ void Gateway::send_orders() {
   if (!asks_.empty() && router_.may_pass() && runtime_.now() >= held_until_) send_order(true);
 }
 
+void Gateway::ask_apart_if_refused() {
+  std::deque<Ask>& asked = asked_with_payments_;
+  while (!asked.empty() && !asked.front().is_wanted()) asked.pop_front();
+  if (asked.empty() || !router_.are_payments_refused()) return;
+  asks_.insert(asks_.begin(), asked.begin(), asked.end());
+  asked.clear();
+}
+
 bool Gateway::send_order(bool is_passing) {
   std::vector<Operation> operations;
-  std::vector<OnResult> ask_handlers;
+  std::vector<Ask> asked;
+  std::vector<Ask> left_behind;
   for (; !asks_.empty() && operations.size() < limits::operations_per_request; asks_.pop_front()) {
     if (!asks_.front().is_wanted()) continue;
-    operations.push_back(asks_.front().operation);
-    ask_handlers.push_back(std::move(asks_.front().done));
+    if (is_passing && std::holds_alternative<Transfer>(asks_.front().operation)) {
+      left_behind.push_back(std::move(asks_.front()));
+    } else {
+      operations.push_back(asked.emplace_back(std::move(asks_.front())).operation);
+    }
   }
+  asks_.insert(asks_.begin(), left_behind.begin(), left_behind.end());
   std::vector<TransferId> ids;
   if (!is_passing) ids = take_unsent(limits::operations_per_request - operations.size());
   for (const TransferId id : ids) operations.emplace_back(unsettled_.at(id).transfer);
   if (operations.empty()) return false;
   if (!ids.empty()) is_paying_ = outbox_.is_durable();
+  std::vector<OnResult> ask_handlers;
+  for (Ask& ask : asked) {
+    if (!ids.empty() && !std::holds_alternative<Transfer>(ask.operation)) {
+      // Whichever answer comes first counts.
+      const auto done = std::make_shared<OnResult>(std::move(ask.done));
+      ask.done = [done](const OperationResult& result, const Attested& attested) {
+        if (*done) std::exchange(*done, nullptr)(result, attested);
+      };
+      asked_with_payments_.push_back(
+          {ask.operation, ask.done, [done, is_wanted = ask.is_wanted] { return *done && is_wanted(); }});
+    }
+    ask_handlers.push_back(std::move(ask.done));
+  }
 
   auto on_answer = [this, handlers = std::move(ask_handlers), ids = std::move(ids),
                     session = session_.number(), sent = runtime_.now()](const Answer& answer) {

@@ -182,6 +182,7 @@ class Gateway final : public DoorLogic {
   void hold_back();
   TransferId floor() const;
   void send_orders();
+  void ask_apart_if_refused();
   bool send_order(bool is_passing = false);
   std::vector<TransferId> take_unsent(std::size_t most);
   Request sign(std::vector<Operation> operations);
@@ -210,6 +211,7 @@ class Gateway final : public DoorLogic {
   std::deque<TransferId> unsent_;  // saved, by increasing id
   bool is_paying_ = false;         // an order with transfers of the outbox awaits its answer
   std::deque<Ask> asks_;
+  std::deque<Ask> asked_with_payments_;  // to be asked apart, if doors refuse those
   Time held_until_;
   Time ledger_time_;
 };

@@ -31,6 +31,7 @@ void WardenNetwork::send_to_agent(HostId host, const ToAgent& message) {
 void WardenNetwork::send_to_door(const Address& door, const ToDoor& message) {
   if (!doors_.contains(door)) dial_door(door);
   DoorLine& line = doors_.at(door);
+  line.used = loop_.now();
   if (!line.link->send(message)) line.waiting = message;
 }
 
@@ -89,7 +90,10 @@ WardenNetwork::ClockLink::Handlers WardenNetwork::handlers_of(Seat seat, WardenL
 Time WardenNetwork::poll() {
   const Time now = loop_.now();
   if (now < next_round_) return next_round_;
-  std::erase_if(doors_, [&](const auto& door) { return now > door.second.heard + silence_limit; });
+  std::erase_if(doors_, [&](const auto& door) {
+    // One that is no longer asked anything must not keep itself open by talking.
+    return now > door.second.heard + silence_limit || now > door.second.used + 3 * silence_limit;
+  });
   for (HostId host = 0; host < static_cast<HostId>(agents_.size()); ++host) {
     if (!agents_[host].link || now > agents_[host].heard + silence_limit) dial_agent(host);
   }

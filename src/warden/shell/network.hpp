@@ -40,6 +40,7 @@ class WardenNetwork final : public WardenLinks {
     std::unique_ptr<DoorConnection> link;
     Time heard;
     std::optional<ToDoor> waiting;  // the last that was sent while dialling
+    Time used;
   };
 
   using ClockLink = Link<ClockMessage, ClockMessage>;

@@ -73,6 +73,22 @@ TEST_F(RefusedPayments, HoldUpNoReadBesideADoorThatHasNarrowedTheWindow) {
   EXPECT_TRUE(read(0, 0, 33s));
 }
 
+TEST_F(RefusedPayments, HoldUpNoLookUpThatWasSignedWithThem) {
+  ASSERT_EQ(pay().fate, Fate::decided);
+  // While there is no room, the two wait for one order.
+  for (Manners& manners : service.manners) manners.refuses = RefusalReason::busy;
+  EXPECT_FALSE(read(0, 0, 1s));
+  const Payment payment{0, 1, 5};
+  ASSERT_TRUE(gateway()->transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
+  std::optional<TransferReply> reply;
+  ASSERT_TRUE(gateway()->look_up(1, in(1min), [&](auto told) { reply = told; }));
+  for (Manners& manners : service.manners) manners = {};
+  refuse_payments();
+  EXPECT_EQ(await({}, reply).fate, Fate::decided);
+  is_full = false;
+  EXPECT_EQ(pay().fate, Fate::decided);
+}
+
 TEST_F(RefusedPayments, AreReportedUntilTheyAreMade) {
   refuse_payments();
   EXPECT_NE(pay({0, 1, 5}, 2s).fate, Fate::decided);

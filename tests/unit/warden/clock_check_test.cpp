@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "fakes/fake_runtime.hpp"
 #include "fakes/test_cluster.hpp"
 #include "unit/warden/seat_rig.hpp"
@@ -105,6 +107,19 @@ TEST_F(ClockChecks, FalseListsCostFewSignatureChecksAndSilenceNobodyElse) {
   const PublicKey successor = TestCluster::later_warden_key(1, 1).public_key();
   check.on_message(1, successor, ClockReading{nonce, runtime.now(), keys.replace_warden(1)});
   EXPECT_EQ(verifier.warden(1).key, successor);
+}
+
+TEST_F(ClockChecks, AFaultyWardenCanNameNewHostsOnlyEveryFewSeconds) {
+  std::set<u32> named;
+  for (u32 ip = 1; ip <= 1000; ++ip) {
+    check.poll();
+    ClockReading reading{
+        nonce, runtime.now(), verifier.wardens(), /*is_provisional=*/true, {{{ip, 1}, {ip, 2}}}};
+    check.on_message(1, TestCluster::warden_key(1).public_key(), reading);
+    for (const AddedHost& host : check.added_hosts()) named.insert(host.addresses.peers.ip);
+    scheduler.run_for(8ms);
+  }
+  EXPECT_EQ(named.size(), 2U);
 }
 
 TEST(UnconfirmedWarden, SignsAndWipesNothingUntilTheOthersAreBack) {

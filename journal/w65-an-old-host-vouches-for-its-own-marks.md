@@ -1,0 +1,14 @@
+# W65: A host that came back old vouches for its own replica's mark
+
+**How it showed.** In two seats the vault hosts were away for some seconds, and then the power failed. The replica's host came back a few seconds old, and the warden without its `marks`. The other hosts booted 5 s later.
+A balance of 1,020 had been confirmed, and an ordered read then gave 1,010. The second fix of [R8](r8-an-old-warden-never-catches-up.md) caused this.
+
+**Found by** a tester of that fix, on real processes.
+
+**Cause.** The warden took its marks from any majority of its agents. The only host that this one shared with the majority that had the mark was the one that had been rolled back.
+
+**Fix.** While the marks are in doubt, a disk's own host does not count in that majority. The model now has that host come back old, and finds this fault without the rule.
+
+**Tests.** `RecentMarks.AreNotTakenFromTheHostThatIsAsOldAsTheReplica`, `BREAK_own_host` in `spec/states.pml`. Mutant `marks-from-the-disks-own-host`.
+
+**Cost.** A warden that has lost its marks may need one more host to answer before it resumes a replica.
