@@ -7,7 +7,7 @@ A disk that had become read-only did the same. With two bad hosts of three, the 
 
 **Cause.** A shard was rebuilt beside its old copy only if all other hosts were silent, cut off or without approved images. And a failing copy was judged against the one before it, even if that was failing too.
 
-**Fix.** A host is avoided for a slack after a failing copy was given up there, and while a wipe fails there. The seat's last other host may then take two copies. A failing copy is judged against the newest that is sound.
+**Fix.** A host is avoided for a slack after a failing copy was given up there, and while a wipe fails there. The seat's last other host may then take two copies, [if they fit](r61-a-second-copy-fills-the-sound-host.md). A failing copy is judged against the newest that is sound.
 A wipe that fails raises `wipe_delayed`. The whole copy [gives way to make room](r17-junk-fills-the-last-vault-host.md) only on the same terms as before, so not because the other hosts are merely full.
 
 **Tests.** `BadVaultHosts.*` in `unit_warden`, `test_a_full_vault_host.py` (soak), and the mutants `bad-vault-host-*` and `failing-copies-wait-for-each-other`.

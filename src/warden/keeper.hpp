@@ -18,6 +18,7 @@ class Keeper {
         watch_(watch),
         schedule_(settings, cluster.seats()),
         faults_(cluster.f()),
+        segment_entries_(cluster.segment_entries()),
         charter_(cluster.genesis().seats.at(settings.seat)) {}
 
  protected:
@@ -39,6 +40,7 @@ class Keeper {
   RosterWatch& watch_;
   const Schedule schedule_;
   const std::size_t faults_;  // f
+  const u64 segment_entries_;
   const SeatCharter& charter_;
 };
 

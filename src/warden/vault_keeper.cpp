@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/journal_entry.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -19,6 +21,9 @@ constexpr Duration cluster_heard_within = 5s;
 constexpr Duration own_pause = 1s;
 // The newest segments may still be on their way to a vault that is complete.
 constexpr SegmentNumber segments_in_flight = 2;
+// With its share of the index in a segment's file, whose last block may be all but empty.
+constexpr u64 stored_entry_bytes = JournalEntry::encoded_bytes + 8;
+constexpr u64 disk_block_bytes = 4 * kib;
 
 // Of two copies of one shard.
 bool is_earlier_twin(const ShardDisk& one, const ShardDisk& other) {
@@ -35,6 +40,8 @@ void VaultKeeper::decide() {
     if (!one.disk.is_ordered_to<Wipe>()) return false;
     retirements_.erase(one.disk.incarnation);
     progress_.erase(one.disk.incarnation);
+    stored_bytes_.erase(one.disk.incarnation);
+    outgrown_.erase(one.disk.incarnation);
     const Condition condition = pool_.condition(one.disk);
     if (condition == Condition::stopped) failed_wipes_.insert(one.disk.incarnation);
     if (condition == Condition::wiped) failed_wipes_.erase(one.disk.incarnation);
@@ -43,6 +50,18 @@ void VaultKeeper::decide() {
   });
   std::erase_if(state_.missing_shards, [&](u32 shard) { return is_regained(shard); });
   notice_cut_off_copies();
+  for (const ShardDisk& copy : state_.shards) {
+    if (const VaultReport* report = pool_.vault_report(copy.disk))
+      stored_bytes_[copy.disk.incarnation] = report->bytes;
+  }
+  // A copy that only waits for room has no files, and is forgotten when another host is back.
+  const auto needless = std::ranges::find_if(state_.shards, [&](const ShardDisk& copy) {
+    return is_unstarted_twin(copy) && copies_of(copy.shard).size() > 1 && !is_last_host(copy.disk.place.host);
+  });
+  if (needless != state_.shards.end()) {
+    progress_.erase(needless->disk.incarnation);
+    state_.shards.erase(needless);
+  }
   while (state_.shard_count < shards_needed() &&
          (!copies_of(state_.shard_count).empty() || add_copy(state_.shard_count)))
     ++state_.shard_count;
@@ -96,10 +115,13 @@ void VaultKeeper::tend(u32 shard) {
   }
 }
 
-// The earlier copy may have filled the disk that they share. It goes only after a later one has gone in vain.
+// The earlier copy may have filled the disk that they share. It goes only if that is the last host, and a
+// later copy does not fit there, or fails there as another did before it.
 bool VaultKeeper::crowds_out(const ShardDisk& earlier, const ShardDisk& later) const {
-  return crowded_.contains(later.shard) && is_earlier_twin(earlier, later) &&
-         later.disk.quick_restarts >= restarts_before_moving &&
+  const bool fails =
+      later.disk.quick_restarts >= restarts_before_moving || outgrown_.contains(later.disk.incarnation);
+  return is_earlier_twin(earlier, later) &&
+         (waits_for_room(later) || (crowded_.contains(later.shard) && fails)) &&
          (is_held_elsewhere(later.shard) || earlier.disk.is_ordered_to<Kill>());
 }
 
@@ -136,6 +158,7 @@ bool VaultKeeper::is_cut_off(HostId host) const {
 // Time counts only while another copy has the segments. Otherwise a new disk would do no better.
 void VaultKeeper::watch_progress(const Copies& copies, Duration elapsed) {
   const ShardDisk& newest = *copies.back();
+  if (is_unstarted_twin(newest)) return;
   Progress& progress = progress_[newest.disk.incarnation];
   const SegmentNumber sealed = std::min(watch_.sealed(), settings_.range_of(newest.shard).end);
   if (const VaultReport* report = pool_.vault_report(newest.disk)) {
@@ -149,6 +172,13 @@ void VaultKeeper::watch_progress(const Copies& copies, Duration elapsed) {
       (std::any_of(copies.begin(), copies.end() - 1, has_them) || is_held_elsewhere(newest.shard)))
     progress.without_gain += elapsed;
   if (is_stuck(newest)) avoid_host_of(newest);
+  // It is given up before the disk is full, while the old copy can still run and show that it has it all.
+  if (holds(newest, sealed) || has_room(newest.disk.place.host, newest.shard, &newest)) {
+    outgrown_.erase(newest.disk.incarnation);
+  } else if (pool_.vault_report(newest.disk) != nullptr &&
+             std::any_of(copies.begin(), copies.end() - 1, has_them)) {
+    outgrown_.insert(newest.disk.incarnation);
+  }
 }
 
 // Longer than a lease, so that a clean process has had its turn, and has had time to check the disk.
@@ -171,6 +201,8 @@ bool VaultKeeper::wants_new_copy(const Copies& copies) const {
   const ShardDisk& newest = *copies.back();
   const Disk& disk = newest.disk;
   if (pool_.condition(disk) == Condition::unreachable || keeps_failing(newest)) return true;
+  // Or a copy that is being fetched from other seats might have to make room before it is whole.
+  if (std::ranges::count(state_.missing_shards, newest.shard) > 0) return false;
   // A copy that takes longer than a period is finished, not begun again. But one that is finished does not
   // wait for an old one whose host is lost.
   const auto is_out_of_reach = [&](const ShardDisk* old) {
@@ -185,16 +217,60 @@ bool VaultKeeper::add_copy(u32 shard) {
   if (!place) return false;
   const Copies copies = copies_of(shard);
   const std::string last = copies.empty() ? "" : copies.back()->disk.variant;
+  const bool fits = copies.empty() || has_room(place->host, shard);
   Disk& disk = state_.shards.emplace_back(ShardDisk{{++state_.last_shard_incarnation, *place}, shard}).disk;
-  pool_.start(disk, pool_.variant_after(place->host, last, last));
+  disk.variant = pool_.variant_after(place->host, last, last);
+  if (!fits) {
+    runtime_.warn("a copy of shard {} waits for room on {}", shard, settings_.hosts[place->host].name);
+    return true;
+  }
+  pool_.start(disk, disk.variant);
   runtime_.info("starting a copy of shard {} on {}", shard, settings_.hosts[place->host].name);
   return true;
 }
 
+// A copy that fills a disk stops all the others on it. So there must be room for what each of them still
+// lacks, and for the journal to grow meanwhile. Half of that margin is left when a copy is given up.
+bool VaultKeeper::has_room(HostId host, u32 shard, const ShardDisk* begun) const {
+  const AgentReport* report = pool_.report(host);
+  if (report == nullptr || report->host.disk_bytes == 0) return true;
+  const u64 segment_bytes = segment_entries_ * stored_entry_bytes;
+  const auto segments_of = [&](u32 one) {
+    const SegmentRange range = settings_.range_of(one);
+    return std::clamp(watch_.sealed(), range.first, range.end) - range.first;
+  };
+  u64 needed = begun == nullptr ? segments_of(shard) : 0;
+  bool is_shared = false;
+  for (const ShardDisk& copy : state_.shards) {
+    if (copy.disk.place.host != host || copy.disk.is_ordered_to<Wipe>() || is_unstarted_twin(copy)) continue;
+    is_shared = is_shared || &copy != begun;
+    if (holds(copy, watch_.sealed())) continue;
+    const auto stored = stored_bytes_.find(copy.disk.incarnation);
+    const u64 segments = segments_of(copy.shard);
+    needed +=
+        segments - std::min(segments, stored != stored_bytes_.end() ? stored->second / segment_bytes : 0);
+  }
+  const u64 margin = is_shared ? segments_of(shard) / 16 + segments_in_flight : 0;
+  needed += begun == nullptr ? 2 * margin : margin;
+  return needed * (segment_bytes + disk_block_bytes) <= report->host.free_disk_bytes;
+}
+
+// It was placed beside an earlier copy that left it no room, and nothing has been ordered for its bay.
+bool VaultKeeper::is_unstarted_twin(const ShardDisk& copy) const {
+  const auto is_beside = [&](const ShardDisk& one) {
+    return one.shard == copy.shard && is_earlier_twin(one, copy);
+  };
+  return copy.disk.order.serial == 0 && !copy.inherited && std::ranges::any_of(state_.shards, is_beside);
+}
+
+bool VaultKeeper::waits_for_room(const ShardDisk& copy) const {
+  return is_unstarted_twin(copy) && !has_room(copy.disk.place.host, copy.shard);
+}
+
 // An empty bay on the same host is better than no rebuild. That is not for a host that is only restarting.
-bool VaultKeeper::is_last_host(HostId host, bool avoids_failed_hosts) const {
+bool VaultKeeper::is_last_host(HostId host, std::optional<u32> shard) const {
   for (HostId other = 0; other < static_cast<HostId>(settings_.hosts.size()); ++other) {
-    if (avoids_failed_hosts && has_failed(other)) continue;
+    if (shard && (has_failed(other) || !has_room(other, *shard))) continue;
     if (other != host && settings_.hosts[other].role == Role::vault && !is_cut_off(other) &&
         !pool_.is_out_of_use(other, schedule_.slack() / 4))
       return false;
@@ -218,7 +294,10 @@ std::optional<Place> VaultKeeper::fresh_place(u32 shard, bool takes_avoided_host
     const auto is_twin = [&](const ShardDisk& copy) { return is_here(copy) && copy.shard == shard; };
     const auto load = std::ranges::count_if(state_.shards, is_here);
     const auto twins = std::ranges::count_if(state_.shards, is_twin);
-    if ((best && load >= best_load) || twins > (is_last_host(host) ? 1 : 0)) continue;
+    if ((best && load >= best_load) || twins > (is_last_host(host, shard) ? 1 : 0)) continue;
+    // On the very last host a copy may wait for the earlier one to make room.
+    const bool may_wait = twins > 0 && is_last_host(host);
+    if (!may_wait && !has_room(host, shard) && !copies_of(shard).empty()) continue;
     if (const auto place = pool_.free_place(host, Role::vault)) {
       best = place;
       best_load = load;
@@ -228,7 +307,7 @@ std::optional<Place> VaultKeeper::fresh_place(u32 shard, bool takes_avoided_host
 }
 
 void VaultKeeper::keep_alive(ShardDisk& copy) {
-  if (!is_lost(pool_.condition(copy.disk))) return;
+  if (!is_lost(pool_.condition(copy.disk)) || waits_for_room(copy)) return;
   const std::string why = pool_.trouble(copy.disk);
   const bool ran_before = copy.disk.order.serial != 0;
   if (pool_.restart(copy.disk) && ran_before) {
@@ -286,7 +365,7 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
         state_.missing_shards.push_back(old.shard);
     } else if (starts_too_slowly(old)) {
       slow_starts_borne_[old.shard] = std::min(disk.slow_starts, most_slow_starts_borne);
-    } else if (is_last_host(disk.place.host, false) &&
+    } else if (is_last_host(disk.place.host) &&
                std::ranges::any_of(copies_of(old.shard),
                                    [&](const ShardDisk* one) { return is_earlier_twin(*one, old); })) {
       crowded_.insert(old.shard);
@@ -315,7 +394,7 @@ bool VaultKeeper::starts_too_slowly(const ShardDisk& copy) const {
 
 bool VaultKeeper::keeps_failing(const ShardDisk& copy) const {
   const Disk& disk = copy.disk;
-  if (is_cut_off(copy) || is_stuck(copy)) return true;
+  if (is_cut_off(copy) || is_stuck(copy) || outgrown_.contains(disk.incarnation)) return true;
   return (disk.quick_restarts >= restarts_before_moving || starts_too_slowly(copy)) &&
          (pool_.vault_report(disk) == nullptr || runtime_.now() < disk.ordered + Pool::stable_run);
 }
@@ -406,8 +485,8 @@ void VaultKeeper::describe_shard(u32 shard, WardenStatus& status) const {
            (pool_.condition(copy.disk) == Condition::changing ||
             pool_.condition(copy.disk) == Condition::wiped);
   });
-  if (wants_new_copy(copies) && !fresh_place(shard) && !frees_a_bay)
-    alarm("no_free_host", "no other vault host has a free bay");
+  if (((wants_new_copy(copies) && !fresh_place(shard)) || waits_for_room(*copies.back())) && !frees_a_bay)
+    alarm("no_free_host", "no vault host has both a free bay and room for a new copy");
   // A shard that has been restarted is incomplete until it has checked its disk again.
   const Time since = copies.size() > 1 ? newest.created : newest.ordered;
   if (newest.order.serial != 0 && (copies.size() > 1 || !complete) && now > since + schedule_.slack()) {

@@ -46,7 +46,12 @@ class VaultKeeper : Keeper {
   void tend(u32 shard);
   bool wants_new_copy(const Copies& copies) const;
   bool add_copy(u32 shard);
-  bool is_last_host(HostId host, bool avoids_failed_hosts = true) const;
+  // With a shard, hosts that have failed or have no room for it do not count.
+  bool is_last_host(HostId host, std::optional<u32> shard = {}) const;
+  // For a new copy, or for the rest of one that has been `begun` there.
+  bool has_room(HostId host, u32 shard, const ShardDisk* begun = nullptr) const;
+  bool is_unstarted_twin(const ShardDisk& copy) const;
+  bool waits_for_room(const ShardDisk& copy) const;
   std::optional<Place> fresh_place(u32 shard) const;
   std::optional<Place> fresh_place(u32 shard, bool takes_avoided_hosts) const;
   void notice_cut_off_copies();
@@ -84,6 +89,8 @@ class VaultKeeper : Keeper {
   std::map<Incarnation, Progress> progress_;
   std::map<HostId, Time> failed_until_;
   std::set<Incarnation> failed_wipes_;
+  std::map<Incarnation, u64> stored_bytes_;  // as each copy last reported
+  std::set<Incarnation> outgrown_;           // new copies that no longer fit on their hosts
   Time last_decided_ = runtime_.now();
   bool wants_new_replica_ = false;
 };

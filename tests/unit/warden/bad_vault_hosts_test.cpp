@@ -9,8 +9,9 @@ namespace {
 
 class BadVaultHosts : public testing::Test {
  protected:
-  void begin(int vault_hosts) {
+  void begin(int vault_hosts, SegmentNumber shard_segments = 8) {
     rig.emplace([&](WardenSettings& settings) {
+      settings.shard_segments = shard_segments;
       for (int count = 2; count < vault_hosts; ++count) settings.hosts.push_back(settings.hosts.back());
     });
     rig->sealed = 5;
@@ -103,6 +104,66 @@ TEST_F(BadVaultHosts, TheWholeCopyStaysWhileNoNewOneRunsAnywhere) {
   EXPECT_FALSE(is_rebuilt(1, 3min, [&] {
     crash_all(host(1));
     for (auto& [bay, disk] : host(0).disks) disk.crashes = bay != 0;
+  }));
+}
+
+// One shard of 100 segments, whole on the first host, which has room for half as much again.
+class TightVaultHosts : public BadVaultHosts {
+ protected:
+  TightVaultHosts() {
+    begin(2, 1000);
+    rig->sealed = 100;
+    host(0).disks[0].held_below = 100;
+    host(0).capacity = 150;
+  }
+
+  bool fills_up(Duration limit) {
+    return rig->run_until([&] { return host(0).free_segments() == 0; }, limit);
+  }
+};
+
+TEST_F(TightVaultHosts, NoCopyIsBegunThatDoesNotFitBesideTheWholeOne) {
+  host(1).capacity = 1;
+  EXPECT_FALSE(rig->run_until([&] { return host(0).disks.size() > 1; }, 1min));
+  EXPECT_TRUE(rig->has_alarm("no_free_host"));
+  EXPECT_TRUE(rig->warden->status().history_complete);
+  host(0).capacity = 250;
+  EXPECT_TRUE(is_rebuilt(2, 1min, [] {}));
+}
+
+TEST_F(TightVaultHosts, OnTheLastHostTheNewCopyWaitsUntilAnotherHostIsBack) {
+  host(1).power_off();
+  EXPECT_FALSE(rig->run_until([&] { return host(0).disks.size() > 1; }, 90s));
+  EXPECT_TRUE(rig->has_alarm("no_free_host"));
+  EXPECT_TRUE(rig->warden->status().history_complete);
+  host(1).power_on();
+  EXPECT_TRUE(is_rebuilt(1, 20s, [] {}));
+}
+
+TEST_F(TightVaultHosts, JunkOnTheLastHostStillGoesOnOtherSeatsWord) {
+  host(1).power_off();
+  host(0).disks[0].junk = 49;
+  rig->held_elsewhere_below = rig->sealed;
+  ASSERT_TRUE(is_rebuilt(1, 2min, [] {}));
+  EXPECT_TRUE(rig->run_until([&] { return host(0).free_segments() == 50; }, 15s));
+}
+
+TEST_F(TightVaultHosts, ANewCopyThatNoLongerFitsGoesBeforeTheDiskIsFull) {
+  host(1).power_off();
+  host(0).capacity = 250;
+  ASSERT_TRUE(rig->run_until([&] { return host(0).disks.size() > 1; }, 1min));
+  host(0).capacity = 150;
+  EXPECT_FALSE(fills_up(1min));
+  EXPECT_EQ(host(0).disks.size(), 1U);
+}
+
+// The junk is written only while a new copy is being filled.
+TEST_F(TightVaultHosts, AnOldCopyCannotHaveEachNewOneGivenUp) {
+  host(1).power_off();
+  host(0).capacity = 250;
+  rig->held_elsewhere_below = rig->sealed;
+  EXPECT_TRUE(is_rebuilt(1, 2min, [&] {
+    if (host(0).processes.contains(0)) host(0).disks.at(0).junk = host(0).disks.size() > 1 ? 45 : 0;
   }));
 }
 

@@ -9,6 +9,10 @@ constexpr Duration latency = 1ms;
 constexpr Duration tick_beat = 100ms;
 constexpr Duration time_to_get_ready = 300ms;
 
+u64 segment_bytes(const SeatRig& rig) {
+  return rig.cluster.cluster().segment_entries() * 94;
+}
+
 }  // namespace
 
 void RigHost::power_on() {
@@ -83,6 +87,10 @@ void RigHost::save_marks(const MarksRecord& marks) {
 void RigHost::report_to_warden(const AgentReport& report) {
   AgentReport sent = report;
   sent.host.image_list_version = image_list_version;
+  if (capacity) {
+    sent.host.disk_bytes = *capacity * (segment_bytes(rig_) + 4 * kib);
+    sent.host.free_disk_bytes = free_segments() * (segment_bytes(rig_) + 4 * kib);
+  }
   if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);
   rig_.to_warden([this, sent] { rig_.warden->on_agent_report(id_, sent); });
 }
@@ -104,9 +112,17 @@ ReplicaReport RigHost::replica_report(const Process& process) const {
   return report;
 }
 
+u64 RigHost::free_segments() const {
+  u64 used = 0;
+  for (const auto& [bay, disk] : disks)
+    used +=
+        disk.junk + (disk.grant ? disk.held_below - std::min(disk.held_below, disk.grant->range.first) : 0);
+  return *capacity - std::min(*capacity, used);
+}
+
 void RigHost::tick() {
   for (const auto& [bay, disk] : disks) {
-    if (disk.crashes) kill(bay);
+    if (disk.crashes || (capacity && free_segments() == 0)) kill(bay);
   }
   for (auto& [bay, process] : processes) {
     if (!process.grant) continue;
@@ -123,7 +139,8 @@ void RigHost::tick() {
       held = std::max(held, range.first);
       if (rig_.vaults_copy && disks.at(bay).fills && held < std::min(rig_.sealed, range.end)) ++held;
       agent_->on_process_message(bay,
-                                 VaultReport{range, rig_.sealed, std::max(held, disks.at(bay).claims_below)});
+                                 VaultReport{range, rig_.sealed, std::max(held, disks.at(bay).claims_below),
+                                             (held - range.first) * segment_bytes(rig_)});
     }
     runtime_->wake();
   }

@@ -27,6 +27,7 @@ class RigHost final : public Machine {
     bool hangs = false;
     bool crashes = false;
     bool fills = true;
+    u64 junk = 0;  // in segments
   };
 
   struct Process {
@@ -46,6 +47,7 @@ class RigHost final : public Machine {
   void power_off();
   void deliver(const ToAgent& message);
   void tick();
+  u64 free_segments() const;
   void lose_record() { record_ = {}; }
   void meet_new_warden() {
     ++term_;
@@ -73,6 +75,8 @@ class RigHost final : public Machine {
   bool doors_serve = true;
   u64 image_list_version = 0;
   bool wipes_fail = false;
+  // How many segments fit on its file system. While that is full, no process runs there.
+  std::optional<u64> capacity;
   std::map<Bay, Disk> disks;
   std::map<Bay, Process> processes;
 
