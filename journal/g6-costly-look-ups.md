@@ -11,4 +11,7 @@ takes turns of 64 indexes, and a look-up that has not begun within 3 s is droppe
 
 **Tests.** `CostlyLookUps.*`, with a short journal, `SoakCostlyLookUps.*`, and `Queries.AnInstitutionWithAnyNumberOfCallersDoesNotShutAnotherOut`.
 
+**A false alarm.** The soak once saw the other member wait for 18.75 s. Its test program did not match its sources: every `LookUp` in the trace named institution 0, as with the mutant `look-ups-share-one-queue`.
+A clean build of the same commit, 2caefa8b, answers after 0.03 s, and with that mutant it answers after the same 18.75 s.
+
 **Cost.** `LookUp`, between replicas and vaults, names the institution that asked. One institution can have at most 6,144 queries open at a replica, where it had 8,192.
