@@ -101,6 +101,10 @@ void Marks::give_up(const Disk& disk) {
   note(disk, unreachable);
 }
 
+bool Marks::is_given_up(const Disk& disk) const {
+  return of(disk) == unreachable;
+}
+
 bool Marks::poll() {
   const Time now = runtime_.now();
   if (!changed_ || saving_ || now < next_save_) return false;
@@ -137,6 +141,10 @@ void MarkCopies::on_report(HostId host, const MarksRecord& record) {
   copies_[host] = {record, is_own};
   if (!is_own) return;
   for (const BayMark& mark : record.marks) marks_.note(mark);
+}
+
+bool MarkCopies::have_all_reported() const {
+  return std::ranges::all_of(copies_, [](const Copy& copy) { return copy.record.has_value(); });
 }
 
 void MarkCopies::on_sure() {

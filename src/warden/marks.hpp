@@ -39,6 +39,7 @@ class Marks {
   void end_doubt();
   // Gives the disk a mark that it cannot reach.
   void give_up(const Disk& disk);
+  bool is_given_up(const Disk& disk) const;
 
   // Begins to save them if that is due, and then returns true.
   bool poll();
@@ -66,6 +67,8 @@ class MarkCopies {
   void on_report(HostId host, const MarksRecord& record);
   // The agent holds marks that this warden has signed.
   bool has_shown(HostId host) const { return copies_[host].is_own; }
+
+  bool have_all_reported() const;
 
   // The state is saved, and the marks are not in doubt. Until then an agent that has shown none is given
   // none, since it would pass them off as the latest.

@@ -148,8 +148,10 @@ struct Warden::Parts {
       marks.note(disk, report->disk.mark);
       return true;
     }
-    return store.is_majority(
-        [&](HostId host) { return host != disk.place.host && mark_copies.has_shown(host); });
+    // Any other host may be old too, so each must have had its say.
+    return mark_copies.have_all_reported() && store.is_majority([&](HostId host) {
+      return host != disk.place.host && mark_copies.has_shown(host);
+    });
   }
 
   // For when the state is saved.
@@ -157,24 +159,29 @@ struct Warden::Parts {
     if (marks.is_in_doubt()) {
       std::vector<const Disk*> unknown;
       for (const ReplicaDisk& replica : state.replicas) {
-        if (replica.disk.leased && !has_regained_mark(replica.disk)) unknown.push_back(&replica.disk);
+        const bool may_vote_again =
+            (replica.offered || replica.seated) && !replica.disk.is_ordered_to<Wipe>();
+        if (replica.disk.leased && may_vote_again && !has_regained_mark(replica.disk))
+          unknown.push_back(&replica.disk);
       }
       if (!unknown.empty()) {
         // A host that has the marks may yet answer, and the cluster may need this vote.
         if (!watch.others_can_commit() || runtime.now() < sure_of_marks_at + marks_patience) return;
         for (const Disk* disk : unknown) marks.give_up(*disk);
-        replicas.begin_rebuild("its marks are lost");
       }
       marks.end_doubt();
     }
     mark_copies.on_sure();
+    const ReplicaDisk* incumbent = state.replica(state.seated);
+    if (incumbent != nullptr && marks.is_given_up(incumbent->disk))
+      replicas.begin_rebuild("its marks are lost");
   }
 
   void add_alarms_about_marks(std::vector<Alarm>& alarms) const {
     if (!marks.is_in_doubt() || !store.saved() || runtime.now() < sure_of_marks_at + marks_patience) return;
     alarms.push_back({"state_unwitnessed",
-                      "the warden's marks are old or lost, and it does nothing until most of its agents have "
-                      "shown it theirs, or the other seats commit"});
+                      "the warden's marks are old or lost, and it does nothing until all of its agents have "
+                      "answered, and most have shown it theirs, or the other seats commit"});
   }
 
   // Those that hold a disk come first, the incumbent's before all, since only a few can be told of.

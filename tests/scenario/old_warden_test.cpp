@@ -299,6 +299,32 @@ TEST_F(OldWardens, TwoRegainThemFromReplicasThatRanOnThoughTooFewAgentsHaveThem)
   EXPECT_TRUE(settles());
 }
 
+TEST_F(OldWardens, GiveUpNoMarkOfASuccessorThatHasNeverVoted) {
+  begin();
+  ASSERT_TRUE(settles());
+  const Incarnation before = seated(1);
+  stage().network.lets_through = [=](const FakeNode& /*from*/, const FakeNode& to,
+                                     const PeerMessage& /*message*/) {
+    const LeaseTerms& terms = to.lease().terms;
+    return terms.seat != 1 || terms.role != Role::replica || terms.incarnation <= before;
+  };
+  rebuild(1);
+  stage().run_for(2s);
+  machines(1).stop_warden();
+  ASSERT_TRUE(machines(1).warden_disk().remove("marks"));
+  machines(1).hosts().back()->cut_power();
+  machines(1).boot_warden();
+  stage().run_for(8s);
+  const WardenState state = load_state(machines(1).settings(), machines(1).warden_disk()).value();
+  ASSERT_EQ(state.replicas.size(), 2U);
+  stage().network.lets_through = nullptr;
+  machines(1).boot();
+  ASSERT_TRUE(eventually([&] { return seated(1) > before && machines(1).is_voting(); }));
+  const WardenState later = load_state(machines(1).settings(), machines(1).warden_disk()).value();
+  for (const ReplicaDisk& replica : later.replicas) EXPECT_NE(replica.mark.file, ~u64{0});
+  EXPECT_EQ(seated(1), state.replicas.back().disk.incarnation);
+}
+
 // After a power cut, seat 1's replica has lost votes that its warden's `marks` cover, and its state does not.
 class RecentMarks : public OldWardens {
  protected:
@@ -387,6 +413,33 @@ TEST_F(RecentMarks, AreNotTakenFromTheHostThatIsAsOldAsTheReplica) {
   for (std::size_t away = 1; away <= (hosts.size() - 1) / 2; ++away)
     old.push_back(hosts[hosts.size() - away].get());
   for (Host* host : old) {
+    host->marks() = old_copy;
+    host->boot();
+  }
+  machines(1).boot_warden();
+  for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
+  stage().run_for(5s);
+  expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, NorFromThatHostIfThoseThatHadThemHaveLostThem) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  ASSERT_TRUE(disk().remove("marks"));
+  lose_the_agents_marks();
+  const auto& hosts = machines(1).hosts();
+  machines(1).incumbent()->host->marks() = old_copy;
+  for (std::size_t away = 1; away <= (hosts.size() - 1) / 2; ++away)
+    hosts[hosts.size() - away]->marks() = old_copy;
+  expect_it_never_to_vote();
+}
+
+// Only the first host that is not the replica's has the mark, and it boots last.
+TEST_F(RecentMarks, AreNotTakenFromAMajorityOfOldHostsWhileAnotherIsAway) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
+  ASSERT_TRUE(disk().remove("marks"));
+  bool is_one_away = false;
+  for (const auto& host : machines(1).hosts()) {
+    if (host.get() != machines(1).incumbent()->host && !std::exchange(is_one_away, true)) continue;
     host->marks() = old_copy;
     host->boot();
   }
