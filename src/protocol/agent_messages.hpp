@@ -101,7 +101,7 @@ struct Usage {
   u64 resident_bytes = 0;
 };
 
-// No warden acts on this either.
+// A warden acts only on the disk's size and free space.
 struct HostReport {
   Time clock;
   u64 disk_bytes = 0;  // of the file system that holds the bays
