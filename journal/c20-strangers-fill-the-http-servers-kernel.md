@@ -8,6 +8,8 @@
 
 **Fix.** A connection has 16 KiB each way while it waits, and 64 KiB once it is served. That is about 130 MiB for all.
 
-**Tests.** `HttpPieces.CallersThatSendAndNeverReadLeaveLittleInTheKernel`. Mutant `http-kernel-buffers-unlimited`.
+A tester of that fix left 460 MiB at the console, with 8,000 callers that asked, hung up and read nothing. Such a caller now keeps its place until its answer is sent, and is reset if it loses that place first.
 
-**Cost.** A large body or page takes a round trip for every 32 KiB or so. That was not measured.
+**Tests.** `HttpPieces.CallersThatSendAndNeverReadLeaveLittleInTheKernel`, `HttpPieces.ACallerThatHangsUp*`. Mutants `http-closes-with-an-answer-unsent` and `http-kernel-buffers-unlimited`.
+
+**Cost.** A large body takes more round trips. A batch of 520 KB took 1.0 s with a round trip of 30 ms, where it took 0.5, and 9.8 s at 600 ms, where it took 2.8 (one run each).

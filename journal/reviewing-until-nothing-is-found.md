@@ -71,6 +71,8 @@ Both need a process that has been broken into, and harm only its own machine. [T
 
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
+- A hostile warden that names strangers as its hosts raises `forbidden_address` at honest seats, which looks like a break-in there (seen on real processes).
+- Hosts that are added while a warden doubts its marks enlarge the majority that it needs, and are given none. An incumbent that is catching up, or whose agent is paused, can still have its mark given up.
 - A vault host whose linker fails raises no alarm, and its shard is rebuilt on the other host alone (seen twice). With syncs of 300 ms, a copy filled more slowly than the journal grew, under `slow_copy` (seen once).
 - No test floods a replica with queries from other seats' doors, so G22's limits on those have no mutant. A seat that was asked can save up G23's allowance, and close a caller's connection.
 - A higher mark that reaches a warden late does not stop a replica that it has already resumed. No alarm says that agents fail to save marks.

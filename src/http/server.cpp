@@ -1,6 +1,8 @@
 #include "http/server.hpp"
 
 #include <fcntl.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
@@ -273,7 +275,17 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     Visit& visit = *entry.mapped();
     if (!waiting.erase(visit.ip, id)) --served;
     idle.erase(visit.ip, id);
+    // Or the kernel would keep it for minutes, for any number of callers that read nothing.
+    beast::error_code ignored;
+    if (has_unsent(visit)) visit.plain.socket().set_option(Socket::linger(true, 0), ignored);
     visit.plain.close();
+  }
+
+  static bool has_unsent(Visit& visit) {
+    int bytes = 0;
+    Socket& socket = visit.plain.socket();
+    return socket.is_open() && ::ioctl(socket.native_handle(), SIOCOUTQNSD, &bytes) == 0 &&
+           bytes > 1;  // a FIN is one
   }
 
   awaitable<void> serve(Visit& visit) {
@@ -286,6 +298,11 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       co_await converse(visit.plain, visit);
     }
     co_await linger(visit.plain);
+    asio::steady_timer pause(context);
+    for (Duration waited{}; waited < patience && has_unsent(visit); waited += accept_pause) {
+      pause.expires_after(accept_pause);
+      co_await pause.async_wait(use_awaitable);
+    }
   }
 
   template <class Stream>

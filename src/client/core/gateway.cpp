@@ -18,6 +18,10 @@ bool always() {
   return true;
 }
 
+bool is_transfer(const Operation& operation) {
+  return std::holds_alternative<Transfer>(operation);
+}
+
 TransferReply last_word_in(const ProvenEntry& proven, TransferId id) {
   const JournalEntry& entry = proven.entry;
   if (entry.kind == EntryKind::void_ids)
@@ -584,7 +588,7 @@ bool Gateway::send_order(bool is_passing) {
   std::vector<Ask> left_behind;
   for (; !asks_.empty() && operations.size() < limits::operations_per_request; asks_.pop_front()) {
     if (!asks_.front().is_wanted()) continue;
-    if (is_passing && std::holds_alternative<Transfer>(asks_.front().operation)) {
+    if (is_passing && is_transfer(asks_.front().operation)) {
       left_behind.push_back(std::move(asks_.front()));
     } else {
       operations.push_back(asked.emplace_back(std::move(asks_.front())).operation);
@@ -596,9 +600,10 @@ bool Gateway::send_order(bool is_passing) {
   for (const TransferId id : ids) operations.emplace_back(unsettled_.at(id).transfer);
   if (operations.empty()) return false;
   if (!ids.empty()) is_paying_ = outbox_.is_durable();
+  const bool pays = std::ranges::any_of(operations, is_transfer);
   std::vector<OnResult> ask_handlers;
   for (Ask& ask : asked) {
-    if (!ids.empty() && !std::holds_alternative<Transfer>(ask.operation)) {
+    if (pays && !is_transfer(ask.operation)) {
       // Whichever answer comes first counts.
       const auto done = std::make_shared<OnResult>(std::move(ask.done));
       ask.done = [done](const OperationResult& result, const Attested& attested) {

@@ -48,6 +48,21 @@ class HttpPieces : public testing::Test {
     return answer_to(pieces);
   }
 
+  // The listener's too.
+  std::vector<Descriptor> servers_sockets() const {
+    std::vector<int> numbers;
+    for (int number = 0; number < 1024; ++number) {
+      sockaddr_in own{};
+      socklen_t size = sizeof own;
+      if (getsockname(number, reinterpret_cast<sockaddr*>(&own), &size) != 0) continue;
+      if (own.sin_family == AF_INET && ntohs(own.sin_port) == server->address().port)
+        numbers.push_back(number);
+    }
+    std::vector<Descriptor> copies;
+    for (const int number : numbers) copies.emplace_back(dup(number));
+    return copies;
+  }
+
   LoopThread answering{"answering", Priority::normal};
   std::unique_ptr<HttpServer> server =
       HttpServer::open(answering.loop(), any_loopback_port, {},
@@ -72,21 +87,41 @@ TEST_F(HttpPieces, CallersThatSendAndNeverReadLeaveLittleInTheKernel) {
   pollfd ready{caller.get(), POLLOUT};
   for (ByteView rest = bytes_of(requests); !rest.empty() && poll(&ready, 1, 300) == 1;)
     rest = rest.subspan(send_some(caller, rest).value());
-  std::size_t sockets = 0;
-  for (int number = 0; number < 1024; ++number) {
-    const Descriptor copy(dup(number));
-    sockaddr_in own{};
-    socklen_t size = sizeof own;
-    if (!copy || getsockname(copy.get(), reinterpret_cast<sockaddr*>(&own), &size) != 0) continue;
-    if (own.sin_family != AF_INET || ntohs(own.sin_port) != server->address().port) continue;
-    ++sockets;
+  ready.events = POLLIN;
+  ASSERT_EQ(poll(&ready, 1, -1), 1);
+  const std::vector<Descriptor> sockets = servers_sockets();
+  for (const Descriptor& copy : sockets) {
     int room = 0;
-    size = sizeof room;
+    socklen_t size = sizeof room;
     getsockopt(copy.get(), SOL_SOCKET, SO_RCVBUF, &room, &size);
     EXPECT_LE(room, 64 * 1024) << "a connection that waits has as much as the listener";
     EXPECT_LT(bytes_in_kernel(copy), 256 * kib);
   }
-  EXPECT_GE(sockets, 2U);
+  EXPECT_EQ(sockets.size(), 2U);
+}
+
+// A socket that is closed with something unsent stays in the kernel, outside the server's places.
+TEST_F(HttpPieces, ACallerThatHangsUpAndReadsNothingKeepsItsPlaceAndThenGetsItAll) {
+  const std::string body(40'000, 'x');
+  const std::string request = "POST / HTTP/1.1\r\nContent-Length: 40000\r\n\r\n" + body;
+  const Descriptor caller(socket(AF_INET, SOCK_STREAM, 0));
+  const int room = 4096;
+  setsockopt(caller.get(), SOL_SOCKET, SO_RCVBUF, &room, sizeof room);
+  const sockaddr_in to{.sin_family = AF_INET,
+                       .sin_port = htons(server->address().port),
+                       .sin_addr = {htonl(server->address().ip)}};
+  ASSERT_EQ(connect(caller.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+  ASSERT_EQ(write(caller.get(), request.data(), request.size()), std::ssize(request));
+  shutdown(caller.get(), SHUT_WR);
+  pollfd ready{caller.get(), POLLIN};
+  ASSERT_EQ(poll(&ready, 1, -1), 1);
+  std::this_thread::sleep_for(300ms);
+  EXPECT_EQ(servers_sockets().size(), 2U);
+  std::string answer;
+  std::array<char, 4 * kib> input{};
+  for (ssize_t size = 0; (size = read(caller.get(), input.data(), input.size())) > 0;)
+    answer.append(input.data(), static_cast<std::size_t>(size));
+  EXPECT_TRUE(answer.ends_with("\r\n\r\n" + body));
 }
 
 TEST_F(HttpPieces, ABodyIsTheSameWhereverItIsCut) {
