@@ -51,6 +51,10 @@ The script is not kept: without a reader its result means nothing.
 - A fake log that syncs at once must also wake the logic, as a real one does. Until ours did, a vote could be missing merely because nobody had polled. The accepted twin
   showed this: it failed too.
 
+## After the fixes of the last round
+At 2caefa8 all 1,047 were run, without the searches of seeds. Eight survived, and one named a test that had been renamed. Seven more could not be judged on that machine. Most of the eight had been hidden by a later fix that covers
+the same fault another way: a warden that takes its state from its agents no longer needs its own file mended, for one. Each now has a test that kills it, and two were changed to take out both defences.
+
 ## What it costs
 A mutant is one file compiled without optimization, one link and one test. Eight workers did about 90 a minute on a busy machine. Patches are applied by their contents, since
 `patch` with fuzz can put a mutant on a similar line, where it tests nothing.

@@ -69,6 +69,10 @@ Both need a process that has been broken into, and harm only its own machine. [T
 - **A key with no money grows the journal with declines.** It does, since an id has one verdict for ever. But a decline takes one entry, and as much of the member's quota as a payment does. Every member has a cent to pass
   between two of its accounts, so refusing declines would stop no thief. The quotas bound the rate, and revoking the key ends it. A hostile seat without a gateway's key adds no entry, since a replayed order has spent its ids.
 
+## Suspected of the gateway, and dismissed
+- **A key that is older than 30 days pays again, with no refusal.** It does, and the guide says so. A key is the caller's own text, so one that was forgotten cannot be told from a new one, and keeping all for ever would fill the outbox's disk.
+  Ids are kept for ever, and so is the key of a payment that was held.
+
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
 - A hostile warden that names strangers as its hosts raises `forbidden_address` at honest seats, which looks like a break-in there (seen on real processes).
@@ -82,5 +86,4 @@ None was reproduced, except where that is said.
 - A revoked key's open connections stay on its member's account. A watcher's 64 connections could displace the office's at a warden.
 - A failed commit that only forgets payments halts `transfer` with no word that its own payment is saved.
 - `deploy` accepts port 0, and agents' ports so high that the next ones wrap.
-- Seven seats at 30 ms, with two floods and pauses, stalled in two runs on an overloaded machine whose delaying relay dropped packets. It has not been run on a quiet one.
-- `/v1/health` says 200 while doors refuse payments because the vaults are full, and a new door admits transfers until it has heard that.
+- Seven seats at 30 ms stalled whenever one relay delayed all packets, and was saturated. With a relay for each hostile seat, two floods and pauses made nobody wait over 4.3 s. Rebuilding all seven at once has not been repeated in that way.

@@ -48,8 +48,14 @@ Their effect on latency at peak has not been measured. Each bug's own file says 
 | [W20](w20-a-forged-lock-on-another-replacement.md) | A recovery from fewer than 2f+1 busy seats often needs `--accept-locks` |
 | [S5](s5-hostile-lanes-outrun-a-successor.md) | All lanes together carry at most about 208,000 requests a second |
 | [S20](s20-doors-wait-for-an-ending-lease.md) | A hostile leader can date an entry up to 7 s early, where it was 2 s |
-| [R8](r8-an-old-warden-never-catches-up.md) | It caused [R37](r37-the-true-directories-no-longer-mend-the-cluster.md), which is open |
+| [R8](r8-an-old-warden-never-catches-up.md) | Every agent syncs its warden's marks once a second. A warden whose state or marks are lost [waits for all its hosts](w65-an-old-host-vouches-for-its-own-marks.md) before it resumes a replica |
+| [S29](s29-a-follower-deposes-beside-an-ending-lease.md) | While more than f leases are ending, a slow leader stays for about a second |
+| [G22](g22-the-last-honest-door-has-no-history.md) | Other seats' doors can take half of a replica's time for history |
+| [C20](c20-strangers-fill-the-http-servers-kernel.md) | A large batch takes two to four times as long to reach a distant gateway |
+| [R60](r60-slow-replicas-restart-out-of-step.md) | Slow replicas whose rebuilds are overdue all restart together |
+| [R61](r61-a-second-copy-fills-the-sound-host.md) | A shard that fits on no host twice is not rebuilt until room is made |
+| [W63](w63-the-end-of-a-forgotten-batch-goes-first.md) | `outbox release` reads every key, and refuses a batch's end while its start is held |
 | [R16](r16-a-start-outlasts-its-lease.md) | A slow start can widen the window of vulnerability by up to 16 minutes |
 | [R35](r35-a-hung-disk-stops-a-shard.md) | A write or sync that takes over 15 s ends its process |
 
-These formats changed, with no migration: orders, an admission's entry, the log, checkpoints, the outbox, lists of images, a recovery's findings, the warden's state and marks, the agent's record, and messages between peers.
+These formats changed, with no migration: orders, an admission's entry, the log, checkpoints, the outbox, lists of images, a recovery's findings, the warden's state and marks, the agent's record, grants, and messages between peers, between wardens and to agents.
