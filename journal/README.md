@@ -249,6 +249,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R49: A replaced warden is never told, and runs on](r49-a-replaced-warden-runs-on.md)
 - [R60: Slow replicas that restart out of step never make a quorum](r60-slow-replicas-restart-out-of-step.md)
 - [R61: A second copy of a shard fills the sound host, and stops the whole copy](r61-a-second-copy-fills-the-sound-host.md)
+- [R62: Seats with no room for a second copy stop their whole ones in step](r62-tight-seats-stop-their-copies-in-step.md) (open)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)

@@ -54,6 +54,7 @@ The script is not kept: without a reader its result means nothing.
 ## After the fixes of the last round
 At 2caefa8 all 1,047 were run, without the searches of seeds. Eight survived, and one named a test that had been renamed. Seven more could not be judged on that machine. Most of the eight had been hidden by a later fix that covers
 the same fault another way: a warden that takes its state from its agents no longer needs its own file mended, for one. Each now has a test that kills it, and two were changed to take out both defences.
+The 114 that were new, changed or near a fix were run again at de103ed. One survived, which was then changed in the same way.
 
 ## What it costs
 A mutant is one file compiled without optimization, one link and one test. Eight workers did about 90 a minute on a busy machine. Patches are applied by their contents, since

@@ -22,5 +22,5 @@ Of the tests of real processes that need no peak, 110 were started on one overlo
 - `test_a_leader_just_under_a_fixed_timeout_delays_everybody_and_stays`, in which a view changed although the defence was off.
 
 With the same programs, the run of 42 minutes on the default schedule passed: 81,007 requests were all answered, and nothing was older than 1,002 s. `spec/check --deep` passed at 2caefa8.
-Seeds 1 to 14,000 were run, at three commits. Two showed [R60](r60-slow-replicas-restart-out-of-step.md), one [R8](r8-an-old-warden-never-catches-up.md), and one a check that took an empty bay for a disk. All four now pass.
+Seeds 1 to 15,000 were run, at four commits. Two showed [R60](r60-slow-replicas-restart-out-of-step.md), one [R8](r8-an-old-warden-never-catches-up.md), and one a check that took an empty bay for a disk. All four now pass.
 The floods of connections, the storms at peak, `test_faults.py` and `test_systemd.py` were not part of this run.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/warden/seat_rig.hpp"
 
 namespace keelhold {
@@ -146,6 +147,20 @@ TEST_F(TightVaultHosts, JunkOnTheLastHostStillGoesOnOtherSeatsWord) {
   rig->held_elsewhere_below = rig->sealed;
   ASSERT_TRUE(is_rebuilt(1, 2min, [] {}));
   EXPECT_TRUE(rig->run_until([&] { return host(0).free_segments() == 50; }, 15s));
+}
+
+// Another seat is as tight, and stops its copy whenever this one does. So each takes away the other's word.
+TEST_F(TightVaultHosts, TwoSeatsDoNotKeepStoppingTheirWholeCopiesInStep) {
+  host(1).power_off();
+  int down = 0;
+  for (int step = 0; step < 1800; ++step) {
+    const bool runs = host(0).processes.contains(0);
+    rig->held_elsewhere_below = runs ? rig->sealed : 0;
+    down += runs ? 0 : 1;
+    rig->run_for(100ms);
+  }
+  const KnownBug known("R62");
+  EXPECT_LT(down, 300) << "of 1800";
 }
 
 TEST_F(TightVaultHosts, ANewCopyThatNoLongerFitsGoesBeforeTheDiskIsFull) {
