@@ -162,6 +162,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W86: `recover` on an early backup still says "Complete"](w86-an-early-backup-says-complete.md)
 - [W87: `recover` passes over hosts that were added under other names](w87-recover-skips-an-added-host.md)
 - [W88: A host that joins after an upgrade runs the replaced images, with no alarm](w88-a-late-host-runs-replaced-images.md)
+- [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)

@@ -75,7 +75,6 @@ Both need a process that has been broken into, and harm only its own machine. [T
 
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
-- With 110 vaults on one address, on a starved machine, `connection_flood` named an honest vault host, and three seats went on refusing transfers after their vaults had started (seen once).
 - A stopped predecessor that is kept, and one dead host, keep a warden in doubt of its marks although its incumbent votes. With another seat down, it renews no lease.
 - A hostile warden that names strangers as its hosts raises `forbidden_address` at honest seats, which looks like a break-in there (seen on real processes).
 - Hosts that are added while a warden doubts its marks enlarge the majority that it needs, and are given none. An incumbent that is catching up, or whose agent is paused, can still have its mark given up.

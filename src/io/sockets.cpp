@@ -3,6 +3,7 @@
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 namespace keelhold {
@@ -112,9 +113,8 @@ std::size_t bytes_in_kernel(const Descriptor& socket) {
 }
 
 bool has_hung_up(const Descriptor& socket) {
-  u8 first = 0;
-  const ssize_t got = recv(socket.get(), &first, 1, MSG_PEEK);
-  return got == 0 || (got < 0 && !should_wait());
+  pollfd asked{.fd = socket.get(), .events = POLLRDHUP};
+  return poll(&asked, 1, 0) > 0;
 }
 
 Expected<std::size_t> receive_some(const Descriptor& socket, std::span<u8> buffer) {

@@ -24,7 +24,7 @@ void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes);
 // The memory of what is unread, also behind a gap, and of what is not yet acknowledged.
 std::size_t bytes_in_kernel(const Descriptor& socket);
 
-// Without taking any of its input.
+// Even if it has left input that is still unread.
 bool has_hung_up(const Descriptor& socket);
 
 // One system call each. Zero bytes means "not now"; the end of the stream is an error.

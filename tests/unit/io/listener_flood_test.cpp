@@ -8,6 +8,7 @@
 #include "io/clock.hpp"
 #include "io/floods.hpp"
 #include "io/handshake.hpp"
+#include "io/handshake_thread.hpp"
 #include "io/handshaker.hpp"
 #include "io/sockets.hpp"
 #include "loop_helpers.hpp"
@@ -107,6 +108,35 @@ TEST_P(FloodedListeners, AreNotFooledByANewAddressForEachConnection) {
 TEST_P(FloodedListeners, KeepRoomForAKnownSourceAmongStrangersOfItsOwnNetwork) {
   listener->reserve_room_for(honest_ip);
   expect_to_get_through([](u32 number) { return honest_ip + 1 + number; });
+}
+
+// The kernel accepts connections for a process that is paused. Honest callers give up, and call again.
+TEST(Floods, AreNotWhatCallersGaveUpWhileTheListenerWasPaused) {
+  raise_open_file_limit();
+  const auto context = std::make_shared<const TlsContext>();
+  const auto socket = std::make_shared<const Descriptor>(listen_on(any_loopback_port).value());
+  const Address address = local_address(*socket);
+  const auto credentials =
+      std::make_shared<const Credentials>(Credentials{.key = fresh_key(), .callee = ListenerAt{address}});
+  Handshake dialler(context, Side::dialler, credentials);
+  ASSERT_EQ(dialler.advance({}), false);
+  const Bytes hello = dialler.take_output();
+  for (int count = 0; count < 1200; ++count) {
+    const Descriptor given_up = connect_from(honest_ip, address);
+    ASSERT_EQ(send_some(given_up, hello), hello.size());
+  }
+  const Descriptor waiting = connect_from(honest_ip, address);
+  ASSERT_EQ(send_some(waiting, hello), hello.size());
+
+  const u64 before = displaced_connections().total;
+  std::atomic<int> handshakes_ended = 0;
+  HandshakeThread thread(context, Priority::normal, 1h);
+  thread.listen(0, {socket, credentials, std::make_shared<KnownSources>(), 512},
+                [&](Expected<Session> /*result*/) { ++handshakes_ended; });
+  std::array<u8, 4 * kib> answer{};
+  ASSERT_GT(receive_some(waiting, answer).value_or(0), 0U);
+  EXPECT_EQ(displaced_connections().total, before);
+  EXPECT_EQ(handshakes_ended, 0) << "it spent a handshake on a caller that had gone";
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, FloodedListeners, testing::Values(Flood::silent, Flood::stalling));
