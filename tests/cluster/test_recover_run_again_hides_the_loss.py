@@ -228,5 +228,9 @@ def test_first_disks_that_were_made_again_prove_nothing(new_cluster):
         for made in set(home.iterdir()) - {home / "key", home / "agent.toml"}:
             shutil.rmtree(made) if made.is_dir() else made.unlink()
         cluster.run("provision", "--host", home.name)
-    said = cluster.json("recover", "--examine", check=False)
-    assert "error" in said or "NOT known" in "".join(said["text"]), said
+    said = cluster.json("recover", "--examine")
+    assert (said["surviving_logs"], said["intact_logs"], said["entries"]) == ([0, 1, 2, 3], [], 0), said
+    text = "".join(said["text"])
+    for seat in range(4):
+        assert f"NOT intact: the log of the replica that last held seat {seat} is missing" in text, said
+    assert "NOT known: whether all that was saved from position 0 on is here" in text and "Complete" not in text, said

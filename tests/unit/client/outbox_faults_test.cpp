@@ -1179,9 +1179,26 @@ TEST_F(OutboxFaults, APaymentWhoseKeyIsDamagedIsNotBothReleasedAndRetried) {
   admit(old_key);
   machine.flip_a_bit_in("order-4711");
   machine.start();
-  (void)machine.release(1);
+  // A release does not read the caller's key, so it is the retry that finds the damage.
+  EXPECT_TRUE(machine.release(1));
+  EXPECT_EQ(paid(), 100U);
   EXPECT_EQ(machine.post("order-4711"), "outbox-unsafe");
-  EXPECT_LE(paid(), 100U);
+  machine.start();
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_EQ(machine.post("order-4711"), "outbox-unsafe");
+  EXPECT_EQ(paid(), 100U);
+}
+
+TEST_F(OutboxFaults, APaymentWhoseKeyIsDamagedIsNotReleasedAfterARetry) {
+  leave_unsent(machine, "order-4711");
+  admit(old_key);
+  machine.flip_a_bit_in("order-4711");
+  machine.start();
+  EXPECT_EQ(machine.post("order-4711"), "outbox-unsafe");
+  EXPECT_FALSE(machine.release(1));
+  machine.start();
+  EXPECT_FALSE(machine.release(1));
+  EXPECT_EQ(paid(), 0U);
 }
 
 TEST_F(OutboxFaults, AStalePageDoesNotBringBackADiscardedPayment) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/query_source.hpp"
 #include "unit/replica/lone_replica.hpp"
 
 namespace keelhold {
@@ -318,6 +319,53 @@ TEST_F(OneReplica, TakesNoDoorsWordForWhoAsksAboutHistory) {
   ReadJournal changed = signed_by(keys.operator_key(0), ReadJournal{1, 5, 1});
   changed.start = 0;
   EXPECT_FALSE(shows(own_door, keys.operator_key(0), changed));
+
+  // The same holds for another seat's door that names this seat as the source.
+  const Identity far_door = keys.identity(2, Role::door);
+  const FindVerdict far_find{with_source(1, own_seat), 0, 1, 1};
+  const ReadJournal far_read{with_source(1, own_seat), 0, 1};
+  EXPECT_TRUE(shows(far_door, owner, signed_by(owner, far_find)));
+  EXPECT_FALSE(shows(far_door, owner, signed_by(far_door.key, far_find)));
+  EXPECT_FALSE(shows(far_door, other, signed_by(other, far_find)));
+  EXPECT_TRUE(shows(far_door, keys.operator_key(0), signed_by(keys.operator_key(0), far_read)));
+  EXPECT_FALSE(shows(far_door, owner, signed_by(owner, far_read)));
+}
+
+// The reply would share a link with votes.
+TEST_F(OneReplica, AnswersAnotherSeatsQueryOnlyIfADoorPassesItOn) {
+  execute({payment()});
+  const SigningKey asker = keys.operator_key(0);
+  const ForwardedQuery query{7, asker.public_key(),
+                             signed_by(asker, ReadJournal{with_source(1, own_seat), 0, 1})};
+  deliver(member(2), query);
+  settle(1s);
+  EXPECT_EQ((peers.sent<DoorLinkMessage, QueryReply>().size()), 0U);
+  deliver(keys.identity(2, Role::door), query);
+  EXPECT_EQ((peers.sent<DoorLinkMessage, QueryReply>().size()), 1U);
+}
+
+TEST_F(OneReplica, GivesItsOwnDoorHalfOfItsTimeWhileAllOtherSeatsFloodIt) {
+  execute({payment()});
+  const SigningKey asker = keys.gateway_key(0);
+  const FindVerdict find = signed_by(asker, FindVerdict{with_source(1, own_seat), 0, 1, 1});
+  constexpr u64 own_callers = 600;  // the other doors' callers have higher numbers
+  for (Seat seat = 0; seat < seats; ++seat) deliver(keys.identity(seat, Role::door), FetchRegistryPage{});
+  for (Seat seat = 0; seat < seats; ++seat) {
+    const PeerId link = links.at(keys.identity(seat, Role::door).key.public_key());
+    for (u64 caller = 0; caller < own_callers; ++caller) {
+      replica->on_peer_message(
+          link, ForwardedQuery{seat == own_seat ? caller : own_callers + caller, asker.public_key(), find});
+    }
+  }
+  settle(1s);
+  std::vector<QueryReply> answers = peers.sent<DoorLinkMessage, QueryReply>();
+  std::erase_if(answers,
+                [](const QueryReply& sent) { return std::get<Entries>(sent.reply).entries.empty(); });
+  ASSERT_GE(answers.size(), 1000U);
+  const auto own = std::ranges::count_if(std::span(answers).first(1000),
+                                         [](const QueryReply& sent) { return sent.caller < own_callers; });
+  EXPECT_GE(own, 450);
+  EXPECT_LE(own, 550);
 }
 
 TEST_F(OneReplica, ServesItsDoorsAtALimitedRateHoweverManyAsk) {

@@ -1,10 +1,27 @@
 // Whom a warden speaks with, over real sockets.
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <ctime>
+
 #include "unit/io/loop_helpers.hpp"
 #include "unit/warden/seat_rig.hpp"
 #include "warden/shell/console.hpp"
 #include "warden/shell/network.hpp"
 #include "warden/state.hpp"
+
+namespace {
+std::atomic<time_t> seconds_skipped = 0;
+}  // namespace
+
+// Stands in for the C library's, so that a test can move the wall clock forwards and need not wait.
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  if (syscall(SYS_clock_gettime, clock, time) != 0) return -1;
+  if (clock == CLOCK_REALTIME) time->tv_sec += seconds_skipped;
+  return 0;
+}
 
 namespace keelhold {
 namespace {
@@ -13,6 +30,8 @@ using fakes::test_key;
 
 struct WardenShells : testing::Test {
   static constexpr FrameLimits frame_limits{1 * mib, 1 * mib};
+
+  void TearDown() override { seconds_skipped = 0; }
 
   SeatRig rig;
   const SigningKey warden_key = fakes::TestCluster::warden_key(0);
@@ -46,6 +65,36 @@ TEST_F(WardenShells, OrdersGoOnlyToTheAgentsOwnKey) {
   };
   EXPECT_FALSE(gets_orders(test_key("impostor")));
   EXPECT_TRUE(gets_orders(test_key("agent")));
+}
+
+// A hostile warden can name ever new hosts, and each connection takes a file.
+TEST_F(WardenShells, HangUpOnADoorThatIsAskedNothingHoweverMuchItTalks) {
+  using DoorEnd = Link<ToDoor, FromDoor>;
+  std::vector<std::unique_ptr<DoorEnd>> calls;
+  std::optional<std::size_t> asked;
+  std::set<std::size_t> closed;
+  const SigningKey door_key = test_key("door");
+  const auto listener = Listener::open(loop, handshaker, any_loopback_port, {door_key}, [&](Session session) {
+    const std::size_t call = calls.size();
+    calls.push_back(std::make_unique<DoorEnd>(
+        loop, std::move(session), frame_limits,
+        DoorEnd::Handlers{.on_message = [&, call](const ToDoor& /*probe*/) { asked = call; },
+                          .on_down = [&, call](const Error& /*reason*/) { closed.insert(call); }}));
+  });
+  WardenNetwork network(loop, handshaker, warden_key, {});
+  network.deliver_to(*rig.warden);
+  ASSERT_TRUE(run_until(loop, [&] {
+    network.send_to_door((*listener)->address(), Probe{});
+    return asked.has_value();
+  }));
+  while (seconds_skipped < 13) {
+    ++seconds_skipped;
+    calls[*asked]->send(Entries{});
+    run_for(loop, 20ms);
+    network.poll();
+  }
+  // The network is not polled again, so the silence from here on closes nothing.
+  EXPECT_TRUE(run_until(loop, [&] { return closed.contains(*asked); }));
 }
 
 TEST_F(WardenShells, OnlyTheConsolesKeyOrdersARebuildAndAStrangerLearnsNothing) {

@@ -1,0 +1,115 @@
+// What the doors of other seats can take from a replica by flooding it with history queries.
+
+#include "replica/forwarded_queries.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/fake_process.hpp"
+
+namespace keelhold {
+namespace {
+
+// The replica is in seat 0. Each door's link has the number of its seat, plus one.
+struct OtherSeatsQueries : testing::Test {
+  static constexpr u32 institutions = 8;  // each with the gateway of its own number
+  static constexpr Seat own_seat = 0;
+
+  OtherSeatsQueries() {
+    runtime.drive([this] {
+      for (const auto& [caller, query, payer] : queries.take_admitted(state))
+        admitted.push_back(
+            {static_cast<Seat>(std::get<FindVerdict>(query).query), *gateway_of(query), payer});
+      return queries.poll();
+    });
+  }
+
+  StateMachine first_state() const {
+    Ledger ledger = Ledger::open(cluster, keys.gateway_keys());
+    return StateMachine::restore(cluster, StateMachine::first_snapshot(cluster, ledger)).value();
+  }
+
+  // The seat's door repeats one signed query, as if from that many connections. No time passes.
+  void flood(Seat seat, GatewayId gateway, u64 count) {
+    const SigningKey key = keys.gateway_key(gateway);
+    FindVerdict find{seat, gateway, 1, 1};
+    find.signature = cluster.sign(key, query_digest(find));
+    for (u64 caller = 0; caller < count; ++caller) {
+      queries.on_query(seat + 1U, seat != own_seat ? std::optional(seat) : std::nullopt,
+                       {caller, key.public_key(), find}, &state);
+    }
+  }
+
+  void serve() {
+    runtime.wake();
+    scheduler.run_for(2s);
+  }
+
+  struct Admitted {
+    Seat seat = 0;  // whose door asked
+    GatewayId gateway = 0;
+    InstitutionId payer = 0;
+  };
+
+  fakes::TestCluster keys{
+      {.opening = {.accounts = 16, .gateways = institutions, .institutions = institutions, .balance = 1}}};
+  const Cluster& cluster = keys.cluster();
+  fakes::Scheduler scheduler;
+  fakes::FakeRuntime runtime{scheduler};
+  fakes::FakePeerLinks links;
+  Executor state{runtime, first_state()};
+  ForwardedQueries queries{cluster, runtime, links};
+  std::vector<Admitted> admitted;
+};
+
+TEST_F(OtherSeatsQueries, TogetherGetOneDoorsShareAndDivideItEqually) {
+  for (const Seat seat : {1, 2, 3}) flood(seat, 0, 150);
+  flood(own_seat, 0, 450);
+  serve();
+  ASSERT_EQ(admitted.size(), 900U);
+  const auto first = std::span(admitted).first(480);
+  EXPECT_GE(std::ranges::count(first, own_seat, &Admitted::seat), 220);
+  for (const Seat seat : {1, 2, 3}) EXPECT_GE(std::ranges::count(first, seat, &Admitted::seat), 70) << seat;
+}
+
+// A query costs a little over 0.1 ms of the quota.
+TEST_F(OtherSeatsQueries, OfOneInstitutionWaitForAtMostTwentyMillisecondsOfTheQuota) {
+  flood(1, 0, 1000);
+  flood(1, 1, 1);
+  serve();
+  const auto served = std::ranges::count(admitted, 0U, &Admitted::gateway);
+  EXPECT_GT(served, 150);
+  EXPECT_LE(served, 200);
+  EXPECT_EQ(std::ranges::count(admitted, 1U, &Admitted::gateway), 1) << "another institution has room";
+  EXPECT_EQ(std::ssize(links.sent<DoorLinkMessage, QueryReply>()), 1000 - served) << "the rest are refused";
+}
+
+TEST_F(OtherSeatsQueries, OfOneDoorWaitForAtMostATenthOfASecondOfTheQuota) {
+  for (GatewayId gateway = 0; gateway < institutions; ++gateway) flood(1, gateway, 180);
+  flood(2, 0, 1);
+  serve();
+  const auto served = std::ranges::count(admitted, 1, &Admitted::seat);
+  EXPECT_GT(served, 900);
+  EXPECT_LE(served, 1000);
+  EXPECT_EQ(std::ranges::count(admitted, 2, &Admitted::seat), 1) << "another door has room";
+}
+
+// Otherwise a hostile door could use up a member's share in every seat, by repeating what it has signed.
+TEST_F(OtherSeatsQueries, AreChargedToTheirSeatAndNotToTheMember) {
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    for (GatewayId gateway = 0; gateway < institutions; ++gateway) flood(seat, gateway, 1);
+  }
+  serve();
+  ASSERT_EQ(admitted.size(), cluster.seats() * institutions);
+  std::map<Seat, std::set<InstitutionId>> payers;
+  std::set<InstitutionId> all;
+  for (const Admitted& one : admitted) {
+    payers[one.seat].insert(one.payer);
+    all.insert(one.payer);
+  }
+  EXPECT_EQ(payers[own_seat].size(), institutions);
+  for (const Seat seat : {1, 2, 3}) EXPECT_EQ(payers[seat].size(), 1U) << seat;
+  EXPECT_EQ(all.size(), institutions + 3);
+}
+
+}  // namespace
+}  // namespace keelhold
