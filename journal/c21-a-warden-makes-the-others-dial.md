@@ -9,6 +9,6 @@ The fix of [R39](r39-hosts-at-new-addresses-hide-the-cluster.md) caused this.
 
 **Fix.** A seat's list changes at most once in 5 s. A connection on which the warden has sent nothing for 12 s is closed.
 
-**Tests.** `ClockChecks.AFaultyWardenCanNameNewHostsOnlyEveryFewSeconds`. Mutant `added-hosts-change-at-will`. The closing of idle connections has no test in the project.
+**Tests.** `ClockChecks.AFaultyWardenCanNameNewHostsOnlyEveryFewSeconds`, `WardenShells.HangUpOnADoorThatIsAskedNothing*`. Mutants `added-hosts-change-at-will` and `warden-keeps-idle-lines`.
 
 **Cost.** News of an added host can be 5 s late.

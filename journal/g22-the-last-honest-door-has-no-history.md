@@ -16,5 +16,6 @@ each other seat counts as one more institution, so a hostile door that repeats a
 **What remains.** These queries are shared fairly among institutions only until their signatures are checked. Beyond that, a hostile member or a second, hostile door in the last seat can crowd them. That was not tried.
 
 **Tests.** `LastHonestDoor.*`, `OpenDoor.AsksAnotherSeatOnlyWhatItsCallerMeansForThatSeat`, and the mutants `visit-asks-one-replica` and `visited-door-dismissed`.
+The replica's limits have `OtherSeatsQueries.*`, `OneReplica.GivesItsOwnDoorHalf*` and `OneReplica.TakesNoDoorsWord*`, and the mutants `door-queries-*` and `other-seats-*`.
 
 **Cost.** A visit with an overdue query costs f+1 queries, where it cost one. Hostile doors of other seats can take half of a replica's time for history from a seat's only door. No message has a new field.

@@ -79,7 +79,7 @@ None was reproduced, except where that is said.
 - A hostile warden that names strangers as its hosts raises `forbidden_address` at honest seats, which looks like a break-in there (seen on real processes).
 - Hosts that are added while a warden doubts its marks enlarge the majority that it needs, and are given none. An incumbent that is catching up, or whose agent is paused, can still have its mark given up.
 - A vault host whose linker fails raises no alarm, and its shard is rebuilt on the other host alone (seen twice). With syncs of 300 ms, a copy filled more slowly than the journal grew, under `slow_copy` (seen once).
-- No test floods a replica with queries from other seats' doors, so G22's limits on those have no mutant. A seat that was asked can save up G23's allowance, and close a caller's connection.
+- A seat that was asked can save up G23's allowance, and close a caller's connection.
 - A higher mark that reaches a warden late does not stop a replica that it has already resumed. No alarm says that agents fail to save marks.
 - Attested headers are outside S30's limit on signature checks.
 - A vault whose reads hang is killed every 65 s, and started on the same disk with no lasting alarm, until its turn moves it (seen once on real processes).

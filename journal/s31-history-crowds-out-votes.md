@@ -9,6 +9,6 @@ The fix of [G22](g22-the-last-honest-door-has-no-history.md) caused this.
 
 **Fix.** Only a door passes a query to another seat, and a replica takes another seat's only from a door. A seat without doors loses nothing, since its door is honest only if its replica is.
 
-**Tests.** `LinksBetweenReplicas.CarryNoCallersQueries`. Mutant `replica-asks-other-seats`. The check at the receiving replica has no test of its own.
+**Tests.** `LinksBetweenReplicas.CarryNoCallersQueries`, `OneReplica.AnswersAnotherSeatsQueryOnlyIfADoorPassesItOn`. Mutants `replica-asks-other-seats` and `replica-answers-other-replicas-queries`.
 
 **Cost.** None.

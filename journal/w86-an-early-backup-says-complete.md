@@ -11,6 +11,6 @@ It repeated the earlier findings too, if rescued disks lay in `hosts/seat0-rescu
 
 A tester of that fix got "Complete" from first disks that `join` had made again, in a cluster that was never recovered. There, blank logs now count as missing if there are more than f. Fewer count among the f old disks, as does a seat that never ran.
 
-**Tests.** `test_an_early_backups_unused_disks_prove_nothing_whatever_is_put_beside_them`, `test_first_disks_that_were_made_again_prove_nothing`. Mutant `recover-believes-blank-logs-beside-a-lock`.
+**Tests.** `test_an_early_backups_unused_disks_prove_nothing_whatever_is_put_beside_them`, `test_first_disks_that_were_made_again_prove_nothing`. Mutants `recover-believes-blank-logs-beside-a-lock` and `recover-believes-remade-first-disks`.
 
 **Cost.** A seat that has never run since a recovery no longer helps to prove the next one complete.
