@@ -163,6 +163,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W87: `recover` passes over hosts that were added under other names](w87-recover-skips-an-added-host.md)
 - [W88: A host that joins after an upgrade runs the replaced images, with no alarm](w88-a-late-host-runs-replaced-images.md)
 - [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)
+- [W92: A `transfer` that is interrupted, and run again, pays twice](w92-an-interrupted-transfer-is-paid-twice.md)
+- [W93: The end of a batch executes while its start is held](w93-the-end-of-a-batch-passes-its-void-start.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -184,6 +186,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [C19: A read, an open or a listing that hangs is not timed](c19-a-read-that-hangs-is-not-timed.md)
 - [C20: Strangers fill the memory for TCP of a gateway's or the console's machine](c20-strangers-fill-the-http-servers-kernel.md)
 - [C21: One hostile warden makes the others dial until they run out of files](c21-a-warden-makes-the-others-dial.md)
+- [C30: Closed connections fill a door's or a replica's memory for TCP](c30-closed-connections-fill-tcp-memory.md)
+- [C31: An HTTP caller that stays silent leaves its answer in the kernel](c31-a-timeout-leaves-an-http-answer-in-the-kernel.md)
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
 - [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
 - [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)
@@ -251,6 +255,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R60: Slow replicas that restart out of step never make a quorum](r60-slow-replicas-restart-out-of-step.md)
 - [R61: A second copy of a shard fills the sound host, and stops the whole copy](r61-a-second-copy-fills-the-sound-host.md)
 - [R62: Seats with no room for a second copy stop their whole ones in step](r62-tight-seats-stop-their-copies-in-step.md) (open)
+- [R70: A sandbox that `up` leaves behind keeps its disk locked for ever](r70-an-orphaned-sandbox-keeps-its-disk.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
@@ -278,6 +283,8 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G31: `outbox release` refuses for ever, because of a payment that it is releasing](g31-a-release-stands-in-its-own-way.md)
 - [G32: While its outbox's disk hangs, a gateway says that it is healthy, and then stops answering](g32-a-hung-outbox-stops-reads.md)
 - [G33: A look-up that was signed with a refused payment is never answered](g33-a-look-up-waits-with-a-refused-payment.md)
+- [G35: After a kill, a settled payment is `unknown` while the vaults are full](g35-a-settled-payment-is-unknown-after-a-kill.md)
+- [G36: With one seat's doors left, a look-up waits with a refused payment](g36-one-honest-door-cannot-free-a-look-up.md)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

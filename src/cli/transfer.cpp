@@ -15,8 +15,25 @@ std::string_view outcome_of(const TransferReply& reply) {
   return reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate);
 }
 
+// A payment with an idempotency key is its own caller's, who can ask about it.
+Expected<> keep_those_without_keys(std::vector<Transfer>& transfers, PayingGateway& paying) {
+  if (transfers.empty()) return {};
+  std::set<TransferId> ids;
+  for (const Transfer& transfer : transfers) ids.insert(transfer.id);
+  std::optional<Expected<std::vector<std::vector<Transfer>>>> keys;
+  paying.outbox->find_with(ids, [&](auto found) { keys = std::move(found); });
+  paying.client.run_until(*paying.gateway, [&] { return keys.has_value(); });
+  if (!*keys) return failure("the transfer was not sent, and never will be: {}", keys->error().message);
+  for (const std::vector<Transfer>& batch : **keys) {
+    for (const Transfer& keyed : batch) ids.erase(keyed.id);
+  }
+  std::erase_if(transfers, [&](const Transfer& transfer) { return !ids.contains(transfer.id); });
+  return {};
+}
+
 Expected<TransferReply> send(const TransferOptions& options, const Payment& payment,
-                             const std::optional<TransferName>& earlier, PayingGateway& paying) {
+                             const std::optional<TransferName>& earlier, GatewayId number,
+                             PayingGateway& paying) {
   ClientLoop& client = paying.client;
   Gateway& gateway = *paying.gateway;
   const Time deadline = client.now() + options.timeout();
@@ -26,21 +43,34 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
         if (earlier && late.transfer.id == earlier->id) return;
         fmt::print(stderr, "The earlier transfer with id {} ended as: {}\n", name_of(late), outcome_of(late));
       });
+  // The run that took one of these in may have been killed before it told an id, and this may be its repeat.
+  std::vector<Transfer> equal = earlier ? std::vector<Transfer>() : gateway.find_unsettled(payment);
   if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
     if (earlier)
       return TransferReply{
           {earlier->id, payment.debit, payment.credit, payment.amount, payment.reference, earlier->origin}};
     return failure("the transfer was not sent, and never will be: {}", gateway.trouble());
   }
+  KEELHOLD_TRY(keep_those_without_keys(equal, paying));
   std::optional<TransferReply> reply;
   KeyedTransfers keyed(gateway, *paying.outbox);
   if (earlier) {
     keyed.ask_again(*earlier, payment, deadline, [&](const TransferReply& told) { reply = told; });
+  } else if (!equal.empty()) {
+    KEELHOLD_TRY(
+        gateway.ask_again(equal.front(), deadline, [&](const TransferReply& told) { reply = told; }));
   } else {
     KEELHOLD_TRY(gateway.transfer({&payment, 1}, deadline, [&](auto told) { reply = told.front(); }));
   }
   client.run_until(gateway, [&] { return reply.has_value(); });
-  return *reply;
+  if (equal.empty()) return *reply;
+  return failure(
+      "nothing new was sent, since the outbox still had an equal transfer of an earlier run: id {}, which is "
+      "{}. {}",
+      name_of(*reply), outcome_of(*reply),
+      reply->fate == Fate::decided
+          ? "Run this again only if you mean a second payment"
+          : fmt::format("See `keelhold outbox list --gateway {}` before you pay anew", number));
 }
 
 Expected<> report(const TransferReply& reply, const Payment& payment, GatewayId gateway,
@@ -99,7 +129,7 @@ Expected<> run(const TransferOptions& options, Output& output) {
   const auto paying = PayingGateway::open(*local, *id, options.timeout());
   KEELHOLD_TRY(paying);
   Gateway& gateway = *(*paying)->gateway;
-  const auto reply = send(options, payment, earlier, **paying);
+  const auto reply = send(options, payment, earlier, *id, **paying);
   KEELHOLD_TRY(reply);
   return report(*reply, payment, *id, gateway.trouble(), output);
 }

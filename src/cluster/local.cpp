@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <fstream>
 #include <thread>
 
 #include "cluster/deploy.hpp"
@@ -125,6 +126,38 @@ Expected<> stop_supervisor(const ProcessHandle& supervisor) {
   return failure("some of the cluster's processes are still dying after {:g} s", in_seconds(stop_limit));
 }
 
+// A sandbox keeps its disk's lock as descriptor 4. The kernel lists there the locks that it holds by that.
+bool is_sandbox_on(const fs::path& process, const fs::path& hosts) {
+  std::error_code error;
+  const fs::path lock = fs::read_symlink(process / "fd/4", error);
+  if (error || lock.extension() != ".lock" || lock.parent_path().filename() != "disks") return false;
+  const fs::path own = hosts / lock.parent_path().parent_path().filename() / "disks" / lock.filename();
+  if (!fs::equivalent(process / "fd/4", own, error)) return false;
+  std::ifstream details(process / "fdinfo/4");
+  for (std::string word; details >> word;) {
+    if (word == "FLOCK") return true;
+  }
+  return false;
+}
+
+// Bubblewrap ties its child's life to its own only once that has started. If it is killed before, the child
+// waits for ever, and nobody could use or wipe its disk. Returns whether there was any.
+Expected<bool> kill_orphaned_sandboxes(const ClusterDirectory& directory) {
+  bool found = false;
+  std::error_code error;
+  for (fs::directory_iterator entry("/proc", error), end; !error && entry != end; entry.increment(error)) {
+    const pid_t pid = std::atoi(entry->path().filename().c_str());
+    if (pid <= 0 || !is_sandbox_on(entry->path(), directory.hosts())) continue;
+    const auto process = ProcessHandle::open(pid);
+    // Asked again, in case the pid went to another process in between.
+    if (!process || !is_sandbox_on(entry->path(), directory.hosts())) continue;
+    found = true;
+    process->signal(SIGKILL);
+    if (!process->wait(stop_limit)) return failure("process {} is still dying", pid);
+  }
+  return found;
+}
+
 }  // namespace
 
 Expected<Descriptor> reserve_local(const ClusterDirectory& directory) {
@@ -202,6 +235,9 @@ Expected<bool> stop_local(const ClusterDirectory& directory) {
     if (error && error != std::errc::no_such_file_or_directory)
       return failure("cannot list {}: {}", homes.string(), error.message());
   }
+  const auto had_orphans = kill_orphaned_sandboxes(directory);
+  KEELHOLD_TRY(had_orphans);
+  ran = ran || *had_orphans;
   if (!ran && !fs::exists(directory.genesis()))
     return failure("there is no cluster in {}", directory.root().string());
   return ran;

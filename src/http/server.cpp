@@ -275,10 +275,15 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     Visit& visit = *entry.mapped();
     if (!waiting.erase(visit.ip, id)) --served;
     idle.erase(visit.ip, id);
-    // Or the kernel would keep it for minutes, for any number of callers that read nothing.
-    beast::error_code ignored;
-    if (has_unsent(visit)) visit.plain.socket().set_option(Socket::linger(true, 0), ignored);
+    reset_on_close(visit, has_unsent(visit));
     visit.plain.close();
+  }
+
+  // Or the kernel would keep what is unsent for minutes, for any number of callers that read nothing. It is
+  // set ahead, since a stream that times out closes its socket itself.
+  static void reset_on_close(Visit& visit, bool resets) {
+    beast::error_code ignored;
+    visit.plain.socket().set_option(Socket::linger(resets, 0), ignored);
   }
 
   static bool has_unsent(Visit& visit) {
@@ -297,12 +302,14 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
     } else {
       co_await converse(visit.plain, visit);
     }
-    co_await linger(visit.plain);
     asio::steady_timer pause(context);
     for (Duration waited{}; waited < patience && has_unsent(visit); waited += accept_pause) {
       pause.expires_after(accept_pause);
       co_await pause.async_wait(use_awaitable);
     }
+    if (has_unsent(visit)) co_return;
+    reset_on_close(visit, false);
+    co_await linger(visit.plain);
   }
 
   template <class Stream>
@@ -326,7 +333,9 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       become_idle(visit);
       // Or a stranger could keep its place by asking.
       if (response.status == static_cast<unsigned>(http::status::unauthorized)) keep_alive = false;
+      reset_on_close(visit, true);
       co_await send(stream, std::move(response), keep_alive, has_body);
+      reset_on_close(visit, has_unsent(visit));
     }
   }
 

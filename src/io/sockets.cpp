@@ -10,6 +10,8 @@ namespace keelhold {
 namespace {
 
 constexpr int listen_backlog = 8192;
+// The kernel may go on sending this much of a closed socket, which is about what the socket itself takes.
+constexpr std::size_t last_words_bytes = 4 * kib;
 
 // The kernel ends a connection whose other machine has vanished, after about half a minute.
 constexpr int idle_seconds_before_probes = 20;
@@ -41,6 +43,13 @@ Expected<Descriptor> make_socket() {
   set_option(made, IPPROTO_TCP, TCP_KEEPINTVL, seconds_between_probes);
   set_option(made, IPPROTO_TCP, TCP_USER_TIMEOUT, unacknowledged_limit_ms);
   return made;
+}
+
+std::array<u32, SK_MEMINFO_VARS> memory_of(const Descriptor& socket) {
+  std::array<u32, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory;
 }
 
 bool should_wait() {
@@ -105,10 +114,14 @@ void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes) {
   set_option(socket, SOL_SOCKET, SO_SNDBUF, static_cast<int>(bytes));
 }
 
+void discard_unsent_on_close(const Descriptor& socket) {
+  if (memory_of(socket)[SK_MEMINFO_WMEM_QUEUED] <= last_words_bytes) return;
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
 std::size_t bytes_in_kernel(const Descriptor& socket) {
-  std::array<u32, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  const auto memory = memory_of(socket);
   return std::size_t{memory[SK_MEMINFO_RMEM_ALLOC]} + memory[SK_MEMINFO_WMEM_QUEUED];
 }
 

@@ -23,6 +23,8 @@ Expected<std::optional<Descriptor>> accept_from(const Descriptor& listener, Addr
 void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes);
 // The memory of what is unread, also behind a gap, and of what is not yet acknowledged.
 std::size_t bytes_in_kernel(const Descriptor& socket);
+// Unless it is very little. The kernel would keep it for as long as the other end reads a bit now and then.
+void discard_unsent_on_close(const Descriptor& socket);
 
 // Even if it has left input that is still unread.
 bool has_hung_up(const Descriptor& socket);

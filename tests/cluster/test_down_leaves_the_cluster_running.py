@@ -34,3 +34,19 @@ def test_down_stops_a_cluster_that_must_not_be_used(cluster, scratch, state):
         (cluster.dir / "wardens" / "seat2" / "warden.toml").write_text("")
     said = cluster.run("down", check=False)
     assert not cluster.processes(), said.stderr
+
+
+def test_down_ends_a_sandbox_that_its_agent_left_behind_and_nobody_else(cluster, request):
+    """R70. Bubblewrap's child waits for ever, with its disk's lock, if its parent is killed at the wrong moment."""
+    lock = cluster.seat(0)["data_dir"] + ".lock"
+    cluster.down()
+
+    def holder(steps):
+        process = subprocess.Popen(["sh", "-ec", f'exec 4<"$0"; {steps}; echo; exec sleep 600', lock], stdout=subprocess.PIPE)
+        request.addfinalizer(lambda: (process.kill(), process.communicate()))
+        assert process.stdout.readline()
+        return process
+
+    orphan, reader = holder("flock 4"), holder("true")
+    cluster.down()
+    assert orphan.poll() is not None and reader.poll() is None

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import PATIENCE_S, Row, Shape, paused, wait_until
 from harness.gateway import payment
+from harness.programs import KEELHOLD, run
 
 CLIENTS = 12
 KILLS = 15
@@ -159,3 +160,20 @@ def test_in_a_stall_it_takes_100000_payments_and_refuses_the_next_without_using_
     wait_until("all settle", lambda: gateway.get("/v1/accounts/0/balance").body.get("balance") == "900000")
     paid = wait_until("the refused key pays", lambda: (reply := gateway.pay("one-too-many", 0, 1, 7)).code == 200 and reply)
     assert paid.body["status"] == "settled" and paid.body["id"] == "100001"
+
+
+def test_transfer_does_not_repeat_what_a_killed_run_left_in_the_outbox(cluster):
+    """W92. The log of the outbox is synced for its header, for the session, and then for the payment."""
+    def spent():
+        return cluster.shape.opening_balance - cluster.json("balance", 0, "--timeout", PATIENCE_S)["balance"]
+
+    flags = ["--gateway", 0, "--timeout", PATIENCE_S]
+    cluster.run("transfer", 0, 1, 5, *flags)
+    killed = run("strace", ["-f", "-o", "/dev/null", "-P", cluster.dir / "gateways" / "outbox-0.sqlite-wal",
+                            "-e", "inject=fdatasync:signal=KILL:when=3", KEELHOLD, "transfer", "--dir", cluster.dir, 0, 1, 70, *flags], False)
+    assert killed.returncode != 0 and not killed.stdout and spent() == 5
+    said = cluster.run("transfer", 0, 1, 70, *flags, check=False)
+    assert spent() == 75
+    assert said.returncode != 0 and "nothing new was sent" in said.stderr and "id 2, which is ok" in said.stderr
+    cluster.run("transfer", 0, 1, 70, *flags)
+    assert spent() == 145

@@ -68,7 +68,10 @@ void Gateway::send_session_order() {
       return session_.ask_again();
     }
     next_id_ = std::max(next_id_, next_id.value);
-    session_.on_answer(answer.result.operations, next_id_,
+    // If the ledger's next id lies among those that wait, the last of them before it is spent.
+    const auto unspent = unsettled_.lower_bound(next_id.value);
+    const bool is_among = unspent != unsettled_.begin() && unspent != unsettled_.end();
+    session_.on_answer(answer.result.operations, next_id_, is_among ? std::prev(unspent)->first : 0,
                        [this, attested = answer.attested] { on_session_settled(attested); });
   });
 }
@@ -324,6 +327,16 @@ Expected<> Gateway::ask_again(const Transfer& transfer, Time deadline, OnTransfe
   return inquire(asked.id, asked, deadline, std::move(done));
 }
 
+std::vector<Transfer> Gateway::find_unsettled(const Payment& payment) const {
+  std::vector<Transfer> found;
+  for (const auto& [id, one] : unsettled_) {
+    const Transfer equal{
+        id, payment.debit, payment.credit, payment.amount, payment.reference, one.transfer.origin};
+    if (one.transfer == equal) found.push_back(equal);
+  }
+  return found;
+}
+
 Expected<> Gateway::look_up(TransferId id, Time deadline, OnTransfer done) {
   return inquire(id, std::nullopt, deadline, std::move(done));
 }
@@ -359,7 +372,14 @@ Expected<> Gateway::inquire(TransferId id, const std::optional<Transfer>& conten
   if (pending != unsettled_.end() && !refusal()) {
     // Or a caller that retries all through a stall would make them pile up.
     std::erase_if(pending->second.askers, [](const Asker& asker) { return !asker.is_wanted(); });
-    pending->second.askers.push_back({std::move(found), std::move(is_wanted)});
+    pending->second.askers.push_back({found, is_wanted});
+    // A crash has brought it back after its verdict. Doors may refuse to take it again, but they take reads.
+    if (id < session_.kept_below() && !pending->second.batch) {
+      auto if_own = [found, own = pending->second.transfer](const TransferReply& last_word) {
+        if (last_word.fate == Fate::decided && last_word.transfer == own) found(last_word);
+      };
+      share_look_up(id, std::nullopt, {std::move(if_own), std::move(is_wanted)});
+    }
   } else if (id >= saved_below_) {
     // Not shared, since `unused` must be no older than the call.
     ask_about(id, std::nullopt, std::move(found), std::move(is_wanted));
@@ -577,7 +597,7 @@ void Gateway::send_orders() {
 void Gateway::ask_apart_if_refused() {
   std::deque<Ask>& asked = asked_with_payments_;
   while (!asked.empty() && !asked.front().is_wanted()) asked.pop_front();
-  if (asked.empty() || !router_.are_payments_refused()) return;
+  if (asked.empty() || !router_.is_a_payment_refused_by(1)) return;
   asks_.insert(asks_.begin(), asked.begin(), asked.end());
   asked.clear();
 }

@@ -95,6 +95,8 @@ class Gateway final : public DoorLogic {
 
   // Transfers without a last word yet, whether or not anybody still waits for them.
   std::size_t unsettled() const { return unsettled_.size(); }
+  // Those of them that have these contents.
+  std::vector<Transfer> find_unsettled(const Payment& payment) const;
   // Once started.
   TransferId next_id() const { return next_id_; }
   // Of the newest block that has answered it.

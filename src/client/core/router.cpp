@@ -117,10 +117,13 @@ bool Router::is_backed_up() const {
 }
 
 bool Router::are_payments_refused() const {
+  return is_a_payment_refused_by(trust_.cluster().weak_quorum());
+}
+
+bool Router::is_a_payment_refused_by(std::size_t seats) const {
   return std::ranges::any_of(requests_, [&](const auto& entry) {
     const PendingRequest& request = *entry.second;
-    return request.refused_by.count() >= trust_.cluster().weak_quorum() &&
-           runtime_.now() >= request.overdue_at + lasting_refusal;
+    return request.refused_by.count() >= seats && runtime_.now() >= request.overdue_at + lasting_refusal;
   });
 }
 

@@ -48,6 +48,7 @@ class Router final : public DoorLogic {
   void submit_passing(Request request, OnAnswer done);
   // The doors of f + 1 seats have refused a payment that has now waited for some seconds.
   bool are_payments_refused() const;
+  bool is_a_payment_refused_by(std::size_t seats) const;
   // The newest attested header that some door will show. Only an ordered request proves that none is newer.
   void fetch_header(std::function<void(const AttestedHeader&)> done);
   // Returns the query's number.

@@ -72,24 +72,25 @@ std::optional<std::vector<Operation>> GatewaySession::take_question() {
   return operations;
 }
 
-void GatewaySession::on_answer(std::span<const OperationResult> results, TransferId next_id,
+void GatewaySession::on_answer(std::span<const OperationResult> results, TransferId next_id, TransferId cut,
                                std::function<void()> done) {
   if (!outbox_.is_durable() || outbox_.damage()) return done();
   Record record{};
   std::ranges::transform(results.last(field_count), record.begin(), &OperationResult::value);
   const TransferId kept_below = field_of(record, GatewayField::kept_below);
-  if (kept_below == 0) return on_checked(record, next_id, std::move(done));
+  if (kept_below == 0) return on_checked(record, next_id, cut, std::move(done));
   auto on_found = [=, this, done = std::move(done)](const Expected<bool>& has_saved) {
     if (outbox_.damage()) return done();
     if (!has_saved) return ask_again();
-    if (*has_saved) return on_checked(record, next_id, done);
+    if (*has_saved) return on_checked(record, next_id, cut, done);
     refuse_as_behind(kept_below);
     done();
   };
   outbox_.has_saved(kept_below - 1, field_of(record, GatewayField::last_origin), std::move(on_found));
 }
 
-void GatewaySession::on_checked(const Record& record, TransferId next_id, std::function<void()> done) {
+void GatewaySession::on_checked(const Record& record, TransferId next_id, TransferId cut,
+                                std::function<void()> done) {
   const auto read = [&](GatewayField field) { return field_of(record, field); };
   if (!wanted_ || read(GatewayField::session_token) != token_) {
     wanted_ = read(GatewayField::session) + 1;
@@ -106,6 +107,8 @@ void GatewaySession::on_checked(const Record& record, TransferId next_id, std::f
   }
   kept_below_ = read(GatewayField::kept_below);
   last_origin_ = read(GatewayField::last_origin);
+  // Another program has made it void, so it will be held. The rest of its batch must not go first.
+  if (cut != 0 && cut >= std::max(kept_below_, state_.held_below)) state_.held_below = next_id;
   on_state_saved_ = std::move(done);
   outbox_.save_state(state_, [this] {
     if (!on_state_saved_) return;

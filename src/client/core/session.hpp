@@ -28,6 +28,8 @@ class GatewaySession {
   u64 token() const { return token_; }
   // The origin of the ledger's last payment, as far as this process knows. The outbox has that payment.
   Origin last_origin() const { return last_origin_; }
+  // Above the id of that payment.
+  TransferId kept_below() const { return kept_below_; }
   TransferId held_below() const { return state_.held_below; }
   // Why the gateway takes no payment until somebody acts, and what to do.
   std::optional<Error> refusal() const { return refusal_ ? refusal_ : outbox_.damage(); }
@@ -42,9 +44,11 @@ class GatewaySession {
 
   // The operations of an order to send now, if one is due. The first is a ReadNextId.
   std::optional<std::vector<Operation>> take_question();
-  // The results of that order. `next_id` is above every id that was given out. Calls `done`, perhaps later,
-  // if they lead to an open session or to a refusal.
-  void on_answer(std::span<const OperationResult> results, TransferId next_id, std::function<void()> done);
+  // The results of that order. `next_id` is above every id that was given out. `cut` is a waiting transfer
+  // whose id is spent while that of the next is not, or 0. Calls `done`, perhaps later, if they lead to an
+  // open session or to a refusal.
+  void on_answer(std::span<const OperationResult> results, TransferId next_id, TransferId cut,
+                 std::function<void()> done);
   // The ledger did not execute that order.
   void ask_again() { has_question_ = true; }
   // A save that meets damage never finishes. That is a refusal too.
@@ -54,7 +58,7 @@ class GatewaySession {
   // What the ledger knows about the gateway, by GatewayField.
   using Record = std::array<u64, static_cast<std::size_t>(highest(GatewayField{})) + 1>;
 
-  void on_checked(const Record& record, TransferId next_id, std::function<void()> done);
+  void on_checked(const Record& record, TransferId next_id, TransferId cut, std::function<void()> done);
   void refuse_as_behind(TransferId kept_below);
 
   Digest cluster_;

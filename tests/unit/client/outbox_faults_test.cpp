@@ -516,6 +516,44 @@ TEST_F(OutboxFaults, ARunOfBenchNeitherCausesTheRefusalNorHidesALoss) {
   EXPECT_EQ(machine.post("rent"), "outbox-unsafe");
 }
 
+TEST_F(OutboxFaults, ASettledPaymentThatACrashBringsBackIsToldThoughNoPaymentGetsThrough) {
+  withhold_payments();
+  EXPECT_EQ(machine.post("executed", 1), "unknown");
+  machine.crash();
+  execute_withheld();
+  machine.start();
+  EXPECT_EQ(machine.post("executed", 1), "settled");
+  EXPECT_EQ(machine.look_up("1"), "settled");
+  stop_withholding();
+  service.scheduler.run_for(20s);
+  EXPECT_EQ(machine.post("later", 20), "settled");
+  EXPECT_EQ(paid(), 21U);
+}
+
+TEST_F(OutboxFaults, TheEndOfABatchIsHeldWithTheStartThatAnotherCopyHasMadeVoid) {
+  Machine old(service);
+  machine.stop();
+  old.restore(machine.back_up());
+  old.start();
+  leave_unsent(old, "waits");
+  admit(TestCluster::gateway_key(0));
+  machine.start();
+  old.start();
+  old.stop();
+  const std::vector<Payment> batch{{0, 1, 1}, {0, 1, 20}};
+  std::vector<TransferReply> replies;
+  ASSERT_TRUE((*machine.process)->transfer(batch, never, [&](auto told) {
+    replies.assign(told.begin(), told.end());
+  }));
+  service.scheduler.run_for(5s);
+  ASSERT_EQ(replies.size(), 2U);
+  for (const TransferReply& reply : replies) EXPECT_EQ(reply.fate, Fate::held);
+  EXPECT_EQ(paid(), 0U);
+  for (const TransferReply& reply : replies) EXPECT_TRUE(machine.release(reply.transfer.id));
+  EXPECT_EQ(machine.post("later", 300), "settled");
+  EXPECT_EQ(paid(), 321U);
+}
+
 TEST_F(OutboxFaults, WhatARevokedKeyTookInIsHeldUntilItIsReleasedOrDiscarded) {
   withhold_payments();
   EXPECT_EQ(machine.post("executed", 1), "unknown");

@@ -89,6 +89,20 @@ TEST_F(RefusedPayments, HoldUpNoLookUpThatWasSignedWithThem) {
   EXPECT_EQ(pay().fate, Fate::decided);
 }
 
+TEST_F(RefusedPayments, HoldUpNoLookUpThoughOnlyOneSeatsDoorAnswers) {
+  ASSERT_EQ(pay().fate, Fate::decided);
+  const Seat honest = first_seat();
+  for (Manners& manners : service.manners) manners.refuses = RefusalReason::busy;
+  EXPECT_FALSE(read(0, 0, 1s));
+  const Payment payment{0, 1, 5};
+  ASSERT_TRUE(gateway()->transfer({&payment, 1}, in(1h), [](auto /*replies*/) {}));
+  std::optional<TransferReply> reply;
+  ASSERT_TRUE(gateway()->look_up(1, in(100s), [&](auto told) { reply = told; }));
+  for (Seat seat = 0; seat < 4; ++seat) service.manners[seat] = {.withholds = seat != honest};
+  refuse_payments();
+  EXPECT_EQ(await({}, reply).fate, Fate::decided);
+}
+
 TEST_F(RefusedPayments, AreReportedUntilTheyAreMade) {
   refuse_payments();
   EXPECT_NE(pay({0, 1, 5}, 2s).fate, Fate::decided);

@@ -28,7 +28,7 @@ struct Opener : Outbox {
   void ask() {
     const GatewayOrder order{
         .key = key, .operations = session.take_question().value(), .session = session.number()};
-    session.on_answer(ledger.execute(order, {}), 1, [] {});
+    session.on_answer(ledger.execute(order, {}), 1, 0, [] {});
   }
 
   const PublicKey key = fakes::TestCluster::gateway_key(0).public_key();

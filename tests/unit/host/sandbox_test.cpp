@@ -113,6 +113,7 @@ TEST_F(SandboxTest, RefusesCallsThatAreNotListed) {
   }
   EXPECT_EQ(attempt("socket", std::to_string(SOCK_STREAM)), worked);
   EXPECT_EQ(attempt("socket", std::to_string(SOCK_DGRAM)), refused);
+  EXPECT_EQ(attempt("reset", "a connection"), worked);
 }
 
 TEST_F(SandboxTest, LetsNoCodeBeLoadedOnceSealed) {

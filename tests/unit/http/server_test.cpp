@@ -124,6 +124,31 @@ TEST_F(HttpPieces, ACallerThatHangsUpAndReadsNothingKeepsItsPlaceAndThenGetsItAl
   EXPECT_TRUE(answer.ends_with("\r\n\r\n" + body));
 }
 
+TEST_F(HttpPieces, ACallerThatNeitherReadsNorHangsUpKeepsItsPlaceAndWouldBeReset) {
+  const std::string request =
+      "POST / HTTP/1.1\r\nConnection: close\r\nContent-Length: 40000\r\n\r\n" + std::string(40'000, 'x');
+  const Descriptor caller(socket(AF_INET, SOCK_STREAM, 0));
+  const int room = 4096;
+  setsockopt(caller.get(), SOL_SOCKET, SO_RCVBUF, &room, sizeof room);
+  const sockaddr_in to{.sin_family = AF_INET,
+                       .sin_port = htons(server->address().port),
+                       .sin_addr = {htonl(server->address().ip)}};
+  ASSERT_EQ(connect(caller.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to), 0);
+  ASSERT_EQ(write(caller.get(), request.data(), request.size()), std::ssize(request));
+  pollfd ready{caller.get(), POLLIN};
+  ASSERT_EQ(poll(&ready, 1, -1), 1);
+  std::this_thread::sleep_for(2500ms);
+  const std::vector<Descriptor> sockets = servers_sockets();
+  EXPECT_EQ(sockets.size(), 2U);
+  const auto resets = [](const Descriptor& copy) {
+    linger on_close{};
+    socklen_t size = sizeof on_close;
+    getsockopt(copy.get(), SOL_SOCKET, SO_LINGER, &on_close, &size);
+    return on_close.l_onoff != 0;
+  };
+  EXPECT_EQ(std::ranges::count_if(sockets, resets), 1) << "a stream that times out closes its socket itself";
+}
+
 TEST_F(HttpPieces, ABodyIsTheSameWhereverItIsCut) {
   for (const std::string request :
        {"POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc",

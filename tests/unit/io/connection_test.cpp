@@ -98,6 +98,21 @@ TEST_F(Connections, FramesOfEverySizeArriveWholeAndInOrder) {
   EXPECT_EQ(server.frames, sent);
 }
 
+// The kernel would keep it outside every limit, for as long as the other end reads a bit now and then.
+TEST_F(Connections, MuchThatIsUnsentGoesWithTheConnection) {
+  Descriptor caller;
+  listen();
+  dialling.emplace(loop, handshaker, listener->address(), client.credentials,
+                   [&](Expected<Session> session) { caller = std::move(session.value().socket); });
+  ASSERT_TRUE(run_until(loop, [&] { return caller && server.connection; }));
+  limit_kernel_buffers(caller, 4 * kib);
+  ASSERT_TRUE(server.connection->send(Bytes(1 * mib)));
+  ASSERT_TRUE(run_until(loop, [&] { return server.connection->kernel_bytes() > 500 * kib; }));
+  server.connection.reset();
+  pollfd reset{caller.get(), 0};
+  EXPECT_EQ(poll(&reset, 1, 10'000), 1);
+}
+
 TEST_F(Connections, WhatWasSentJustBeforeHangingUpArrives) {
   listen([&] {
     server.connection->send(Bytes{7});

@@ -240,6 +240,11 @@ bool attempt(std::string_view deed, const char* target, const char* self) {
     return ::syscall(SYS_clone, CLONE_THREAD, 0L, 0L, 0L, 0L) != -1 || errno != ENOSYS;
   if (deed == "share") return map(1, PROT_READ, MAP_SHARED) != nullptr;
   if (deed == "socket") return ::socket(AF_INET, std::atoi(target), 0) >= 0;
+  if (deed == "reset") {
+    const ::linger at_once{1, 0};
+    return ::setsockopt(::socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) ==
+           0;
+  }
   if (deed == "read") return ::open(target, O_RDONLY) >= 0;
   if (deed == "write") return ::open(target, O_WRONLY | O_CREAT, 0600) >= 0;
   if (deed == "signal") return ::kill(std::atoi(target), 0) == 0;
