@@ -188,6 +188,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [C21: One hostile warden makes the others dial until they run out of files](c21-a-warden-makes-the-others-dial.md)
 - [C30: Closed connections fill a door's or a replica's memory for TCP](c30-closed-connections-fill-tcp-memory.md)
 - [C31: An HTTP caller that stays silent leaves its answer in the kernel](c31-a-timeout-leaves-an-http-answer-in-the-kernel.md)
+- [C32: A hostile seat's links as vaults fill every machine's memory for TCP](c32-a-hostile-seats-vault-links-fill-tcp-memory.md)
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
 - [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
 - [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)

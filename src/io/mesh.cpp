@@ -148,6 +148,8 @@ struct Mesh::State {
     if (displaced) drop(*displaced, "a newer link takes its place");
     const PeerId peer = new_peer_id(lease);
     carrier_of(peer).attach(peer, std::move(session), lease.terms.seat);
+    // A seat may have dozens of such links, and the kernel lets each hold megabytes.
+    if (lease.terms.role == Role::vault) carrier_of(peer).count_kernel_bytes(peer);
     if (News news{directory.news(lease.terms)}; !news.leases.empty()) {
       news.leases.resize(std::min(news.leases.size(), MeshNews::most_leases));
       carrier_of(peer).send(peer, std::make_shared<const Bytes>(encode(MeshFrame{std::move(news)})));

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <deque>
 #include <map>
 
 #include "fakes/test_cluster.hpp"
@@ -403,6 +404,35 @@ TEST_F(Meshes, AVaultTakesOnlyShorterFrames) {
   connection.send(frame_of_a_piece(2 * mib));
   EXPECT_TRUE(run_until(loop, [&] { return closed || vault->pieces.size() > 1; }));
   EXPECT_EQ(vault->pieces.size(), 1U);
+}
+
+// C32. Each link is sent so little that the kernel takes it all.
+TEST_F(Meshes, WhatTheKernelHoldsForVaultsLinksCountsTowardsTheLimit) {
+  const auto vault = start(identity(0, listed_port, Role::vault));
+  std::deque<Connection> links;
+  const auto keep_alive = [&] {
+    for (Connection& link : links) link.send({});
+  };
+  for (u16 number = 0; number < 120 && vault->peers.size() == number; ++number) {
+    const Identity faulty = identity(1 + number % 3, listed_port + 1 + number, Role::vault);
+    Session session = knock(faulty.key, faulty.lease).value();
+    limit_kernel_buffers(session.socket, 4 * kib);
+    links
+        .emplace_back(loop, std::move(session), FrameLimits{1 * mib, 1 * mib}, FrameHandlers{[](ByteView) {}})
+        .set_reading(false);
+    ASSERT_TRUE(run_until(loop, [&] { return vault->ups == links.size(); }));
+    for (const auto& [peer, lease] : vault->peers) {
+      if (lease.terms.key == faulty.key.public_key())
+        vault->mesh->send({&peer, 1}, RecoveryMessage{Piece{.bytes = Bytes(900 * kib)}});
+    }
+    keep_alive();
+  }
+  const Time give_up = loop.now() + 15s;  // before the kernel ends a link whose other end reads nothing
+  EXPECT_TRUE(run_until(loop, [&] {
+    keep_alive();
+    return vault->peers.size() < links.size() || loop.now() > give_up;
+  }));
+  EXPECT_LT(vault->peers.size(), links.size());
 }
 
 TEST_F(Meshes, APeerThatSendsGarbageIsDroppedThoughItKeepsTalking) {
