@@ -44,14 +44,16 @@ Expected<> add_named(const char* flag, const std::vector<std::string>& named, Ro
 
 Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
   const bool names_none = options.survivors.empty() && options.vaults.empty();
-  if (names_none) KEELHOLD_TRY(check_no_other_hosts(lost));
-  auto survivors = names_none ? survivors_in(lost) : Survivors{};
-  KEELHOLD_TRY(survivors);
+  const auto own = survivors_in(lost);
+  KEELHOLD_TRY(own);
+  auto survivors = names_none ? own : Survivors{};
   KEELHOLD_TRY(add_named("--survivor", options.survivors, Role::replica, *survivors));
   KEELHOLD_TRY(add_named("--vault", options.vaults, Role::vault, *survivors));
+  KEELHOLD_TRY(check_no_other_hosts(lost, *survivors));
   for (const Seat seat : options.ignored) {
-    if (survivors->directories.erase(seat) == 0)
+    if (survivors->directories.erase(seat) == 0 && !own->directories.contains(seat))
       return failure("--ignore-seat: seat {} is not among the survivors", seat);
+    survivors->ignored.insert(seat);
   }
   survivors->trusted = options.trusted;
   survivors->accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};
@@ -87,8 +89,11 @@ void report_left_out(std::istream& csv, const std::string& where, Output& output
              orders, where);
   output.say(
       "  Unless the ledger is Complete, they may have been confirmed, or else declined and replaced. "
-      "Gateways retry by themselves what they were never answered. After that, each member must check these "
-      "against its statements and its own records, and pay again only those that are still owed. The "
+      "No gateway sends them again by itself. Each member must retry their old keys, check the payments that "
+      "are then held "
+      "against its statements and its own records, and release only those that are still owed. It must "
+      "discard an "
+      "old key before it pays by a new one: see docs/operator/recovery.md#gateways. The "
       "operators must check their orders too.");
 }
 
@@ -205,7 +210,8 @@ Action recover_command(CLI::App& command) {
   command.add_option("--dir", options->directory, "The lost cluster's directory")->required();
   command
       .add_option("--survivor", options->survivors,
-                  "A directory with that seat's surviving disks in it; repeat it (the hosts in --dir)")
+                  "A directory with that seat's surviving disks in it; repeat it. If any disks are named, "
+                  "only those are used (the hosts in --dir)")
       ->type_name("SEAT=DIR");
   command
       .add_option("--vault", options->vaults,

@@ -45,6 +45,13 @@ Expected<> open_disks_under(Seat seat, Role role, const fs::path& folder, int de
   return {};
 }
 
+bool lies_within(const fs::path& folder, const fs::path& outer) {
+  const auto text = [](const fs::path& path) {
+    return (fs::weakly_canonical(fs::absolute(path)) / "").native();
+  };
+  return text(folder).starts_with(text(outer));
+}
+
 Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
   if (survivors.directories.empty())
     return failure("there are no disks to recover from: name them with --survivor SEAT=DIR");
@@ -171,6 +178,74 @@ fs::path fingerprint_file(const ClusterDirectory& directory) {
   return directory.recovered() / "survivors";
 }
 
+// The last block that the seat has executed, and the last that it has executed or locked.
+std::pair<Height, Height> progress_of(const Remains& remains, Seat seat) {
+  const Height executed = remains.reach.contains(seat) ? remains.reach.at(seat) : Height{};
+  Height locked = executed;
+  for (const auto& [height, held] : remains.locks) {
+    if (held.author.seat == seat) locked = std::max(locked, height);
+  }
+  return {executed, locked};
+}
+
+// Whether the seat's disks in `own` have a later block than its disks in `named`, or a segment that `named`
+// lacks. What the cluster was founded with does not count, since an early backup has that too.
+bool holds_more(const Cluster& cluster, Seat seat, bool is_trusted, const Remains& own,
+                const Remains& named) {
+  const auto [executed, locked] = progress_of(own, seat);
+  const auto [named_executed, named_locked] = progress_of(named, seat);
+  if (executed > named_executed || locked > named_locked) return true;
+  std::vector<SegmentRange> ranges;
+  for (const Remains::HeldSegments& held : named.segments) {
+    // Beyond the logs, only the trusted seat's own segments are taken.
+    if (!is_trusted || held.disk.seat == seat) ranges.push_back(held.range);
+  }
+  std::ranges::sort(ranges, {}, &SegmentRange::first);
+  return std::ranges::any_of(own.segments, [&](const Remains::HeldSegments& held) {
+    SegmentNumber next = std::max(held.range.first, first_segments(cluster));
+    for (const SegmentRange& range : ranges) {
+      if (range.first <= next) next = std::max(next, range.end);
+    }
+    return next < held.range.end;
+  });
+}
+
+// Named disks take the place of the directory's own, which may be a backup's and then must not count as
+// survivors. Only the operators know which they are, so nothing on them is given up until they have said.
+Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory& lost,
+                                  const Survivors& survivors, const OpenDisks& open) {
+  auto own = survivors_in(lost);
+  KEELHOLD_TRY(own);
+  std::erase_if(own->directories, [&](const auto& host) {
+    const auto has_it = [&](const auto& given) { return lies_within(host.second.path, given.second.path); };
+    return survivors.ignored.contains(host.first) || std::ranges::any_of(survivors.directories, has_it);
+  });
+  if (own->directories.empty()) return {};
+  const auto named = read_remains(cluster, open.disks);
+  KEELHOLD_TRY(named);
+  std::set<std::string> flags;
+  for (const auto& [seat, host] : own->directories) {
+    const auto disks = open_disks({.directories = {{seat, host}}});
+    const auto remains =
+        disks.and_then([&](const OpenDisks& its) { return read_remains(cluster, its.disks); });
+    if (!remains) return in_context(host.path.string() + " is not named, and may hold more", remains.error());
+    if (holds_more(cluster, seat, survivors.trusted == seat, *remains, *named)) {
+      flags.insert(fmt::format(" --{} {}={}", host.role == Role::vault ? "vault" : "survivor", seat,
+                               host.path.string()));
+    }
+  }
+  if (flags.empty()) return {};
+  std::string list;
+  for (const std::string& flag : flags) list += flag;
+  return failure(
+      "only the disks that you name are used, and others in {} hold blocks or segments that those lack. If "
+      "they are a "
+      "backup's, or you mean to give them up, leave their seats out with --ignore-seat, or move them out of "
+      "there. If "
+      "they are as the cluster left them when it stopped, add{}",
+      lost.hosts().string(), list);
+}
+
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
                            const SegmentSink& sink) {
   KEELHOLD_TRY(check_survivors(cluster, survivors));
@@ -178,6 +253,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost,
   KEELHOLD_TRY(keys);
   const auto open = open_disks(survivors);
   KEELHOLD_TRY(open);
+  KEELHOLD_TRY(check_none_passed_over(cluster, lost, survivors, *open));
   if (survivors.trusted && is_unstarted(cluster, lost)) {
     // Segments do not name their cluster, so those beside an earlier cluster's log may be that one's.
     const auto remains = read_remains(cluster, open->disks);
@@ -324,8 +400,10 @@ Expected<> prepare(const ClusterDirectory& lost, const Survivors& survivors, con
     return tl::unexpected(founding.error());
   }
   std::string kept;
-  if (directory.root() == lost.root()) {
+  // Such a cluster is started by `up`, and no machine joins it.
+  if (directory.root() == lost.root() || (plan->one_machine && !plan->keys))
     KEELHOLD_TRY(provision(next, {}));
+  if (directory.root() == lost.root()) {
     fs::remove_all(next.recovered());
     fs::create_directory(next.recovered());
     KEELHOLD_TRY(store_file(fingerprint_file(next), fingerprint(*cluster, lost, survivors), Readers::owner));
@@ -426,7 +504,7 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   return survivors;
 }
 
-Expected<> check_no_other_hosts(const ClusterDirectory& directory) {
+Expected<> check_no_other_hosts(const ClusterDirectory& directory, const Survivors& named) {
   const auto cluster = load_cluster(directory.genesis());
   KEELHOLD_TRY(cluster);
   std::error_code none;
@@ -434,13 +512,17 @@ Expected<> check_no_other_hosts(const ClusterDirectory& directory) {
     if (owner_of(*cluster, home.filename().native()) ||
         home.filename().native().find("-door") != std::string::npos)
       continue;
+    const auto has_it = [&](const auto& given) {
+      return lies_within(home, given.second.path) || lies_within(given.second.path, home);
+    };
+    if (std::ranges::any_of(named.directories, has_it)) continue;
     const auto is_data = [](const fs::directory_entry& entry) {
       return entry.is_regular_file() && entry.file_size() > 0;
     };
     if (std::ranges::any_of(fs::recursive_directory_iterator(home / "disks", none), is_data)) {
       return failure(
           "{} has disks, and its name does not say whose: name every surviving host's with --survivor or "
-          "--vault",
+          "--vault. If it is a backup's, or you mean to give it up, move it out of there",
           home.string());
     }
   }

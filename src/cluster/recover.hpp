@@ -17,6 +17,7 @@ struct Survivors {
   };
 
   std::multimap<Seat, Directory> directories;
+  std::set<Seat> ignored;  // left out on purpose, so they have no directories
   std::optional<Seat> trusted;
   bool accept_damage = false;
   std::set<Seat> accepted_locks;  // these two are as in LockChoices
@@ -25,8 +26,9 @@ struct Survivors {
 
 // The hosts' homes that are in the directory.
 Expected<Survivors> survivors_in(const ClusterDirectory& directory);
-// Fails if that would pass over a host that has data, such as one that was added under another name.
-Expected<> check_no_other_hosts(const ClusterDirectory& directory);
+// Fails if that would pass over a host that has data, such as one that was added under another name, unless
+// its disks are among `named`.
+Expected<> check_no_other_hosts(const ClusterDirectory& directory, const Survivors& named);
 
 struct Examination {
   Descent descent;

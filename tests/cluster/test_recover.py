@@ -81,6 +81,7 @@ def test_a_vaults_disk_inside_a_survivors_directory_does_not_pass_for_a_replicas
     # A machine whose vault has made its disk look like a replica's.
     machine = cluster.home / "machine"
     shutil.copytree(cluster.dir / "hosts/seat2-replica0/disks", machine / "vault")
+    lose_disks(cluster, 1, 2, 3)
     examine = ["recover", "--examine", "--survivor", f"0={cluster.dir}/hosts/seat0-replica0/disks", "--vault", f"2={machine}/vault"]
     assert cluster.json(*examine, "--trust-seat", 0)["surviving_logs"] == [0]
     said = cluster.json(*examine, "--survivor", f"2={machine}", check=False)
@@ -121,6 +122,8 @@ def test_honest_survivors_have_a_way_on_when_one_is_far_behind(cluster):
     refusal = cluster.run("recover", "--accept-locks", 3, "--accept-locks", 2, check=False).stderr
     assert "--trust-seat 2" in refusal.partition("--leave-out-unconfirmed")[0], refusal
     assert cluster.json("recover", "--examine", "--trust-seat", 2)["entries"] > saved["position"]
+    advice = cluster.run("recover", "--examine", "--leave-out-unconfirmed").stdout
+    assert "No gateway sends them again by itself" in advice and "discard an old key" in advice, "W96"
     shorter = cluster.json("recover", "--leave-out-unconfirmed")
     assert shorter["left_out_transfers"] > 0 and shorter["intact_logs"] == [3] and "NOT known" in "".join(shorter["text"])
 

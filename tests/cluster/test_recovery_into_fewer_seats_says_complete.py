@@ -20,6 +20,8 @@ def test_the_founding_motion_claims_no_more_than_the_lost_clusters_f_allows(new_
     saved = cluster.transfer(0, 1, 900, "--timeout", 60)
     assert saved["outcome"] == "ok"
     cluster.kill_everything()
+    for gone in cluster.dir.glob("hosts/seat[0-4]-*/disks"):
+        shutil.rmtree(gone)
     survivors = ["--survivor", f"4={old}"]
     for seat in (5, 6):
         survivors += ["--survivor", f"{seat}={cluster.dir}/hosts/seat{seat}-replica0/disks"]
