@@ -14,5 +14,5 @@ A tester of that fix stalled real processes with disks of 12 and 31 s. The last 
 
 **Tests.** `SlowStarts.SoItDoesIfTheSeatsRestartOutOfStep`, `SlowStarts.SoItDoesIfSomeAreMuchSlowerThanOthers`. Mutants `slow-starts-out-of-step` and `slow-starts-end-in-a-stub`.
 
-**Cost.** A slow replica whose rebuild is overdue restarts up to once more in each full lease. Such replicas all go down together: with disks of 1.5 s and no spare hosts, gaps in service came to 16.6 s, against 7.5 s (one run each, with the first form of the fix). A lease that is cut short can waste a whole reading of the disk: in [R16](r16-a-start-outlasts-its-lease.md)'s case on real processes, the first answer came 60 s after the outage, where it had come after 39 (one run each).
+**Cost.** A slow replica whose rebuild is overdue restarts up to once more in each full lease. Such replicas all go down together: with disks of 1.5 s and no spare hosts, gaps in service came to 16.6 s, against 7.5 s (one run each, with the first form of the fix). A lease that is cut short can waste a whole reading of the disk: in [R16](r16-a-start-outlasts-its-lease.md)'s case on real processes, the first answer came 60 s after the outage, where it had come after 39 (one run each). That was fixed as [R65](r65-a-lease-cut-short-wastes-a-reading.md).
 The warden's state has a new field.

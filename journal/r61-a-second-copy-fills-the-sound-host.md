@@ -14,7 +14,7 @@ On a seat's very last host, the new copy gets a bay and waits there unstarted. T
 Its replacement is finished before the shard has another turn. The evidence that a wipe needs has not changed.
 
 **Tests.** `TightVaultHosts.*` in `unit_warden`, and the mutants `tight-host-*`. On real processes, the case above now keeps both whole copies, and payments go on.
-They also went on with the other host switched off instead of full. The two seats then took turns to wipe their copy and fetch it again.
+They also went on with the other host switched off instead of full. The two seats then took turns to wipe their copy and fetch it again, though not in every run: see [R62](r62-tight-seats-stop-their-copies-in-step.md).
 
 **Cost.** A vault host needs a little more room than its copies take. A shard that fits nowhere is not rebuilt until room is made. On a last host that cannot hold two copies, the shard is fetched from other seats at each turn,
 as before, and the seat lacks it meanwhile. Free space is measured once a second, so a disk that something else fills faster can still stop both copies.

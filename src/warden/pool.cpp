@@ -28,12 +28,16 @@ bool is_starting(const ProcessReport& process) {
 
 // A replica reads its disk under its lease. If that takes over half of it, the next is twice as long.
 void allow_for_slow_start(Disk& disk, const ProcessReport& process) {
-  if (!disk.grant || !process.granted || !is_starting(process)) return;
+  if (!disk.grant || !process.granted) return;
   const LeaseTerms& terms = disk.grant->lease.terms;
   const Duration length = terms.expires - terms.starts;
   if (process.key != terms.key) return;
+  if (!is_starting(process)) {
+    disk.is_unread = false;
+    return;
+  }
   // From here on, seats that restart out of step might never have a quorum up at once.
-  if (process.silent_for > length / limits::seats) disk.reads_slowly = true;
+  if (process.silent_for > length / limits::seats) disk.reads_slowly = disk.is_unread = true;
   if (process.silent_for > length / 2) disk.least_lease = std::max(disk.least_lease, 2 * length);
 }
 

@@ -1,5 +1,7 @@
 #include "warden/schedule.hpp"
 
+#include <random>
+
 namespace keelhold {
 
 Schedule::Schedule(const WardenSettings& settings, Seat seats)
@@ -37,6 +39,17 @@ Time Schedule::door_turn_after(u16 door, Time time) const {
   return turn_after(between_replica_turns * seat_ +
                         between_replica_turns * (3 * door + 2) / (3 * std::max<int>(doors_, door + 1)),
                     time);
+}
+
+// Each seat has one slot in each round, and uses its first second. The rest is for the others to notice. The
+// order changes from round to round, or the same seat might always be first when a copy has been finished.
+bool Schedule::may_make_room(Time now) const {
+  constexpr Duration slot_length = 3s;
+  const Duration time = now.time_since_epoch();
+  const u64 slot = time / slot_length;
+  const u64 order = std::mt19937_64(slot / seats_)();  // the same in every build
+  const u64 place = (seat_ + order / 2) % seats_;
+  return slot % seats_ == (order % 2 == 0 ? place : seats_ - 1 - place) && time % slot_length < 1s;
 }
 
 Time Schedule::turn_after(Duration offset, Time time) const {

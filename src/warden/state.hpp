@@ -26,7 +26,8 @@ struct Disk {
   Time ordered;
   u32 quick_restarts = 0;  // in a row
   bool reads_slowly = false;
-  u32 slow_starts = 0;  // processes that were given up before their first report
+  bool is_unread = false;  // a process was slow to read it, and none has finished since
+  u32 slow_starts = 0;     // processes that were given up before their first report
 
   // For the process that the standing order started. There is never a second.
   std::optional<Grant> grant;

@@ -15,6 +15,8 @@ constexpr u32 restarts_before_moving = 4;
 constexpr u32 most_slow_starts_borne = 4;
 // For a fault that many seats share to show itself, before a copy is given up on other seats' word.
 constexpr Duration giving_way_delay = 15s;
+// A copy that was stopped in vain serves for this long before it is stopped again to make room.
+constexpr Duration making_room_retry_delay = 30s;
 // The cluster counts as running for this long after the warden has heard from it.
 constexpr Duration cluster_heard_within = 5s;
 // A longer gap between two decisions means that the warden stood still, or could not decide.
@@ -332,6 +334,11 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
     retirement.read.reset();
     retirement.stopped_at.reset();
     retirement.asked_for_replica = false;
+    // Seats that stopped their whole copies together would take away each other's word.
+    const Time now = runtime_.now();
+    if (caught_up && !is_copied && !is_later &&
+        (now < retirement.stays_until || !schedule_.may_make_room(now)))
+      return keep_alive(old);
     // A disk on which nothing was ever started has no process to stop.
     return caught_up && disk.order.serial != 0 ? pool_.kill(disk) : keep_alive(old);
   }
@@ -375,6 +382,7 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
       avoid_host_of(old);
     pool_.wipe(disk);
   } else if (runtime_.now() > std::max(disk.ordered, retirement.caught_up_at) + patience) {
+    retirement.stays_until = runtime_.now() + making_room_retry_delay;
     keep_alive(old);
   }
 }

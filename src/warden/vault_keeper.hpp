@@ -28,6 +28,7 @@ class VaultKeeper : Keeper {
   // Of a copy that is being replaced.
   struct Retirement {
     Time caught_up_at;  // when its replacement last was
+    Time stays_until;   // it was stopped in vain, and does not make room before then
     std::optional<Time> stopped_at;
     u64 last_serial = 0;             // of any order that was given by then
     bool asked_for_replica = false;  // since then

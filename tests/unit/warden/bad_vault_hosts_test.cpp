@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "fakes/known_bug.hpp"
 #include "unit/warden/seat_rig.hpp"
 
 namespace keelhold {
@@ -159,8 +158,43 @@ TEST_F(TightVaultHosts, TwoSeatsDoNotKeepStoppingTheirWholeCopiesInStep) {
     down += runs ? 0 : 1;
     rig->run_for(100ms);
   }
-  const KnownBug known("R62");
   EXPECT_LT(down, 300) << "of 1800";
+}
+
+// Three such seats, each with its own warden. Each needs the word of the others, which is half a second old,
+// and of the fourth seat, whose vault comes back when all three are waiting.
+TEST(TightSeats, TakeTurnsToStopTheirWholeCopies) {
+  std::array<std::optional<SeatRig>, 3> rigs;
+  const auto vault_host = [](SeatRig& rig, HostId index) -> RigHost& {
+    return *rig.hosts[rig.settings.first_shard_place(0).host + index];
+  };
+  for (Seat seat = 0; seat < 3; ++seat) {
+    SeatRig& rig =
+        rigs[seat].emplace([](WardenSettings& settings) { settings.shard_segments = 1000; }, 0, seat);
+    rig.sealed = 40;
+    vault_host(rig, 0).disks[0].held_below = 40;
+    vault_host(rig, 0).capacity = 60;
+    vault_host(rig, 1).power_off();
+  }
+  const auto is_whole = [&](std::optional<SeatRig>& rig) {
+    RigHost& host = vault_host(*rig, 0);
+    return std::ranges::any_of(host.processes, [&](const auto& one) {
+      return one.second.grant && host.disks.at(one.first).held_below == rig->sealed;
+    });
+  };
+  int several_down = 0;
+  for (int step = 0; step < 800; ++step) {
+    const auto whole = std::ranges::count_if(rigs, is_whole);
+    several_down += step >= 60 && whole < 2 ? 1 : 0;
+    for (std::optional<SeatRig>& rig : rigs) {
+      const bool has_word = step >= 60 && whole - (is_whole(rig) ? 1 : 0) == 2;
+      rig->run_for(500ms);
+      rig->held_elsewhere_below = has_word ? rig->sealed : 0;
+    }
+  }
+  EXPECT_LT(several_down, 40) << "of 800";
+  for (const std::optional<SeatRig>& rig : rigs)
+    EXPECT_GE(rig->warden->status().shard_rebuilds, 2U) << "seat " << rig->settings.seat;
 }
 
 TEST_F(TightVaultHosts, ANewCopyThatNoLongerFitsGoesBeforeTheDiskIsFull) {

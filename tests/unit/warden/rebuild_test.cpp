@@ -431,6 +431,24 @@ TEST(SlowDisks, OneThatTakesLongerToReadThanTheSlackGetsALongerLeaseWhichTheWind
       rig.warden->window_of_vulnerability().has_passed(ends - rig.replica_grants.front().lease.terms.starts));
 }
 
+// The slack is 15 s, and a full lease 35 s.
+TEST(SlowDisks, AfterAnOutageOnlyTheFirstLeaseIsTooShortWhateverTheClockSays) {
+  for (Duration phase = 0s; phase < 35s; phase += 5s) {
+    SeatRig rig;
+    rig.handovers_commit = false;
+    rig.run_for(5s);
+    RigHost& host = *rig.hosts[0];
+    host.power_off();
+    rig.run_for(37s + phase);
+    host.power_on();
+    const auto has_read = [&] {
+      const RigHost::Process* process = rig.process_of({1});
+      return !(host.disks.at(0).hangs = process == nullptr || rig.scheduler.now() < process->granted + 20s);
+    };
+    EXPECT_TRUE(rig.run_until(has_read, 15s + 20s + 5s)) << in_seconds(phase);
+  }
+}
+
 TEST(OldImages, AHostThatHasMissedAnUpgradeRaisesAnAlarm) {
   SeatRig rig;
   for (const auto& host : rig.hosts) host->image_list_version = 2;

@@ -146,10 +146,10 @@ void RigHost::tick() {
   }
 }
 
-SeatRig::SeatRig(const std::function<void(WardenSettings&)>& adjust, u16 door_hosts)
+SeatRig::SeatRig(const std::function<void(WardenSettings&)>& adjust, u16 door_hosts, Seat seat)
     : cluster({.replica_hosts = 4, .vault_hosts = 2, .door_hosts = door_hosts}),
-      settings{.period = 20s, .origin = scheduler.now(), .shard_segments = 8} {
-  const SeatCharter& charter = cluster.cluster().genesis().seats[0];
+      settings{.seat = seat, .period = 20s, .origin = scheduler.now(), .shard_segments = 8} {
+  const SeatCharter& charter = cluster.cluster().genesis().seats[seat];
   for (const HostAddresses& host : charter.replica_hosts)
     settings.hosts.push_back({"replica", Role::replica, host});
   for (const Address& host : charter.vault_hosts)
@@ -185,8 +185,8 @@ void SeatRig::kill_warden() {
 void SeatRig::replace_warden() {
   runtime_->stop();
   files.wipe();
-  key_ = fakes::TestCluster::later_warden_key(0, 1);
-  EXPECT_TRUE(format_later_warden(settings, 1, cluster.replace_warden(0), files));
+  key_ = fakes::TestCluster::later_warden_key(settings.seat, 1);
+  EXPECT_TRUE(format_later_warden(settings, 1, cluster.replace_warden(settings.seat), files));
   for (const auto& host : hosts) host->meet_new_warden();
   start_warden();
 }
@@ -209,7 +209,8 @@ void SeatRig::send_to_door(const Address& door, const ToDoor& message) {
     const auto& added = other_added_hosts[&one - seats.data()];
     return (added.empty() ? one.replica_hosts : added)[0].door;
   });
-  if (!runtime_->running() || !doors_answer || owner == seats.begin() || owner == seats.end()) return;
+  if (!runtime_->running() || !doors_answer || owner == seats.begin() + settings.seat || owner == seats.end())
+    return;
   const auto* submit = std::get_if<Submit>(&message);
   const auto reply = [&](FromDoor said) {
     to_warden([this, door, said = std::move(said)] { warden->on_door_message(door, said); });
@@ -247,10 +248,12 @@ void SeatRig::commit(const HandoverOrder& order) {
 }
 
 BlockHeader SeatRig::header_with(SegmentNumber segments) const {
-  return {.height = {epoch.value + segments},
-          .journal_size = segments * cluster.cluster().segment_entries(),
-          .epoch = epoch,
-          .roster = {seated, {1}, {1}, {1}}};
+  BlockHeader header{.height = {epoch.value + segments},
+                     .journal_size = segments * cluster.cluster().segment_entries(),
+                     .epoch = epoch,
+                     .roster = {{1}, {1}, {1}, {1}}};
+  header.roster[settings.seat] = seated;
+  return header;
 }
 
 // A segment that is on a vault's disk has been sealed, whatever doors show. An ordered read cannot miss it.
@@ -266,7 +269,7 @@ Answer SeatRig::answer_to(const Request& read) {
   AttestedHeader attested{header_with(segments)};
   attested.header.result_count = 1;
   attested.header.results_root = digest_of(result);
-  for (const Seat signer : {Seat{1}, Seat{2}})
+  for (const Seat signer : {seat_after(1), seat_after(2)})
     attested.endorsements.push_back(
         identity_of(signer).endorse(cluster.cluster(), digest_of(attested.header)));
   Answer answer{.result = result, .attested = std::make_shared<const AttestedHeader>(std::move(attested))};
@@ -292,9 +295,10 @@ DoorStanding SeatRig::standing_of(Seat seat, const Probe& probe) {
     }
     return known;
   };
-  DoorStanding standing{.query = probe.query,
-                        .state = DoorState::open,
-                        .attested = AttestedHeader{header, {endorsement(1), endorsement(2)}}};
+  DoorStanding standing{
+      .query = probe.query,
+      .state = DoorState::open,
+      .attested = AttestedHeader{header, {endorsement(seat_after(1)), endorsement(seat_after(2))}}};
   if (seat <= seats_that_sync)
     standing.synced = {header,
                        identity_of(seat).endorse(cluster.cluster(), synced_digest(header, probe.query))};

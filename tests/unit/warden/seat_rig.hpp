@@ -1,6 +1,6 @@
 #pragma once
 
-// Seat 0's real warden and real agents, around make-believe processes and a make-believe rest of the
+// One seat's real warden and real agents, around make-believe processes and a make-believe rest of the
 // cluster. Every grant and every wipe is checked against the design's rules as it happens.
 
 #include <map>
@@ -94,7 +94,8 @@ class RigHost final : public Machine {
 
 class SeatRig final : public WardenLinks {
  public:
-  explicit SeatRig(const std::function<void(WardenSettings&)>& adjust = {}, u16 door_hosts = 0);
+  explicit SeatRig(const std::function<void(WardenSettings&)>& adjust = {}, u16 door_hosts = 0,
+                   Seat seat = 0);
 
   void start_warden();
   // As by a power cut.
@@ -159,12 +160,13 @@ class SeatRig final : public WardenLinks {
 
  private:
   void tick();
+  Seat seat_after(int steps) const { return (settings.seat + steps) % 4; }
   DoorStanding standing_of(Seat seat, const Probe& probe);
   Answer answer_to(const Request& read);
   const Identity& identity_of(Seat seat);
   BlockHeader header_with(SegmentNumber segments) const;
 
-  SigningKey key_ = fakes::TestCluster::warden_key(0);
+  SigningKey key_ = fakes::TestCluster::warden_key(settings.seat);
   std::unique_ptr<fakes::FakeRuntime> runtime_;
   std::map<std::pair<Seat, Digest>, Endorsement> endorsements_;
   std::map<Seat, Identity> identities_;
