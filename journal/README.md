@@ -167,6 +167,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W93: The end of a batch executes while its start is held](w93-the-end-of-a-batch-passes-its-void-start.md)
 - [W95: A disk that is named to `recover` silently replaces all of the directory's own](w95-named-disks-replace-the-directorys-own.md)
 - [W96: `recover` says that gateways retry by themselves](w96-recover-says-that-gateways-retry.md)
+- [W97: No guide says how to repeat an order of unknown outcome after a recovery](w97-an-order-of-unknown-outcome-after-a-recovery.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)

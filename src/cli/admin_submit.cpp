@@ -231,6 +231,15 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
   if (std::holds_alternative<FoundingWithdrawal>(motion.matter)) {
     KEELHOLD_TRY(check_concerns(motion, *cluster, directory.root()));
   } else if (digest_of(motion.genesis) != cluster->id()) {
+    const auto* order = std::get_if<OperatorOrder>(&motion.matter);
+    if (const auto& descent = cluster->genesis().descent;
+        order != nullptr && descent && descent->parent == digest_of(motion.genesis)) {
+      return failure(
+          "this order is for the cluster that the one in {} was recovered from, which may have carried it "
+          "out. So that it is not done twice, propose it again with --serial {} and any --reference or "
+          "--not-before that `keelhold admin show` gives for it",
+          directory.root().string(), order->serial);
+    }
     return failure("this motion is for another cluster than the one in {}: change --dir",
                    directory.root().string());
   }

@@ -3,6 +3,7 @@
 import shutil
 
 from harness import Cluster, keelhold
+from harness.machines import admin
 from harness.waiting import wait_until
 
 
@@ -51,8 +52,10 @@ def test_a_recovery_into_another_directory_on_one_machine_serves(new_cluster, sc
     """R75."""
     cluster = new_cluster(doors=0)
     saved = cluster.transfer(0, 1, 5)
+    admin("fund", "--dir", cluster.dir, "--account", 1, "--amount", 5, "--propose", scratch / "fund.motion")
     cluster.down()
     kept = cluster.json("recover")["kept"]
+    assert "again with --serial 1" in admin("submit", scratch / "fund.motion", "--dir", cluster.dir, check=False)["error"], "W97"
     new = Cluster(scratch / "new", doors=0)
     request.addfinalizer(new.destroy)
     keelhold("recover", "--dir", kept, "--into", new.dir, "--plan", cluster.dir / "cluster.toml")
