@@ -165,6 +165,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)
 - [W92: A `transfer` that is interrupted, and run again, pays twice](w92-an-interrupted-transfer-is-paid-twice.md)
 - [W93: The end of a batch executes while its start is held](w93-the-end-of-a-batch-passes-its-void-start.md)
+- [W94: A silent agent hides its replica's votes, so a rollback of that disk goes unseen](w94-a-silent-agent-hides-votes.md) (open)
 - [W95: A disk that is named to `recover` silently replaces all of the directory's own](w95-named-disks-replace-the-directorys-own.md)
 - [W96: `recover` says that gateways retry by themselves](w96-recover-says-that-gateways-retry.md)
 - [W97: No guide says how to repeat an order of unknown outcome after a recovery](w97-an-order-of-unknown-outcome-after-a-recovery.md)

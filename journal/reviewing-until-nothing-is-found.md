@@ -76,6 +76,7 @@ Both need a process that has been broken into, and harm only its own machine. [T
 ## Leads that testers had no time for
 None was reproduced, except where that is said.
 - A stopped predecessor that is kept, and one dead host, keep a warden in doubt of its marks although its incumbent votes. With another seat down, it renews no lease.
+- A warden that adopts an old state, in which its seated replica was only a waiting successor, resumes that disk with no mark. Seen twice on real processes; each time a peer showed the replica its lost vote, so it did not vote.
 - A hostile warden that names strangers as its hosts raises `forbidden_address` at honest seats, which looks like a break-in there (seen on real processes).
 - Hosts that are added while a warden doubts its marks enlarge the majority that it needs, and are given none. An incumbent that is catching up, or whose agent is paused, can still have its mark given up.
 - A vault host whose linker fails raises no alarm, and its shard is rebuilt on the other host alone (seen twice). With syncs of 300 ms, a copy filled more slowly than the journal grew, under `slow_copy` (seen once).

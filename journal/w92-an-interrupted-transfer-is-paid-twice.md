@@ -8,6 +8,10 @@
 
 **Fix.** If the outbox still has an equal payment with no key, `transfer` takes in nothing new. It learns what became of that one, says so, and fails. It does not report success, since the user may have meant a second payment.
 
-**Tests.** `test_transfer_does_not_repeat_what_a_killed_run_left_in_the_outbox`, which kills the command as it syncs the payment. Mutant `transfer-repeats-a-killed-run`.
+A tester of that fix still paid twice in two ways. With `--json`, the outbox forgot the payment before anything was printed; it now closes last. And during an outage the repeat said "not sent, and never will be"; it now names the earlier payment.
+
+What is left: any other run of that gateway sends the waiting payment too, and the outbox then forgets it. That run prints the payment's accounts, amount and outcome, and the statement has it. A repeat after that is a new payment. Only an idempotency key, over HTTP, protects for longer.
+
+**Tests.** `test_transfer_does_not_repeat_what_a_killed_run_left_in_the_outbox`, which kills the command as it syncs the payment. Mutants `transfer-repeats-a-killed-run` and `transfer-forgets-before-it-prints`.
 
 **Cost.** A second, equal payment needs one more run if the first was left unknown. If the first is held, it must be released or discarded.

@@ -23,6 +23,8 @@ struct Output {
   bool as_json = false;
   // With --json this is printed when the command ends, with "error" added if it failed.
   nlohmann::ordered_json json = nlohmann::ordered_json::object();
+  // Lives until all is printed. An outbox forgets, as it closes, what it takes the caller to have heard.
+  std::shared_ptr<const void> closes_last;
 
   // Prints a line for a person at once. With --json it prints nothing.
   template <class... Args>

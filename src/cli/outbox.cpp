@@ -206,19 +206,21 @@ void list_held(GatewayId number, const Gateway& gateway, Output& output) {
 }
 
 Expected<> run(const OutboxOptions& options, Verb verb, Output& output) {
-  const auto local = options.open();
-  KEELHOLD_TRY(local);
+  auto opened = options.open();
+  KEELHOLD_TRY(opened);
+  const auto local = std::make_shared<const LocalGateways>(std::move(*opened));
   const GatewayId id = options.gateway.value_or(0);
-  const auto paying = PayingGateway::open(*local, id, 0s);
-  KEELHOLD_TRY(paying);
-  Gateway& gateway = *(*paying)->gateway;
-  const Time deadline = (*paying)->client.now() + options.timeout();
-  KEELHOLD_TRY(start(**paying, deadline, output));
+  auto claimed = PayingGateway::open(*local, id, 0s);
+  KEELHOLD_TRY(claimed);
+  PayingGateway& paying = keep_open(local, std::move(*claimed), output);
+  Gateway& gateway = *paying.gateway;
+  const Time deadline = paying.client.now() + options.timeout();
+  KEELHOLD_TRY(start(paying, deadline, output));
 
-  const auto ids = chosen_ids(options, **paying);
+  const auto ids = chosen_ids(options, paying);
   KEELHOLD_TRY(ids);
-  if (verb == Verb::release) KEELHOLD_TRY(check_none_before_is_lost(**paying, *ids, options.timeout()));
-  KEELHOLD_TRY(decide(**paying, verb, *ids, options.timeout(), output));
+  if (verb == Verb::release) KEELHOLD_TRY(check_none_before_is_lost(paying, *ids, options.timeout()));
+  KEELHOLD_TRY(decide(paying, verb, *ids, options.timeout(), output));
   list_held(id, gateway, output);
   return {};
 }

@@ -31,9 +31,21 @@ Expected<> keep_those_without_keys(std::vector<Transfer>& transfers, PayingGatew
   return {};
 }
 
+Expected<TransferReply> refuse_to_repeat(const TransferReply& equal, GatewayId number, Output& output) {
+  output.json = {{"gateway", number}, {"earlier", {{"id", name_of(equal)}, {"outcome", outcome_of(equal)}}}};
+  std::string advice = fmt::format("See `keelhold outbox list --gateway {}` before you pay anew", number);
+  if (equal.fate == Fate::decided)
+    advice = equal.outcome == Outcome::ok ? "Run this again only if you mean a second payment"
+                                          : "It moved nothing, so you may run this again";
+  return failure(
+      "nothing new was sent, since the outbox still had an equal transfer of an earlier run: id {}, which is "
+      "{}. {}",
+      name_of(equal), outcome_of(equal), advice);
+}
+
 Expected<TransferReply> send(const TransferOptions& options, const Payment& payment,
                              const std::optional<TransferName>& earlier, GatewayId number,
-                             PayingGateway& paying) {
+                             PayingGateway& paying, Output& output) {
   ClientLoop& client = paying.client;
   Gateway& gateway = *paying.gateway;
   const Time deadline = client.now() + options.timeout();
@@ -41,17 +53,23 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
       never, [](const auto& /*header*/) {},
       [&](const TransferReply& late) {
         if (earlier && late.transfer.id == earlier->id) return;
-        fmt::print(stderr, "The earlier transfer with id {} ended as: {}\n", name_of(late), outcome_of(late));
+        const Transfer& one = late.transfer;
+        fmt::print(stderr,
+                   "The earlier transfer with id {} ended as: {} ({} from account {} to account {}, "
+                   "reference \"{}\")\n",
+                   name_of(late), outcome_of(late), one.amount, one.debit, one.credit,
+                   format_reference(one.reference));
       });
   // The run that took one of these in may have been killed before it told an id, and this may be its repeat.
   std::vector<Transfer> equal = earlier ? std::vector<Transfer>() : gateway.find_unsettled(payment);
+  KEELHOLD_TRY(keep_those_without_keys(equal, paying));
   if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
+    if (!equal.empty()) return refuse_to_repeat({equal.front()}, number, output);
     if (earlier)
       return TransferReply{
           {earlier->id, payment.debit, payment.credit, payment.amount, payment.reference, earlier->origin}};
     return failure("the transfer was not sent, and never will be: {}", gateway.trouble());
   }
-  KEELHOLD_TRY(keep_those_without_keys(equal, paying));
   std::optional<TransferReply> reply;
   KeyedTransfers keyed(gateway, *paying.outbox);
   if (earlier) {
@@ -63,14 +81,8 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
     KEELHOLD_TRY(gateway.transfer({&payment, 1}, deadline, [&](auto told) { reply = told.front(); }));
   }
   client.run_until(gateway, [&] { return reply.has_value(); });
-  if (equal.empty()) return *reply;
-  return failure(
-      "nothing new was sent, since the outbox still had an equal transfer of an earlier run: id {}, which is "
-      "{}. {}",
-      name_of(*reply), outcome_of(*reply),
-      reply->fate == Fate::decided
-          ? "Run this again only if you mean a second payment"
-          : fmt::format("See `keelhold outbox list --gateway {}` before you pay anew", number));
+  if (!equal.empty()) return refuse_to_repeat(*reply, number, output);
+  return *reply;
 }
 
 Expected<> report(const TransferReply& reply, const Payment& payment, GatewayId gateway,
@@ -122,14 +134,16 @@ Expected<> run(const TransferOptions& options, Output& output) {
     return failure("--id takes an id as it was told, such as 17 or 17-8812");
   Payment payment = options.payment;
   payment.reference = *reference;
-  const auto local = options.open();
-  KEELHOLD_TRY(local);
+  auto opened = options.open();
+  KEELHOLD_TRY(opened);
+  const auto local = std::make_shared<const LocalGateways>(std::move(*opened));
   const auto id = options.gateway_for(*local, payment.debit);
   KEELHOLD_TRY(id);
-  const auto paying = PayingGateway::open(*local, *id, options.timeout());
-  KEELHOLD_TRY(paying);
-  Gateway& gateway = *(*paying)->gateway;
-  const auto reply = send(options, payment, earlier, *id, **paying);
+  auto claimed = PayingGateway::open(*local, *id, options.timeout());
+  KEELHOLD_TRY(claimed);
+  PayingGateway& paying = keep_open(local, std::move(*claimed), output);
+  Gateway& gateway = *paying.gateway;
+  const auto reply = send(options, payment, earlier, *id, paying, output);
   KEELHOLD_TRY(reply);
   return report(*reply, payment, *id, gateway.trouble(), output);
 }

@@ -163,17 +163,26 @@ def test_in_a_stall_it_takes_100000_payments_and_refuses_the_next_without_using_
 
 
 def test_transfer_does_not_repeat_what_a_killed_run_left_in_the_outbox(cluster):
-    """W92. The log of the outbox is synced for its header, for the session, and then for the payment."""
+    """W92. One thread syncs the log of the outbox for its header, for the session, and then for the payment."""
     def spent():
         return cluster.shape.opening_balance - cluster.json("balance", 0, "--timeout", PATIENCE_S)["balance"]
 
+    def kill_at(file, sync, *arguments):
+        killed = run("strace", ["-f", "-o", "/dev/null", "-P", cluster.dir / "gateways" / file, "-e", f"inject=fdatasync:signal=KILL:when={sync}",
+                                KEELHOLD, "transfer", "--dir", cluster.dir, *arguments, *flags], False)
+        assert killed.returncode != 0
+        return killed.stdout
+
     flags = ["--gateway", 0, "--timeout", PATIENCE_S]
     cluster.run("transfer", 0, 1, 5, *flags)
-    killed = run("strace", ["-f", "-o", "/dev/null", "-P", cluster.dir / "gateways" / "outbox-0.sqlite-wal",
-                            "-e", "inject=fdatasync:signal=KILL:when=3", KEELHOLD, "transfer", "--dir", cluster.dir, 0, 1, 70, *flags], False)
-    assert killed.returncode != 0 and not killed.stdout and spent() == 5
+    assert not kill_at("outbox-0.sqlite-wal", 3, 0, 1, 70) and spent() == 5
+    with paused(cluster.seat_processes(0, 1)):
+        said = cluster.json("transfer", 0, 1, 70, "--gateway", 0, "--timeout", 0.5, check=False)
+    assert said["earlier"]["outcome"] == "unknown"
     said = cluster.run("transfer", 0, 1, 70, *flags, check=False)
     assert spent() == 75
     assert said.returncode != 0 and "nothing new was sent" in said.stderr and "id 2, which is ok" in said.stderr
     cluster.run("transfer", 0, 1, 70, *flags)
     assert spent() == 145
+    # The file itself is synced once as it opens, and again as it closes. By then the payment is forgotten.
+    assert json.loads(kill_at("outbox-0.sqlite", 2, 0, 1, 1, "--json") or "{}").get("outcome") == "ok"

@@ -328,7 +328,7 @@ TEST_F(OldWardens, GiveUpNoMarkOfASuccessorThatHasNeverVoted) {
 // After a power cut, seat 1's replica has lost votes that its warden's `marks` cover, and its state does not.
 class RecentMarks : public OldWardens {
  protected:
-  void roll_back_the_replica() {
+  void roll_back_the_replica(const std::function<void()>& before_paying = [] {}) {
     begin();
     stage().run_for(12s);
     before_rebuild.copy_from(disk());
@@ -342,6 +342,7 @@ class RecentMarks : public OldWardens {
     const u64 latest = generation();
     MemoryFiles old;
     old.copy_from(machines(1).incumbent()->disk().files);
+    before_paying();
     pay();
     ASSERT_TRUE(settles());
     stage().run_for(2s);
@@ -401,6 +402,17 @@ class RecentMarks : public OldWardens {
 TEST_F(RecentMarks, OutliveAStateFromBeforeTheirDisk) {
   ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
   disk().put("state", *before_rebuild.peek("state"));
+  expect_it_to_be_unfit();
+}
+
+TEST_F(RecentMarks, ReachTheWardenThoughItHearsNothingFromTheReplicasAgent) {
+  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica([&] {
+    stage().add_cut([host = machines(1).incumbent()->host->site()](Site from, Site to) {
+      return from == host && to == warden_site(1);
+    });
+  }));
+  stage().remove_cuts();
+  const KnownBug known("W94");
   expect_it_to_be_unfit();
 }
 

@@ -68,10 +68,10 @@ void Gateway::send_session_order() {
       return session_.ask_again();
     }
     next_id_ = std::max(next_id_, next_id.value);
-    // If the ledger's next id lies among those that wait, the last of them before it is spent.
+    // Those that wait below the ledger's next id have executed, or else another program has spent their ids.
     const auto unspent = unsettled_.lower_bound(next_id.value);
-    const bool is_among = unspent != unsettled_.begin() && unspent != unsettled_.end();
-    session_.on_answer(answer.result.operations, next_id_, is_among ? std::prev(unspent)->first : 0,
+    const TransferId spent = unspent == unsettled_.begin() ? 0 : std::prev(unspent)->first;
+    session_.on_answer(answer.result.operations, next_id_, spent,
                        [this, attested = answer.attested] { on_session_settled(attested); });
   });
 }

@@ -44,9 +44,9 @@ class GatewaySession {
 
   // The operations of an order to send now, if one is due. The first is a ReadNextId.
   std::optional<std::vector<Operation>> take_question();
-  // The results of that order. `next_id` is above every id that was given out. `cut` is a waiting transfer
-  // whose id is spent while that of the next is not, or 0. Calls `done`, perhaps later, if they lead to an
-  // open session or to a refusal.
+  // The results of that order. `next_id` is above every id that was given out. `cut` is the last waiting
+  // transfer whose id is spent, or 0. Calls `done`, perhaps later, if they lead to an open session or to a
+  // refusal.
   void on_answer(std::span<const OperationResult> results, TransferId next_id, TransferId cut,
                  std::function<void()> done);
   // The ledger did not execute that order.

@@ -554,6 +554,19 @@ TEST_F(OutboxFaults, TheEndOfABatchIsHeldWithTheStartThatAnotherCopyHasMadeVoid)
   EXPECT_EQ(paid(), 321U);
 }
 
+TEST_F(OutboxFaults, APaymentThatStaysHeldHoldsNoLaterOne) {
+  leave_unsent(machine, "voided");
+  service.ledger.execute(
+      GatewayOrder{.key = TestCluster::gateway_key(0).public_key(), .floor = 2, .operations = {ReadNextId{}}},
+      service.scheduler.now());
+  machine.start();
+  ASSERT_EQ(machine.post("voided"), "held");
+  leave_unsent(machine, "later", 20);
+  machine.start();
+  EXPECT_EQ(machine.post("later", 20), "settled");
+  EXPECT_EQ(paid(), 20U);
+}
+
 TEST_F(OutboxFaults, WhatARevokedKeyTookInIsHeldUntilItIsReleasedOrDiscarded) {
   withhold_payments();
   EXPECT_EQ(machine.post("executed", 1), "unknown");
