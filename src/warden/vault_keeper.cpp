@@ -56,9 +56,10 @@ void VaultKeeper::decide() {
     if (const VaultReport* report = pool_.vault_report(copy.disk))
       stored_bytes_[copy.disk.incarnation] = report->bytes;
   }
-  // A copy that only waits for room has no files, and is forgotten when another host is back.
+  // A copy that only waits for room has no files, and is forgotten once it may wait no longer.
   const auto needless = std::ranges::find_if(state_.shards, [&](const ShardDisk& copy) {
-    return is_unstarted_twin(copy) && copies_of(copy.shard).size() > 1 && !is_last_host(copy.disk.place.host);
+    return is_unstarted_twin(copy) && copies_of(copy.shard).size() > 1 &&
+           !may_wait_for_room(copy.disk.place.host, copy.shard);
   });
   if (needless != state_.shards.end()) {
     progress_.erase(needless->disk.incarnation);
@@ -280,6 +281,15 @@ bool VaultKeeper::is_last_host(HostId host, std::optional<u32> shard) const {
   return true;
 }
 
+// A new copy may wait for an earlier one to make room on the very last host. If the other hosts are merely
+// full, it may only if that one cannot run anyway.
+bool VaultKeeper::may_wait_for_room(HostId host, u32 shard) const {
+  const auto fails = [&](const ShardDisk* copy) {
+    return copy->disk.place.host == host && keeps_failing(*copy);
+  };
+  return is_last_host(host) || (is_last_host(host, shard) && std::ranges::any_of(copies_of(shard), fails));
+}
+
 // A copy may only pretend to be cut off, or to fail, so that alone never keeps a shard from being rebuilt.
 std::optional<Place> VaultKeeper::fresh_place(u32 shard) const {
   const std::optional<Place> place = fresh_place(shard, false);
@@ -297,8 +307,7 @@ std::optional<Place> VaultKeeper::fresh_place(u32 shard, bool takes_avoided_host
     const auto load = std::ranges::count_if(state_.shards, is_here);
     const auto twins = std::ranges::count_if(state_.shards, is_twin);
     if ((best && load >= best_load) || twins > (is_last_host(host, shard) ? 1 : 0)) continue;
-    // On the very last host a copy may wait for the earlier one to make room.
-    const bool may_wait = twins > 0 && is_last_host(host);
+    const bool may_wait = twins > 0 && may_wait_for_room(host, shard);
     if (!may_wait && !has_room(host, shard) && !copies_of(shard).empty()) continue;
     if (const auto place = pool_.free_place(host, Role::vault)) {
       best = place;

@@ -52,6 +52,7 @@ class VaultKeeper : Keeper {
   // For a new copy, or for the rest of one that has been `begun` there.
   bool has_room(HostId host, u32 shard, const ShardDisk* begun = nullptr) const;
   bool is_unstarted_twin(const ShardDisk& copy) const;
+  bool may_wait_for_room(HostId host, u32 shard) const;
   bool waits_for_room(const ShardDisk& copy) const;
   std::optional<Place> fresh_place(u32 shard) const;
   std::optional<Place> fresh_place(u32 shard, bool takes_avoided_hosts) const;

@@ -157,18 +157,25 @@ struct Warden::Parts {
   // For when the state is saved.
   void settle_marks() {
     if (marks.is_in_doubt()) {
+      const bool is_patient = runtime.now() < sure_of_marks_at + marks_patience;
       std::vector<const Disk*> unknown;
       for (const ReplicaDisk& replica : state.replicas) {
-        const bool may_vote_again =
-            (replica.offered || replica.seated) && !replica.disk.is_ordered_to<Wipe>();
-        if (replica.disk.leased && may_vote_again && !has_regained_mark(replica.disk))
-          unknown.push_back(&replica.disk);
+        const Disk& disk = replica.disk;
+        if (!disk.leased || disk.is_ordered_to<Wipe>() || has_regained_mark(disk)) continue;
+        if (replica.offered || replica.seated) {
+          // A host that has the marks may yet answer, and the cluster may need this vote.
+          if (is_patient || !watch.others_can_commit()) return;
+        } else if (const ReplicaReport* report = pool.replica_report(disk)) {
+          // This is the disk's first process, which knows all that was ever written there.
+          marks.note(disk, report->disk.mark);
+          continue;
+        } else if (is_patient && pool.condition(disk) == Condition::changing) {
+          return;  // that process may yet report
+        }
+        // Even a disk that this state never offered the seat may have voted, if the state is an old one.
+        unknown.push_back(&disk);
       }
-      if (!unknown.empty()) {
-        // A host that has the marks may yet answer, and the cluster may need this vote.
-        if (!watch.others_can_commit() || runtime.now() < sure_of_marks_at + marks_patience) return;
-        for (const Disk* disk : unknown) marks.give_up(*disk);
-      }
+      for (const Disk* disk : unknown) marks.give_up(*disk);
       marks.end_doubt();
     }
     mark_copies.on_sure();

@@ -1,26 +1,24 @@
 """One of a seat's two vault hosts answers its warden, and has no room for a shard."""
 
-import subprocess
+import shutil
 
 import pytest
 
 from harness import wait_until
 from harness.rebuilds import SHORT_PERIOD
-from test_two_spoiled_copies_end_a_shards_rebuilds import mounts  # noqa: F401
+from test_two_spoiled_copies_end_a_shards_rebuilds import mounts, move_to_a_file_system_of_its_own  # noqa: F401
 
 SEAT = 1
 
 
 @pytest.mark.soak
-@pytest.mark.parametrize("size", ["64m", "1m"], ids=["control", "full"])
-def test_a_shard_is_rebuilt_on_the_host_that_has_room(mounts, new_cluster, request, size):
+@pytest.mark.parametrize("size,is_seen", [("64m", False), ("1m", False), ("1m", True)], ids=["control", "full", "full-and-its-agent-sees-it"])
+def test_a_shard_is_rebuilt_on_the_host_that_has_room(mounts, new_cluster, request, size, is_seen):
     cluster = new_cluster(rebuild_period=SHORT_PERIOD, history="10MB", segment_bits=10)
     drive = sorted(cluster.dir.glob(f"hosts/seat{SEAT}-vault*"))[1] / "disks"
     cluster.down()
-    drive.mkdir(exist_ok=True)
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", drive]).returncode != 0:
-        pytest.skip("needs the right to mount a tmpfs")
-    request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", drive], check=True))
+    shutil.rmtree(drive, ignore_errors=True)
+    move_to_a_file_system_of_its_own(drive.parent if is_seen else drive, request, size)
     cluster.up()
     before = cluster.seat(SEAT)["shard_rebuilds"]
     try:

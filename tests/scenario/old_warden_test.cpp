@@ -325,6 +325,67 @@ TEST_F(OldWardens, GiveUpNoMarkOfASuccessorThatHasNeverVoted) {
   EXPECT_EQ(seated(1), state.replicas.back().disk.incarnation);
 }
 
+// Its host is the last to answer the warden, or its process is still starting.
+TEST_F(OldWardens, GiveUpNoMarkOfASuccessorThatIsSlowToReport) {
+  begin();
+  ASSERT_TRUE(settles());
+  const auto state = [&] { return load_state(machines(1).settings(), machines(1).warden_disk()).value(); };
+  for (const auto& host : machines(1).hosts()) host->start_time = 3s;
+  rebuild(1);
+  stage().run_for(1s);
+  machines(1).stop_warden();
+  const Disk successor = state().replicas.back().disk;
+  ASSERT_TRUE(successor.leased && successor.incarnation > seated(1));
+  ASSERT_TRUE(machines(1).warden_disk().remove("marks"));
+  machines(1).hosts().back()->cut_power();
+  machines(1).boot_warden();
+  ASSERT_TRUE(eventually([&] { return seated(1) >= successor.incarnation && machines(1).is_voting(); }));
+  EXPECT_EQ(seated(1), successor.incarnation);
+  EXPECT_NE(state().replica(seated(1))->mark.file, ~u64{0});
+}
+
+// Two vault hosts go down before the successor is offered the seat. Later its host comes back as it was then,
+// and only those three answer a warden that has lost its files.
+TEST_F(OldWardens, OneThatTakesAStateFromBeforeTheOfferLetsNoOldDiskVote) {
+  begin();
+  ASSERT_TRUE(settles());
+  const auto state = [&] { return load_state(machines(1).settings(), machines(1).warden_disk()).value(); };
+  const auto& hosts = machines(1).hosts();
+  rebuild(1);
+  ASSERT_TRUE(stage().scheduler.run_until(
+      [&] {
+        const WardenStatus status = machines(1).warden()->status();
+        return status.rebuild_step == "draining" && machines(1).warden()->is_saved();
+      },
+      10s));
+  const ReplicaDisk successor = state().replicas.back();
+  ASSERT_FALSE(successor.offered || successor.seated);
+  Host& host = *hosts[successor.disk.place.host];
+  MemoryFiles old_disk;
+  old_disk.copy_from(host.disk(0).files);
+  const MarksRecord old_marks = host.marks();
+  const std::array away{hosts[hosts.size() - 2].get(), hosts.back().get()};
+  for (Host* one : away) one->cut_power();
+  ASSERT_TRUE(eventually([&] { return seated(1) == successor.disk.incarnation && machines(1).is_voting(); }));
+  pay();
+  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
+  stage().run_for(2s);
+  machines(1).cut_power();
+  host.disk(0).files.copy_from(old_disk);
+  host.lose_record();
+  host.marks() = old_marks;
+  machines(1).warden_disk().wipe();
+  for (Host* one : away) one->boot();
+  host.boot();
+  machines(1).boot_warden();
+  ASSERT_TRUE(eventually([&] { return host.process(0) != nullptr; }));
+  // No peer need show the replica a vote of its own.
+  EXPECT_EQ(state().replica(successor.disk.incarnation)->mark.file, ~u64{0})
+      << "it was resumed, and may vote";
+  machines(1).boot();
+  EXPECT_TRUE(eventually([&] { return seated(1) > successor.disk.incarnation && machines(1).is_voting(); }));
+}
+
 // After a power cut, seat 1's replica has lost votes that its warden's `marks` cover, and its state does not.
 class RecentMarks : public OldWardens {
  protected:

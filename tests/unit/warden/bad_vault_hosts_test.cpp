@@ -148,6 +148,26 @@ TEST_F(TightVaultHosts, JunkOnTheLastHostStillGoesOnOtherSeatsWord) {
   EXPECT_TRUE(rig->run_until([&] { return host(0).free_segments() == 50; }, 15s));
 }
 
+// The other host answers, and is full too.
+TEST_F(TightVaultHosts, JunkOnEveryHostGoesOnlyOnOtherSeatsWord) {
+  host(1).capacity = 1;
+  host(0).disks[0].junk = 49;
+  host(0).disks[0].crashes = true;
+  const auto is_wiped = [&] { return !host(0).disks.contains(0) || host(0).disks.at(0).junk == 0; };
+  EXPECT_FALSE(rig->run_until(is_wiped, 90s));
+  rig->held_elsewhere_below = rig->sealed;
+  ASSERT_TRUE(rig->run_until(is_wiped, 2min));
+  EXPECT_FALSE(rig->warden->window_of_vulnerability().length.has_value());
+  EXPECT_TRUE(rig->run_until([&] { return rig->warden->status().history_complete; }, 30s));
+}
+
+TEST_F(TightVaultHosts, ACopyThatRunsStaysWhileTheOtherHostIsMerelyFull) {
+  host(1).capacity = 1;
+  rig->held_elsewhere_below = rig->sealed;
+  EXPECT_FALSE(is_rebuilt(1, 2min, [] {}));
+  EXPECT_TRUE(rig->warden->status().history_complete);
+}
+
 // Another seat is as tight, and stops its copy whenever this one does. So each takes away the other's word.
 TEST_F(TightVaultHosts, TwoSeatsDoNotKeepStoppingTheirWholeCopiesInStep) {
   host(1).power_off();
