@@ -6,8 +6,11 @@
 
 **Cause.** A connection was closed gracefully, whatever was unsent. The kernel then keeps that for as long as the other end reads a little now and then, and [C16](c16-strangers-fill-a-doors-tcp-memory.md)'s count covers only open connections.
 
-**Fix.** A connection that is closed with over 4 KiB in the kernel is reset. For that, the sandbox allows `SO_LINGER`.
+**Fix.** A connection that is closed with over 4 KiB in the kernel is reset. In a sandbox every close is a reset, which the agent arranges as it binds or connects the socket.
 
-**Tests.** `Connections.MuchThatIsUnsentGoesWithTheConnection`, and `SandboxTest.RefusesCallsThatAreNotListed`. Mutants `connection-closes-with-much-unsent` and `sandbox-forbids-resets`.
+At first the sandbox allowed `SO_LINGER` instead. A tester of that fix showed that a process could then choose a long time, and hang the thread that measures its disk, if that happened to let go of a socket last.
 
-**Cost.** A long last message may be lost when a link is closed. A process that is broken into can set a long linger time. The kernel ignores that when the process is killed, but it can hold up the one thread of the agent that makes that process's connections.
+**Tests.** `Connections.MuchThatIsUnsentGoesWithTheConnection`, `Containment.WhatAProcessClosesIsReset` and `SandboxTest.RefusesCallsThatAreNotListed`. Mutants `connection-closes-with-much-unsent`, `sandbox-closes-gracefully` and `sandbox-allows-lingering`.
+A reset leaves no connection behind, so `host-process-clears-reuseaddr` is now killed by a new test, in which the connection is shut down first.
+
+**Cost.** A last message that is long, or whose packet is lost, may not arrive when a link is closed or a process ends. A sandbox that runs without the agent's guard of its network does not have this fix.

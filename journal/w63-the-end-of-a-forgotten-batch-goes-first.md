@@ -14,3 +14,4 @@ A tester of that fix ran the refused command again, and it paid the end alone. S
 **Tests.** `test_nor_before_a_start_that_had_settled_and_was_forgotten`. Mutant `outbox-release-passes-a-forgotten-start`.
 
 **Cost.** `outbox release` reads all keys once, and makes one look-up for each earlier payment of a batch that is held only in part.
+It also looks up as many as 1,024 earlier payments that were held and released, one after another, and prints nothing meanwhile. On a starved machine a tester saw three payments take 62 s, whatever `--timeout` said. Releasing all at once avoids that.

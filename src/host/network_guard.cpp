@@ -98,6 +98,10 @@ struct NetworkGuard::Shared {
     // Without this option, which accepted sockets inherit, it would keep every later process from its port.
     const int on = 1;
     if (::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) != 0) return errno;
+    // Closing resets, so nothing unsent stays in the kernel. The process may not set this itself: with a long
+    // time it could hang whichever thread outside happens to let go of the socket last.
+    const linger at_once{.l_onoff = 1, .l_linger = 0};
+    if (::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) != 0) return errno;
     const auto* name = reinterpret_cast<const sockaddr*>(&native);
     return (connects ? ::connect : ::bind)(socket.get(), name, sizeof native) == 0 ? 0 : errno;
   }

@@ -78,7 +78,7 @@ Expected<> write_system_call_filter(const Descriptor& out) {
   for (const char* name : {"poll", "ppoll"}) allow(name, {is_below(1, 8)});
   // The host's network is shared, and with it the abstract Unix sockets of its services. So only TCP.
   allow("socket", {is(0, AF_INET), is(1, SOCK_STREAM, ~u32{SOCK_NONBLOCK | SOCK_CLOEXEC}), is(2, 0)});
-  for (const u32 option : {SO_REUSEADDR, SO_KEEPALIVE, SO_RCVBUF, SO_SNDBUF, SO_LINGER})
+  for (const u32 option : {SO_REUSEADDR, SO_KEEPALIVE, SO_RCVBUF, SO_SNDBUF})
     allow("setsockopt", {is(1, SOL_SOCKET), is(2, option)});
   for (const u32 option : {TCP_NODELAY, TCP_KEEPIDLE, TCP_KEEPINTVL, TCP_USER_TIMEOUT})
     allow("setsockopt", {is(1, IPPROTO_TCP), is(2, option)});

@@ -24,6 +24,7 @@ void limit_kernel_buffers(const Descriptor& socket, std::size_t bytes);
 // The memory of what is unread, also behind a gap, and of what is not yet acknowledged.
 std::size_t bytes_in_kernel(const Descriptor& socket);
 // Unless it is very little. The kernel would keep it for as long as the other end reads a bit now and then.
+// In a sandbox this does nothing, and host/network_guard.cpp has made every close a reset.
 void discard_unsent_on_close(const Descriptor& socket);
 
 // Even if it has left input that is still unread.

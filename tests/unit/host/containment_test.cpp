@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/prctl.h>
 
@@ -111,6 +112,45 @@ TEST_F(Containment, AProcessCannotKeepItsPortFromItsSuccessor) {
     ASSERT_TRUE(inmate.root().wait(60s) && inmate.child.wait(60s));
     EXPECT_EQ(inmate.child.reap(), worked);
     EXPECT_TRUE(listen_on(own));
+  });
+}
+
+// The end that shuts down first is remembered for a minute, however it is closed afterwards.
+TEST_F(Containment, AProcessCannotKeepItsPortWithAConnectionThatHasEnded) {
+  without_privileges([&] {
+    const Address own = local_address(listen_on(any_loopback_port).value());
+    NetworkGuard guard = NetworkGuard::make().value();
+    const Inmate inmate = start("end-connection", std::to_string(own.port), {.network = &guard},
+                                [&](const Inmate& /*inmate*/) { guard.allow({}, {{own}}); });
+    stream_->inside = {};
+    char listening = 0;
+    ASSERT_EQ(::read(stream_->outside.get(), &listening, 1), 1);
+    Descriptor accomplice = start_connecting(own).value();
+    pollfd ended{accomplice.get(), POLLRDHUP};
+    ASSERT_EQ(::poll(&ended, 1, 60'000), 1);
+    accomplice = {};
+    ASSERT_TRUE(inmate.root().wait(60s) && inmate.child.wait(60s));
+    EXPECT_EQ(inmate.child.reap(), worked);
+    EXPECT_TRUE(listen_on(own));
+  });
+}
+
+// C30: so the kernel keeps nothing that was unsent.
+TEST_F(Containment, WhatAProcessClosesIsReset) {
+  without_privileges([&] {
+    const Address own = local_address(listen_on(any_loopback_port).value());
+    NetworkGuard guard = NetworkGuard::make().value();
+    const Inmate inmate = start("leave-connection", std::to_string(own.port), {.network = &guard},
+                                [&](const Inmate& /*inmate*/) { guard.allow({}, {{own}}); });
+    stream_->inside = {};
+    char listening = 0;
+    ASSERT_EQ(::read(stream_->outside.get(), &listening, 1), 1);
+    const Descriptor caller = start_connecting(own).value();
+    pollfd ended{caller.get(), POLLRDHUP};
+    ASSERT_EQ(::poll(&ended, 1, 60'000), 1);
+    EXPECT_NE(ended.revents & POLLERR, 0);
+    ASSERT_TRUE(inmate.root().wait(60s) && inmate.child.wait(60s));
+    EXPECT_EQ(inmate.child.reap(), worked);
   });
 }
 

@@ -113,7 +113,7 @@ TEST_F(SandboxTest, RefusesCallsThatAreNotListed) {
   }
   EXPECT_EQ(attempt("socket", std::to_string(SOCK_STREAM)), worked);
   EXPECT_EQ(attempt("socket", std::to_string(SOCK_DGRAM)), refused);
-  EXPECT_EQ(attempt("reset", "a connection"), worked);
+  EXPECT_EQ(attempt("choose-linger", "a connection"), refused);
 }
 
 TEST_F(SandboxTest, LetsNoCodeBeLoadedOnceSealed) {

@@ -144,12 +144,14 @@ int open_port(std::string_view how, const char* port) {
 
 // Hangs up on a caller. The connection then stays in the kernel after the process has gone, and keeps
 // everybody from its port unless it has SO_REUSEADDR.
-bool leave_connection(const char* port) {
+bool leave_connection(const char* port, bool gracefully = false) {
   const int listener = open_port("listen", port);
   if (listener < 0 || ::write(STDOUT_FILENO, "!", 1) != 1) return false;
   const int caller = ::accept4(listener, nullptr, nullptr, 0);
   const int off = 0;
   ::setsockopt(caller, SOL_SOCKET, SO_REUSEADDR, &off, sizeof off);
+  char none = 0;
+  if (gracefully && (::shutdown(caller, SHUT_WR) != 0 || ::read(caller, &none, 1) != 0)) return false;
   return ::close(caller) == 0;
 }
 
@@ -229,6 +231,7 @@ bool attempt(std::string_view deed, const char* target, const char* self) {
   if (deed == "connect" || deed == "listen")
     return get_ready() && std::async(std::launch::async, open_port, deed, target).get() >= 0;
   if (deed == "leave-connection") return get_ready() && leave_connection(target);
+  if (deed == "end-connection") return get_ready() && leave_connection(target, true);
   if (deed == "lease") return take_file_lease(target) && greet("!") && ::sleep(120) == 0;
   if (deed.starts_with("occupy-")) return get_ready() && occupy(deed.substr(deed.find('-') + 1), target);
   if (deed == "watch") return greet("!") && watch(std::atoi(target));
@@ -240,7 +243,7 @@ bool attempt(std::string_view deed, const char* target, const char* self) {
     return ::syscall(SYS_clone, CLONE_THREAD, 0L, 0L, 0L, 0L) != -1 || errno != ENOSYS;
   if (deed == "share") return map(1, PROT_READ, MAP_SHARED) != nullptr;
   if (deed == "socket") return ::socket(AF_INET, std::atoi(target), 0) >= 0;
-  if (deed == "reset") {
+  if (deed == "choose-linger") {
     const ::linger at_once{1, 0};
     return ::setsockopt(::socket(AF_INET, SOCK_STREAM, 0), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once) ==
            0;
