@@ -11,7 +11,10 @@ The new cluster had 128 of 139 confirmed entries, although four intact logs lay 
 It does not add them by itself, since they may be a backup's, which would then count as intact logs. `--ignore-seat` now also takes a seat that is only in the directory.
 A host under another name ([W87](w87-recover-skips-an-added-host.md)) is no longer passed over when other disks are named.
 
+A tester of that fix followed the refusal's advice to use `--ignore-seat`, which dropped a seat's named vaults too, and lost 46 confirmed entries. The refusal now only says to move the hosts away.
+The same tester named all of `D/hosts` as one seat's vaults, which skipped the check. A host now counts as named only under its own seat and role. Naming one bay of a host with another name still passes over its other bays.
+
 **Tests.** The first two in `test_recover_passes_over_disks.py`. Two older tests named some disks and left the "lost" ones in the directory. They now remove those.
 
-**Cost.** If the directory has disks that are not named, the named logs are read once more. With a backup that has used disks, each seat that has no survivor needs `--ignore-seat`, or its hosts must be moved away.
+**Cost.** If the directory has disks that are not named, the named logs are read once more. With a backup that has used disks, the hosts of each seat that has no surviving replica must be moved away.
 So must a host whose disks cannot be listed.

@@ -237,7 +237,7 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
       return failure(
           "this order is for the cluster that the one in {} was recovered from, which may have carried it "
           "out. So that it is not done twice, propose it again with --serial {} and any --reference or "
-          "--not-before that `keelhold admin show` gives for it",
+          "--not-before that `keelhold admin show` gives for it, without a fraction of a second",
           directory.root().string(), order->serial);
     }
     return failure("this motion is for another cluster than the one in {}: change --dir",

@@ -217,7 +217,10 @@ Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory
   auto own = survivors_in(lost);
   KEELHOLD_TRY(own);
   std::erase_if(own->directories, [&](const auto& host) {
-    const auto has_it = [&](const auto& given) { return lies_within(host.second.path, given.second.path); };
+    const auto has_it = [&](const auto& given) {
+      return given.first == host.first && given.second.role == host.second.role &&
+             lies_within(host.second.path, given.second.path);
+    };
     return survivors.ignored.contains(host.first) || std::ranges::any_of(survivors.directories, has_it);
   });
   if (own->directories.empty()) return {};
@@ -228,7 +231,12 @@ Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory
     const auto disks = open_disks({.directories = {{seat, host}}});
     const auto remains =
         disks.and_then([&](const OpenDisks& its) { return read_remains(cluster, its.disks); });
-    if (!remains) return in_context(host.path.string() + " is not named, and may hold more", remains.error());
+    if (!remains) {
+      return failure(
+          "{} is not named, and may hold more. Move its host out of {}, and name those of its disks that "
+          "count ({})",
+          host.path.string(), lost.hosts().string(), remains.error().message);
+    }
     if (holds_more(cluster, seat, survivors.trusted == seat, *remains, *named)) {
       flags.insert(fmt::format(" --{} {}={}", host.role == Role::vault ? "vault" : "survivor", seat,
                                host.path.string()));
@@ -239,10 +247,8 @@ Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory
   for (const std::string& flag : flags) list += flag;
   return failure(
       "only the disks that you name are used, and others in {} hold blocks or segments that those lack. If "
-      "they are a "
-      "backup's, or you mean to give them up, leave their seats out with --ignore-seat, or move them out of "
-      "there. If "
-      "they are as the cluster left them when it stopped, add{}",
+      "they are a backup's, or you mean to give them up, move their hosts out of there. If they are as the "
+      "cluster left them when it stopped, add{}",
       lost.hosts().string(), list);
 }
 
@@ -498,7 +504,10 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   std::error_code none;
   for (const fs::directory_entry& home : fs::directory_iterator(directory.hosts(), none)) {
     const auto owner = owner_of(*cluster, home.path().filename().native());
-    if (owner && fs::is_directory(home.path() / "disks"))
+    // One that cannot be looked at is not absent, but --ignore-seat must get past it.
+    std::error_code error;
+    const fs::file_type type = fs::status(home.path() / "disks", error).type();
+    if (owner && (type == fs::file_type::directory || type == fs::file_type::none))
       survivors.directories.emplace(owner->first, Survivors::Directory{home.path() / "disks", owner->second});
   }
   return survivors;

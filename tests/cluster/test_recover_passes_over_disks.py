@@ -21,12 +21,19 @@ def test_a_named_disk_does_not_silently_replace_the_directorys_own(new_cluster, 
     for how in ["--examine"], ["--into", scratch / "new", "--plan", cluster.dir / "cluster.toml"], []:
         said = cluster.json("recover", *how, *old, "--trust-seat", 2, check=False)
         assert "only the disks that you name" in said.get("error", ""), said
+    assert "--ignore-seat" not in said["error"], "that would drop the seat's named disks too"
     own = said["error"].rpartition(", add ")[2].split()
+    around = cluster.json("recover", "--examine", "--vault", f"2={cluster.dir}/hosts", "--trust-seat", 2, check=False)
+    assert "only the disks that you name" in around.get("error", ""), around
     assert cluster.json("recover", "--examine", *old, *own)["entries"] > saved["position"]
 
     # A backup's older disks do not stand in the way of their seats' survivors, and the other seats can be left out.
     named = [word for seat in range(3) for word in ("--survivor", f"{seat}={cluster.dir}/hosts/seat{seat}-replica0/disks")]
     examine = ["recover", "--dir", backup, "--examine", *named, "--ignore-seat", 3]
+    keelhold(*examine)
+    unreadable = backup / "hosts/seat3-vault0/disks"
+    shutil.rmtree(unreadable)
+    unreadable.symlink_to(unreadable)
     keelhold(*examine)
     shutil.copytree(cluster.dir / "hosts/seat0-replica0", backup / "hosts/added")
     assert "its name does not say whose" in keelhold(*examine, check=False).stderr
