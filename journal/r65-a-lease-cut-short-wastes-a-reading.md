@@ -7,11 +7,13 @@ Nothing was lost. Whether it happened depended on the time of day.
 
 **Cause.** A slow disk's leases were cut to end with other seats' even before anybody knew how long reading it takes.
 
-**Fix.** After a slow process that never finished reading, the next lease is not cut. Once one has finished, leases are brought into step as before. A lease that was cut ends on the common moments, so the whole one after it is in step too.
+**Fix.** From the first slow process on a disk until one has finished reading it, no lease is cut. After that, leases are brought into step as before.
 No lease is longer than R16's fix allows, so the window of vulnerability and the model stay as they are.
 
-**Tests.** `SlowDisks.AfterAnOutageOnlyTheFirstLeaseIsTooShortWhateverTheClockSays`, and R60's tests. Mutants `slow-start-cut-before-it-has-read` and `slow-start-never-counts-as-read`.
+At first any process that had not finished kept the next lease from being cut. A host whose clock is ahead ends each lease early, and is then given a stub, which never finishes. So its seat stayed out of step, and R60's stall was back. The simulator found that, with seed 16116.
+
+**Tests.** `SlowDisks.AfterAnOutageOnlyTheFirstLeaseIsTooShortWhateverTheClockSays`, `SlowDisks.TheStubOfALeaseKeepsNoneOutOfStep`, and R60's tests. Mutants `slow-start-stub-counts-as-unread`, `slow-start-cut-before-it-has-read` and `slow-start-never-counts-as-read`.
 In one run of R16's case on real processes, the second lease lasted 30 s, and the longest wait, with the outage, was 74.7 s where it had been 97.6 s.
 
-**Cost.** Slow replicas that are out of step can take one lease longer to fall into step. If a disk was already slow before an outage, its first lease afterwards can still be cut and wasted, but not the next.
+**Cost.** Slow replicas that are out of step can take one lease longer to fall into step. If a disk was already slow before an outage, a lease afterwards can still be cut and wasted.
 The warden's state has a new field.

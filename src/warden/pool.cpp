@@ -37,7 +37,10 @@ void allow_for_slow_start(Disk& disk, const ProcessReport& process) {
     return;
   }
   // From here on, seats that restart out of step might never have a quorum up at once.
-  if (process.silent_for > length / limits::seats) disk.reads_slowly = disk.is_unread = true;
+  // Only once: a lease that is cut short leaves the disk unread too, and must not keep the next from being
+  // cut.
+  if (process.silent_for > length / limits::seats && !disk.reads_slowly)
+    disk.reads_slowly = disk.is_unread = true;
   if (process.silent_for > length / 2) disk.least_lease = std::max(disk.least_lease, 2 * length);
 }
 

@@ -26,7 +26,7 @@ struct Disk {
   Time ordered;
   u32 quick_restarts = 0;  // in a row
   bool reads_slowly = false;
-  bool is_unread = false;  // a process was slow to read it, and none has finished since
+  bool is_unread = false;  // no process has finished reading it since one first was slow
   u32 slow_starts = 0;     // processes that were given up before their first report
 
   // For the process that the standing order started. There is never a second.

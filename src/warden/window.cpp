@@ -77,7 +77,7 @@ Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now) {
   const bool is_resumed_replica = disk.leased && role == Role::replica;
   Time expires = now + schedule.lease();
   Duration least = std::max(schedule.slack(), disk.least_lease);
-  // After a process that never finished reading, a lease that is cut short might be wasted too.
+  // Until a slow process has finished reading, a lease that is cut short might be wasted.
   if (disk.reads_slowly && !disk.is_unread) least = lease_in_step(least, schedule, now);
   if (is_resumed_replica) expires = std::min(expires, std::max(disk.leased_until, now + least));
   disk.leases_span = std::max(disk.leases_span, expires - (is_resumed_replica ? disk.first_leased : now));

@@ -449,6 +449,35 @@ TEST(SlowDisks, AfterAnOutageOnlyTheFirstLeaseIsTooShortWhateverTheClockSays) {
   }
 }
 
+// The host's clock is ahead, so each process ends early, and its warden grants a stub up to the lease's
+// end. Other seats start again at whole multiples of 35 s.
+TEST(SlowDisks, TheStubOfALeaseKeepsNoneOutOfStep) {
+  for (Duration phase = 0s; phase < 35s; phase += 10s) {
+    SeatRig rig;
+    rig.handovers_commit = false;
+    rig.run_for(5s);
+    RigHost& host = *rig.hosts[0];
+    host.power_off();
+    rig.run_for(37s + phase);
+    host.power_on();
+    const auto has_read = [&] {
+      const RigHost::Process* process = rig.process_of({1});
+      return !(host.disks.at(0).hangs = process == nullptr || rig.scheduler.now() < process->granted + 20s);
+    };
+    const Time settled = rig.scheduler.now() + 130s;
+    const auto has_settled = [&] {
+      const RigHost::Process* process = rig.process_of({1});
+      if (process != nullptr && process->grant &&
+          rig.scheduler.now() > std::max(process->grant->lease.terms.expires - 6s, process->granted + 1s))
+        rig.crash({1});
+      return has_read() && rig.scheduler.now() > settled;
+    };
+    ASSERT_TRUE(rig.run_until(has_settled, 200s));
+    const Time ends = rig.process_of({1})->grant->lease.terms.expires;
+    EXPECT_LT(in_seconds((ends + 1s).time_since_epoch() % 35s), 2) << in_seconds(phase);
+  }
+}
+
 TEST(OldImages, AHostThatHasMissedAnUpgradeRaisesAnAlarm) {
   SeatRig rig;
   for (const auto& host : rig.hosts) host->image_list_version = 2;
