@@ -17,3 +17,20 @@ On real processes, with two tight seats and with four, no copy was stopped in va
 
 **Cost.** An old copy makes room up to two rounds later: 20 s with four seats, and 92 s with sixteen. Tight seats still rebuild a shard one after another, so their windows grow with their number. Which waiting seat goes next is left to chance, not to how long it has waited.
 Two seats whose clocks are over 2 s apart can still stop together in some rounds.
+
+## With several shards
+**How it showed.** The slots were enough only for a journal of one shard, which all their tests had. With nine shards and two tight seats, only the first and the small open one were rebuilt in 131 s.
+One seat stopped seven others in vain three times, and the windows passed 250 s with leases of 45 s. **Found by** a tester of the slots, on real processes.
+
+**Cause.** A seat's word reaches only to the first segment that it lacks. While one seat had its higher shards stopped, another still had the word for a lower one, stopped that, and so took away its own word for all of them.
+
+**Fix.** A seat stops no copy to make room while the others' word is short of where it has lately reached. It stops all the copies that wait together, and no more until it is whole again.
+Each of these waits ends after a lease, so a shard that is lost for good, here or elsewhere, does not hold up the rest. The evidence that a wipe needs has not changed.
+
+**Tests.** `TightSeatsWithShards.*` has three seats' real wardens with four shards each. In 400 s one seat never rebuilt three of its shards; now every shard is rebuilt at least four times.
+Mutants `tight-seat-stops-a-lower-shard`, `tight-seat-never-becomes-whole`, `tight-seat-waits-for-a-lost-shard` and `tight-seat-waits-for-its-own-shard`.
+On real processes the case then passed: in 220 s every shard of both seats was rebuilt at least three times, and no copy on their last hosts grew much older than 120 s. One seat had five turns in a row, by the order of the slots.
+That left the other's shards waiting, and its window still reached 263 s, although its copies on the last host were younger. An earlier run did not heal in time, while the machine's load average was over 800 and all four seats were late.
+
+**Cost.** Making room can begin up to a lease later for each of the two waits. By reasoning only: a seat that needs longer than a lease to fetch what it wiped can still keep the others' higher shards waiting,
+and seats that withhold their word still keep a tight seat from making room at all, since a wipe needs that word.

@@ -54,7 +54,7 @@ Their effect on latency at peak has not been measured. Each bug's own file says 
 | [C20](c20-strangers-fill-the-http-servers-kernel.md) | A large batch takes two to four times as long to reach a distant gateway |
 | [R60](r60-slow-replicas-restart-out-of-step.md) | Slow replicas whose rebuilds are overdue all restart together. An outage can last one more reading of disks that were already slow before it ([R65](r65-a-lease-cut-short-wastes-a-reading.md)) |
 | [R61](r61-a-second-copy-fills-the-sound-host.md) | A shard that fits on no host twice is not rebuilt until room is made |
-| [R62](r62-tight-seats-stop-their-copies-in-step.md) | On a seat's last host, an old copy of a shard makes room up to 20 s later with four seats, and 30 s more after a try that failed |
+| [R62](r62-tight-seats-stop-their-copies-in-step.md) | On a seat's last host, an old copy of a shard makes room up to 20 s later with four seats, and 30 s more after a try that failed. It also waits up to a lease for a gap in other seats' vaults, and up to a lease for its own seat's last turn |
 | [W63](w63-the-end-of-a-forgotten-batch-goes-first.md) | `outbox release` reads every key, and refuses a batch's end while its start is held |
 | [R16](r16-a-start-outlasts-its-lease.md) | A slow start can widen the window of vulnerability by up to 16 minutes |
 | [R35](r35-a-hung-disk-stops-a-shard.md) | A write or sync that takes over 15 s ends its process |

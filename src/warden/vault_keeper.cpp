@@ -68,6 +68,8 @@ void VaultKeeper::decide() {
   while (state_.shard_count < shards_needed() &&
          (!copies_of(state_.shard_count).empty() || add_copy(state_.shard_count)))
     ++state_.shard_count;
+  watch_others_word();
+  may_make_room_ = may_begin_making_room();
   for (u32 shard = 0; shard < state_.shard_count; ++shard) {
     watch_progress(copies_of(shard), elapsed);
     tend(shard);
@@ -317,6 +319,31 @@ std::optional<Place> VaultKeeper::fresh_place(u32 shard, bool takes_avoided_host
   return best;
 }
 
+// The word of other seats ends at the first segment that they lack. If it has receded, one of them may be
+// making room, and would lose this seat's word if a lower shard were stopped here. A gap that has lasted for
+// a lease is not waited for.
+void VaultKeeper::watch_others_word() {
+  const ReplicaDisk* witness = state_.replica(state_.seated);
+  const ReplicaReport* report = witness != nullptr ? pool_.replica_report(witness->disk) : nullptr;
+  const SegmentNumber word = report != nullptr ? report->archive.held_elsewhere_below : 0;
+  const Time now = runtime_.now();
+  word_has_receded_ = word < furthest_word_ && std::chrono::abs(now - furthest_word_at_) < schedule_.lease();
+  if (word_has_receded_) return;
+  furthest_word_ = word;
+  furthest_word_at_ = now;
+}
+
+// All the copies that wait are stopped together. The seat then becomes whole before it stops any more, or
+// the others would never have its word. It does not wait for that for longer than a lease.
+bool VaultKeeper::may_begin_making_room() const {
+  const Time now = runtime_.now();
+  const bool is_at_work =
+      !state_.missing_shards.empty() ||
+      std::ranges::any_of(retirements_, [](const auto& one) { return one.second.makes_room; });
+  if (is_at_work && std::chrono::abs(now - began_making_room_) < schedule_.lease()) return false;
+  return !word_has_receded_ && schedule_.may_make_room(now);
+}
+
 void VaultKeeper::keep_alive(ShardDisk& copy) {
   if (!is_lost(pool_.condition(copy.disk)) || waits_for_room(copy)) return;
   const std::string why = pool_.trouble(copy.disk);
@@ -343,11 +370,14 @@ void VaultKeeper::retire(ShardDisk& old, const ShardDisk& newest) {
     retirement.read.reset();
     retirement.stopped_at.reset();
     retirement.asked_for_replica = false;
+    retirement.makes_room = false;
     // Seats that stopped their whole copies together would take away each other's word.
     const Time now = runtime_.now();
-    if (caught_up && !is_copied && !is_later &&
-        (now < retirement.stays_until || !schedule_.may_make_room(now)))
-      return keep_alive(old);
+    if (caught_up && !is_copied && !is_later && disk.order.serial != 0) {
+      if (now < retirement.stays_until || !may_make_room_) return keep_alive(old);
+      retirement.makes_room = true;
+      began_making_room_ = now;
+    }
     // A disk on which nothing was ever started has no process to stop.
     return caught_up && disk.order.serial != 0 ? pool_.kill(disk) : keep_alive(old);
   }

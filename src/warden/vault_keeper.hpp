@@ -27,8 +27,9 @@ class VaultKeeper : Keeper {
 
   // Of a copy that is being replaced.
   struct Retirement {
-    Time caught_up_at;  // when its replacement last was
-    Time stays_until;   // it was stopped in vain, and does not make room before then
+    Time caught_up_at;        // when its replacement last was
+    Time stays_until;         // it was stopped in vain, and does not make room before then
+    bool makes_room = false;  // it is stopped for that
     std::optional<Time> stopped_at;
     u64 last_serial = 0;             // of any order that was given by then
     bool asked_for_replica = false;  // since then
@@ -65,6 +66,8 @@ class VaultKeeper : Keeper {
   bool has_failed(HostId host) const;
   bool crowds_out(const ShardDisk& earlier, const ShardDisk& later) const;
   bool is_regained(u32 shard);
+  void watch_others_word();
+  bool may_begin_making_room() const;
   void keep_alive(ShardDisk& copy);
   void retire(ShardDisk& old, const ShardDisk& newest);
   bool gains_no_more(const Disk& disk) const;
@@ -95,6 +98,11 @@ class VaultKeeper : Keeper {
   std::set<Incarnation> outgrown_;           // new copies that no longer fit on their hosts
   Time last_decided_ = runtime_.now();
   bool wants_new_replica_ = false;
+  SegmentNumber furthest_word_ = 0;  // how far other seats' word has lately reached
+  Time furthest_word_at_;
+  bool word_has_receded_ = false;
+  Time began_making_room_;
+  bool may_make_room_ = false;  // in this decision
 };
 
 }  // namespace keelhold

@@ -217,6 +217,86 @@ TEST(TightSeats, TakeTurnsToStopTheirWholeCopies) {
     EXPECT_GE(rig->warden->status().shard_rebuilds, 2U) << "seat " << rig->settings.seat;
 }
 
+// The same three seats with four shards each. A seat's word reaches only to the first segment that it lacks.
+class TightSeatsWithShards : public testing::Test {
+ protected:
+  static constexpr SegmentNumber sealed = 29;
+
+  TightSeatsWithShards() {
+    for (Seat seat = 0; seat < 3; ++seat) {
+      SeatRig& rig = rigs[seat].emplace([](WardenSettings& settings) { settings.period = 45s; }, 0, seat);
+      rig.sealed = sealed;
+      vault_host(seat, 0).capacity = sealed + 4;
+      vault_host(seat, 1).power_off();
+    }
+  }
+
+  RigHost& vault_host(Seat seat, HostId index) {
+    return *rigs[seat]->hosts[rigs[seat]->settings.first_shard_place(0).host + index];
+  }
+
+  SegmentNumber word_of(Seat seat) {
+    RigHost& host = vault_host(seat, 0);
+    std::map<SegmentNumber, SegmentNumber> held;
+    for (const auto& [bay, process] : host.processes) {
+      if (!process.grant) continue;
+      const SegmentRange range = process.grant->range;
+      const SegmentNumber below = host.disks.at(bay).held_below;
+      held[range.first] = std::max(held[range.first], below);
+      if (below == std::min(sealed, range.end))
+        whole_copies[seat][range.first / 8].insert(process.grant->lease.terms.incarnation);
+    }
+    SegmentNumber word = 0;
+    while (held[word] > word) word = held[word];
+    return word;
+  }
+
+  void run_for(Duration duration, SegmentNumber fourth_word) {
+    for (int step = 0; step < duration / 500ms; ++step) {
+      const std::array words{word_of(0), word_of(1), word_of(2)};
+      for (Seat seat = 0; seat < 3; ++seat) {
+        rigs[seat]->run_for(500ms);
+        rigs[seat]->held_elsewhere_below =
+            std::min({fourth_word, words[(seat + 1) % 3], words[(seat + 2) % 3]});
+      }
+    }
+  }
+
+  void expect_rebuilds(std::size_t shards, std::size_t each) {
+    for (Seat seat = 0; seat < 3; ++seat) {
+      for (std::size_t shard = 0; shard < shards; ++shard)
+        EXPECT_GE(whole_copies[seat][shard].size(), 1 + each) << "seat " << seat << ", shard " << shard;
+    }
+  }
+
+  std::array<std::optional<SeatRig>, 3> rigs;
+  std::array<std::array<std::set<Incarnation>, 4>, 3>
+      whole_copies;  // that there have been, by seat and shard
+};
+
+TEST_F(TightSeatsWithShards, EveryShardOfEverySeatHasItsTurns) {
+  run_for(30s, 0);
+  run_for(400s, sealed);
+  expect_rebuilds(4, 3);
+}
+
+TEST_F(TightSeatsWithShards, ASeatThatLosesItsLastShardForGoodHoldsUpNoOtherShard) {
+  run_for(10s, 0);
+  run_for(1s, sealed);
+  run_for(450s, 24);
+  expect_rebuilds(3, 2);
+}
+
+TEST_F(TightSeatsWithShards, AShardThatCannotBeFetchedAgainDoesNotHoldUpItsSeatsOthers) {
+  run_for(30s, 0);
+  SeatRig& rig = *rigs[0];
+  rig.vaults_copy = false;
+  rig.held_elsewhere_below = 8;
+  ASSERT_TRUE(rig.run_until([&] { return rig.warden->status().shard_rebuilds == 1; }, 2min));
+  rig.held_elsewhere_below = 16;
+  EXPECT_TRUE(rig.run_until([&] { return rig.warden->status().shard_rebuilds == 2; }, 3min));
+}
+
 TEST_F(TightVaultHosts, ANewCopyThatNoLongerFitsGoesBeforeTheDiskIsFull) {
   host(1).power_off();
   host(0).capacity = 250;
