@@ -170,6 +170,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W96: `recover` says that gateways retry by themselves](w96-recover-says-that-gateways-retry.md)
 - [W97: No guide says how to repeat an order of unknown outcome after a recovery](w97-an-order-of-unknown-outcome-after-a-recovery.md)
 - [W100: A successor's old disk is resumed without its mark](w100-an-old-successor-is-resumed-without-its-mark.md)
+- [W101: An incarnation that has voted is made again, and a confirmed transfer is lost](w101-an-incarnation-that-voted-starts-afresh.md)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)

@@ -11,7 +11,7 @@
 A replacement takes effect only when its warden starts, which may be long after `submit`. So two motions that were both submitted on different machines still stopped the cluster. A new warden now makes the same check
 at its first start, before it calls anybody. It exits until the other seat votes, and its supervisor starts it again.
 
-**Open.** This prevents the mistake, and does not cure it. If the keys of more than f wardens are lost, or two new wardens start before a lease of either is out, or while the cluster is silent, only `recover` helps.
+**Open.** This prevents the mistake, and does not cure it. If the keys of more than f wardens are lost and their replicas stop before they are replaced in turn, or two new wardens start before a lease of either is out, or while the cluster is silent, only `recover` helps.
 The alarm `too_many_wardens_replaced` says so. These cures were weighed, and none was built.
 
 | Cure | Why not |

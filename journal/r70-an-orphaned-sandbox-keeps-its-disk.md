@@ -8,6 +8,8 @@
 
 **Fix.** `down`, `up` and `recover` also kill whatever still holds the lock of one of the directory's disks in the way that a sandbox does.
 
+A tester of that fix saw `down` end five such orphans. It still misses one if `hosts/NAME` is a link to a folder of another name, and the agent's trial sandbox, which holds no disk.
+
 **Tests.** `test_down_ends_a_sandbox_that_its_agent_left_behind_and_nobody_else`. Mutant `down-leaves-orphaned-sandboxes`.
 
 **Cost.** None to speak of: those commands read one link for each process.

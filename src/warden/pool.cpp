@@ -271,7 +271,12 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   // The clock may have stepped since the warden began to decide, so the very time that is signed is checked.
   if (!clocks_.confirms(now)) return;
   state_.latest_lease_start = std::max(state_.latest_lease_start, now);
-  duties.first_start = !disk.leased;
+  // An old state may have forgotten that this incarnation has voted, from this bay or another.
+  const auto has_voted = [&](const BayMark& mark) { return mark.incarnation >= disk.incarnation; };
+  const bool is_repeat =
+      role == Role::replica && !disk.leased && std::ranges::any_of(marks_.all(), has_voted);
+  if (is_repeat && marks_.of(disk) == VoteMark{}) marks_.give_up(disk);
+  duties.first_start = !disk.leased && !is_repeat;
   duties.lease = grant_lease(cluster_, key_,
                              {.seat = settings_.seat,
                               .role = role,

@@ -179,6 +179,8 @@ struct Warden::Parts {
       marks.end_doubt();
     }
     mark_copies.on_sure();
+    for (const BayMark& mark : marks.all())
+      state.last_incarnation = std::max(state.last_incarnation, mark.incarnation);
     const ReplicaDisk* incumbent = state.replica(state.seated);
     if (incumbent != nullptr && marks.is_given_up(incumbent->disk))
       replicas.begin_rebuild("its marks are lost");

@@ -44,7 +44,7 @@ def test_a_receipt_says_what_it_proves_with_the_cluster_down(cluster):
         handed_over = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime())
         assert json.loads(kept_waiting.communicate(by_id.read_text())[0])["as_of"] >= handed_over
 
-    amounts = [amount.to_bytes(8, "little").hex() for amount in (25, 2500)]
+    amounts = [amount.to_bytes(8, "little").hex() + b"rent".hex() for amount in (25, 2500)]
     by_id.write_text(by_id.read_text().replace(*amounts, 1))
     assert verify(cluster, by_id)["flaw"] == "not_in_journal"
 

@@ -306,10 +306,11 @@ class CarelessMember(threading.Thread):
             for machine in episode.machines + [episode.sibling] * bool(episode.sibling):
                 machine.child.kill()
 
-    def judge(self, journal):
+    def judge(self, journal, first_position):
+        """Entries before `first_position` were made by `up --history`, before any gateway ran."""
         entries = collections.defaultdict(list)
         with open(journal) as lines:
             for entry in (line.rstrip().split(",") for line in lines):
-                if int(entry[1]) >= self.first:
+                if int(entry[1]) >= self.first and int(entry[0]) >= first_position:
                     entries[(int(entry[1]) - self.first) % self.institutions].append(entry)
         return [row for index, episode in enumerate(self.episodes) for row in episode.judge(entries[index])]

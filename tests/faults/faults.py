@@ -1037,7 +1037,9 @@ class Run:
                 self.broke("false answers, with nobody hostile", str(report["false_answers_caught"]))
         rows = [row for member in self.members for row in member.rows]
         if self.careless and not audit.returncode:
-            rows += self.careless.judge(journal)
+            with open(record) as lines:
+                first_position = int(lines.readline().rpartition("first_position=")[2])
+            rows += self.careless.judge(journal, first_position)
             result["careless"] = {"episodes": len(self.careless.episodes), **self.careless.counts}
         if self.counts["strangers"] > 2 and not self.counts["stranger answered"]:
             self.broke("the driver", "no stranger ever got a session, so stranger.cjs no longer speaks the handshake")

@@ -386,6 +386,73 @@ TEST_F(OldWardens, OneThatTakesAStateFromBeforeTheOfferLetsNoOldDiskVote) {
   EXPECT_TRUE(eventually([&] { return seated(1) > successor.disk.incarnation && machines(1).is_voting(); }));
 }
 
+// Seat 1's successor has voted. Then its hosts and its warden's state go back to before its first lease, and
+// only the marks remember it. No other seat is up to say so.
+class ForgottenSuccessor : public OldWardens {
+ protected:
+  void roll_back(bool to_its_start) {
+    begin();
+    ASSERT_TRUE(settles());
+    SeatMachines& seat = machines(1);
+    const Incarnation before = seated(1);
+    Bytes old_state = *seat.warden_disk().peek("state");
+    rebuild(1);
+    if (to_its_start) {
+      const auto is_saved = [&] {
+        return load_state(seat.settings(), seat.warden_disk()).value().replicas.size() > 1;
+      };
+      ASSERT_TRUE(stage().scheduler.run_until(is_saved, 10s));
+      ASSERT_FALSE(load_state(seat.settings(), seat.warden_disk()).value().replicas.back().disk.leased);
+      old_state = *seat.warden_disk().peek("state");
+    }
+    ASSERT_TRUE(eventually([&] { return seated(1) > before && seat.is_voting(); }));
+    voter = seated(1);
+    pay();
+    ASSERT_TRUE(settles());
+    stage().run_for(2s);
+    const SeatMachines::Room room = *seat.incumbent();
+    for (Seat one = 0; one < 4; ++one) machines(one).cut_power();
+    room.disk().files.wipe();
+    for (const auto& host : seat.hosts()) host->lose_record();
+    seat.warden_disk().put("state", old_state);
+    seat.boot();
+    for (const Seat one : {0, 2}) machines(one).boot_all_but(*machines(one).incumbent()->host);
+  }
+
+  // The first that the warden saves, of the voter or a later incarnation.
+  std::optional<Grant> next_grant() {
+    std::optional<Grant> grant;
+    const auto is_saved = [&] {
+      const WardenState state = load_state(machines(1).settings(), machines(1).warden_disk()).value();
+      for (const ReplicaDisk& replica : state.replicas) {
+        if (!grant && replica.disk.incarnation >= voter) grant = replica.disk.grant;
+      }
+      return grant.has_value();
+    };
+    stage().scheduler.run_until(is_saved, 10s);
+    return grant;
+  }
+
+  Incarnation voter;
+};
+
+TEST_F(ForgottenSuccessor, IsNotMadeAgain) {
+  ASSERT_NO_FATAL_FAILURE(roll_back(false));
+  const auto grant = next_grant();
+  ASSERT_TRUE(grant);
+  EXPECT_GT(grant->lease.terms.incarnation, voter);
+}
+
+// Only a first start ignores the mark.
+TEST_F(ForgottenSuccessor, GetsNoSecondFirstStart) {
+  ASSERT_NO_FATAL_FAILURE(roll_back(true));
+  const auto grant = next_grant();
+  ASSERT_TRUE(grant);
+  EXPECT_EQ(grant->lease.terms.incarnation, voter);
+  EXPECT_FALSE(grant->first_start);
+  EXPECT_NE(grant->mark, VoteMark{});
+}
+
 // After a power cut, seat 1's replica has lost votes that its warden's `marks` cover, and its state does not.
 class RecentMarks : public OldWardens {
  protected:

@@ -1,0 +1,15 @@
+# W101: An incarnation that has voted is made again, and a confirmed transfer is lost
+
+**How it showed.** Two seats were rebuilt, and confirmed a transfer with a third. After a power cut their hosts came back as they were before those rebuilds, and their wardens had lost `state` but kept `marks`. The third seat's replica was old too.
+The old disks were rightly found unfit. But both wardens made the same incarnation again, as a first start. Once the hosts that booted late showed the real handovers, both voted. **The transfer was gone, and no alarm was raised.**
+
+**Found by** a tester of [W100](w100-an-old-successor-is-resumed-without-its-mark.md)'s fix, on real processes. That fix did not cause it.
+
+**Cause.** The next incarnation was counted from the old state, and a first start ignores the mark. The mark was saved, so this was within the promises.
+
+**Fix.** A warden counts incarnations on from the highest in its marks. And if a mark in any bay names an incarnation or a later one, that incarnation gets no first start: it must reach its mark, or is unfit.
+The model has no successors, so it is unchanged.
+
+**Tests.** `ForgottenSuccessor.*`. Mutants `incarnation-made-again` and `first-start-again-after-votes`.
+
+**Cost.** None in ordinary use. If the state and most agents' records are old, the warden can still wipe a successor's disk that it does not know to have been seated. That seat has then lost its votes.
