@@ -29,8 +29,8 @@ Each of these waits ends after a lease, so a shard that is lost for good, here o
 
 **Tests.** `TightSeatsWithShards.*` has three seats' real wardens with four shards each. In 400 s one seat never rebuilt three of its shards; now every shard is rebuilt at least four times.
 Mutants `tight-seat-stops-a-lower-shard`, `tight-seat-never-becomes-whole`, `tight-seat-waits-for-a-lost-shard` and `tight-seat-waits-for-its-own-shard`.
-On real processes the case then passed: in 220 s every shard of both seats was rebuilt at least three times, and no copy on their last hosts grew much older than 120 s. One seat had five turns in a row, by the order of the slots.
-That left the other's shards waiting, and its window still reached 263 s, although its copies on the last host were younger. An earlier run did not heal in time, while the machine's load average was over 800 and all four seats were late.
+On real processes the case then passed: in 220 s every shard of both seats was rebuilt at least twice, and no copy on their last hosts grew much older than 120 s. One seat had four turns in a row, by the order of the slots.
+That left the other's shards waiting, and its window still reached 263 s, although its copies on the last host were younger: see [R63](r63-a-lost-hosts-copy-is-never-written-off.md). An earlier run did not heal in time, while the machine's load average was over 800 and all four seats were late.
 
 **Cost.** Making room can begin up to a lease later for each of the two waits. By reasoning only: a seat that needs longer than a lease to fetch what it wiped can still keep the others' higher shards waiting,
 and seats that withhold their word still keep a tight seat from making room at all, since a wipe needs that word.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "unit/warden/seat_rig.hpp"
 
 namespace keelhold {
@@ -166,6 +167,19 @@ TEST_F(TightVaultHosts, ACopyThatRunsStaysWhileTheOtherHostIsMerelyFull) {
   rig->held_elsewhere_below = rig->sealed;
   EXPECT_FALSE(is_rebuilt(1, 2min, [] {}));
   EXPECT_TRUE(rig->warden->status().history_complete);
+}
+
+// Each fetch takes 25 s, so the shard's next turn has come by the time that it ends.
+TEST_F(TightVaultHosts, ACopyOnALostHostIsWrittenOffWhileTheNextWaitsForRoom) {
+  rig->sealed = rig->held_elsewhere_below = host(0).disks[0].held_below = 250;
+  host(0).capacity = 375;
+  ASSERT_TRUE(is_rebuilt(1, 2min, [] {}));
+  host(1).power_off();
+  ASSERT_TRUE(is_rebuilt(5, 10min, [] {}));
+  ASSERT_TRUE(
+      rig->run_until([&] { return rig->warden->window_of_vulnerability().length.has_value(); }, 1min));
+  const KnownBug known("R63");
+  EXPECT_LT(in_seconds(*rig->warden->window_of_vulnerability().length), 120);
 }
 
 // Another seat is as tight, and stops its copy whenever this one does. So each takes away the other's word.
