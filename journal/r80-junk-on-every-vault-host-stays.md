@@ -14,4 +14,4 @@ So the fix of [R17](r17-junk-fills-the-last-vault-host.md) did not apply.
 Two tests of full disks on real processes mounted only a host's `disks` folder, while the agent measures its home, so the check for room never refused a copy in them. They now also run with the whole home mounted.
 
 **Cost.** A seat whose vault hosts are all truly full wipes a shard that keeps failing, on the word of 2f+1 other seats, and fetches it again.
-Junk beside copies that still run is not wiped while every host is full. That raises `no_free_host`, and an operator must make room.
+Junk beside copies that still run is not wiped while every host is full. That is [R81](r81-junk-beside-a-running-copy-stays.md).

@@ -162,6 +162,17 @@ TEST_F(TightVaultHosts, JunkOnEveryHostGoesOnlyOnOtherSeatsWord) {
   EXPECT_TRUE(rig->run_until([&] { return rig->warden->status().history_complete; }, 30s));
 }
 
+TEST_F(TightVaultHosts, JunkOnEveryHostGoesThoughItLeavesTheCopyRoomToRun) {
+  host(1).capacity = 1;
+  host(0).disks[0].junk = 5;
+  rig->held_elsewhere_below = rig->sealed;
+  rig->run_for(10s);
+  ASSERT_TRUE(rig->warden->status().history_complete);
+  const KnownBug known("R81");
+  EXPECT_TRUE(
+      rig->run_until([&] { return !host(0).disks.contains(0) || host(0).disks.at(0).junk == 0; }, 2min));
+}
+
 TEST_F(TightVaultHosts, ACopyThatRunsStaysWhileTheOtherHostIsMerelyFull) {
   host(1).capacity = 1;
   rig->held_elsewhere_below = rig->sealed;
