@@ -10,6 +10,8 @@ The old disks were rightly found unfit. But both wardens made the same incarnati
 **Fix.** A warden counts incarnations on from the highest in its marks. And if a mark in any bay names an incarnation or a later one, that incarnation gets no first start: it must reach its mark, or is unfit.
 The model has no successors, so it is unchanged.
 
-**Tests.** `ForgottenSuccessor.*`. Mutants `incarnation-made-again` and `first-start-again-after-votes`.
+A tester of that fix found the cluster rightly stopped, but with no alarm in those two seats, since no process of the seated incarnation was left to call itself unfit. Such a warden now raises `replica_faulty`, and `votes_lost` if a read goes unanswered.
+
+**Tests.** `ForgottenSuccessor.*`. Mutants `forgotten-incumbent-raises-nothing`, `incarnation-made-again` and `first-start-again-after-votes`.
 
 **Cost.** None in ordinary use. If the state and most agents' records are old, the warden can still wipe a successor's disk that it does not know to have been seated. That seat has then lost its votes.

@@ -346,9 +346,14 @@ u32 ReplicaKeeper::claimed_unfit_seats() const {
 }
 
 // The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
+// It was seated in this warden's own term, so the state is an old one. No process is left to say "unfit".
+bool ReplicaKeeper::has_forgotten_incumbent() const {
+  return state_.replica(state_.seated) == nullptr && term_of(state_.seated) == state_.term;
+}
+
 void ReplicaKeeper::check_claim_of_standstill() {
   const Time now = runtime_.now();
-  if (claimed_unfit_seats() <= faults_) return;
+  if (claimed_unfit_seats() <= faults_ && !has_forgotten_incumbent()) return;
   if (!watch_.has_read(test_read_) || now < test_read_asked_ + test_read_beat) return;
   test_read_ = watch_.read_ledger();
   test_read_asked_ = now;
@@ -415,6 +420,13 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
                                         disk.unfit_seats, faults_));
       }
     }
+  }
+  if (has_forgotten_incumbent()) {
+    alarm("replica_faulty",
+          fmt::format("the warden has no disk of incarnation {}, which fills the seat", state_.seated));
+    if (!watch_.has_read(test_read_) && now > test_read_asked_ + test_read_patience)
+      alarm("votes_lost",
+            "the cluster has stopped, and this seat's votes are lost with its warden's latest state");
   }
   for (const ReplicaDisk& replica : state_.replicas) {
     if (!replica.passed_by || now < replica.passed_at + schedule_.slack()) continue;

@@ -44,6 +44,7 @@ class ReplicaKeeper : Keeper {
   void tend_abandoned();
   bool has_drained(Rebuild& rebuild);
   u32 claimed_unfit_seats() const;
+  bool has_forgotten_incumbent() const;
   void check_claim_of_standstill();
 
   void retire(ReplicaDisk& passed);

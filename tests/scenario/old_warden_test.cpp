@@ -443,6 +443,15 @@ TEST_F(ForgottenSuccessor, IsNotMadeAgain) {
   EXPECT_GT(grant->lease.terms.incarnation, voter);
 }
 
+TEST_F(ForgottenSuccessor, RaisesAnAlarmWhileTheClusterStandsStill) {
+  ASSERT_NO_FATAL_FAILURE(roll_back(false));
+  for (const Seat seat : {0, 2}) machines(seat).boot();
+  EXPECT_TRUE(eventually([&] { return has_alarm(1, "replica_faulty") && has_alarm(1, "votes_lost"); }, 25s));
+  machines(3).boot();
+  EXPECT_TRUE(eventually(
+      [&] { return seated(1) > voter && !has_alarm(1, "replica_faulty") && !has_alarm(1, "votes_lost"); }));
+}
+
 // Only a first start ignores the mark.
 TEST_F(ForgottenSuccessor, GetsNoSecondFirstStart) {
   ASSERT_NO_FATAL_FAILURE(roll_back(true));
