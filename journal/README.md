@@ -268,6 +268,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R75: A recovery into another directory on one machine never serves](r75-a-recovery-into-another-directory-never-serves.md)
 - [R80: Junk on every vault host of a seat is never wiped](r80-junk-on-every-vault-host-stays.md)
 - [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md) (open)
+- [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)

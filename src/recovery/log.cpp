@@ -23,6 +23,8 @@ constexpr std::size_t zeros_ahead = 256 * kib;
 constexpr std::size_t largest_block_bytes = limits::seats * limits::seat_bytes_per_block;
 
 // The first byte of a record is its index in LogRecord.
+constexpr u8 log_start_tag = 0;
+static_assert(std::is_same_v<std::variant_alternative_t<log_start_tag, LogRecord>, LogStart>);
 constexpr u8 logged_block_tag = 2;
 static_assert(std::is_same_v<std::variant_alternative_t<logged_block_tag, LogRecord>, LoggedBlock>);
 
@@ -159,11 +161,14 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, G
   handle->file = std::move(*file);
   std::map<Epoch, Tips> executed;
   const auto take_record = [&](ByteView bytes) {
-    if (votes == nullptr && bytes.front() != logged_block_tag) return true;
+    if (votes == nullptr && bytes.front() != logged_block_tag && bytes.front() != log_start_tag) return true;
     auto record = decode<LogRecord>(bytes);
     if (!record) return false;
     std::visit(Overloaded{
-                   [&](LogStart& start) { votes->start = start; },
+                   [&](LogStart& start) {
+                     handle->start = start.executed;
+                     if (votes != nullptr) votes->start = start;
+                   },
                    [&](OrderingRecord& vote) { add_vote(*votes, std::move(vote), handle->number); },
                    [&](LoggedBlock& logged) {
                      raise_tips(executed[logged.block.epoch], logged.block.tips);
@@ -190,6 +195,12 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, G
 
 void Log::keep_old_files() {
   if (!handles_.empty()) kept_through_ = handles_.back()->number;
+}
+
+void Log::keep_files_begun_below(Height height) {
+  for (const auto& handle : handles_) {
+    if (handle->start < height) kept_through_ = std::max(kept_through_, handle->number);
+  }
 }
 
 // A read that failed may work the next time, and is not worth a rebuild.

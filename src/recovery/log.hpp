@@ -24,6 +24,7 @@ class Log {
     bool is_named = false;
     u64 written_to = 0;
     Height highest_block;
+    Height start;  // the block that its start names, if read() found the file
   };
 
   struct StoredBlock : LoggedBlock {
@@ -50,6 +51,9 @@ class Log {
   Expected<Votes> read();
   // Those that read() found. For a log that has lost votes: `keelhold recover` may need what is left of them.
   void keep_old_files();
+  // Of those, the ones that may have held a block up to `height`. For a replica that has lost such a block:
+  // damage to a file's last frame looks like a torn write, so no file can be said not to hold it.
+  void keep_files_begun_below(Height height);
 
   // Must come before the first append(). Fills in the mark.
   void start_file(LogStart start, const std::vector<OrderingRecord>& records);

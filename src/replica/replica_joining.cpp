@@ -60,6 +60,7 @@ void Replica::read_disk(bool first_start, VoteMark mark) {
   if (unrestored_) {
     process_.runtime.warn("its votes are intact, but it must regain the state of block {} to use them",
                           unrestored_->start.executed);
+    log_.keep_files_begun_below(unrestored_->start.executed);
   }
   if (!state_) return;
   start_log_file();

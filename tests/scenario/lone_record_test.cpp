@@ -73,6 +73,55 @@ TEST_F(LoneRecords, AReplicaRegainsAFileWithABadFirstSectorFromOneOtherSeat) {
   EXPECT_TRUE(settles());
 }
 
+// Damage to the last frame of an older file looks like a torn write, so the file seems to hold no block.
+TEST_F(LoneRecords, AFileWhoseLastFrameIsDamagedIsKeptUntilItCanBeRepaired) {
+  begin(calm_plan({.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000},
+                   .checkpoint_blocks = 4096,
+                   .checkpoint_operations = 300'000}));
+  const auto run_again = [&] {
+    boot();
+    stage().run_for(2s);
+    cut_power();
+  };
+  cut_power();
+  boot();
+  stage().run_for(2s);
+  const Height last = report(1).executed + 1;
+  order_blocks_through(last);
+  cut_power();
+
+  // The power failed before the empty frame that follows the block's.
+  std::map<Seat, std::string> names;
+  std::map<Seat, u64> last_bits;
+  for (const Seat seat : all_seats) {
+    names[seat] = numbered_name(log_prefix, list_numbered(disk(seat), log_prefix).value().back());
+    GoodFrame frame;
+    read_frames(*disk(seat).open(names[seat]).value(), [](ByteView) { return true; }, &frame);
+    ASSERT_TRUE(frame.records.empty());
+    Bytes bytes = *disk(seat).peek(names[seat]);
+    bytes.resize(frame.offset);
+    disk(seat).put(names[seat], bytes);
+    last_bits[seat] = 8 * frame.offset - 1;
+  }
+  run_again();
+
+  for (const Seat seat : all_seats) disk(seat).flip_bit(names[seat], last_bits[seat]);
+  run_again();
+  const std::size_t files = list_numbered(disk(1), log_prefix).value().size();
+  boot();
+  stage().run_for(2s);
+  ASSERT_LT(report(1).executed, last);
+  cut_power();
+  EXPECT_EQ(list_numbered(disk(1), log_prefix).value().size(), files) << "each start must not cost a file";
+
+  for (const Seat seat : all_seats) {
+    ASSERT_NE(disk(seat).peek(names[seat]), nullptr) << "seat " << seat << " has removed the block's file";
+    disk(seat).flip_bit(names[seat], last_bits[seat]);
+  }
+  boot();
+  EXPECT_TRUE(settles());
+}
+
 TEST_F(LoneRecords, ControlWithoutTheFlippedBit) {
   begin_with_a_laggard();
   boot();
