@@ -263,6 +263,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R61: A second copy of a shard fills the sound host, and stops the whole copy](r61-a-second-copy-fills-the-sound-host.md)
 - [R62: Seats with no room for a second copy stop their whole ones in step](r62-tight-seats-stop-their-copies-in-step.md)
 - [R63: A copy on a lost host is not written off while the next copy waits for room](r63-a-lost-hosts-copy-is-never-written-off.md) (open)
+- [R64: A gap that keeps reopening in another seat keeps a tight seat from rebuilding its shards](r64-a-reopening-gap-keeps-a-tight-seat-waiting.md) (open)
 - [R65: A lease that is cut short wastes a whole reading of the disk](r65-a-lease-cut-short-wastes-a-reading.md)
 - [R70: A sandbox that `up` leaves behind keeps its disk locked for ever](r70-an-orphaned-sandbox-keeps-its-disk.md)
 - [R75: A recovery into another directory on one machine never serves](r75-a-recovery-into-another-directory-never-serves.md)

@@ -15,5 +15,5 @@ At first any process that had not finished kept the next lease from being cut. A
 **Tests.** `SlowDisks.AfterAnOutageOnlyTheFirstLeaseIsTooShortWhateverTheClockSays`, `SlowDisks.TheStubOfALeaseKeepsNoneOutOfStep`, and R60's tests. Mutants `slow-start-stub-counts-as-unread`, `slow-start-cut-before-it-has-read` and `slow-start-never-counts-as-read`.
 In one run of R16's case on real processes, the second lease lasted 30 s, and the longest wait, with the outage, was 74.7 s where it had been 97.6 s.
 
-**Cost.** Slow replicas that are out of step can take one lease longer to fall into step. If a disk was already slow before an outage, a lease afterwards can still be cut and wasted.
+**Cost.** Slow replicas that are out of step can take one lease longer to fall into step: with disks of 12 and 31 s, the first answer came after 181 s, where it had come after 141 (one run each). If a disk was already slow before an outage, a lease afterwards can still be cut and wasted.
 The warden's state has a new field.

@@ -77,6 +77,14 @@ Both need a process that has been broken into, and harm only its own machine. [T
 None was reproduced, except where that is said.
 - A stopped predecessor that is kept, and one dead host, keep a warden in doubt of its marks although its incumbent votes. With another seat down, it renews no lease.
 - A warden that adopts an old state, in which its seated replica was only a waiting successor, resumes that disk with no mark. Seen twice on real processes; each time a peer showed the replica its lost vote, so it did not vote.
+- A seat with one vault host left, which has just fetched its shards again, can start a second copy that does not fit. With shards of 4 MB its disk was full for up to 15 s (seen in three runs). The free space that it goes by is up to a second old.
+- A first replica that was never leased may lose its first start, if the warden has given up a later successor's mark. That needs a late host at the very first start, and lost marks.
+- A door whose turn comes while another drains on the only free bay in the genesis file moves to an added host, so for about 0.4 s the seat may have no door at a first address (seen in a unit test).
+- A call that is given up after its first bytes were noticed still costs a handshake, and can count as a flood.
+- One process of `bench` froze for good in one run, on a starved machine. The cause is unknown.
+- `recover --into` writes no first disks if the plan has both `one_machine` and named keys. It compares disks that are not named only by heights and names of segments, so a damaged named copy may hide an intact one.
+- `transfer --id` may say "may yet settle" for ever of a payment with no key that `recover` lost. Retries of batches during an outage take about 1.3 MB each, so 512 callers come near the unit's limit on memory.
+- A segment that was deleted in all seats raised no alarm in 45 s; `status` only said that history was incomplete.
 - A hostile warden that names strangers as its hosts raises `forbidden_address` at honest seats, which looks like a break-in there (seen on real processes).
 - Hosts that are added while a warden doubts its marks enlarge the majority that it needs, and are given none. An incumbent that is catching up, or whose agent is paused, can still have its mark given up.
 - A vault host whose linker fails raises no alarm, and its shard is rebuilt on the other host alone (seen twice). With syncs of 300 ms, a copy filled more slowly than the journal grew, under `slow_copy` (seen once).

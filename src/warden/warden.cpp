@@ -154,6 +154,28 @@ struct Warden::Parts {
     });
   }
 
+  // An old state lacks incarnations that the marks name. Any of them may fill the seat, so none is made
+  // again, and its disk is kept like one that was offered the seat. Its leases may have begun at any time
+  // since that state.
+  void recall_forgotten_replicas() {
+    std::vector<BayMark> later = marks.all();
+    std::erase_if(later, [&](const BayMark& mark) { return mark.incarnation <= state.last_incarnation; });
+    std::ranges::sort(later, {}, &BayMark::incarnation);
+    for (const BayMark& mark : later) {
+      state.last_incarnation = mark.incarnation;
+      const Place place{mark.host, mark.bay};
+      const auto is_there = [&](const ReplicaDisk& one) { return one.disk.place == place; };
+      if (mark.host >= settings.hosts.size() || std::ranges::any_of(state.replicas, is_there)) continue;
+      Disk disk{.incarnation = mark.incarnation, .place = place, .leased = true};
+      disk.created = disk.first_leased = std::min(state.latest_lease_start, runtime.now());
+      disk.leased_until = runtime.now() + cluster.genesis().max_lease;
+      disk.leases_span = disk.leased_until - disk.first_leased;
+      state.replicas.push_back({.disk = disk, .offered = true});
+      runtime.warn("the marks name incarnation {} on {}, which the state lacks", mark.incarnation,
+                   settings.hosts[mark.host].name);
+    }
+  }
+
   // For when the state is saved.
   void settle_marks() {
     if (marks.is_in_doubt()) {
@@ -179,8 +201,7 @@ struct Warden::Parts {
       marks.end_doubt();
     }
     mark_copies.on_sure();
-    for (const BayMark& mark : marks.all())
-      state.last_incarnation = std::max(state.last_incarnation, mark.incarnation);
+    recall_forgotten_replicas();
     const ReplicaDisk* incumbent = state.replica(state.seated);
     if (incumbent != nullptr && marks.is_given_up(incumbent->disk))
       replicas.begin_rebuild("its marks are lost");

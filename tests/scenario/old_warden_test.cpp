@@ -394,8 +394,10 @@ class ForgottenSuccessor : public OldWardens {
     begin();
     ASSERT_TRUE(settles());
     SeatMachines& seat = machines(1);
-    const Incarnation before = seated(1);
     Bytes old_state = *seat.warden_disk().peek("state");
+    const Bytes old_marks = *seat.warden_disk().peek("marks");
+    if (loses_marks_too) rebuild_fully(1);
+    const Incarnation before = seated(1);
     rebuild(1);
     if (to_its_start) {
       const auto is_saved = [&] {
@@ -412,8 +414,12 @@ class ForgottenSuccessor : public OldWardens {
     stage().run_for(2s);
     const SeatMachines::Room room = *seat.incumbent();
     for (Seat one = 0; one < 4; ++one) machines(one).cut_power();
+    real_disk.copy_from(room.disk().files);
     room.disk().files.wipe();
+    room.disk().spoiled = true;
+    its_room = room;
     for (const auto& host : seat.hosts()) host->lose_record();
+    if (loses_marks_too) seat.warden_disk().put("marks", old_marks);
     seat.warden_disk().put("state", old_state);
     seat.boot();
     for (const Seat one : {0, 2}) machines(one).boot_all_but(*machines(one).incumbent()->host);
@@ -433,17 +439,35 @@ class ForgottenSuccessor : public OldWardens {
     return grant;
   }
 
+  bool loses_marks_too = false;
   Incarnation voter;
+  SeatMachines::Room its_room;
+  MemoryFiles real_disk;
 };
 
 TEST_F(ForgottenSuccessor, IsNotMadeAgain) {
   ASSERT_NO_FATAL_FAILURE(roll_back(false));
   const auto grant = next_grant();
   ASSERT_TRUE(grant);
-  EXPECT_GT(grant->lease.terms.incarnation, voter);
+  EXPECT_FALSE(grant->lease.terms.incarnation == voter && grant->first_start);
+}
+
+TEST_F(ForgottenSuccessor, IsUnfitOnAnOldDiskAndVotesOnceTheRealOneIsBack) {
+  ASSERT_NO_FATAL_FAILURE(roll_back(false));
+  for (const Seat seat : {0, 2}) machines(seat).boot();
+  pay();
+  stage().run_for(10s);
+  EXPECT_FALSE(member().is_answered(never));
+  EXPECT_TRUE(has_alarm(1, "replica_faulty"));
+  its_room.host->cut_power();
+  its_room.disk().files.copy_from(real_disk);
+  its_room.disk().spoiled = false;
+  its_room.host->boot();
+  EXPECT_TRUE(eventually([&] { return member().is_answered(never); })) << world().describe_seats();
 }
 
 TEST_F(ForgottenSuccessor, RaisesAnAlarmWhileTheClusterStandsStill) {
+  loses_marks_too = true;
   ASSERT_NO_FATAL_FAILURE(roll_back(false));
   for (const Seat seat : {0, 2}) machines(seat).boot();
   EXPECT_TRUE(eventually([&] { return has_alarm(1, "replica_faulty") && has_alarm(1, "votes_lost"); }, 25s));

@@ -117,6 +117,7 @@ TEST_F(Containment, AProcessCannotKeepItsPortFromItsSuccessor) {
 
 // The end that shuts down first is remembered for a minute, however it is closed afterwards.
 TEST_F(Containment, AProcessCannotKeepItsPortWithAConnectionThatHasEnded) {
+  if (const auto tried = NetworkGuard::try_out(); !tried) GTEST_SKIP() << tried.error().message;
   without_privileges([&] {
     const Address own = local_address(listen_on(any_loopback_port).value());
     NetworkGuard guard = NetworkGuard::make().value();
@@ -137,6 +138,7 @@ TEST_F(Containment, AProcessCannotKeepItsPortWithAConnectionThatHasEnded) {
 
 // C30: so the kernel keeps nothing that was unsent.
 TEST_F(Containment, WhatAProcessClosesIsReset) {
+  if (const auto tried = NetworkGuard::try_out(); !tried) GTEST_SKIP() << tried.error().message;
   without_privileges([&] {
     const Address own = local_address(listen_on(any_loopback_port).value());
     NetworkGuard guard = NetworkGuard::make().value();

@@ -312,6 +312,20 @@ TEST_F(TightSeatsWithShards, ASeatThatLosesItsLastShardForGoodHoldsUpNoOtherShar
   expect_rebuilds(3, 2);
 }
 
+// Another seat's last shard runs only between the slots.
+TEST_F(TightSeatsWithShards, AGapThatKeepsReopeningHoldsUpNoOtherShard) {
+  run_for(30s, 0);
+  SeatRig& rig = *rigs[0];
+  const auto is_rebuilt = [&] {
+    const Duration phase = rig.scheduler.now().time_since_epoch() % 3s;
+    rig.held_elsewhere_below = phase > 1200ms && phase < 2200ms ? sealed : 24;
+    return rig.warden->status().shard_rebuilds > 0;
+  };
+  ASSERT_TRUE(rig.run_until([&] { return rig.scheduler.now().time_since_epoch() % 3s / 100ms == 13; }, 4s));
+  const KnownBug known("R64");
+  EXPECT_TRUE(rig.run_until(is_rebuilt, 3min));
+}
+
 TEST_F(TightSeatsWithShards, AShardThatCannotBeFetchedAgainDoesNotHoldUpItsSeatsOthers) {
   run_for(30s, 0);
   SeatRig& rig = *rigs[0];
