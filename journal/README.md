@@ -220,6 +220,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
 - [S31: History queries fill the links that carry votes](s31-history-crowds-out-votes.md)
 - [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md) (open)
+- [S40: Hostile doors that flood the lanes can depose an honest leader](s40-flooded-lanes-depose-an-honest-leader.md) (open)
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
 - [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
 - [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)

@@ -7,12 +7,13 @@ The old disks were rightly found unfit. But both wardens made the same incarnati
 
 **Cause.** The next incarnation was counted from the old state, and a first start ignores the mark. The mark was saved, so this was within the promises.
 
-**Fix.** A warden counts incarnations on from the highest in its marks, and keeps each disk that only the marks name as one that was offered the seat. And if a mark in any bay names an incarnation or a later one, that incarnation gets no first start: it must reach its mark, or is unfit.
+**Fix.** A warden counts incarnations on from the highest in its marks, and keeps each disk that only the marks name as one that has filled the seat. And if a mark in any bay names an incarnation or a later one, that incarnation gets no first start: it must reach its mark, or is unfit.
 The model has no successors, so it is unchanged.
 
 At first those disks were not kept. A tester of that fix found the cluster rightly stopped, but with no alarm, and it did not go on when the real disks were put back, since their bays had gone to other incarnations.
-A warden that still has no disk of the seated incarnation now also raises `replica_faulty`, and `votes_lost` if a read goes unanswered. Nobody else has attacked these last two changes.
+A warden that still has no disk of the seated incarnation now also raises `replica_faulty`, and `votes_lost` if a read goes unanswered.
+A third tester saw such a disk wiped with no heir once the roster had moved past it, since it counted only as offered. Nobody has attacked that last change.
 
-**Tests.** `ForgottenSuccessor.*`. Mutants `forgotten-disk-not-recalled`, `forgotten-incumbent-raises-nothing`, `incarnation-made-again` and `first-start-again-after-votes`.
+**Tests.** `ForgottenSuccessor.*`. Mutants `forgotten-disk-never-seated`, `forgotten-disk-not-recalled`, `forgotten-incumbent-raises-nothing`, `incarnation-made-again` and `first-start-again-after-votes`.
 
 **Cost.** None in ordinary use. If the state and most agents' records are old, and that state has already given the bay to a disk, the warden can still wipe what it does not know to have been seated there. That seat has then lost its votes.

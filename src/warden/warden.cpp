@@ -155,7 +155,7 @@ struct Warden::Parts {
   }
 
   // An old state lacks incarnations that the marks name. Any of them may fill the seat, so none is made
-  // again, and its disk is kept like one that was offered the seat. Its leases may have begun at any time
+  // again, and its disk is kept like one that has. Its leases may have begun at any time
   // since that state.
   void recall_forgotten_replicas() {
     std::vector<BayMark> later = marks.all();
@@ -170,7 +170,7 @@ struct Warden::Parts {
       disk.created = disk.first_leased = std::min(state.latest_lease_start, runtime.now());
       disk.leased_until = runtime.now() + cluster.genesis().max_lease;
       disk.leases_span = disk.leased_until - disk.first_leased;
-      state.replicas.push_back({.disk = disk, .offered = true});
+      state.replicas.push_back({.disk = disk, .offered = true, .seated = true});
       runtime.warn("the marks name incarnation {} on {}, which the state lacks", mark.incarnation,
                    settings.hosts[mark.host].name);
     }

@@ -466,6 +466,16 @@ TEST_F(ForgottenSuccessor, IsUnfitOnAnOldDiskAndVotesOnceTheRealOneIsBack) {
   EXPECT_TRUE(eventually([&] { return member().is_answered(never); })) << world().describe_seats();
 }
 
+// The roster may have moved past it, and a disk that never filled the seat is then wiped with no heir.
+TEST_F(ForgottenSuccessor, IsKeptLikeOneThatHasFilledTheSeat) {
+  ASSERT_NO_FATAL_FAILURE(roll_back(false));
+  ASSERT_TRUE(next_grant());
+  const WardenState state = load_state(machines(1).settings(), machines(1).warden_disk()).value();
+  ASSERT_LT(state.seated, voter);
+  ASSERT_NE(state.replica(voter), nullptr);
+  EXPECT_TRUE(state.replica(voter)->seated);
+}
+
 TEST_F(ForgottenSuccessor, RaisesAnAlarmWhileTheClusterStandsStill) {
   loses_marks_too = true;
   ASSERT_NO_FATAL_FAILURE(roll_back(false));
