@@ -348,6 +348,7 @@ u32 ReplicaKeeper::claimed_unfit_seats() const {
 // The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
 // It was seated in this warden's own term, so the state is an old one. No process is left to say "unfit".
 bool ReplicaKeeper::has_forgotten_incumbent() const {
+  if (state_.seated == Incarnation{}) return false;  // it has no state yet
   return state_.replica(state_.seated) == nullptr && term_of(state_.seated) == state_.term;
 }
 

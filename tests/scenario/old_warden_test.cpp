@@ -386,6 +386,16 @@ TEST_F(OldWardens, OneThatTakesAStateFromBeforeTheOfferLetsNoOldDiskVote) {
   EXPECT_TRUE(eventually([&] { return seated(1) > successor.disk.incarnation && machines(1).is_voting(); }));
 }
 
+TEST_F(OldWardens, OneThatHasNoStateYetBlamesNoReplica) {
+  begin();
+  ASSERT_TRUE(settles());
+  machines(1).cut_power();
+  machines(1).warden_disk().wipe();
+  machines(1).boot_warden();
+  stage().run_for(2s);
+  EXPECT_FALSE(has_alarm(1, "replica_faulty"));
+}
+
 // Seat 1's successor has voted. Then its hosts and its warden's state go back to before its first lease, and
 // only the marks remember it. No other seat is up to say so.
 class ForgottenSuccessor : public OldWardens {
