@@ -13,4 +13,4 @@ At first the sandbox allowed `SO_LINGER` instead. A tester of that fix showed th
 **Tests.** `Connections.MuchThatIsUnsentGoesWithTheConnection`, `Containment.WhatAProcessClosesIsReset` and `SandboxTest.RefusesCallsThatAreNotListed`. Mutants `connection-closes-with-much-unsent`, `sandbox-closes-gracefully` and `sandbox-allows-lingering`.
 A reset leaves no connection behind, so `host-process-clears-reuseaddr` is now killed by a new test, in which the connection is shut down first.
 
-**Cost.** A last message that is long, or whose packet is lost, may not arrive when a link is closed or a process ends. A sandbox that runs without the agent's guard of its network does not have this fix.
+**Cost.** A client must take a reset for a hang-up, which the independent client in `wire_client.mjs` did not at first. A last message that is long, or whose packet is lost, may not arrive when a link is closed or a process ends. A sandbox that runs without the agent's guard of its network does not have this fix.

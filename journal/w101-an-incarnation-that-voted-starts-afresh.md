@@ -12,7 +12,8 @@ The model has no successors, so it is unchanged.
 
 At first those disks were not kept. A tester of that fix found the cluster rightly stopped, but with no alarm, and it did not go on when the real disks were put back, since their bays had gone to other incarnations.
 A warden that still has no disk of the seated incarnation now also raises `replica_faulty`, and `votes_lost` if a read goes unanswered.
-A third tester saw such a disk wiped with no heir once the roster had moved past it, since it counted only as offered. In that case it is now wiped only to make room, once the vault holds its segments, as with a true state. The new alarm was also raised for a moment by a warden that had no state yet, and no longer is. Nobody has attacked those last two changes.
+A third tester saw such a disk wiped with no heir once the roster had moved past it, since it counted only as offered. In that case it is now wiped only to make room, once the vault holds its segments, as with a true state. The new alarm was also raised for a moment by a warden that had no state yet, and no longer is. From the same tester's reading, a bay that is out of range or holds a stray disk is not recalled, a recalled mark that was not regained is given up, and a seat that is left empty on purpose raises no alarm.
+Those three have no tests, and nobody has attacked any of these last changes.
 
 **Tests.** `ForgottenSuccessor.*` and `OldWardens.OneThatHasNoStateYetBlamesNoReplica`. Mutants `stateless-warden-blames-a-replica`, `forgotten-disk-never-seated`, `forgotten-disk-not-recalled`, `forgotten-incumbent-raises-nothing`, `incarnation-made-again` and `first-start-again-after-votes`.
 

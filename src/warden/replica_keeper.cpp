@@ -348,7 +348,8 @@ u32 ReplicaKeeper::claimed_unfit_seats() const {
 // The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
 // It was seated in this warden's own term, so the state is an old one. No process is left to say "unfit".
 bool ReplicaKeeper::has_forgotten_incumbent() const {
-  if (state_.seated == Incarnation{}) return false;  // it has no state yet
+  // It has no state yet, or has left the seat empty on purpose.
+  if (state_.seated == Incarnation{} || state_.seated == state_.vacancy) return false;
   return state_.replica(state_.seated) == nullptr && term_of(state_.seated) == state_.term;
 }
 

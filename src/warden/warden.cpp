@@ -157,7 +157,7 @@ struct Warden::Parts {
   // An old state lacks incarnations that the marks name. Any of them may fill the seat, so none is made
   // again, and its disk is kept like one that has. Its leases may have begun at any time
   // since that state.
-  void recall_forgotten_replicas() {
+  void recall_forgotten_replicas(bool were_in_doubt) {
     std::vector<BayMark> later = marks.all();
     std::erase_if(later, [&](const BayMark& mark) { return mark.incarnation <= state.last_incarnation; });
     std::ranges::sort(later, {}, &BayMark::incarnation);
@@ -165,11 +165,15 @@ struct Warden::Parts {
       state.last_incarnation = mark.incarnation;
       const Place place{mark.host, mark.bay};
       const auto is_there = [&](const ReplicaDisk& one) { return one.disk.place == place; };
-      if (mark.host >= settings.hosts.size() || std::ranges::any_of(state.replicas, is_there)) continue;
+      if (mark.host >= settings.hosts.size() || mark.bay >= settings.hosts[mark.host].bays) continue;
+      if (std::ranges::any_of(state.replicas, is_there) ||
+          std::ranges::count(state.strays, place, &Disk::place) > 0)
+        continue;
       Disk disk{.incarnation = mark.incarnation, .place = place, .leased = true};
       disk.created = disk.first_leased = std::min(state.latest_lease_start, runtime.now());
       disk.leased_until = runtime.now() + cluster.genesis().max_lease;
       disk.leases_span = disk.leased_until - disk.first_leased;
+      if (were_in_doubt && !has_regained_mark(disk)) marks.give_up(disk);
       state.replicas.push_back({.disk = disk, .offered = true, .seated = true});
       runtime.warn("the marks name incarnation {} on {}, which the state lacks", mark.incarnation,
                    settings.hosts[mark.host].name);
@@ -178,7 +182,8 @@ struct Warden::Parts {
 
   // For when the state is saved.
   void settle_marks() {
-    if (marks.is_in_doubt()) {
+    const bool were_in_doubt = marks.is_in_doubt();
+    if (were_in_doubt) {
       const bool is_patient = runtime.now() < sure_of_marks_at + marks_patience;
       std::vector<const Disk*> unknown;
       for (const ReplicaDisk& replica : state.replicas) {
@@ -201,7 +206,7 @@ struct Warden::Parts {
       marks.end_doubt();
     }
     mark_copies.on_sure();
-    recall_forgotten_replicas();
+    recall_forgotten_replicas(were_in_doubt);
     const ReplicaDisk* incumbent = state.replica(state.seated);
     if (incumbent != nullptr && marks.is_given_up(incumbent->disk))
       replicas.begin_rebuild("its marks are lost");

@@ -74,7 +74,9 @@ async function receive(kind) {
 const binding = socket.exportKeyingMaterial(32, "EXPORTER-keelhold-binding");
 const callee = join([0], socket.remoteAddress.split(".").map(Number).reverse(), u32(socket.remotePort).subarray(0, 2));
 send(publicKey, sign(null, join("keelhold/dialler", binding, callee), key), u32(0));
-assert.equal((await incoming.next()).value?.length, 32 + 64 + 4, "the other end proved no key");
+// A process in a sandbox hangs up with a reset.
+const proof = await incoming.next().catch((error) => (assert.equal(error.code, "ECONNRESET"), {}));
+assert.equal(proof.value?.length, 32 + 64 + 4, "the other end proved no key");
 
 // With IN_SESSION set it pays under the session that is open, as the process that holds it would.
 async function readOpenSession() {

@@ -459,7 +459,7 @@ TEST_F(ForgottenSuccessor, IsNotMadeAgain) {
   ASSERT_NO_FATAL_FAILURE(roll_back(false));
   const auto grant = next_grant();
   ASSERT_TRUE(grant);
-  EXPECT_FALSE(grant->lease.terms.incarnation == voter && grant->first_start);
+  EXPECT_FALSE(grant->lease.terms.incarnation == voter && (grant->first_start || grant->mark == VoteMark{}));
 }
 
 TEST_F(ForgottenSuccessor, IsUnfitOnAnOldDiskAndVotesOnceTheRealOneIsBack) {
