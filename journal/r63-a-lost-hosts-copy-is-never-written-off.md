@@ -13,3 +13,5 @@ It was whole 2 s after the faults were mended. Payments went on, and `host_silen
 That was not kept, because it changes which copy a wipe may rest on, and it has not been reviewed, modelled or run on real processes.
 
 **Tests.** `TightVaultHosts.ACopyOnALostHostIsWrittenOffWhileTheNextWaitsForRoom` is expected to fail.
+
+**Cost.** None, since nothing was changed.

@@ -1,7 +1,8 @@
 # Reviewing until nothing is found
 
 Each area of the system is reviewed by somebody who did not write it, with the attacker's powers spelled out, and who must reproduce what they report. An area counts as
-sound only when a fresh review after its last fix finds no wrong answer. So far two of five areas have had such a review.
+sound only when a fresh review after its last fix finds no wrong answer. At the time of the table below, two of five areas had had such a review.
+The latest reviews, at 60778bd, found no wrong answer in agreement. They found one or more in the gateway, `recover` and the wardens, and so did testers of those fixes. So those three do not count as sound.
 
 ## The problem
 At f2905ea, 100,000 seeds passed, and reviews still found a double spend. We fixed what they had found, and taught the simulator each class of fault. Then 100,000 seeds

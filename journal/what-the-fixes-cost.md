@@ -1,7 +1,21 @@
 # What the fixes cost
 
-With nobody hostile, the fixes for the [bugs](README.md#bugs) up to 8a673f2 cost about 1% more processor time, and no median or 99th-percentile latency that three runs can show.
-A surge deposes honest leaders as often as it did before. Fixes after 8a673f2 are not in these figures.
+With nobody hostile, the fixes for the [bugs](README.md#bugs) raised the median p99 at peak from 19.7 to 22.0 ms with four seats, and from 43.0 to 50.2 ms with seven. The ranges of three runs overlap, so part of that may be chance.
+At seven seats a replica takes 25 MB more memory, for a reason that was not traced.
+
+## At the end
+cfc5235 and 14035ac ran in turn, three times each, with the first two commands below. Later commits changed only what a warden does with an old state. These are medians, with the worst of three in parentheses.
+Every run answered all 1,200,000 requests, and passed the audit and the checker.
+
+| Case | Commit | p50, ms | p99, ms | Max, ms | Leaders deposed | A replica's memory, MB |
+|---|---|---|---|---|---|---|
+| Four seats | cfc5235 | 10.6 (10.6) | 19.7 (20.2) | 58 (67) | 0 (0) | 257 (266) |
+| | 14035ac | 11.5 (11.6) | 22.0 (22.8) | 59 (61) | 0 (0) | 253 (259) |
+| Seven seats | cfc5235 | 21.0 (22.8) | 43.0 (53.2) | 145 (225) | 0 (1) | 265 (270) |
+| | 14035ac | 22.3 (23.3) | 50.2 (51.2) | 143 (157) | 0 (0) | 290 (296) |
+
+The same comparison with 60778bd, on a noisier machine, gave 26.6 and 28.2 ms with four seats, and 64.5 and 44.5 with seven. The surge was not measured again.
+The next four sections are of the earlier commit 8a673f2, whose fixes cost about 1% more processor time.
 
 ## How it was measured
 cfc5235 (before) and 8a673f2 (after) ran in turn, three times each, on 32 cores with nothing else running. Each cluster had 2 million accounts and 6,000 gateways.
@@ -40,7 +54,7 @@ The surge deposed an honest leader 6 to 9 times in a run, against 7 or 8 before.
 The count is `view_changes`, the most that any one replica reported. It does not say which rule deposed the leader.
 
 ## Later fixes
-Their effect on latency at peak has not been measured. Each bug's own file says what it cost; these are the largest.
+Each bug's own file says what it cost; these are the largest.
 
 | Fix | Cost |
 |---|---|
@@ -55,6 +69,10 @@ Their effect on latency at peak has not been measured. Each bug's own file says 
 | [R60](r60-slow-replicas-restart-out-of-step.md) | Slow replicas whose rebuilds are overdue all restart together. An outage can last one more reading of disks that were already slow before it ([R65](r65-a-lease-cut-short-wastes-a-reading.md)) |
 | [R61](r61-a-second-copy-fills-the-sound-host.md) | A shard that fits on no host twice is not rebuilt until room is made |
 | [R62](r62-tight-seats-stop-their-copies-in-step.md) | On a seat's last host, an old copy of a shard makes room up to 20 s later with four seats, and 30 s more after a try that failed. It also waits up to a lease for a gap in other seats' vaults, and up to a lease for its own seat's last turn |
+| [W92](w92-an-interrupted-transfer-is-paid-twice.md) | `transfer` refuses once if an equal payment of an earlier run was left unknown |
+| [W93](w93-the-end-of-a-batch-passes-its-void-start.md) | If another program spends a waiting payment's id, all that wait are held |
+| [W95](w95-named-disks-replace-the-directorys-own.md) | A recovery from named disks is refused until a backup's used hosts are moved away |
+| [C30](c30-closed-connections-fill-tcp-memory.md) | Every connection to a replica, door or vault ends with a reset, so a last message can be lost |
 | [W63](w63-the-end-of-a-forgotten-batch-goes-first.md) | `outbox release` reads every key, and refuses a batch's end while its start is held |
 | [R16](r16-a-start-outlasts-its-lease.md) | A slow start can widen the window of vulnerability by up to 16 minutes |
 | [R35](r35-a-hung-disk-stops-a-shard.md) | A write or sync that takes over 15 s ends its process |
