@@ -171,6 +171,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [W97: No guide says how to repeat an order of unknown outcome after a recovery](w97-an-order-of-unknown-outcome-after-a-recovery.md)
 - [W100: A successor's old disk is resumed without its mark](w100-an-old-successor-is-resumed-without-its-mark.md)
 - [W101: An incarnation that has voted is made again, and a confirmed transfer is lost](w101-an-incarnation-that-voted-starts-afresh.md)
+- [W102: A clock at 1970 raises `connection_flood`](w102-a-clock-at-1970-names-a-flooder.md) (open)
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
 - [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
 - [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
@@ -271,6 +272,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [R80: Junk on every vault host of a seat is never wiped](r80-junk-on-every-vault-host-stays.md)
 - [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md) (open)
 - [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
+- [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md) (open)
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
 - [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
 - [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
@@ -300,6 +302,7 @@ R a rebuild that stops, G a request that is never answered, and T a fault in a t
 - [G33: A look-up that was signed with a refused payment is never answered](g33-a-look-up-waits-with-a-refused-payment.md)
 - [G35: After a kill, a settled payment is `unknown` while the vaults are full](g35-a-settled-payment-is-unknown-after-a-kill.md)
 - [G36: With one seat's doors left, a look-up waits with a refused payment](g36-one-honest-door-cannot-free-a-look-up.md)
+- [G37: A statement waits behind a gateway's retried batches](g37-a-statement-waits-behind-retried-batches.md) (open)
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md) (open)
 - [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)

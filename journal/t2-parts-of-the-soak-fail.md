@@ -6,7 +6,7 @@
 
 **Cause.** The first is unknown. The second takes the pid from `status` without waiting for the seat to have a process.
 
-**Open.** The script now waits for each process, which has not been run in the soak. Nothing has been tried for the flooder.
+**Open.** The script now waits for each process, which has not been run in the soak. The six floods have since passed with little else running, and nothing changed for them. [The last runs](#the-last-runs) say what still fails, and what has not been run.
 
 `make mutants` also failed on `leader-grace-fresh-in-relay`, because its scenario had come to depose both leaders at the same instant with and without that bug. The check now has
 a test of its own, `LeaderMonitors.*`.
@@ -14,7 +14,7 @@ a test of its own, `LeaderMonitors.*`.
 In `test_rebuilds_go_on_with_f_seats_silent[7-3]` the wait for rebuilds once timed out on a busy machine, although the logs show every seat rebuilt on schedule. The cause was not found.
 The harness now says what it was waiting for.
 
-## A later run
+## An earlier run
 Of the tests of real processes that need no peak, 110 were started on one overloaded machine (a load of 100 to 550 on 32 cores). By mistake their programs, of 2caefa8, were built with at least one mutant planted, so **that run must be repeated.**
 105 passed, `test_rebuilds_go_on_with_f_seats_silent[7-3]` among them. Three that kill `recover` at each of some hundreds of writes were stopped unfinished. These two failed, and their causes were not looked for:
 
@@ -24,3 +24,26 @@ Of the tests of real processes that need no peak, 110 were started on one overlo
 With the same programs, the run of 42 minutes on the default schedule passed: 81,007 requests were all answered, and nothing was older than 1,002 s. `spec/check --deep` passed at 2caefa8.
 Seeds 1 to 15,000 were run, at four commits. Two showed [R60](r60-slow-replicas-restart-out-of-step.md), one [R8](r8-an-old-warden-never-catches-up.md), and one a check that took an empty bay for a disk. All four now pass.
 The floods of connections, the storms at peak, `test_faults.py` and `test_systemd.py` were not part of this run.
+
+## The last runs
+The soak has not been run whole on the final code, ea727b7. These parts ran from clean builds, on a machine with a load average of 100 to 900 unless it says otherwise.
+
+| Part | Commit | Result |
+|---|---|---|
+| The six floods of connections, with little else running | 60778bd | Passed. That was before W90 and C30, which change how connections end |
+| 85 tests of real processes that need no peak | ec36b9a | Passed |
+| The 42 minutes on the default schedule | 0381a7a | Passed: 81,043 requests were all answered, and nothing was older than 963 s |
+| `test_faults.py`, 20 light cases | 0381a7a | 18 passed. `many_shards` and `power_cuts` failed |
+| `test_faults.py` at peak | 60778bd | `peak` passed, and `peak_hostile` failed. The other three did not run |
+| The storms at peak with f hostile seats, at four and seven seats, on a quiet machine | ea727b7 | Passed: 4.5 million rows each, all answered. The longest waits, with outages of more than f seats, were 19 and 18 s. The two without an attacker did not run |
+| Seeds 15,001 to 27,000 | 60778bd to ea727b7 | Three fail, with [S40](s40-flooded-lanes-depose-an-honest-leader.md). Seed 16116 showed a hole in R65's fix, which was mended. Only the last 3,000, and 1 to 300, ran on the final code |
+| The searches of seeds for the mutants of S1, S2, R2, R3 and R5 | 905d507 | Each was found, by seed 326 at the latest. Those for S4 stopped at seed 882, which failed by itself with R85, and were not run again |
+| The mutants that are new or changed since 60778bd | Various | Nearly all were planted, by hand or by `tests/mutants/run`, and each of those was killed. All mutants last ran at 2caefa8 |
+| `make demo` in a clean Debian 12 root | 0381a7a | Passed. `make test` was not run there |
+
+None of the three failures was run again.
+- `peak_hostile` had a wait of 21 s while at most f seats were hit, at a load of over 200. All 9 million rows were answered, and both judges passed. Starvation is the likely cause, but that was not shown.
+- `many_shards` had a wait of 11.5 s, at a load of up to 900. Its judge also took the history that `up --history` makes for members' payments, and has been corrected.
+- `power_cuts` verified a receipt in the moment that a warden was replaced. The receipt was refused, as the auditor's guide says, and the driver counts that as a failure.
+
+Not run since the earlier run: seeds above 27,000, `keelhold-sim --day`, `spec/check --deep`, the soak suites of GoogleTest, the drills, the test with over a hundred shards, the long cases of `test_recover_is_killed.py`, and `make lint`.

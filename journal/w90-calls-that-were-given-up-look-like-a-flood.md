@@ -1,6 +1,6 @@
 # W90: Calls that were given up look like a flood
 
-**How it showed.** With 221 shards a seat on a starved machine, `connection_flood` named an honest vault host for over a minute. The runbook has the operators treat that as a break-in. In the same run, three seats went on refusing transfers for 45 s after their vaults had started.
+**How it showed.** With 221 shards a seat on a starved machine, `connection_flood` named an honest vault host for over a minute. The runbook has the operators treat that as a break-in. In the same run, three seats went on refusing transfers for 45 s after their vaults had started, which may have been [R86](r86-shards-outgrow-a-replicas-links.md).
 
 **Found by** the independent check, on real processes.
 

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "fakes/known_bug.hpp"
 #include "io/clock.hpp"
 #include "io/floods.hpp"
 #include "io/handshake.hpp"
@@ -98,6 +99,11 @@ TEST(Floods, AreNamedFromTwoHundredDisplacedConnectionsInASecond) {
   note_displaced_connection(honest_ip, now);
   EXPECT_EQ(flood_source(now), hostile_ip);
   EXPECT_EQ(flood_source(now + 10s), std::nullopt);
+}
+
+TEST(Floods, AreNotSeenByAClockThatIsSetBackTo1970) {
+  const KnownBug known("W102");
+  EXPECT_EQ(flood_source(Time{} + 1s), std::nullopt);
 }
 
 TEST_P(FloodedListeners, AreNotFooledByANewAddressForEachConnection) {

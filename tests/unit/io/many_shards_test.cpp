@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fakes/known_bug.hpp"
 #include "fakes/test_cluster.hpp"
 #include "io/mesh_directory.hpp"
 
@@ -56,6 +57,14 @@ TEST_F(ManyShards, NinetyAreAllLinked) {
 
 TEST_F(ManyShards, SoAreAThousandThatAreAllBeingRebuilt) {
   EXPECT_EQ(linked(1000, 2), 2000U);
+}
+
+// A fix must tell the directory that the journal has grown.
+TEST_F(ManyShards, SoAreThoseThatAreMadeAfterTheReplicasGrant) {
+  MeshDirectory directory(keys.cluster(), keys.identity(0).lease, 2);
+  for (u32 shard = 0; shard < 150; ++shard) offer(directory, copy_of(shard));
+  const KnownBug known("R86");
+  EXPECT_EQ(directory.peers().size(), 150U);
 }
 
 TEST_F(ManyShards, AFaultyWardenGetsNoMoreLinksThanTheJournalWarrants) {
