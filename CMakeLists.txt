@@ -14,8 +14,9 @@ include(cmake/Layer.cmake)
 
 # In order of dependence: a folder uses only those before it.
 set(folders
-    src/base src/protocol src/ledger src/ordering src/recovery src/io src/client src/http src/api
-    src/audit src/admin src/vault src/salvage src/door src/door/shell src/replica src/replica/shell
+    src/base src/protocol src/ledger src/consensus src/execution src/storage src/sync src/history
+    src/os src/net src/client src/http src/gateway
+    src/audit src/admin src/vault src/disaster src/door src/door/shell src/replica src/replica/shell
     src/warden src/host src/cluster src/console
     attack bench src/cli deploy tests)
 foreach(folder IN LISTS folders)

@@ -1,6 +1,6 @@
 #include "attack/own_lane.hpp"
 
-#include "ordering/cut.hpp"
+#include "consensus/cut.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold::attack {

@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold::bench {
 

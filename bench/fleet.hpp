@@ -3,7 +3,7 @@
 #include "bench/impatience.hpp"
 #include "client/core/gateway.hpp"
 #include "client/door_sockets.hpp"
-#include "io/logic_loop.hpp"
+#include "os/logic_loop.hpp"
 
 namespace keelhold::bench {
 

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "bench/board.hpp"
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold::bench {
 

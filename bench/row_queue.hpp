@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "bench/rows.hpp"
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold::bench {
 

@@ -5,7 +5,7 @@
 #include "bench/crew.hpp"
 #include "bench/monitor.hpp"
 #include "bench/write_all.hpp"
-#include "io/clock.hpp"
+#include "os/clock.hpp"
 
 namespace keelhold::bench {
 namespace {

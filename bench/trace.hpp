@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bench/rows.hpp"
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold::bench {
 

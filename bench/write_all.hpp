@@ -5,7 +5,7 @@
 #include <cerrno>
 
 #include "base/bytes.hpp"
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold::bench {
 

@@ -2,7 +2,7 @@
 include(CMakePackageConfigHelpers)
 block()
   set(component COMPONENT client EXCLUDE_FROM_ALL)
-  set(layers base protocol io client_core client)
+  set(layers base protocol os net client_core client)
   foreach(layer ${layers})
     set_target_properties(keelhold_${layer} PROPERTIES EXPORT_NAME ${layer})
   endforeach()
@@ -12,7 +12,7 @@ block()
   install(TARGETS ${layers} static_fmt EXPORT client
     ARCHIVE DESTINATION lib/keelhold ${component}
     INCLUDES DESTINATION include/keelhold)
-  install(DIRECTORY src/base src/protocol src/io src/client DESTINATION include/keelhold ${component}
+  install(DIRECTORY src/base src/protocol src/os src/net src/client DESTINATION include/keelhold ${component}
     FILES_MATCHING PATTERN *.hpp)
   install(EXPORT client NAMESPACE Keelhold:: FILE KeelholdTargets.cmake DESTINATION lib/cmake/Keelhold ${component})
   write_basic_package_version_file(KeelholdConfigVersion.cmake COMPATIBILITY SameMinorVersion)

@@ -19,15 +19,16 @@ foreach(folder ${folders})
   add_test(NAME unit_${layer} COMMAND unit_${layer} ${without_soak})
 endforeach()
 
+target_link_libraries(unit_replica PRIVATE keelhold_vault)
 # The audit shares no code with the ledger, but its tests need a ledger to audit.
 target_link_libraries(unit_audit PRIVATE keelhold_ledger)
 # The gateway's tests put fake doors in front of a real ledger.
-target_link_libraries(unit_client PRIVATE keelhold_ledger keelhold_salvage keelhold_api)
+target_link_libraries(unit_client PRIVATE keelhold_ledger keelhold_disaster keelhold_gateway)
 target_compile_definitions(unit_client PRIVATE RECEIPT_VECTORS="${CMAKE_SOURCE_DIR}/clients/receipt-vectors.json")
 
 # The warden is tested with real agents, and the sandbox with a program that tries to get out of it.
 target_link_libraries(unit_warden PRIVATE keelhold_admin keelhold_host keelhold_warden_shell)
-add_executable(intruder unit/host/intruder/main.cpp ${CMAKE_SOURCE_DIR}/src/io/seal.cpp)
+add_executable(intruder unit/host/intruder/main.cpp ${CMAKE_SOURCE_DIR}/src/os/seal.cpp)
 target_include_directories(intruder PRIVATE ${CMAKE_SOURCE_DIR}/src)
 set_target_properties(intruder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_compile_definitions(unit_host PRIVATE INTRUDER_PROGRAM="$<TARGET_FILE:intruder>")
@@ -46,7 +47,7 @@ set_target_properties(set_back PROPERTIES LINK_OPTIONS "")  # without -pie
 
 # For tests/cluster/test_connection_floods.py.
 add_executable(keelhold-flood cluster/harness/flood.cpp)
-target_link_libraries(keelhold-flood PRIVATE keelhold_io)
+target_link_libraries(keelhold-flood PRIVATE keelhold_net)
 add_executable(keelhold-delay cluster/harness/delay.cpp)
 
 add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)

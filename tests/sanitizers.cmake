@@ -29,6 +29,6 @@ if(KEELHOLD_SANITIZER STREQUAL "address")
   set_tests_properties(address:simulator address:fuzzers PROPERTIES PROCESSORS 8)
 elseif(KEELHOLD_SANITIZER STREQUAL "thread")
   # tests/cluster/test_data_races.py runs the image.
-  add_custom_target(sanitized DEPENDS unit_io keelhold-replica keelhold-vault keelhold-door)
-  sanitized_test(unit_io unit_io ${without_soak})
+  add_custom_target(sanitized DEPENDS unit_net keelhold-replica keelhold-vault keelhold-door)
+  sanitized_test(unit_net unit_net ${without_soak})
 endif()

@@ -4,8 +4,8 @@
 
 #include "attack/drill/socket_wires.hpp"
 #include "attack/mischief.hpp"
-#include "io/door_connection.hpp"
-#include "io/logic_loop.hpp"
+#include "net/door_connection.hpp"
+#include "os/logic_loop.hpp"
 
 namespace keelhold::attack {
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "attack/kinds.hpp"
-#include "io/link.hpp"
+#include "net/link.hpp"
 
 namespace keelhold::attack {
 

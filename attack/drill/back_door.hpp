@@ -3,8 +3,8 @@
 #include "attack/drill/socket_wires.hpp"
 #include "attack/drill/system_calls.hpp"
 #include "attack/interposer.hpp"
-#include "io/leased_process.hpp"
-#include "io/link.hpp"
+#include "net/leased_process.hpp"
+#include "net/link.hpp"
 
 namespace keelhold::attack {
 

@@ -1,7 +1,7 @@
 #include "attack/drill/socket_wires.hpp"
 
-#include "io/random.hpp"
-#include "io/sockets.hpp"
+#include "net/sockets.hpp"
+#include "os/random.hpp"
 
 namespace keelhold::attack {
 namespace {

@@ -3,8 +3,8 @@
 #include <list>
 
 #include "attack/wires.hpp"
-#include "io/connection.hpp"
-#include "io/handshaker.hpp"
+#include "net/connection.hpp"
+#include "net/handshaker.hpp"
 
 namespace keelhold::attack {
 

@@ -11,8 +11,8 @@
 #include <csignal>
 #include <set>
 
-#include "io/sockets.hpp"
-#include "io/threads.hpp"
+#include "net/sockets.hpp"
+#include "os/threads.hpp"
 
 namespace keelhold::attack {
 namespace {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "attack/native_code.hpp"
-#include "io/leased_process.hpp"
+#include "net/leased_process.hpp"
 
 namespace keelhold::attack {
 

@@ -6,7 +6,7 @@
 
 #include "attack/forgery.hpp"
 #include "attack/kinds.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold::attack {

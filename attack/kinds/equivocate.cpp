@@ -3,7 +3,7 @@
 // block each peer prepared, so that a quorum one short would decide two.
 
 #include "attack/kinds.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/view_change.hpp"
 
 namespace keelhold::attack {
 namespace {

@@ -4,10 +4,10 @@
 
 #include "attack/forgery.hpp"
 #include "attack/kinds.hpp"
+#include "execution/state_machine.hpp"
 #include "protocol/verifier.hpp"
-#include "recovery/checkpoint_file.hpp"
-#include "recovery/numbered_files.hpp"
-#include "recovery/state_machine.hpp"
+#include "storage/checkpoint_file.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::attack {
 namespace {

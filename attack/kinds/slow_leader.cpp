@@ -7,7 +7,7 @@
 
 #include "attack/ambition.hpp"
 #include "attack/kinds.hpp"
-#include "ordering/leader_monitor.hpp"
+#include "consensus/leader_monitor.hpp"
 
 namespace keelhold::attack {
 namespace {

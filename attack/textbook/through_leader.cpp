@@ -6,7 +6,7 @@
 
 #include "attack/textbook/designs.hpp"
 #include "attack/textbook/fixed_timeout.hpp"
-#include "ordering/cut.hpp"
+#include "consensus/cut.hpp"
 
 namespace keelhold::attack {
 namespace {

@@ -7,7 +7,7 @@
 #include "client/core/gateway.hpp"
 #include "client/sqlite_outbox.hpp"
 #include "client/text_forms.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 
 using namespace keelhold;
 

@@ -28,6 +28,9 @@ using View = Counter<struct ViewTag>;
 using Height = Counter<struct HeightTag>;
 using Incarnation = Counter<struct IncarnationTag>;
 
+// Every seat starts with this incarnation, in epoch 0, at height 0.
+inline constexpr Incarnation first_incarnation{1};
+
 // These index tables, so they stay plain.
 using Seat = u16;
 using GatewayId = u32;

@@ -9,9 +9,9 @@
 #include "cluster/lists_in_force.hpp"
 #include "cluster/plain_words.hpp"
 #include "cluster/supervisor.hpp"
-#include "io/clock.hpp"
-#include "io/cluster_files.hpp"
-#include "io/random.hpp"
+#include "os/clock.hpp"
+#include "os/cluster_files.hpp"
+#include "os/random.hpp"
 #include "protocol/limits.hpp"
 #include "warden/shell/office.hpp"
 

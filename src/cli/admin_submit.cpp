@@ -5,8 +5,8 @@
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/lists_in_force.hpp"
-#include "io/cluster_files.hpp"
-#include "io/random.hpp"
+#include "os/cluster_files.hpp"
+#include "os/random.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold::cli {

@@ -7,7 +7,7 @@
 #include "cluster/plan.hpp"
 #include "cluster/signals.hpp"
 #include "cluster/survey.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold::cli {
 namespace {

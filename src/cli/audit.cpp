@@ -8,8 +8,8 @@
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
-#include "io/cluster_files.hpp"
 #include "ledger/preload.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold::cli {
 namespace {

@@ -3,7 +3,7 @@
 #include "bench/workload.hpp"
 #include "cli/options.hpp"
 #include "client/local_gateways.hpp"
-#include "io/random.hpp"
+#include "os/random.hpp"
 
 namespace keelhold::cli {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/options.hpp"
 #include "cluster/signals.hpp"
 #include "console/web_console.hpp"
-#include "io/clock.hpp"
-#include "io/cluster_files.hpp"
+#include "os/clock.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold::cli {
 namespace {

@@ -4,8 +4,8 @@
 #include "cluster/deploy.hpp"
 #include "cluster/local.hpp"
 #include "console/web_console.hpp"
-#include "io/clock.hpp"
-#include "io/units.hpp"
+#include "os/clock.hpp"
+#include "os/units.hpp"
 
 namespace keelhold::cli {
 namespace {

@@ -1,11 +1,11 @@
-#include "api/responses.hpp"
-#include "api/service.hpp"
 #include "cli/gateway_options.hpp"
 #include "cluster/signals.hpp"
+#include "gateway/responses.hpp"
+#include "gateway/service.hpp"
 #include "http/server.hpp"
-#include "io/clock.hpp"
-#include "io/cluster_files.hpp"
-#include "io/floods.hpp"
+#include "net/floods.hpp"
+#include "os/clock.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold::cli {
 namespace {

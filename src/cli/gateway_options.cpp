@@ -1,6 +1,6 @@
 #include "cli/gateway_options.hpp"
 
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold::cli {
 

@@ -2,7 +2,7 @@
 #include <cstdio>
 
 #include "cli/command.hpp"
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold::cli {
 

@@ -1,6 +1,6 @@
-#include "api/responses.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
+#include "gateway/responses.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold::cli {

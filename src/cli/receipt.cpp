@@ -3,8 +3,8 @@
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
-#include "io/clock.hpp"
-#include "io/cluster_files.hpp"
+#include "os/clock.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include "cli/command.hpp"
 #include "cluster/local.hpp"
 #include "cluster/plain_words.hpp"
-#include "salvage/findings.hpp"
+#include "disaster/findings.hpp"
 
 namespace keelhold::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/options.hpp"
 #include "cluster/survey.hpp"
 #include "host/images.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold::cli {
 namespace {

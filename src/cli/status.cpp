@@ -4,9 +4,9 @@
 #include "cluster/plan.hpp"
 #include "cluster/survey.hpp"
 #include "host/disks.hpp"
-#include "io/clock.hpp"
-#include "io/process_lock.hpp"
-#include "io/units.hpp"
+#include "os/clock.hpp"
+#include "os/process_lock.hpp"
+#include "os/units.hpp"
 #include "protocol/evidence.hpp"
 
 namespace keelhold::cli {

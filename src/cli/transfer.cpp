@@ -1,6 +1,6 @@
-#include "api/keyed_transfers.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
+#include "gateway/keyed_transfers.hpp"
 
 namespace keelhold::cli {
 namespace {

@@ -3,8 +3,8 @@
 #include "cluster/local.hpp"
 #include "cluster/survey.hpp"
 #include "host/sandbox.hpp"
-#include "io/threads.hpp"
-#include "io/units.hpp"
+#include "os/threads.hpp"
+#include "os/units.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold::cli {

@@ -1,8 +1,8 @@
 #include "admin/operator_desk.hpp"
 #include "cli/command.hpp"
 #include "client/socket_shell.hpp"
-#include "io/cluster_files.hpp"
-#include "io/random.hpp"
+#include "os/cluster_files.hpp"
+#include "os/random.hpp"
 #include "warden/shell/office.hpp"
 #include "warden/shell/run.hpp"
 

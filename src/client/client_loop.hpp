@@ -2,7 +2,7 @@
 
 #include "client/core/trust.hpp"
 #include "client/door_sockets.hpp"
-#include "io/logic_loop.hpp"
+#include "os/logic_loop.hpp"
 
 namespace keelhold {
 

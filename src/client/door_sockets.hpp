@@ -3,7 +3,7 @@
 #include <map>
 
 #include "client/core/door_links.hpp"
-#include "io/door_connection.hpp"
+#include "net/door_connection.hpp"
 
 namespace keelhold {
 

@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "base/hash.hpp"
-#include "io/cluster_files.hpp"
-#include "io/disk_files.hpp"
+#include "os/cluster_files.hpp"
+#include "os/disk_files.hpp"
 
 namespace keelhold {
 namespace {

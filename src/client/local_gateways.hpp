@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 #include "protocol/genesis.hpp"
 
 namespace keelhold {

@@ -7,8 +7,8 @@
 #include <numeric>
 
 #include "base/hash.hpp"
-#include "io/cluster_files.hpp"
-#include "io/descriptor.hpp"
+#include "os/cluster_files.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold {
 namespace {

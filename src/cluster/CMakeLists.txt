@@ -1,1 +1,1 @@
-keelhold_layer(cluster USES keelhold_host keelhold_warden_shell keelhold_vault keelhold_ledger keelhold_salvage)
+keelhold_layer(cluster USES keelhold_host keelhold_warden_shell keelhold_history keelhold_ledger keelhold_disaster)

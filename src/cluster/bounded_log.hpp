@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "io/event_loop.hpp"
-#include "io/spawn.hpp"
+#include "os/event_loop.hpp"
+#include "os/spawn.hpp"
 
 namespace keelhold {
 

@@ -1,6 +1,6 @@
 #include "cluster/directory.hpp"
 
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold {
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 #include "warden/shell/config.hpp"
 
 namespace keelhold {

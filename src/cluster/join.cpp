@@ -2,7 +2,7 @@
 
 #include "cluster/deploy.hpp"
 #include "cluster/provision.hpp"
-#include "io/disk_files.hpp"
+#include "os/disk_files.hpp"
 #include "warden/shell/office.hpp"
 
 namespace keelhold {

@@ -9,11 +9,11 @@
 
 #include "cluster/deploy.hpp"
 #include "cluster/provision.hpp"
-#include "io/clock.hpp"
-#include "io/cluster_files.hpp"
-#include "io/disk_files.hpp"
-#include "io/process_lock.hpp"
-#include "io/sockets.hpp"
+#include "net/sockets.hpp"
+#include "os/clock.hpp"
+#include "os/cluster_files.hpp"
+#include "os/disk_files.hpp"
+#include "os/process_lock.hpp"
 
 namespace keelhold {
 namespace {

@@ -5,7 +5,7 @@
 #include "cluster/plan.hpp"
 #include "cluster/signals.hpp"
 #include "cluster/survey.hpp"
-#include "io/spawn.hpp"
+#include "os/spawn.hpp"
 
 namespace keelhold {
 

@@ -1,7 +1,7 @@
 #include "cluster/motion.hpp"
 
 #include "base/overloaded.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold {
 namespace {

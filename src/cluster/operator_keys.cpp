@@ -4,9 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "io/cluster_files.hpp"
-#include "io/descriptor.hpp"
-#include "io/random.hpp"
+#include "os/cluster_files.hpp"
+#include "os/descriptor.hpp"
+#include "os/random.hpp"
 
 namespace keelhold {
 

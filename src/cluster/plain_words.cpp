@@ -6,8 +6,8 @@
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
-#include "io/units.hpp"
-#include "salvage/findings.hpp"
+#include "disaster/findings.hpp"
+#include "os/units.hpp"
 
 namespace keelhold {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <fmt/ranges.h>
 
-#include "io/cluster_files.hpp"
-#include "io/config_file.hpp"
-#include "io/random.hpp"
-#include "io/units.hpp"
+#include "os/cluster_files.hpp"
+#include "os/config_file.hpp"
+#include "os/random.hpp"
+#include "os/units.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {

@@ -8,15 +8,15 @@
 #include <future>
 #include <map>
 
+#include "history/segment_file.hpp"
 #include "host/disks.hpp"
-#include "io/cluster_files.hpp"
-#include "io/disk_files.hpp"
-#include "io/threads.hpp"
-#include "io/units.hpp"
 #include "ledger/preload.hpp"
-#include "recovery/checkpoint_file.hpp"
-#include "recovery/first_disk.hpp"
-#include "vault/segment_file.hpp"
+#include "os/cluster_files.hpp"
+#include "os/disk_files.hpp"
+#include "os/threads.hpp"
+#include "os/units.hpp"
+#include "storage/checkpoint_file.hpp"
+#include "storage/first_disk.hpp"
 #include "warden/shell/office.hpp"
 
 namespace keelhold {

@@ -7,12 +7,12 @@
 
 #include "cluster/provision.hpp"
 #include "cluster/signs_of_life.hpp"
-#include "io/cluster_files.hpp"
-#include "io/descriptor.hpp"
-#include "io/disk_files.hpp"
-#include "io/process_lock.hpp"
-#include "salvage/salvage.hpp"
-#include "vault/segment_file.hpp"
+#include "disaster/salvage.hpp"
+#include "history/segment_file.hpp"
+#include "os/cluster_files.hpp"
+#include "os/descriptor.hpp"
+#include "os/disk_files.hpp"
+#include "os/process_lock.hpp"
 #include "warden/shell/office.hpp"
 
 namespace keelhold {

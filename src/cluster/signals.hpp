@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/time.hpp"
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold {
 

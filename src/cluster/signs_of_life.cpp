@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "cluster/plan.hpp"
-#include "io/clock.hpp"
-#include "io/sockets.hpp"
+#include "net/sockets.hpp"
+#include "os/clock.hpp"
 
 namespace keelhold {
 namespace {

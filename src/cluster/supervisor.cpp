@@ -8,7 +8,7 @@
 
 #include "cluster/bounded_log.hpp"
 #include "cluster/signals.hpp"
-#include "io/process_lock.hpp"
+#include "os/process_lock.hpp"
 
 namespace keelhold {
 namespace {

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "base/rank.hpp"
-#include "io/cluster_files.hpp"
-#include "io/disk_files.hpp"
+#include "os/cluster_files.hpp"
+#include "os/disk_files.hpp"
 
 namespace keelhold {
 namespace {

@@ -3,7 +3,7 @@
 // take f + 1 seats.
 
 #include "console/pages.hpp"
-#include "io/metrics.hpp"
+#include "os/metrics.hpp"
 
 namespace keelhold {
 namespace {

@@ -1,7 +1,7 @@
 #include "console/web_console.hpp"
 
 #include "http/loopback.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold {
 namespace {

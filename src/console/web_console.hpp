@@ -4,7 +4,7 @@
 
 #include "console/pages.hpp"
 #include "http/server.hpp"
-#include "io/clock.hpp"
+#include "os/clock.hpp"
 
 namespace keelhold {
 

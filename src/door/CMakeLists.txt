@@ -1,1 +1,1 @@
-keelhold_layer(door USES keelhold_ordering)
+keelhold_layer(door USES keelhold_consensus)

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "consensus/lane_writer.hpp"
 #include "door/quotas.hpp"
-#include "ordering/lane_writer.hpp"
 
 namespace keelhold {
 

@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-#include "ordering/context.hpp"
+#include "consensus/context.hpp"
 
 namespace keelhold {
 namespace {

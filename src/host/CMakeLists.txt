@@ -1,1 +1,1 @@
-keelhold_layer(host USES keelhold_io keelhold_vault ${seccomp_archive})
+keelhold_layer(host USES keelhold_net keelhold_history ${seccomp_archive})

@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "io/config_file.hpp"
+#include "os/config_file.hpp"
 
 namespace keelhold {
 

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold {
 

@@ -7,8 +7,8 @@
 
 #include <thread>
 
-#include "io/disk_call.hpp"
-#include "vault/segment_file.hpp"
+#include "history/segment_file.hpp"
+#include "os/disk_call.hpp"
 
 namespace keelhold {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 #include "protocol/agent_messages.hpp"
 
 namespace keelhold {

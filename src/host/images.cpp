@@ -10,8 +10,8 @@
 #include "base/files.hpp"
 #include "base/mirrored_file.hpp"
 #include "host/linker.hpp"
-#include "io/cluster_files.hpp"
-#include "io/disk_files.hpp"
+#include "os/cluster_files.hpp"
+#include "os/disk_files.hpp"
 
 namespace keelhold {
 namespace {

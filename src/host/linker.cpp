@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "io/spawn.hpp"
+#include "os/spawn.hpp"
 
 namespace keelhold {
 namespace {

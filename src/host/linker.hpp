@@ -3,7 +3,7 @@
 // The last step of the build, done on a host whenever it starts a process: see journal/variants.md.
 
 #include "base/error.hpp"
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 #include "protocol/agent_messages.hpp"
 
 namespace keelhold {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "io/descriptor.hpp"
-#include "io/event_loop.hpp"
+#include "os/descriptor.hpp"
+#include "os/event_loop.hpp"
 
 namespace keelhold {
 

@@ -8,7 +8,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "io/threads.hpp"
+#include "os/threads.hpp"
 
 namespace keelhold {
 namespace {

@@ -15,10 +15,10 @@
 
 #include "base/allowance.hpp"
 #include "host/descriptor_message.hpp"
-#include "io/sockets.hpp"
-#include "io/spawn.hpp"
-#include "io/threads.hpp"
-#include "io/usage.hpp"
+#include "net/sockets.hpp"
+#include "os/spawn.hpp"
+#include "os/threads.hpp"
+#include "os/usage.hpp"
 
 namespace keelhold {
 namespace {

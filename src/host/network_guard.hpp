@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "io/descriptor.hpp"
+#include "os/descriptor.hpp"
 #include "protocol/genesis.hpp"
 
 namespace keelhold {

@@ -12,8 +12,8 @@
 
 #include "host/linker.hpp"
 #include "host/system_call_filter.hpp"
-#include "io/cluster_files.hpp"
-#include "io/random.hpp"
+#include "os/cluster_files.hpp"
+#include "os/random.hpp"
 
 namespace keelhold {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "host/images.hpp"
 #include "host/network_guard.hpp"
-#include "io/spawn.hpp"
+#include "os/spawn.hpp"
 
 namespace keelhold {
 

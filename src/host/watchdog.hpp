@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/spawn.hpp"
+#include "os/spawn.hpp"
 
 namespace keelhold {
 

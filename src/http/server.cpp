@@ -13,9 +13,9 @@
 #include <map>
 
 #include "http/problem.hpp"
-#include "io/floods.hpp"
-#include "io/sockets.hpp"
-#include "io/source_queue.hpp"
+#include "net/floods.hpp"
+#include "net/sockets.hpp"
+#include "net/source_queue.hpp"
 
 // A caller can trip assertions in Beast's parser. They end its connection, and not the process.
 void boost::assertion_failed(const char* condition, const char* /*function*/, const char* /*file*/,

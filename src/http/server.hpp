@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "http/messages.hpp"
-#include "io/event_loop.hpp"
+#include "os/event_loop.hpp"
 #include "protocol/genesis.hpp"
 
 namespace keelhold {

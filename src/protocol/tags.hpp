@@ -2,7 +2,7 @@
 
 // A cheap second proof that a gateway wrote an order: one MAC for each replica, under a key that only the
 // two of them can derive. A replica whose tag is missing or wrong checks the signature instead. If that is
-// false too, the door starts a new run (ordering/lane_writer), so no gateway can stall a lane.
+// false too, the door starts a new run (consensus/lane_writer), so no gateway can stall a lane.
 
 #include "protocol/request.hpp"
 

@@ -1,1 +1,1 @@
-keelhold_layer(replica USES keelhold_door keelhold_recovery keelhold_vault)
+keelhold_layer(replica USES keelhold_door keelhold_sync keelhold_history)

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "ordering/effects.hpp"
+#include "consensus/effects.hpp"
 #include "protocol/door_link_messages.hpp"
 
 namespace keelhold {

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "base/allowance.hpp"
+#include "execution/attestations.hpp"
+#include "execution/executor.hpp"
 #include "protocol/links.hpp"
-#include "recovery/attestations.hpp"
-#include "recovery/executor.hpp"
 #include "replica/batch_tracer.hpp"
 
 namespace keelhold {

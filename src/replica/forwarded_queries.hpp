@@ -2,8 +2,8 @@
 
 #include "base/allowance.hpp"
 #include "door/fair_queue.hpp"
+#include "execution/executor.hpp"
 #include "protocol/links.hpp"
-#include "recovery/executor.hpp"
 
 namespace keelhold {
 

@@ -1,13 +1,9 @@
 #pragma once
 
 #include "door/ingress.hpp"
+#include "history/archive.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/evidence.hpp"
-#include "recovery/catch_up.hpp"
-#include "recovery/log_replay.hpp"
-#include "recovery/state_transfer.hpp"
-#include "recovery/supplier.hpp"
-#include "replica/archive.hpp"
 #include "replica/batch_tracer.hpp"
 #include "replica/check_budget.hpp"
 #include "replica/door_feed.hpp"
@@ -15,6 +11,10 @@
 #include "replica/forwarded_queries.hpp"
 #include "replica/loopback.hpp"
 #include "replica/warden_news.hpp"
+#include "sync/catch_up.hpp"
+#include "sync/log_replay.hpp"
+#include "sync/state_transfer.hpp"
+#include "sync/supplier.hpp"
 
 namespace keelhold {
 

@@ -5,8 +5,8 @@
 // whose state is damaged keeps the votes in its log, regains the state, and then votes again.
 
 #include "protocol/limits.hpp"
-#include "recovery/first_disk.hpp"
 #include "replica/replica.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold {
 namespace {

@@ -1,2 +1,2 @@
-keelhold_layer(vault USES keelhold_ledger)
-keelhold_image_program(vault USES keelhold_vault keelhold_io)
+keelhold_layer(vault USES keelhold_history)
+keelhold_image_program(vault USES keelhold_vault keelhold_net)

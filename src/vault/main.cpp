@@ -1,4 +1,4 @@
-#include "io/leased_process.hpp"
+#include "net/leased_process.hpp"
 #include "vault/vault.hpp"
 
 int main(int argc, char** argv) {

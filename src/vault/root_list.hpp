@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "vault/neighbours.hpp"
+#include "history/neighbours.hpp"
 
 namespace keelhold {
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "history/announcer.hpp"
+#include "history/segment_fetcher.hpp"
+#include "history/segment_server.hpp"
 #include "protocol/control_messages.hpp"
-#include "vault/announcer.hpp"
 #include "vault/root_list.hpp"
-#include "vault/segment_fetcher.hpp"
-#include "vault/segment_server.hpp"
 
 namespace keelhold {
 

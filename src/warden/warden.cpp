@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "protocol/limits.hpp"
-#include "recovery/first_disk.hpp"
+#include "storage/first_disk.hpp"
 #include "warden/door_keeper.hpp"
 #include "warden/inheritance.hpp"
 #include "warden/replica_keeper.hpp"

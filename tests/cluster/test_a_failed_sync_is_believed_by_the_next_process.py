@@ -21,7 +21,7 @@ def log_of(seat):
 
 
 def blocks_in(log):
-    """How many LoggedBlock records it has: see src/recovery/log_format.hpp."""
+    """How many LoggedBlock records it has: see src/storage/log_format.hpp."""
     count = offset = 0
     while log[offset:offset + 8] == log[:8]:
         at, offset = offset + 52, offset + 52 + struct.unpack_from("<I", log, offset + 16)[0]

@@ -2,10 +2,10 @@
 
 // For tests that hand one part of a replica its inputs directly. It needs the ordering library.
 
+#include "consensus/checks.hpp"
+#include "consensus/view_change.hpp"
 #include "fakes/fake_runtime.hpp"
 #include "fakes/test_cluster.hpp"
-#include "ordering/checks.hpp"
-#include "ordering/view_change.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold::fakes {

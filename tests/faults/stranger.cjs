@@ -41,7 +41,7 @@ for (const [folder, config] of [["wardens", "warden.toml"], ["hosts", "agent.tom
   }
 }
 
-// Whom a call to that address may be for: `Callee` in src/io/session.hpp.
+// Whom a call to that address may be for: `Callee` in src/net/session.hpp.
 function callees(address, role) {
   if (holders[address]) return [join([2], holders[address])];
   const [host, port] = address.split(":"), at = join(host.split(".").map(Number).reverse(), u64(port).subarray(0, 2));

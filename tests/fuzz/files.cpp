@@ -3,12 +3,12 @@
 
 #include "audit/net_positions.hpp"
 #include "audit/replay.hpp"
+#include "disaster/salvage.hpp"
 #include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
-#include "recovery/numbered_files.hpp"
-#include "salvage/salvage.hpp"
+#include "history/segment_file.hpp"
 #include "sim/world.hpp"
-#include "vault/segment_file.hpp"
+#include "storage/numbered_files.hpp"
 #include "warden/state.hpp"
 
 namespace keelhold::fuzz {

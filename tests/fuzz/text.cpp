@@ -5,7 +5,6 @@
 
 #include <sstream>
 
-#include "api/requests.hpp"
 #include "bench/trace.hpp"
 #include "client/core/receipt.hpp"
 #include "cluster/plain_words.hpp"
@@ -13,8 +12,9 @@
 #include "fakes/test_cluster.hpp"
 #include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
+#include "gateway/requests.hpp"
 #include "host/config.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 #include "warden/shell/config.hpp"
 
 namespace keelhold::fuzz {

@@ -9,10 +9,10 @@
 #include "fuzz/targets.hpp"
 #include "host/images.hpp"
 #include "http/server.hpp"
-#include "io/handshake.hpp"
-#include "io/sockets.hpp"
+#include "net/handshake.hpp"
+#include "net/sockets.hpp"
 #include "protocol/links.hpp"
-#include "unit/io/record_forger.hpp"
+#include "unit/net/record_forger.hpp"
 #include "warden/shell/console.hpp"
 
 namespace keelhold::fuzz {

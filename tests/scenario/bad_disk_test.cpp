@@ -1,8 +1,8 @@
 // Disks that are old, unreadable or damaged, in more than f seats.
 
 #include "base/mirrored_file.hpp"
-#include "recovery/numbered_files.hpp"
 #include "scenario/scenario.hpp"
+#include "storage/numbered_files.hpp"
 #include "warden/state.hpp"
 
 namespace keelhold::sim {

@@ -1,7 +1,7 @@
 // A bad sector in an older log file must not hide the intact blocks behind it.
 
-#include "recovery/numbered_files.hpp"
 #include "scenario/scenario.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,6 +1,6 @@
 // One seat and its warden must not make every replica write the whole ledger several times a second.
 
-#include "ordering/cut.hpp"
+#include "consensus/cut.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {

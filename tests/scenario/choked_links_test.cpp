@@ -1,8 +1,8 @@
 // Hostile seats try to make honest replicas send each other more than the mesh reads. The queues would pass
 // for a slow network and stretch the leader's bound, or depose an honest leader.
 
-#include "ordering/cut.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/tags.hpp"
 #include "scenario/scenario.hpp"

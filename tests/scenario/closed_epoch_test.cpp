@@ -5,8 +5,8 @@
 // attacker, who has copied seat 0's key, waits until that seat is whole and takes seat 1. It then tries to
 // get seat 3 to execute a rival block that has only the later payment.
 
-#include "ordering/cut.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/view_change.hpp"
 #include "scenario/moving_attacker.hpp"
 
 namespace keelhold::sim {

@@ -1,6 +1,6 @@
 // When the doors of other seats pass nothing on, every gateway crowds into those that are left.
 
-#include "ordering/lane_writer.hpp"
+#include "consensus/lane_writer.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/mutation.hpp"
 

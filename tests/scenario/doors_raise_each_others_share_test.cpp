@@ -1,6 +1,6 @@
 // Hostile doors in f + 1 seats must not raise each other's share of the blocks without limit.
 
-#include "ordering/lane_writer.hpp"
+#include "consensus/lane_writer.hpp"
 #include "scenario/attacks.hpp"
 #include "sim/mutation.hpp"
 

@@ -1,6 +1,6 @@
 // Whoever deploys has prepared the first disks, and the first processes on them do not get far.
 
-#include "recovery/first_disk.hpp"
+#include "storage/first_disk.hpp"
 
 #include "scenario/scenario.hpp"
 #include "warden/marks.hpp"

@@ -1,8 +1,8 @@
 // Batches that a lane's first executed run of an epoch supersedes must count towards a checkpoint too.
 
 #include "protocol/limits.hpp"
-#include "recovery/log_format.hpp"
 #include "scenario/scenario.hpp"
+#include "storage/log_format.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,9 +1,9 @@
 // Those who ask for all they can get: the stolen gateways of one institution, and f faulty seats.
 
 #include "protocol/limits.hpp"
-#include "recovery/checkpoint_file.hpp"
 #include "scenario/attacks.hpp"
 #include "sim/mutation.hpp"
+#include "storage/checkpoint_file.hpp"
 
 namespace keelhold::sim {
 namespace {

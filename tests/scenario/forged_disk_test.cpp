@@ -3,8 +3,8 @@
 // seat.
 
 #include "client/core/receipt.hpp"
-#include "recovery/checkpoint_file.hpp"
 #include "scenario/moving_attacker.hpp"
+#include "storage/checkpoint_file.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,7 +1,7 @@
 // A block that is intact at only one seat must not stop the cluster.
 
-#include "recovery/numbered_files.hpp"
 #include "scenario/scenario.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,8 +1,8 @@
 // A two-faced leader tries to spend its followers' budgets for checks, so that the votes which they show each
 // other are dropped.
 
-#include "ordering/cut.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/view_change.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {

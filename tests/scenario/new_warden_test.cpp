@@ -2,8 +2,8 @@
 // whose disk was wiped.
 
 #include "client/core/trust.hpp"
+#include "history/segment_file.hpp"
 #include "scenario/scenario.hpp"
-#include "vault/segment_file.hpp"
 
 namespace keelhold::sim {
 namespace {

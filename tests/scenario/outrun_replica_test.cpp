@@ -1,6 +1,6 @@
 // Hostile lanes in f + 1 seats, and one hostile source, must not make a successor or a laggard fall behind.
 
-#include "ordering/cut.hpp"
+#include "consensus/cut.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/tags.hpp"
 #include "scenario/scenario.hpp"

@@ -1,9 +1,9 @@
 // Hostile seats that stay within their lanes' quota, and answer each fetch just in time, must not keep a
 // successor or a paused member from catching up.
 
-#include "ordering/cut.hpp"
-#include "recovery/first_disk.hpp"
+#include "consensus/cut.hpp"
 #include "scenario/scenario.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,7 +1,7 @@
 // However many lanes the last blocks used, a NewView must be short enough to be sent.
 
-#include "ordering/cut.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
 #include "scenario/scenario.hpp"
 

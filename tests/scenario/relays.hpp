@@ -1,7 +1,7 @@
 #pragma once
 
-#include "ordering/cut.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
 #include "scenario/longest_delay.hpp"
 #include "scenario/stooge.hpp"

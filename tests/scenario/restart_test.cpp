@@ -1,9 +1,9 @@
 // Power cuts at the worst moment. Those between a vote and its sending are in view_change_test.cpp.
 
 #include "protocol/limits.hpp"
-#include "recovery/checkpoint_file.hpp"
-#include "recovery/numbered_files.hpp"
 #include "scenario/scenario.hpp"
+#include "storage/checkpoint_file.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 namespace {

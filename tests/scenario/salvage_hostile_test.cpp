@@ -1,7 +1,7 @@
 // `recover` when a survivor is an attacker's.
 
-#include "ordering/view_change.hpp"
-#include "salvage/trail.hpp"
+#include "consensus/view_change.hpp"
+#include "disaster/trail.hpp"
 #include "scenario/salvages.hpp"
 
 namespace keelhold::sim {

@@ -1,8 +1,8 @@
 // `recover` when the disk of an earlier incarnation is among the survivors.
 
-#include "salvage/trail.hpp"
+#include "disaster/trail.hpp"
+#include "history/segment_file.hpp"
 #include "scenario/salvages.hpp"
-#include "vault/segment_file.hpp"
 
 namespace keelhold::sim {
 namespace {

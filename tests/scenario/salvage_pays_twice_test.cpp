@@ -1,6 +1,6 @@
 // `recover` after a view change in which a locked block gave way, and its payment was replaced.
 
-#include "ordering/cut.hpp"
+#include "consensus/cut.hpp"
 #include "scenario/salvages.hpp"
 
 namespace keelhold::sim {

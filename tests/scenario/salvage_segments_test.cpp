@@ -1,7 +1,7 @@
 // `recover` and the vaults: segments that are damaged, or ahead of every log.
 
+#include "history/segment_file.hpp"
 #include "scenario/salvages.hpp"
-#include "vault/segment_file.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,10 +1,10 @@
 // What `recover` does with requests that survivors hold outside any block.
 
 #include "audit/replay.hpp"
-#include "ordering/cut.hpp"
-#include "salvage/findings.hpp"
-#include "salvage/reenactment.hpp"
-#include "salvage/trail.hpp"
+#include "consensus/cut.hpp"
+#include "disaster/findings.hpp"
+#include "disaster/reenactment.hpp"
+#include "disaster/trail.hpp"
 #include "scenario/salvages.hpp"
 
 namespace keelhold::sim {

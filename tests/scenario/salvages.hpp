@@ -4,12 +4,12 @@
 
 #include <gmock/gmock.h>
 
-#include "recovery/log_format.hpp"
-#include "recovery/numbered_files.hpp"
-#include "recovery/state_machine.hpp"
-#include "salvage/salvage.hpp"
+#include "disaster/salvage.hpp"
+#include "execution/state_machine.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/forged_history.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 

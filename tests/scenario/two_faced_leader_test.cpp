@@ -1,7 +1,7 @@
 // A leader that shows its followers different blocks, and hides the proof, must not keep requests waiting.
 
-#include "ordering/cut.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/view_change.hpp"
 #include "scenario/longest_delay.hpp"
 #include "scenario/scenario.hpp"
 

@@ -1,4 +1,4 @@
-#include "ordering/view_change.hpp"
+#include "consensus/view_change.hpp"
 #include "protocol/limits.hpp"
 #include "scenario/scenario.hpp"
 #include "sim/mutation.hpp"

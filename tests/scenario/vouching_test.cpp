@@ -1,7 +1,7 @@
 // Attacks on the rule that a batch is certified once f + 1 seats have seen it certified.
 
-#include "ordering/cut.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/view_change.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {

@@ -1,6 +1,6 @@
 // A follower that takes back a summary must not make an honest leader complain of itself.
 
-#include "ordering/cut.hpp"
+#include "consensus/cut.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {

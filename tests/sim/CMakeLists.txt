@@ -3,7 +3,7 @@ list(FILTER sources EXCLUDE REGEX "/(main|cheap_signature|.*_test)\\.cpp$")
 add_library(keelhold_sim STATIC ${sources})
 target_link_libraries(keelhold_sim
   PUBLIC keelhold_fakes keelhold_replica keelhold_vault keelhold_warden keelhold_host keelhold_admin
-         keelhold_salvage)
+         keelhold_disaster)
 # Compiled into each program that links the simulator, where it wins over the library's real signatures.
 target_sources(keelhold_sim INTERFACE cheap_signature.cpp)
 

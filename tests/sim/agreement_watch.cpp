@@ -1,7 +1,7 @@
 #include "sim/agreement_watch.hpp"
 
-#include "recovery/first_disk.hpp"
 #include "sim/stage.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,7 +1,7 @@
 #include "sim/audit.hpp"
 
 #include "audit/slices.hpp"
-#include "vault/segment_file.hpp"
+#include "history/segment_file.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/overloaded.hpp"
-#include "ordering/ordering.hpp"
+#include "consensus/ordering.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,8 +1,8 @@
 #include "sim/disaster.hpp"
 
-#include "recovery/log_format.hpp"
-#include "recovery/numbered_files.hpp"
 #include "sim/forged_history.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "salvage/remains.hpp"
+#include "disaster/remains.hpp"
 #include "sim/world.hpp"
 
 namespace keelhold::sim {

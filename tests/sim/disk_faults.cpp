@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/mirrored_file.hpp"
-#include "recovery/numbered_files.hpp"
+#include "storage/numbered_files.hpp"
 #include "warden/marks.hpp"
 
 namespace keelhold::sim {

@@ -1,10 +1,10 @@
 #include "sim/forged_disk.hpp"
 
-#include "ordering/cut.hpp"
-#include "recovery/checkpoint_file.hpp"
-#include "recovery/log_format.hpp"
-#include "recovery/numbered_files.hpp"
-#include "recovery/state_machine.hpp"
+#include "consensus/cut.hpp"
+#include "execution/state_machine.hpp"
+#include "storage/checkpoint_file.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 namespace {

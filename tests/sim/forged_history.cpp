@@ -1,10 +1,10 @@
 #include "sim/forged_history.hpp"
 
-#include "ordering/view_change.hpp"
-#include "recovery/log_format.hpp"
-#include "recovery/numbered_files.hpp"
-#include "recovery/state_machine.hpp"
-#include "vault/segment_file.hpp"
+#include "consensus/view_change.hpp"
+#include "execution/state_machine.hpp"
+#include "history/segment_file.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 namespace {

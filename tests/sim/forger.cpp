@@ -1,7 +1,7 @@
 #include "sim/forger.hpp"
 
-#include "ordering/cut.hpp"
-#include "ordering/view_change.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/view_change.hpp"
 
 namespace keelhold::sim {
 namespace {

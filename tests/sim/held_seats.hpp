@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ordering/cut.hpp"
+#include "consensus/cut.hpp"
 #include "sim/world.hpp"
 
 namespace keelhold::sim {

@@ -1,7 +1,7 @@
 #include "sim/host.hpp"
 
-#include "recovery/first_disk.hpp"
-#include "vault/segment_file.hpp"
+#include "history/segment_file.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include "sim/hostile_leader.hpp"
 
-#include "ordering/view_change.hpp"
+#include "consensus/view_change.hpp"
 
 namespace keelhold::sim {
 

@@ -1,6 +1,6 @@
 #include "sim/impostor.hpp"
 
-#include "ordering/ordering.hpp"
+#include "consensus/ordering.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,10 +1,10 @@
 #include "sim/loot.hpp"
 
 #include "base/overloaded.hpp"
-#include "ordering/cut.hpp"
-#include "ordering/ordering.hpp"
-#include "ordering/view_change.hpp"
-#include "recovery/first_disk.hpp"
+#include "consensus/cut.hpp"
+#include "consensus/ordering.hpp"
+#include "consensus/view_change.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold::sim {
 

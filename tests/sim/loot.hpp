@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ordering/context.hpp"
+#include "consensus/context.hpp"
 #include "sim/stage.hpp"
 
 namespace keelhold::sim {
@@ -20,8 +20,8 @@ class Loot {
 
   struct OfEpoch {
     EpochTerms terms;
-    Tips executed;              // by lane
-    BySeat<Lease> members;      // the newest lease of each
+    Tips executed;          // by lane
+    BySeat<Lease> members;  // the newest lease of each
     BySeat<SharedSummary> summaries;
     std::map<Height, std::vector<Votes>> votes;
     std::map<View, BySeat<SignedViewChange>> view_changes;

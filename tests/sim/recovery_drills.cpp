@@ -3,8 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "audit/replay.hpp"
-#include "salvage/findings.hpp"
-#include "salvage/salvage.hpp"
+#include "disaster/findings.hpp"
+#include "disaster/salvage.hpp"
 #include "sim/replacement_drill.hpp"
 
 namespace keelhold::sim {

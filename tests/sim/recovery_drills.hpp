@@ -1,7 +1,7 @@
 #pragma once
 
+#include "disaster/trail.hpp"
 #include "protocol/genesis.hpp"
-#include "salvage/trail.hpp"
 #include "sim/disaster.hpp"
 
 namespace keelhold::sim {

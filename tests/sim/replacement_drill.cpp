@@ -2,13 +2,13 @@
 
 #include <fmt/ranges.h>
 
-#include "ordering/cut.hpp"
-#include "recovery/log_format.hpp"
-#include "recovery/numbered_files.hpp"
-#include "salvage/salvage.hpp"
-#include "salvage/trail.hpp"
+#include "consensus/cut.hpp"
+#include "disaster/salvage.hpp"
+#include "disaster/trail.hpp"
+#include "history/segment_file.hpp"
 #include "sim/forged_history.hpp"
-#include "vault/segment_file.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include "sim/seat_machines.hpp"
 
-#include "recovery/first_disk.hpp"
+#include "storage/first_disk.hpp"
 #include "warden/state.hpp"
 
 namespace keelhold::sim {

@@ -1,6 +1,6 @@
 #include "sim/segment_faults.hpp"
 
-#include "vault/segment_file.hpp"
+#include "history/segment_file.hpp"
 
 namespace keelhold::sim {
 namespace {

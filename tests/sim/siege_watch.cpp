@@ -1,6 +1,6 @@
 #include "sim/siege_watch.hpp"
 
-#include "ordering/cut.hpp"
+#include "consensus/cut.hpp"
 
 namespace keelhold::sim {
 namespace {

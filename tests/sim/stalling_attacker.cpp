@@ -1,6 +1,6 @@
 #include "sim/stalling_attacker.hpp"
 
-#include "ordering/view_change.hpp"
+#include "consensus/view_change.hpp"
 #include "sim/recovery_drills.hpp"
 #include "warden/schedule.hpp"
 

@@ -1,9 +1,9 @@
 #include "sim/wipe_watch.hpp"
 
-#include "recovery/checkpoint_file.hpp"
-#include "recovery/log_format.hpp"
-#include "recovery/numbered_files.hpp"
-#include "vault/segment_file.hpp"
+#include "history/segment_file.hpp"
+#include "storage/checkpoint_file.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold::sim {
 namespace {

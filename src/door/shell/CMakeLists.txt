@@ -1,2 +1,2 @@
-keelhold_layer(door_shell USES keelhold_door keelhold_io)
+keelhold_layer(door_shell USES keelhold_door keelhold_net)
 keelhold_image_program(door USES keelhold_door_shell)

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "door/door.hpp"
-#include "io/door_server.hpp"
-#include "io/leased_process.hpp"
+#include "net/door_server.hpp"
+#include "net/leased_process.hpp"
 
 namespace keelhold {
 

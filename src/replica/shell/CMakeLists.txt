@@ -1,2 +1,2 @@
-keelhold_layer(replica_shell USES keelhold_replica keelhold_io)
+keelhold_layer(replica_shell USES keelhold_replica keelhold_net)
 keelhold_image_program(replica USES keelhold_replica_shell)

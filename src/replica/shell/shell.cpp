@@ -1,7 +1,7 @@
 #include "replica/shell/shell.hpp"
 
-#include "recovery/first_disk.hpp"
 #include "replica/staff.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "io/door_server.hpp"
-#include "io/leased_process.hpp"
+#include "net/door_server.hpp"
+#include "net/leased_process.hpp"
 #include "replica/replica.hpp"
 
 namespace keelhold {

@@ -1,1 +1,1 @@
-keelhold_layer(warden_shell USES keelhold_warden keelhold_io)
+keelhold_layer(warden_shell USES keelhold_warden keelhold_net)

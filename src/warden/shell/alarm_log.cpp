@@ -1,6 +1,6 @@
 #include "warden/shell/alarm_log.hpp"
 
-#include "io/floods.hpp"
+#include "net/floods.hpp"
 
 namespace keelhold {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "io/logger.hpp"
+#include "os/logger.hpp"
 #include "warden/warden.hpp"
 
 namespace keelhold {

@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "io/config_file.hpp"
-#include "io/units.hpp"
+#include "os/config_file.hpp"
+#include "os/units.hpp"
 
 namespace keelhold {
 

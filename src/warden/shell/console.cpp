@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "io/usage.hpp"
+#include "os/usage.hpp"
 
 namespace keelhold {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "io/link.hpp"
+#include "net/link.hpp"
 #include "warden/shell/alarm_log.hpp"
 #include "warden/warden.hpp"
 

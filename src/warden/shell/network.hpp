@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "io/door_connection.hpp"
+#include "net/door_connection.hpp"
 #include "warden/shell/config.hpp"
 #include "warden/warden.hpp"
 

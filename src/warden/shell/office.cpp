@@ -1,6 +1,6 @@
 #include "warden/shell/office.hpp"
 
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 #include "warden/warden.hpp"
 
 namespace keelhold {

@@ -1,4 +1,4 @@
-"""Whom a call is for (`Callee` in src/io/session.hpp), in hexadecimal, for tests that make the handshake themselves."""
+"""Whom a call is for (`Callee` in src/net/session.hpp), in hexadecimal, for tests that make the handshake themselves."""
 
 import ipaddress
 import struct

@@ -11,9 +11,9 @@
 #include <atomic>
 #include <thread>
 
-#include "io/cluster_files.hpp"
-#include "io/descriptor.hpp"
-#include "io/tls.hpp"
+#include "net/tls.hpp"
+#include "os/cluster_files.hpp"
+#include "os/descriptor.hpp"
 
 namespace keelhold {
 namespace {

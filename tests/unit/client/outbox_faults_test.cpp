@@ -8,8 +8,8 @@
 #include <fstream>
 #include <random>
 
-#include "api/responses.hpp"
-#include "api/service.hpp"
+#include "gateway/responses.hpp"
+#include "gateway/service.hpp"
 #include "protocol/limits.hpp"
 #include "unit/client/fake_service.hpp"
 

@@ -6,8 +6,8 @@
 
 #include <fstream>
 
-#include "api/keyed_transfers.hpp"
-#include "salvage/reenactment.hpp"
+#include "disaster/reenactment.hpp"
+#include "gateway/keyed_transfers.hpp"
 #include "unit/client/fake_service.hpp"
 
 namespace keelhold::fakes {

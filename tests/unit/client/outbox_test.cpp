@@ -5,7 +5,7 @@
 
 #include "client/local_gateways.hpp"
 #include "client/sqlite_outbox.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 #include "unit/client/gateway_fixture.hpp"
 
 namespace keelhold::fakes {

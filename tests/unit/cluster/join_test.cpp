@@ -6,12 +6,12 @@
 
 #include "cluster/deploy.hpp"
 #include "fakes/test_cluster.hpp"
-#include "io/disk_files.hpp"
+#include "history/segment_file.hpp"
 #include "ledger/preload.hpp"
-#include "recovery/checkpoint_file.hpp"
+#include "os/disk_files.hpp"
+#include "storage/checkpoint_file.hpp"
 #include "unit/host/built_images.hpp"
 #include "unit/host/scratch.hpp"
-#include "vault/segment_file.hpp"
 #include "warden/shell/office.hpp"
 
 namespace keelhold {

@@ -6,7 +6,7 @@
 #include "cluster/recover.hpp"
 #include "fakes/test_cluster.hpp"
 #include "fuzz/specimens.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 #include "unit/host/scratch.hpp"
 
 namespace keelhold {

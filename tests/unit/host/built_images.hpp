@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "host/image_list.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 
 namespace keelhold {
 

@@ -8,10 +8,10 @@
 
 #include "host/meter.hpp"
 #include "host/network_rules.hpp"
-#include "io/cluster_files.hpp"
-#include "io/seal.hpp"
-#include "io/sockets.hpp"
-#include "io/threads.hpp"
+#include "net/sockets.hpp"
+#include "os/cluster_files.hpp"
+#include "os/seal.hpp"
+#include "os/threads.hpp"
 #include "unit/host/scratch.hpp"
 
 namespace keelhold {

@@ -13,12 +13,12 @@
 #include "host/images.hpp"
 #include "host/run.hpp"
 #include "host/watchdog.hpp"
-#include "io/clock.hpp"
-#include "io/cluster_files.hpp"
-#include "io/link.hpp"
-#include "io/seal.hpp"
+#include "net/link.hpp"
+#include "os/clock.hpp"
+#include "os/cluster_files.hpp"
+#include "os/seal.hpp"
 #include "unit/host/built_images.hpp"
-#include "unit/io/loop_helpers.hpp"
+#include "unit/net/loop_helpers.hpp"
 
 namespace keelhold {
 namespace {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "fakes/test_cluster.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 #include "unit/host/built_images.hpp"
 #include "unit/host/scratch.hpp"
 

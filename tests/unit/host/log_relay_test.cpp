@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "io/spawn.hpp"
-#include "unit/io/loop_helpers.hpp"
+#include "os/spawn.hpp"
+#include "unit/net/loop_helpers.hpp"
 
 namespace keelhold {
 namespace {

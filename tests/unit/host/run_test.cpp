@@ -7,10 +7,10 @@
 
 #include "fakes/test_cluster.hpp"
 #include "host/config.hpp"
-#include "io/cluster_files.hpp"
-#include "io/link.hpp"
+#include "net/link.hpp"
+#include "os/cluster_files.hpp"
 #include "protocol/agent_messages.hpp"
-#include "unit/io/loop_helpers.hpp"
+#include "unit/net/loop_helpers.hpp"
 
 namespace keelhold {
 namespace {

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "host/disks.hpp"
-#include "io/cluster_files.hpp"
+#include "os/cluster_files.hpp"
 #include "unit/host/scratch.hpp"
 
 namespace keelhold {

@@ -7,8 +7,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "io/sockets.hpp"
-#include "unit/io/loop_helpers.hpp"
+#include "net/sockets.hpp"
+#include "unit/net/loop_helpers.hpp"
 
 namespace keelhold {
 namespace {

@@ -1,4 +1,4 @@
-#include "recovery/attestations.hpp"
+#include "execution/attestations.hpp"
 
 #include <gtest/gtest.h>
 

@@ -8,7 +8,7 @@
 #include "fakes/fake_network.hpp"
 #include "fakes/memory_files.hpp"
 #include "fakes/test_cluster.hpp"
-#include "replica/archive.hpp"
+#include "history/archive.hpp"
 #include "vault/vault.hpp"
 
 namespace keelhold::history_test {

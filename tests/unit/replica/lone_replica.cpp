@@ -1,6 +1,6 @@
 #include "unit/replica/lone_replica.hpp"
 
-#include "recovery/first_disk.hpp"
+#include "storage/first_disk.hpp"
 
 namespace keelhold {
 

@@ -2,7 +2,7 @@
 
 #include "fakes/fake_runtime.hpp"
 #include "fakes/test_cluster.hpp"
-#include "vault/neighbours.hpp"
+#include "history/neighbours.hpp"
 
 namespace keelhold {
 namespace {

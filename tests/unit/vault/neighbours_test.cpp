@@ -1,4 +1,4 @@
-#include "vault/neighbours.hpp"
+#include "history/neighbours.hpp"
 
 #include <gtest/gtest.h>
 

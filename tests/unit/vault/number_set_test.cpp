@@ -1,4 +1,4 @@
-#include "vault/number_set.hpp"
+#include "history/number_set.hpp"
 
 #include <gtest/gtest.h>
 

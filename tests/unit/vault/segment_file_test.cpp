@@ -1,10 +1,10 @@
-#include "vault/segment_file.hpp"
+#include "history/segment_file.hpp"
 
 #include <gtest/gtest.h>
 
 #include "fakes/memory_files.hpp"
 #include "fakes/test_cluster.hpp"
-#include "vault/id_directory.hpp"
+#include "history/id_directory.hpp"
 
 namespace keelhold {
 namespace {

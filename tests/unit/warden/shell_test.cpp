@@ -6,7 +6,7 @@
 #include <atomic>
 #include <ctime>
 
-#include "unit/io/loop_helpers.hpp"
+#include "unit/net/loop_helpers.hpp"
 #include "unit/warden/seat_rig.hpp"
 #include "warden/shell/console.hpp"
 #include "warden/shell/network.hpp"

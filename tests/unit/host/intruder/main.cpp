@@ -25,7 +25,7 @@
 #include <thread>
 #include <vector>
 
-#include "io/seal.hpp"
+#include "os/seal.hpp"
 
 namespace {
 

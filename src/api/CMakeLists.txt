@@ -1,1 +1,0 @@
-keelhold_layer(api USES keelhold_client keelhold_http)

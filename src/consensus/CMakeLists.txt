@@ -1,0 +1,1 @@
+keelhold_layer(consensus USES keelhold_protocol)

@@ -1,0 +1,132 @@
+#pragma once
+
+#include <bitset>
+#include <map>
+
+#include "consensus/context.hpp"
+#include "consensus/cut.hpp"
+
+namespace keelhold {
+
+// PBFT's normal case (section 4.2), pipelined: propose, prepare, commit, for several heights at once.
+//
+// Invariants:
+// - This replica prepares at most one block for each view and height, and none in a view that it has left.
+// - It prepares a block only on the leader's proposal or new view, or once f + 1 members have prepared it.
+// - It prepares height h only when it has executed h - pipeline_depth, and that is on its disk.
+// - A prepare vote lies within a synced Reservation. After a restart the replica does not know which of those
+//   votes it cast, so it casts none of them. If that leaves no quorum, the view changes.
+// - The lock behind a commit vote is synced before the vote is sent or counted.
+// - A vote counts only while the lease of the process that cast it is live.
+class Agreement {
+ public:
+  Agreement(const Context& context, Height executed);
+
+  void restore(const Reservation& reservation);
+  void restore(const Lock& lock);
+  void append_records(std::vector<OrderingRecord>& records) const;
+
+  // Stops voting until start_view().
+  void leave_for(View view);
+  void start_view(const std::vector<Block>& carried_over);
+
+  // As the leader. Nothing while the pipeline is full.
+  std::optional<Height> next_height() const;
+  void propose(const Block& block, Summaries certificate);
+
+  // Whether on_proposal() could use it, before paying for the check of its certificate.
+  bool awaits(const Proposal& proposal) const;
+  // From the view's leader, with a good certificate and signature. Its vote goes to on_prepare().
+  void on_proposal(const Lease& from, const Proposal& proposal);
+  void on_prepare(const Lease& from, const Prepare& prepare);
+  void on_commit(const Lease& from, const Commit& commit);
+  void on_shown_vote(const SignedBallot& vote);
+  void on_executed(Height height, const Tips& tips);
+
+  // Casts the votes that have become possible.
+  void poll();
+  // Repeats this view's votes for heights above `height`.
+  void resend_above(Height height) const;
+  void resend_proposals(Seat to, Height above) const;
+
+  // This view's leader has signed another block than one that this replica has accepted from it.
+  bool has_leader_equivocated() const { return equivocated_in_ == view_; }
+
+  // Every block up to here is decided.
+  Height decided() const { return decided_; }
+  const Tips& decided_tips() const { return decided_tips_; }
+  // How far the blocks that are decided or accepted go without a gap, and within one pipeline.
+  Height proposed_through() const;
+  Tips proposed_tips() const;
+  Height executed() const { return executed_; }
+  // The highest block that this view has accepted, or locked before a restart.
+  Height accepted() const;
+  bool has_accepted_any() const { return accepted_ > context_.terms.start; }
+  std::vector<Lock> locks() const;
+
+  const std::optional<SignedBallot>& newest_vote_of(Seat seat) const { return newest_votes_[seat]; }
+  // This replica's own vote, as a peer recalls it, is for a height still open, and the log does not cover it.
+  bool has_forgotten(const Ballot& ballot) const;
+
+ private:
+  struct CommitVote {
+    Ballot ballot;
+    Time expires;
+  };
+
+  // What this view has done at one height.
+  struct Round {
+    Block block;
+    Ballot ballot;
+    std::optional<Summaries> certificate;  // if this replica proposed it
+    std::optional<Endorsement> proposer;   // if the leader proposed it here; checked
+    std::optional<CheckId> check;          // of the first quorum of prepare votes
+    LogMark lock_logged = 0;
+    bool prepare_sent = false;
+    bool commit_sent = false;
+    std::bitset<limits::seats> shown_to;
+  };
+
+  struct Slot {
+    std::optional<Round> round;
+    std::vector<std::optional<SignedBallot>> prepares;  // each seat's latest
+    std::vector<std::optional<CommitVote>> commits;
+    std::optional<Block> decided;
+  };
+
+  bool in_window(Height height) const;
+  Slot& slot_at(Height height);
+  void accept(const Block& block, std::optional<Summaries> certificate);
+  void adopt(const Ballot& ballot, const Block& block);
+  void record_prepare(const SignedBallot& vote);
+  void note_newest(const SignedBallot& vote);
+  void show_leader_if_contradicted(Slot& slot) const;
+  void reserve();
+  void try_prepare(Slot& slot, Round& round);
+  Prepare own_prepare(const Slot& slot) const;
+  Proposal own_proposal(const Slot& slot) const;
+  std::optional<Lock> make_lock(Slot& slot, Round& round);
+  void try_lock(Slot& slot, Round& round);
+  void keep_lock(const Lock& lock);
+  void try_decide(Slot& slot, const Round& round);
+  void advance_decided();
+
+  const Context& context_;
+  View view_;
+  bool in_view_ = true;
+  std::optional<View> equivocated_in_;
+  Height carried_to_;  // the leader may propose freely only above this
+  Height accepted_;
+  Height decided_;
+  Height executed_;
+  Tips decided_tips_;
+  Reservation before_restart_;
+  Reservation synced_reservation_;
+  Reservation reservation_;
+  LogMark reservation_logged_ = 0;  // while it is being synced
+  std::map<Height, Slot> slots_;
+  std::map<Height, Lock> locks_;  // a lock is dropped only for one that is a pipeline's depth higher
+  std::vector<std::optional<SignedBallot>> newest_votes_;
+};
+
+}  // namespace keelhold

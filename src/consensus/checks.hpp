@@ -1,0 +1,14 @@
+#pragma once
+
+#include "consensus/context.hpp"
+
+namespace keelhold {
+
+using OnRequestsChecked = std::function<void(Epoch, CheckId, std::optional<u32> forged)>;
+
+// Runs the checks of signatures that `effects` asks for on other threads, and reports each outcome on the
+// logic's own. Votes have threads of their own, which no flood of requests can reach.
+void start_checks(const Process& process, Effects& effects, EffectQueue& queue,
+                  const OnRequestsChecked& on_checked);
+
+}  // namespace keelhold

@@ -1,0 +1,153 @@
+#include "consensus/cut.hpp"
+
+#include "base/rank.hpp"
+#include "consensus/context.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr u64 highest_batch_number = u64{1} << 62;
+
+const Digest* digest_at(const LaneAck& ack, u64 number) {
+  if (number < ack.first || number - ack.first >= ack.digests.size()) return nullptr;
+  return &ack.digests[number - ack.first];
+}
+
+// `acks` are of one run, and at least a quorum.
+Tip certified_tip(std::span<const LaneAck* const> acks, std::size_t quorum) {
+  const Tip opening{acks.front()->lane, acks.front()->run};
+  std::vector<u64> ends;
+  ends.reserve(acks.size());
+  for (const LaneAck* ack : acks) ends.push_back(ack->end().number);
+  // Any two quorums share a summary, and a summary lists at most a lane's credit.
+  const u64 top = nth_highest(std::move(ends), quorum);
+  for (u64 number = top; number > 0 && top - number < limits::lane_batches; --number) {
+    for (const LaneAck* candidate : acks.first(acks.size() - quorum + 1)) {
+      const Digest* digest = digest_at(*candidate, number);
+      if (digest == nullptr) continue;
+      const auto support = std::ranges::count_if(acks, [&](const LaneAck* ack) {
+        const Digest* listed = digest_at(*ack, number);
+        return listed != nullptr && *listed == *digest;
+      });
+      if (static_cast<std::size_t>(support) >= quorum) return {opening.lane, opening.run, number, *digest};
+    }
+  }
+  return opening;
+}
+
+// `acks` are of one run, and each vouches. The highest batch that enough of them have seen certified, if any.
+std::optional<Tip> vouched_tip(std::span<const LaneAck* const> acks, std::size_t enough) {
+  std::optional<Tip> highest;
+  for (const LaneAck* candidate : acks) {
+    const u64 number = candidate->first + candidate->certified - 1;
+    const Digest* digest = digest_at(*candidate, number);
+    if (digest == nullptr || (highest && number <= highest->number)) continue;
+    const auto vouchers = std::ranges::count_if(acks, [&](const LaneAck* ack) {
+      const Digest* same = digest_at(*ack, number);
+      return same != nullptr && *same == *digest && number < ack->first + ack->certified;
+    });
+    if (static_cast<std::size_t>(vouchers) >= enough)
+      highest = {candidate->lane, candidate->run, number, *digest};
+  }
+  return highest;
+}
+
+// Only one voucher need be honest, and a leader may quote old summaries beside it to date the block early.
+// So a summary vouches only for a block that is no older than honest clocks can explain.
+bool may_vouch(const Summary& summary, Time block_time) {
+  return summary.time <= std::min(block_time, Time::max() - lease_margin) + lease_margin;
+}
+
+}  // namespace
+
+bool exists(const Cluster& cluster, LaneId lane) {
+  return lane.seat < cluster.seats() && lane.slot < limits::lanes_per_seat;
+}
+
+bool is_well_formed(const Cluster& cluster, const Summary& summary) {
+  std::array<std::size_t, limits::seats> listed{};
+  return is_increasing(summary.lanes, &LaneAck::lane) &&
+         std::ranges::all_of(summary.lanes, [&](const LaneAck& ack) {
+           return exists(cluster, ack.lane) && ack.first >= 1 && ack.first < highest_batch_number &&
+                  ack.digests.size() <= limits::lane_batches &&
+                  (listed[ack.lane.seat] += ack.digests.size()) <=
+                      limits::seat_batches + limits::lanes_per_seat;
+         });
+}
+
+bool is_well_formed(const Cluster& cluster, const Tips& tips) {
+  return is_increasing(tips, &Tip::lane) && std::ranges::all_of(tips, [&](const Tip& tip) {
+           return exists(cluster, tip.lane) && tip.number < highest_batch_number + limits::lane_batches;
+         });
+}
+
+const LaneAck* ack_of(const Summary& summary, LaneId lane) {
+  const auto found = std::ranges::lower_bound(summary.lanes, lane, {}, &LaneAck::lane);
+  return found != summary.lanes.end() && found->lane == lane ? &*found : nullptr;
+}
+
+bool lists(const Summary& summary, const Tip& tip) {
+  const LaneAck* ack = ack_of(summary, tip.lane);
+  const Digest* digest = ack != nullptr && ack->run == tip.run ? digest_at(*ack, tip.number) : nullptr;
+  return digest != nullptr && *digest == tip.digest;
+}
+
+Tips certified_tips(const Cluster& cluster, const Summaries& summaries) {
+  // Fewer could vouch for a batch, but a block's time takes a quorum.
+  if (summaries.size() < cluster.quorum()) return {};
+  const Time block_time = agreed_time(cluster, summaries);
+  std::vector<const LaneAck*> acks;
+  std::vector<const LaneAck*> vouching;
+  for (const SharedSummary& one : summaries) {
+    for (const LaneAck& ack : one->summary.lanes) {
+      acks.push_back(&ack);
+      if (ack.certified > 0 && may_vouch(one->summary, block_time)) vouching.push_back(&ack);
+    }
+  }
+  const auto run_of = [](const LaneAck* ack) { return std::pair(ack->lane, ack->run); };
+  std::ranges::sort(acks, {}, run_of);
+  std::ranges::sort(vouching, {}, run_of);
+  Tips tips;
+  Tips vouched;
+  // A summary names a lane once, and a quorum is a majority, so at most one run of each lane qualifies.
+  for (auto first = acks.begin(); first != acks.end();) {
+    const auto end = std::ranges::upper_bound(first, acks.end(), run_of(*first), {}, run_of);
+    const std::span of_run(std::exchange(first, end), end);
+    if (of_run.size() >= cluster.quorum()) tips.push_back(certified_tip(of_run, cluster.quorum()));
+    const auto vouchers = std::ranges::equal_range(vouching, run_of(of_run.front()), {}, run_of);
+    if (const auto tip = vouched_tip(vouchers, cluster.weak_quorum())) vouched.push_back(*tip);
+  }
+  raise_tips(tips, vouched);
+  return tips;
+}
+
+Time agreed_time(const Cluster& cluster, const Summaries& summaries) {
+  KEELHOLD_ASSERT(summaries.size() >= cluster.quorum());
+  std::vector<Time> times;
+  times.reserve(summaries.size());
+  for (const auto& signed_summary : summaries) times.push_back(signed_summary->summary.time);
+  return nth_highest(std::move(times), cluster.weak_quorum());
+}
+
+Tip tip_in(const Tips& tips, LaneId lane) {
+  const auto found = std::ranges::lower_bound(tips, lane, {}, &Tip::lane);
+  return found != tips.end() && found->lane == lane ? *found : Tip{lane};
+}
+
+bool advances(const Tips& tips, const Tips& known) {
+  return std::ranges::any_of(tips, [&](const Tip& tip) { return tip.id() > tip_in(known, tip.lane).id(); });
+}
+
+void raise_tips(Tips& known, const Tips& tips) {
+  for (const Tip& tip : tips) {
+    const auto found = std::ranges::lower_bound(known, tip.lane, {}, &Tip::lane);
+    if (found == known.end() || found->lane != tip.lane) {
+      known.insert(found, tip);
+    } else if (tip.id() > found->id()) {
+      *found = tip;
+    }
+  }
+}
+
+}  // namespace keelhold

@@ -1,0 +1,41 @@
+#include "consensus/delay_gauge.hpp"
+
+#include "base/rank.hpp"
+
+namespace keelhold {
+
+DelayGauge::DelayGauge(const Cluster& cluster, Seat own_seat)
+    : quorum_(cluster.quorum()),
+      samples_(cluster.seats()),
+      estimates_(cluster.seats(), unmeasured),
+      unanswered_(cluster.seats()) {
+  estimates_[own_seat] = 0s;
+  rank();
+}
+
+void DelayGauge::on_ping() {
+  for (std::size_t seat = 0; seat < samples_.size(); ++seat)
+    unanswered_[seat] += samples_[seat].empty() ? 0 : 1;
+  rank();
+}
+
+void DelayGauge::on_sample(Seat seat, Duration delay) {
+  unanswered_[seat] = 0;
+  auto& samples = samples_[seat];
+  samples.push_back(std::clamp(delay, Duration::zero(), longest_sample));
+  if (samples.size() > samples_kept) samples.pop_front();
+  estimates_[seat] = nth_highest(std::vector(samples.begin(), samples.end()), 1 + samples.size() / 4);
+  rank();
+}
+
+// A seat that has gone is in no quorum, however near it was.
+void DelayGauge::rank() {
+  std::vector<Duration> present;
+  for (std::size_t seat = 0; seat < estimates_.size(); ++seat) {
+    if (unanswered_[seat] <= most_unanswered) present.push_back(estimates_[seat]);
+  }
+  if (present.size() < quorum_) present = estimates_;
+  delay_ = nth_highest(present, present.size() - quorum_ + 1);
+}
+
+}  // namespace keelhold

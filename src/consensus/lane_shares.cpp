@@ -1,0 +1,77 @@
+#include "consensus/lane_shares.hpp"
+
+#include <numeric>
+
+#include "base/rank.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr Duration fading_time = 100ms;
+// For each fading time: 10,000 requests a second, and 100,000 operations. While the other lanes have few
+// requests that it could hold up, a lane may have up to 400,000.
+constexpr u64 request_allowance = 1000;
+constexpr u64 least_operation_allowance = 10'000;
+constexpr u64 most_operation_allowance = 40'000;
+constexpr u64 operations_yielded_per_request = 60;
+// The few seats that are left with a working door must carry the peak, with room to work off a backlog. So a
+// seat may also have whatever part of 40,000 requests a second is not carried by those behind the f busiest.
+constexpr u64 reserved_requests = 4000;
+// However busy the others are, a seat has at most 50,000 requests a second, and those 400,000 operations.
+constexpr u64 most_requests = 5000;
+// And all seats together have this many bytes, so that a replica which is behind can catch up.
+constexpr u64 most_bytes = limits::ordered_bytes_per_microsecond * fading_time.count();
+// More than a real request takes besides its operations. One that is never executed may be padded at will.
+constexpr u64 bytes_per_request = 1 * kib;
+// Work is counted in these parts, so that rounding loses little as it fades.
+constexpr u64 parts = 64;
+
+}  // namespace
+
+void LaneShares::advance_to(Time now) {
+  if (now < next_change()) return;
+  const auto stretched = static_cast<u64>((fading_time + (now - advanced_to_)).count());
+  for (std::vector<u64>* recent : {&recent_requests_, &recent_operations_, &recent_bytes_}) {
+    for (u64& work : *recent) work = work * fading_time.count() / stretched;
+  }
+  advanced_to_ = now;
+}
+
+void LaneShares::charge(const Batch& batch) {
+  recent_requests_[batch.lane.seat] += parts * batch.size();
+  const u64 further_bytes = batch.bytes() - std::min<u64>(batch.bytes(), bytes_per_request * batch.size());
+  recent_operations_[batch.lane.seat] +=
+      parts * std::max<u64>(batch.operations(), further_bytes / sizeof(Transfer));
+  recent_bytes_[batch.lane.seat] +=
+      parts * std::max<u64>({batch.bytes(), batch.size() * limits::least_request_bytes,
+                             batch.operations() * sizeof(Transfer)});
+}
+
+bool LaneShares::is_within_reserve(Seat seat) const {
+  u64 carried = recent_requests_[seat] + std::reduce(recent_requests_.begin(), recent_requests_.end());
+  for (std::size_t rank = 1; rank < rank_; ++rank) carried -= nth_highest(recent_requests_, rank);
+  return carried <= parts * reserved_requests;
+}
+
+// Seats that have had more than an equal part wait for the others.
+bool LaneShares::has_room_in_cluster(Seat seat) const {
+  return recent_bytes_[seat] * recent_bytes_.size() <= parts * most_bytes ||
+         std::reduce(recent_bytes_.begin(), recent_bytes_.end()) <= parts * most_bytes;
+}
+
+bool LaneShares::has_room(Seat seat) const {
+  if (!has_room_in_cluster(seat)) return false;
+  if (recent_requests_[seat] > parts * most_requests) return false;
+  if (recent_operations_[seat] > parts * most_operation_allowance) return false;
+  const auto is_within = [&](const std::vector<u64>& recent, u64 allowance) {
+    return recent[seat] <= allowance || recent[seat] <= allowance + nth_highest(recent, rank_) * 3 / 2;
+  };
+  if (!is_within(recent_requests_, parts * request_allowance) && !is_within_reserve(seat)) return false;
+  if (recent_operations_[seat] <= parts * least_operation_allowance) return true;
+  const u64 yielded = std::min(nth_highest(recent_requests_, rank_) * operations_yielded_per_request,
+                               parts * (most_operation_allowance - least_operation_allowance));
+  return is_within(recent_operations_, parts * most_operation_allowance - yielded);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/context.hpp"
+
+namespace keelhold {
+
+// The writing end of a lane. It has no disk, and trusts no single replica. Whenever its chain cannot go on,
+// it starts a new run and hands back the unexecuted batches, whose requests are then packed again. Some of
+// those may execute twice, which their ids make harmless.
+class LaneWriter {
+ public:
+  LaneWriter(const Cluster& cluster, const Lease& own, Runtime& runtime);
+
+  Epoch epoch() const { return epoch_; }
+  LaneId lane() const { return end_.lane; }
+
+  // Places in the lane. They only grow, from one epoch to the next too.
+  using Place = std::pair<Epoch, BatchId>;
+  Place next_place() const { return {epoch_, {end_.run, end_.number + 1}}; }
+  Place executed() const { return {epoch_, executed_}; }
+
+  // When the lane takes its next batch: `never` while its credit is used up.
+  Time next_batch_at() const;
+  // The requests fit in one batch. Send the result to every replica, successors too.
+  SharedBatch add(const std::vector<Request>& requests);
+  // From the replica of the writer's own seat.
+  void on_cut_now() { round_has_batch_ = false; }
+
+  // On the word of f + 1 seats. Returns the batches that were left unexecuted, if `epoch` is new.
+  std::vector<SharedBatch> begin_epoch(Epoch epoch);
+  void on_executed(Place place);
+
+  // When the lane has stood still for a while: a query to send to every replica.
+  std::optional<LaneQuery> take_query();
+  Time next_query_at() const { return unexecuted_.empty() ? never : query_at_; }
+  // Returns the batches that this replica lacks, to be sent to it again.
+  std::vector<SharedBatch> on_report(Seat from, const LaneReport& report);
+
+  // If a forgery holds up the lane, starts a new run and returns the unexecuted batches of the old one.
+  std::vector<SharedBatch> restart_if_held_up();
+
+ private:
+  struct Replica {
+    BatchId executed;
+    u64 forgery_heard_in = 0;  // the last batch of this run that it has complained of
+    bool may_resend = false;   // once for each query
+  };
+
+  std::vector<SharedBatch> start_run();
+  void check(Replica& from, const Forgery& forgery);
+
+  const Cluster& cluster_;
+  Runtime& runtime_;
+  Epoch epoch_;
+  Tip end_;
+  BatchId executed_;
+  std::deque<SharedBatch> unexecuted_;  // of this run
+  std::size_t unexecuted_bytes_ = 0;
+  std::vector<Replica> replicas_;  // by seat
+  Time last_batch_at_;
+  bool round_has_batch_ = false;
+  Time query_at_;
+  // Set by the job that confirms a forgery. Each run has its own.
+  std::shared_ptr<bool> is_held_up_ = std::make_shared<bool>();
+};
+
+}  // namespace keelhold

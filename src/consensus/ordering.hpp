@@ -1,0 +1,63 @@
+#pragma once
+
+#include "consensus/lanes.hpp"
+#include "consensus/leader_monitor.hpp"
+#include "consensus/proposer.hpp"
+
+namespace keelhold {
+
+Epoch epoch_of(const OrderingMessage& message);
+Epoch epoch_of(const OrderingRecord& record);
+
+// One replica's part in ordering one epoch. It starts by following: it holds the batches that it is sent, so
+// that attested blocks can be executed at once, and says nothing.
+class Ordering {
+ public:
+  Ordering(const Process& process, EffectQueue& effects, EpochTerms terms, Height executed, const Tips& tips);
+  Ordering(const Ordering&) = delete;
+  Ordering& operator=(const Ordering&) = delete;
+
+  void restore(const OrderingRecord& record);
+  // All that restore() would need, were the log to start here.
+  void append_records(std::vector<OrderingRecord>& records) const;
+
+  // For a member whose log holds every vote that its incarnation has cast.
+  void start_voting() { voting_ = true; }
+  // This replica has executed the epoch's last block. It goes on voting, since others may need its votes to
+  // get there too, but orders nothing new.
+  void close() { closed_ = true; }
+  void go_on_from(const Ordering& earlier) { monitor_.go_on_from(earlier.monitor_); }
+  // About a leader that is proved faulty, or has gone.
+  void complain() { views_.complain(); }
+  void set_decision_doublings(unsigned doublings) { monitor_.set_decision_doublings(doublings); }
+  // Hands the leader a certificate, even if that is this replica.
+  void remind_leader(Summaries certificate);
+
+  // The message is of this epoch, and `from` is the live lease of the replica whose link it came over.
+  void on_message(const Lease& from, const OrderingMessage& message);
+  void on_executed(Height height, const Tips& tips);
+
+  Time poll();
+
+  const EpochTerms& terms() const { return context_.terms; }
+  Lanes& lanes() { return lanes_; }
+  SummaryTable& summaries() { return summaries_; }
+  const Agreement& agreement() const { return agreement_; }
+  const Views& views() const { return views_; }
+  Duration leader_bound() const { return monitor_.bound(); }
+
+ private:
+  void on_proposal(const Lease& from, const Proposal& proposal);
+
+  Context context_;
+  SummaryTable summaries_;
+  Lanes lanes_;
+  Agreement agreement_;
+  Views views_;
+  Proposer proposer_;
+  LeaderMonitor monitor_;
+  bool voting_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "consensus/agreement.hpp"
+
+namespace keelhold {
+
+// Moves the replicas from view to view together.
+//
+// A complaint is a wish for a later view. It binds nobody, and its author goes on voting, so one replica's
+// false alarm costs nothing. f + 1 wishes include an honest one, so every replica joins them; on 2f + 1 a
+// replica leaves its view and sends its locks to the next leader. No honest replica is ever left alone in a
+// view that the others will not reach.
+class Views {
+ public:
+  Views(const Context& context, Agreement& agreement);
+
+  void restore(View view);
+
+  View view() const { return view_; }
+  bool in_view() const { return in_view_; }
+  Seat leader() const { return context_.terms.leader_of(view_); }
+
+  // Nothing has come from the leader for several beats.
+  bool is_leader_absent() const;
+  void complain();
+  bool has_complained() const { return wish_ > view_; }
+
+  void on_progress(Seat from, const Progress& progress);
+  void on_view_change(Seat from, const SignedViewChange& change);
+  void on_new_view(Seat from, const NewView& new_view);
+
+  // The highest block that 2f + 1 seats say they know to be decided.
+  Height widely_decided() const;
+
+  Time poll();
+
+ private:
+  struct Member {
+    Progress progress;
+    Time heard_at;
+    Height decided_a_beat_ago;
+    std::optional<SignedViewChange> change;  // for a view that this replica leads
+  };
+
+  View nth_highest_wish(std::size_t rank) const;
+  void follow_wishes();
+  void enter(View view);
+  void send_view_change();
+  std::optional<NewView> choose_view_changes() const;
+  void try_new_view();
+  void start(const std::vector<Block>& carried_over);
+  void announce();
+  void resend();
+
+  const Context& context_;
+  Agreement& agreement_;
+  View view_;
+  View wish_;
+  bool in_view_ = true;
+  LogMark entry_logged_ = 0;
+  std::optional<SignedViewChange> own_change_;
+  Time repeat_at_;  // the own view change
+  Duration repeat_after_{};
+  std::optional<NewView> own_new_view_;
+  std::vector<Member> members_;
+  Time began_;
+  Time entered_at_;  // the current view
+  Time beat_at_;
+};
+
+}  // namespace keelhold

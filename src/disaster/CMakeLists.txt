@@ -1,0 +1,1 @@
+keelhold_layer(disaster USES keelhold_storage keelhold_history)

@@ -1,0 +1,43 @@
+#pragma once
+
+// Recovers a ledger from the disks that have outlasted a cluster, any f seats' of which may be an attacker's.
+//
+//   1. remains       what each seat's disks say
+//   2. trail         the journal, from a checkpoint and the blocks after it
+//   3. reenactment   the ledger, from that whole journal, and from any later segments of the trusted seat
+//   4. stragglers    signed requests that survivors hold outside any block: listed, and not executed
+//
+// The same disks always give the same ledger, so each operator can check the result alone.
+
+#include "disaster/remains.hpp"
+#include "disaster/stragglers.hpp"
+#include "disaster/trail.hpp"
+#include "ledger/preload.hpp"
+
+namespace keelhold {
+
+struct SalvageOrders {
+  std::vector<SurvivingDisk> disks;
+  std::vector<PublicKey> opening_keys;  // of the gateways
+  std::optional<Seat> trusted;          // settles what cannot be proved
+  bool refuse_damage = false;           // rather than only report it, where it may hide a saved transfer
+  LockChoices locks;
+  // The disks in an early copy of a directory have intact logs, but the replicas that served wrote to others.
+  // So if more logs than this have no block, all of those count as missing.
+  std::size_t most_blank_logs = std::numeric_limits<std::size_t>::max();
+};
+
+// The seats that have a log, and no block in it.
+std::set<Seat> blank_logs(const Remains& remains);
+
+struct Salvaged {
+  Ledger ledger;
+  Descent descent;  // all but the ledger's digest
+  LeftOut left_out;
+};
+
+// Hands `sink` every sealed segment, in order. Rather than guess, it fails, and says what the operators must
+// decide.
+Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink);
+
+}  // namespace keelhold

@@ -1,0 +1,1 @@
+keelhold_layer(execution USES keelhold_ledger keelhold_consensus)

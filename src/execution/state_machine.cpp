@@ -1,0 +1,308 @@
+#include "execution/state_machine.hpp"
+
+#include <ranges>
+
+#include "base/overloaded.hpp"
+#include "consensus/cut.hpp"
+#include "execution/block_chain.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// A checkpoint is due after so much work to replay. A transfer among many in a request is little of that.
+// One that changes nothing counts for less still, or a faulty lane could order checkpoints for free.
+constexpr u64 entries_per_count = 6;
+constexpr u64 idle_operations_per_count = 12;
+// What a new run supersedes is no work to replay, but it may leave a seat's credit in the log. So may a
+// lane's first run in an epoch. Runs cost a faulty seat nothing, so they bring at most one checkpoint in a
+// span of agreed time, and until then the seat's quota bounds what it leaves.
+constexpr u64 runs_per_checkpoint = 128;
+// In case agreed time stands still, after clocks were ahead. Only runs since it last moved count towards
+// this.
+constexpr u64 most_runs_per_checkpoint = 4096;
+// A small ledger is cheaper to write than that much is to replay, and a slow cluster takes minutes to get so
+// far. So it also has a checkpoint whenever agreed time begins a new span, if that is worth its cost.
+constexpr Duration checkpoint_span = 5s;
+constexpr u64 accounts_written_per_count = 6;
+constexpr u64 least_count_for_checkpoint = 2000;
+// A seat may hand over again after this many blocks, even if their dates say that it is too early. The last
+// handover may have been dated in the future. In an idle cluster, the warden's own retries make the blocks.
+constexpr u64 handover_gap_blocks = 128;
+// Far beyond any real count, and far enough from the end of the range that nothing overflows.
+constexpr u64 largest_count = u64{1} << 62;
+
+bool is_sound(const Cluster& cluster, const EpochTerms& terms) {
+  return terms.roster.size() == cluster.seats() && terms.first_leader < cluster.seats();
+}
+
+bool is_sound(const Cluster& cluster, const Chain& chain) {
+  const auto is_past = [&](const LastHandover& last) {
+    return is_date(last.time) && last.height <= chain.header.height;
+  };
+  return is_sound(cluster, chain.terms) &&
+         (!chain.previous_terms || is_sound(cluster, *chain.previous_terms)) &&
+         chain.header.roster == chain.terms.roster && chain.header.epoch == chain.terms.epoch &&
+         chain.header.height.value < largest_count && chain.terms.start <= chain.header.height &&
+         chain.last_checkpoint <= chain.header.height && is_well_formed(cluster, chain.tips) &&
+         chain.handovers.size() == cluster.seats() && std::ranges::all_of(chain.handovers, is_past) &&
+         is_date(chain.header.time);
+}
+
+u64 runs_opened(const Tips& executed, const Tips& tips) {
+  return std::ranges::count_if(tips,
+                               [&](const Tip& tip) { return tip_in(executed, tip.lane).run < tip.run; });
+}
+
+// The range that takes the batch's results, which begin at leaf `first`.
+ResultRange& range_for(const Batch& batch, std::vector<LaneResults>& lanes, u32 first) {
+  if (lanes.empty() || lanes.back().lane != batch.lane ||
+      lanes.back().range.results.size() >= limits::result_range_bytes) {
+    lanes.push_back({batch.lane, {.epoch = batch.epoch, .first = first}});
+  }
+  ResultRange& range = lanes.back().range;
+  range.last_batch = batch.id();
+  range.count += static_cast<u32>(batch.size());
+  return range;
+}
+
+std::optional<GatewayId> gateway_named_by(const Request& request) {
+  const auto* signed_order = std::get_if<OperatorRequest>(&request);
+  if (signed_order == nullptr) return std::nullopt;
+  const OperatorAction& action = signed_order->order.action;
+  if (const auto* admission = std::get_if<AdmitGateway>(&action)) return admission->gateway;
+  if (const auto* revocation = std::get_if<RevokeGateway>(&action)) return revocation->gateway;
+  return std::nullopt;
+}
+
+u64 count_worth_a_checkpoint(const Ledger& ledger) {
+  const u64 rows = ledger.accounts().size() + ledger.gateway_count();
+  return std::max(least_count_for_checkpoint, rows / accounts_written_per_count);
+}
+
+bool begins_span(Time before, Time after) {
+  return after.time_since_epoch() / checkpoint_span > before.time_since_epoch() / checkpoint_span;
+}
+
+// No earlier than the journal's last entry, whatever the clocks say by now.
+Time first_time(const Genesis& genesis) {
+  if (genesis.descent) return genesis.descent->time;
+  return genesis.invented ? genesis.invented->ends : Time{};
+}
+
+Snapshot snapshot_of(const Chain& chain, RecentVerdicts& recent, Ledger& ledger) {
+  Snapshot pages{std::make_shared<const Bytes>(encode(chain))};
+  recent.share_into(pages);
+  std::ranges::move(ledger.snapshot(), std::back_inserter(pages));
+  return pages;
+}
+
+}  // namespace
+
+Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
+  const Roster roster(cluster.seats(), first_incarnation);
+  const Chain chain{
+      .header = {.parent = cluster.id(),
+                 .era = ledger.era(),
+                 .time = first_time(cluster.genesis()),
+                 .journal_size = ledger.journal().size(),
+                 .journal_root = ledger.journal().root(),
+                 .roster = roster},
+      .terms = {.roster = roster},
+      .handovers = std::vector<LastHandover>(cluster.seats()),
+  };
+  RecentVerdicts none;
+  return snapshot_of(chain, none, ledger);
+}
+
+Expected<StateMachine> StateMachine::restore(const Cluster& cluster, const Snapshot& pages) {
+  if (pages.empty()) return failure("the checkpoint has no pages");
+  auto chain = decode<Chain>(*pages.front());
+  if (!chain || !is_sound(cluster, *chain)) return failure("the checkpoint's first page is malformed");
+  UnreadPages unread = UnreadPages(pages).subspan(1);
+  auto recent = RecentVerdicts::restore(chain->recent_verdicts, unread);
+  KEELHOLD_TRY(recent);
+  auto ledger = Ledger::restore(cluster, Snapshot(unread.begin(), unread.end()));
+  KEELHOLD_TRY(ledger);
+  return StateMachine(cluster, std::move(*chain), std::move(*recent), std::move(*ledger));
+}
+
+Snapshot StateMachine::snapshot() {
+  return snapshot_of(chain_, recent_, ledger_);
+}
+
+// In the second half of the way to it, when the last one has been written and its memory is free again.
+void StateMachine::prepare_snapshot() {
+  const Genesis& genesis = cluster_->genesis();
+  const auto share = [](u64 part, u64 whole) {
+    return static_cast<double>(part) / static_cast<double>(whole);
+  };
+  const u64 operations = std::min(genesis.checkpoint_operations, count_worth_a_checkpoint(ledger_));
+  const double way = std::max(share(height().value - chain_.last_checkpoint.value, genesis.checkpoint_blocks),
+                              share(chain_.operations_since_checkpoint, operations));
+  const double copied = std::clamp(2 * way - 1, 0.0, 1.0);
+  ledger_.prepare_snapshot(copied);
+  recent_.copy_ahead(copied);
+}
+
+std::optional<std::vector<SharedBatch>> StateMachine::gather(const Block& block,
+                                                             const BatchFinder& find) const {
+  const bool is_next = block.epoch == chain_.terms.epoch && block.height == height() + 1;
+  if (!is_next || !is_well_formed(*cluster_, block.tips)) return std::nullopt;
+  // No seat is always first to the money.
+  Tips tips = block.tips;
+  const LaneId first{static_cast<Seat>(block.height.value % cluster_->seats())};
+  std::ranges::rotate(tips, std::ranges::lower_bound(tips, first, {}, &Tip::lane));
+  std::vector<SharedBatch> batches;
+  for (Tip tip : tips | std::views::reverse) {
+    const Tip executed = tip_in(chain_.tips, tip.lane);
+    while (tip.number > 0 && tip.id() > executed.id()) {
+      const SharedBatch found = find(tip);
+      if (found == nullptr) return std::nullopt;
+      batches.push_back(found);
+      --tip.number;
+      tip.digest = found->parent;
+    }
+  }
+  std::ranges::reverse(batches);
+  return batches;
+}
+
+Execution StateMachine::execute(const Block& block, const std::vector<SharedBatch>& batches) {
+  BlockHeader& header = chain_.header;
+  header.parent = digest_of(header);
+  header.height = block.height;
+  header.block = digest_of(block);
+  chain_.blocks = extend_chain(chain_.blocks, header.block);
+  block_time_ = is_date(block.time) ? block.time : header.time;
+  const Time time_before = std::exchange(header.time, std::max(header.time, block_time_));
+
+  Execution execution;
+  std::size_t requests = 0;
+  for (const SharedBatch& batch : batches) requests += batch->size();
+  MerkleTree tree;
+  tree.reserve(requests);
+  for (const SharedBatch& batch : batches) execute(*batch, execution, tree);
+  const MerklePaths paths(tree);
+  for (LaneResults& own : execution.lanes) own.range.border = paths.border(own.range.first, own.range.count);
+  chain_.runs_since_checkpoint += runs_opened(chain_.tips, block.tips);
+  if (header.time > time_before)
+    chain_.runs_since_checkpoint = std::min(chain_.runs_since_checkpoint, runs_per_checkpoint);
+  header.result_count = static_cast<u32>(tree.size());
+  header.results_root = tree.root();
+  header.journal_size = ledger_.journal().size();
+  header.journal_root = ledger_.journal().root();
+
+  raise_tips(chain_.tips, block.tips);
+  execution.tips = chain_.tips;
+  // Blocks in the pipeline, and summaries that a leader could quote, may still bear the wrong time. They
+  // count for nothing in the next epoch.
+  const bool begins_era = std::exchange(header.era, ledger_.era()) != ledger_.era();
+  execution.ends_epoch = begins_era || header.roster != chain_.terms.roster;
+  if (execution.ends_epoch) begin_epoch(block);
+
+  chain_.recent_verdicts = recent_.size();
+  chain_.operations_since_checkpoint += execution.operations;
+  execution.is_checkpoint = is_checkpoint_due(time_before);
+  if (execution.is_checkpoint) {
+    chain_.last_checkpoint = header.height;
+    chain_.operations_since_checkpoint = 0;
+    chain_.runs_since_checkpoint = 0;
+  }
+  return execution;
+}
+
+void StateMachine::execute(const Batch& batch, Execution& execution, MerkleTree& tree) {
+  if (batch.size() == 0) return;
+  ResultRange& range = range_for(batch, execution.lanes, static_cast<u32>(tree.size()));
+  // Each request is decoded a turn early, so that its accounts come from memory while the one before runs.
+  std::array<Request, 2> decoded;
+  const auto fetch = [&](std::size_t index) {
+    if (index >= batch.size()) return;
+    Request& request = decoded[index % decoded.size()];
+    batch.read(index, request);
+    if (const auto* kind = std::get_if<GatewayRequest>(&request)) {
+      ledger_.prefetch(kind->order);
+      recent_.prefetch(kind->order);
+    }
+  };
+  fetch(0);
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    fetch(index + 1);
+    const Request& request = decoded[index % decoded.size()];
+    const u64 entries_before = ledger_.journal().size();
+    const Digest& digest = batch.request_digest(index);
+    const Result result{digest, execute(request, digest)};
+    const std::size_t offset = range.results.size();
+    range.results.resize(offset + encoded_size(result));
+    encode_at(range.results.data() + offset, result);
+    tree.append(digest_of_encoding(Result::domain, ByteView(range.results).subspan(offset)));
+    if (const auto gateway = gateway_named_by(request)) execution.gateways_named.push_back(*gateway);
+    execution.operations += 1 + std::max((ledger_.journal().size() - entries_before) / entries_per_count,
+                                         result.operations.size() / idle_operations_per_count);
+  }
+}
+
+std::vector<OperationResult> StateMachine::execute(const Request& request, const Digest& digest) {
+  const Time time = chain_.header.time;
+  return std::visit(
+      Overloaded{
+          [&](const GatewayRequest& kind) {
+            std::vector<OperationResult> results = ledger_.execute(kind.order, time);
+            recent_.remember_or_repeat(kind.order, digest, results);
+            return results;
+          },
+          [&](const OperatorRequest& kind) { return std::vector{execute(kind.order)}; },
+          [&](const HandoverRequest& kind) {
+            return std::vector{OperationResult{hand_over(kind.order), ledger_.journal().size()}};
+          },
+      },
+      request);
+}
+
+OperationResult StateMachine::execute(const OperatorOrder& order) {
+  Time& time = chain_.header.time;
+  time = ledger_.time_set_by(order, block_time_).value_or(time);
+  return ledger_.execute(order, time);
+}
+
+Outcome StateMachine::hand_over(const HandoverOrder& order) {
+  BlockHeader& header = chain_.header;
+  if (order.seat >= cluster_->seats() || order.to <= order.from) return Outcome::invalid;
+  const bool begins_term = term_of(order.to) > term_of(header.roster[order.seat]);
+  if (!begins_term && header.roster[order.seat] != order.from) return Outcome::decided_earlier;
+  // So that a faulty warden cannot end epochs without pause.
+  LastHandover& last = chain_.handovers[order.seat];
+  const bool is_soon = block_time_ < last.time + cluster_->genesis().min_handover_gap &&
+                       header.height < last.height + handover_gap_blocks;
+  if (!begins_term && is_soon) return Outcome::too_early;
+  last = {block_time_, header.height};
+  header.roster[order.seat] = order.to;
+  return Outcome::ok;
+}
+
+// The leader has just proved itself, so it stays, unless it is the one that leaves. No timeout is needed.
+void StateMachine::begin_epoch(const Block& last) {
+  BlockHeader& header = chain_.header;
+  const auto leader = static_cast<Seat>(last.leader % cluster_->seats());
+  const auto deputy = static_cast<Seat>(last.deputy % cluster_->seats());
+  const bool leader_stays = header.roster[leader] == chain_.terms.roster[leader];
+  ++header.epoch;
+  chain_.previous_terms = std::exchange(
+      chain_.terms, EpochTerms{header.epoch, header.height, header.roster, leader_stays ? leader : deputy});
+  chain_.tips.clear();
+}
+
+bool StateMachine::is_checkpoint_due(Time time_before) const {
+  const u64 blocks = height().value - chain_.last_checkpoint.value;
+  const u64 operations = chain_.operations_since_checkpoint;
+  const Genesis& genesis = cluster_->genesis();
+  // Honest replicas in a stalled cluster may be a pipeline apart, and must still have a checkpoint in common.
+  if (blocks < limits::pipeline_depth) return false;
+  const u64 runs = chain_.runs_since_checkpoint;
+  const bool is_worth_one = operations >= count_worth_a_checkpoint(ledger_) || runs >= runs_per_checkpoint;
+  return blocks >= genesis.checkpoint_blocks || operations >= genesis.checkpoint_operations ||
+         runs >= most_runs_per_checkpoint || (begins_span(time_before, chain_.header.time) && is_worth_one);
+}
+
+}  // namespace keelhold

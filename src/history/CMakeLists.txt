@@ -1,0 +1,1 @@
+keelhold_layer(history USES keelhold_ledger)

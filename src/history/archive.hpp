@@ -1,0 +1,80 @@
+#pragma once
+
+#include "base/files.hpp"
+#include "base/runtime.hpp"
+#include "history/announcer.hpp"
+#include "history/journal_queries.hpp"
+#include "history/segment_fetcher.hpp"
+#include "history/segment_server.hpp"
+#include "ledger/ledger.hpp"
+#include "protocol/control_messages.hpp"
+#include "protocol/links.hpp"
+
+namespace keelhold {
+
+// A replica's dealings with history. It keeps each sealed segment on disk until 2f + 1 seats' vaults hold
+// it, fetches the ones that it should hold and lacks, tells vaults the agreed list, and proves old entries
+// to gateways. None of this ever delays a vote. Its files are named "segment-*" and "dropped-below-*".
+class Archive {
+ public:
+  Archive(const Cluster& cluster, const Identity& identity, Runtime& runtime, Files& files, PeerLinks& peers,
+          CallerLinks& callers);
+  Archive(const Archive&) = delete;
+  Archive& operator=(const Archive&) = delete;
+
+  // The replica has live state, from its disk or from peers, or has jumped to newer state. `ledger` stays
+  // valid until the next call.
+  void on_state(const Ledger& ledger);
+
+  // In order; again for the same segment when the log is replayed. The write is submitted to
+  // Queue::bulk_write before this returns, so a later checkpoint never reaches the disk before it.
+  void on_sealed(SealedSegment segment);
+
+  void on_peer_up(PeerId peer, const Lease& lease);
+  void on_peer_down(PeerId peer);
+  void on_message(PeerId peer, const HistoryMessage& message);
+
+  // ForwardedQueries has checked that the caller may see this. Each gets one Entries or JournalRun in reply;
+  // a copy of one that is still open gets none. The work is charged to `payer`, the institution that asks.
+  void on_query(CallerId caller, const JournalQueries::Question& query, InstitutionId payer = 0) {
+    queries_.add(caller, payer, query);
+  }
+
+  // Cheap when there is nothing to do. Returns when it next wants to be called.
+  Time poll();
+  // The same, for all that reads the ledger. So not while a block is being executed.
+  Time answer_queries();
+
+  ArchiveReport report() const;
+  // Of the entries that are on this disk and not known to be in 2f + 1 seats' vaults.
+  u64 unsafe_bytes() const;
+
+ private:
+  SegmentNumber sealed() const { return roots_.size(); }
+  std::optional<Digest> root_of(SegmentNumber number) const;
+  void count_holders();
+  void send_roots(PeerId peer, const FetchRoots& request);
+  void fetch_unsafe();
+
+  const Cluster& cluster_;
+  Seat seat_;
+  Runtime& runtime_;
+  PeerLinks& peers_;
+  bool has_state_ = false;
+  std::vector<Digest> roots_;     // of the sealed segments
+  SegmentNumber safe_below_ = 0;  // may be ahead of this replica
+  Time fetch_from_ = never;
+  Time last_answered_;
+
+  Neighbours neighbours_;
+  SegmentStore store_;
+  SegmentFetcher fetcher_;
+  SegmentServer server_;
+  Announcer<ArchiveStanding> announcer_;
+  HistorySearches searches_;
+  JournalQueries queries_;
+  Pace fetch_pace_;
+  std::vector<Pace> root_paces_;  // by seat
+};
+
+}  // namespace keelhold

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <set>
+
+#include "history/neighbours.hpp"
+#include "history/segment_store.hpp"
+
+namespace keelhold {
+
+// Gets things out of sealed segments, wherever they are: this disk first, then one source after another, the
+// likeliest first. A silent source holds up the next only briefly. All that comes out has the agreed root.
+class HistorySearches {
+ public:
+  using Id = u64;
+
+  struct SliceOf {
+    SegmentNumber segment = 0;
+    u32 index = 0;
+  };
+  using Target = std::variant<Sought, SliceOf>;
+
+  // Empty if nobody had it.
+  struct Found {
+    std::vector<ProvenEntry> entries;  // each path ends at its segment's root
+    SharedBytes slice;
+  };
+
+  HistorySearches(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
+                  const Neighbours& neighbours, SegmentStore& store);
+
+  // `done` is called later, once, unless the search is cancelled. In a crowd the payer with the fewest
+  // running goes first, and of its searches the one with the lowest `place`. A search that has waited long
+  // finds nothing: what was begun is finished, and the rest costs no work.
+  Id start(const Target& target, InstitutionId payer, u64 place, std::function<void(Found)> done);
+  void cancel(Id id);
+
+  void on_reply(PeerId peer, const LookedUp& reply);
+  void on_reply(PeerId peer, const Slice& reply);
+  Time poll(std::size_t most_steps);
+
+ private:
+  static constexpr std::size_t most_running = 128;  // but each payer may always run one
+  static constexpr Duration longest_wait_to_start = 1s;
+  static constexpr Duration untried_source = 5ms;
+  static constexpr Duration next_source_after = 100ms;
+  static constexpr Duration last_source_patience = 1s;
+
+  struct Asked {
+    Neighbour source;
+    Time at;
+    bool answered = false;  // and being verified
+  };
+
+  struct Search {
+    Target target;
+    InstitutionId payer = 0;
+    u64 place = 0;
+    std::function<void(Found)> done;
+    std::set<PeerId> tried;
+    std::map<PeerId, Asked> asked;
+    std::set<Seat> seats_tried;
+    bool last_wait = false;
+    Time wake = never;
+  };
+
+  struct Payer {
+    std::set<std::pair<u64, Id>> waiting;  // by place
+    std::size_t running = 0;
+  };
+
+  // Null if no search may start now.
+  Payer* next_payer();
+  void on_due(Id id);
+  std::optional<SegmentNumber> segment_of(const Target& target) const;
+  void search_here(Id id, Search& search);
+  void look_up_here(Id id, std::vector<SegmentNumber> unsearched);
+  std::vector<PeerId> next_sources(const Search& search) const;
+  void move_on(Id id);
+  Duration patience() const;
+  void wake_at(Id id, Search& search, Time when);
+  Search* take_answer(Id id, PeerId peer);
+
+  // No peer means this disk.
+  void judge(Id id, std::optional<PeerId> peer, std::vector<Finding> findings);
+  void judge(Id id, std::optional<PeerId> peer, const Slice& slice);
+  void conclude(Id id, std::optional<PeerId> peer, Found found, bool lied);
+  void finish(Id id, Found found);
+
+  const Cluster& cluster_;
+  Runtime& runtime_;
+  PeerLinks& peers_;
+  const Neighbours& neighbours_;
+  SegmentStore& store_;
+  Reputations reputations_;
+
+  Id last_id_ = 0;
+  std::map<Id, Search> searches_;
+  std::map<InstitutionId, Payer> payers_;
+  std::size_t running_ = 0;
+  std::set<std::pair<Time, Id>> wakes_;
+};
+
+}  // namespace keelhold

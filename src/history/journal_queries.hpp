@@ -1,0 +1,99 @@
+#pragma once
+
+#include "history/history_searches.hpp"
+#include "history/journal_proof.hpp"
+#include "history/tail_index.hpp"
+
+namespace keelhold {
+
+// Callers' questions about the journal. They take turns in steps of a few microseconds, so that no number of
+// them delays a vote, and each gets one reply: what could be proved before its deadline. One that is asked
+// again while it is open is the same question.
+class JournalQueries {
+ public:
+  using Question = std::variant<WalkAccount, FindVerdict, ReadJournal>;
+
+  JournalQueries(const Cluster& cluster, Runtime& runtime, CallerLinks& callers, HistorySearches& searches);
+
+  void on_state(const Journal& journal) { journal_ = &journal; }
+  void add(CallerId caller, InstitutionId payer, const Question& question);
+
+  void work(std::size_t most_steps);
+  Time next_wake();
+
+ private:
+  using Id = u64;
+
+  static constexpr std::size_t most_queries = 8192;
+  static constexpr std::size_t queries_per_caller = 1024;
+  // A search of old segments is mostly waiting, so a gateway's whole window starts at once, unless in a
+  // crowd.
+  static constexpr std::size_t started_per_caller = 16;
+  static constexpr std::size_t started_in_a_crowd = 4;
+  // A walk holds its proofs until it replies, so with more queries than this new walks are cut short.
+  static constexpr std::size_t crowd = 256;
+  static constexpr u32 entries_in_a_crowd = 8;
+  static constexpr Duration lifetime = 3s;
+  static constexpr Duration wait_for_execution = 500ms;
+
+  struct Query {
+    CallerId caller = 0;
+    InstitutionId payer = 0;
+    Question question;
+    u64 journal_size = 0;  // that the replica must have reached
+    JournalProver prover;
+    Time deadline;
+    std::optional<u64> place;  // once started: that of its searches
+    std::optional<HistorySearches::Id> search;
+
+    Position next = no_position;  // of a walk
+    u32 wanted = 0;
+    std::deque<ProvenEntry> found;  // in sealed segments, and not yet extended
+    std::vector<ProvenEntry> proved;
+    Bytes run;
+  };
+
+  struct Caller {
+    std::set<u64> numbers;  // its own, of those that are open
+    std::set<Id> waiting;
+    std::size_t started = 0;
+  };
+
+  enum class Next : u8 { step, wait, reply };
+
+  bool is_open(CallerId caller, const Question& question) const;
+  bool admits(CallerId caller, InstitutionId payer) const;
+  void start_waiting(CallerId caller);
+  void set_deadline(Id id, Query& query, Time deadline);
+  void reply(Id id);
+  void send(CallerId caller, const Question& question, std::vector<ProvenEntry> proved, Bytes run);
+
+  Next step(Id id, Query& query);
+  Next step(Id id, Query& query, const WalkAccount& walk);
+  Next step(Id id, Query& query, const FindVerdict& find);
+  Next step(Id id, Query& query, const ReadJournal& read);
+  Next extend_found(Id id, Query& query);
+  Next take(Query& query, ProvenEntry proven);
+  // Replies if nothing is found. Otherwise calls `use` and goes on.
+  Next search(Id id, const HistorySearches::Target& target,
+              std::function<void(Query&, HistorySearches::Found)> use);
+  Next search_entries(Id id, const Sought& sought);
+
+  u64 segment_entries_;
+  Runtime& runtime_;
+  CallerLinks& links_;
+  HistorySearches& searches_;
+  const Journal* journal_ = nullptr;
+  TailIndex tail_index_;
+
+  Id last_id_ = 0;
+  u64 last_place_ = 0;
+  std::map<Id, Query> queries_;
+  std::map<CallerId, Caller> callers_;
+  std::map<InstitutionId, std::size_t> open_by_payer_;
+  std::deque<Id> ready_;
+  std::set<std::pair<u64, Id>> ahead_;  // of execution, by journal size
+  std::set<std::pair<Time, Id>> deadlines_;
+};
+
+}  // namespace keelhold

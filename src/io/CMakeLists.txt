@@ -1,1 +1,0 @@
-keelhold_layer(io USES keelhold_protocol OpenSSL::SSL Threads::Threads)

@@ -1,0 +1,1 @@
+keelhold_layer(net USES keelhold_os OpenSSL::SSL)

@@ -1,0 +1,452 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "base/allowance.hpp"
+#include "base/codec.hpp"
+#include "net/connection.hpp"
+#include "net/fair_inbox.hpp"
+#include "protocol/link_pace.hpp"
+
+namespace keelhold {
+
+enum class WhenFull : u8 { drop_message, close };
+
+struct CarrierRules {
+  FrameLimits frames;
+  WhenFull when_send_queue_is_full = WhenFull::close;
+  InboxLimits inbox;
+  // Of all connections together. Above it, the account that holds the most loses its heaviest.
+  std::size_t buffered_bytes = 0;
+  // What the kernel holds for this account's connections counts too. It is for one that can have any number.
+  std::optional<u32> open_account;
+  // If given, empty frames keep an idle connection alive, and one that stays silent this long is closed.
+  std::optional<Duration> silence_limit;
+  std::optional<ReadingPace> pace;
+  Duration least_turn{};  // see EventLoop
+  Priority priority = Priority::normal;
+};
+
+// A thread that carries connections for a logic thread. It reads, decodes and writes, and encodes too unless
+// `Outgoing` is SharedBytes. Its public part belongs to the logic thread, where the handlers run as well.
+template <class Incoming, class Outgoing>
+class Carrier {
+ public:
+  using Id = u64;  // of a connection, chosen by the caller
+  // A new connection starts no better off than the worst of its account, or calling again would beat the
+  // pace. When memory runs short, a connection of the account that holds the most is closed.
+  using Account = u32;
+
+  // They may still be called for a connection after close().
+  struct Handlers {
+    std::function<void(Id, Incoming)> on_message;
+    std::function<void(Id, const Error&)> on_closed;
+    // If given, a message that is longer than this counts as malformed. Called on any thread.
+    std::function<std::size_t(const Incoming&)> most_bytes;
+    // If given, hears of the first message of each connection that is dropped because its queue is full.
+    std::function<void(Id)> on_overflow;
+  };
+
+  Carrier(std::string name, EventLoop& logic, const CarrierRules& rules, Handlers handlers)
+      : logic_(logic),
+        rules_(rules),
+        handlers_(std::move(handlers)),
+        inbox_(rules.inbox),
+        thread_(std::move(name), rules.priority) {
+    loop().post([this] {
+      loop().set_least_turn(rules_.least_turn);
+      sweep_timer_.emplace(loop(), [this] { sweep(); });
+      sweep();
+    });
+  }
+
+  ~Carrier() { thread_.join(); }
+
+  void attach(Id id, Session session, Account account = 0) {
+    loop().post([this, id, account, held = std::make_shared<Session>(std::move(session))] {
+      FrameHandlers handlers{[this, id](ByteView frame) { on_frame(id, frame); },
+                             [this, id](const Error& reason) { end(id, reason); }};
+      if (rules_.pace) handlers.on_scraps = [this, id](std::size_t count) { on_scraps(id, count); };
+      inherit(
+          lines_.try_emplace(id, loop(), std::move(*held), rules_.frames, std::move(handlers)).first->second,
+          account);
+    });
+  }
+
+  void move_to(Id id, Account account) {
+    loop().post([this, id, account] {
+      Line* line = find(id);
+      if (line == nullptr) return;
+      --lines_of_[line->account];
+      inherit(*line, account);
+    });
+  }
+
+  // From now on, what the kernel holds for the connection counts too, whatever its account.
+  void count_kernel_bytes(Id id) {
+    loop().post([this, id] {
+      if (Line* line = find(id)) line->counts_kernel_bytes = true;
+    });
+  }
+
+  // What the logic sends in one turn crosses to the carrier's thread together.
+  void send(Id id, Outgoing message) { enqueue({id, std::move(message)}); }
+  void close(Id id) { enqueue({id, std::nullopt}); }
+
+  // What has been read already is still delivered.
+  void rest(Id id, Time until) {
+    loop().post([this, id, until] {
+      if (Line* line = find(id)) rest(*line, until);
+    });
+  }
+
+  // Something large has been asked for, so the quicker pace holds until then.
+  void await_bulk(Id id, Time until) {
+    loop().post([this, id, until] {
+      if (Line* line = find(id)) line->bulk_awaited_until = until;
+    });
+  }
+
+ private:
+  static constexpr Duration sweep_period = 250ms;
+  // The logic's poll, and its other sources of events, get their turn at least this often.
+  static constexpr Duration delivery_slice = 500us;
+  static constexpr std::size_t items_per_round = 64;
+  // A longer frame could take milliseconds to decode, so it is not done where other connections would wait.
+  static constexpr std::size_t quick_frame_bytes = 64 * kib;
+  static constexpr std::size_t decoder_threads = 4;
+  // What a frame may decode to. The densest long one is a batch of reads, at a little over 8 times its size.
+  static constexpr std::size_t memory_per_byte = 10;
+  static constexpr std::size_t spare_memory = 1 * mib;
+  // So that no account takes them all, and no one connection all of its account's.
+  static constexpr std::size_t decoders_per_account = 2;
+  // Reading a few frames at a time would cost more than the frames.
+  static constexpr Duration least_rest = 5ms;
+
+  using Event = Expected<Incoming>;  // an error ends the connection
+
+  struct Decoded {
+    Event event;
+    std::size_t cost = 0;
+  };
+
+  struct Order {
+    Id id = 0;
+    std::optional<Outgoing> message;  // nothing means "close"
+  };
+
+  struct Line {
+    Line(EventLoop& loop, Session session, FrameLimits limits, FrameHandlers handlers)
+        : connection(loop, std::move(session), limits, std::move(handlers)) {}
+
+    bool is_reading() const { return !held && !rest && undecoded.empty(); }
+    void update_reading() { connection.set_reading(is_reading()); }
+
+    std::size_t undecoded_bytes() const {
+      std::size_t bytes = 0;
+      for (const SharedBytes& frame : undecoded) bytes += frame->size();
+      return bytes;
+    }
+
+    Connection connection;
+    std::list<SharedBytes> undecoded;  // the first is for a decoder, and the rest keep their place behind it
+    bool held = false;                 // by the inbox
+    Account account = 0;
+    Allowance allowance{ReadingPace::most_saved};
+    Time bulk_awaited_until;
+    std::unique_ptr<Timer> rest;  // while the allowance is spent, or the logic wants it so
+    bool sent_since_sweep = false;
+    bool has_overflowed = false;
+    bool counts_kernel_bytes = false;
+    Duration silence{};  // counted in sweeps, so that a pause of this process is not held against the peer
+  };
+
+  // Frames wait with their lines, so they go when those do.
+  struct Decoding {
+    std::size_t running = 0;
+    std::deque<Id> waiting;
+  };
+
+  // On the logic's thread.
+
+  // A task that does nothing if the carrier has gone by then.
+  std::function<void()> while_alive(void (Carrier::*method)()) {
+    return [this, method, alive = std::weak_ptr(alive_)] {
+      if (!alive.expired()) (this->*method)();
+    };
+  }
+
+  void enqueue(Order order) {
+    if (outbox_.empty()) logic_.defer(while_alive(&Carrier::hand_over));
+    outbox_.push_back(std::move(order));
+  }
+
+  void hand_over() {
+    loop().post([this, orders = std::exchange(outbox_, {})] {
+      for (const Order& order : orders) carry_out(order);
+    });
+  }
+
+  void deliver() {
+    const Time slice_end = logic_.now() + delivery_slice;
+    do {
+      std::unique_lock lock(inbox_mutex_);
+      auto round = inbox_.take_round(items_per_round);
+      const bool more = delivery_due_ = !inbox_.empty();
+      lock.unlock();
+      for (const Id id : round.released) loop().post([this, id] { release(id); });
+      for (auto& [id, event] : round.items) {
+        event ? handlers_.on_message(id, std::move(*event)) : handlers_.on_closed(id, event.error());
+      }
+      if (!more) return;
+    } while (logic_.now() < slice_end);
+    logic_.post(while_alive(&Carrier::deliver));
+  }
+
+  // On the carrier's thread.
+
+  EventLoop& loop() { return thread_.loop(); }
+
+  Line* find(Id id) {
+    const auto found = lines_.find(id);
+    return found == lines_.end() ? nullptr : &found->second;
+  }
+
+  void carry_out(const Order& order) {
+    Line* line = find(order.id);
+    if (line == nullptr) return;
+    if (!order.message) return remove(order.id);
+    line->sent_since_sweep = true;
+    if (line->connection.send(frame_of(*order.message))) return;
+    if (rules_.when_send_queue_is_full == WhenFull::close)
+      return end(order.id, {"it does not read what it is sent"});
+    if (std::exchange(line->has_overflowed, true) || !handlers_.on_overflow) return;
+    logic_.post([this, id = order.id, alive = std::weak_ptr(alive_)] {
+      if (!alive.expired()) handlers_.on_overflow(id);
+    });
+  }
+
+  ByteView frame_of(const Outgoing& message) {
+    if constexpr (std::is_same_v<Outgoing, SharedBytes>) {
+      return *message;
+    } else {
+      encoded_.clear();
+      append_encoded(encoded_, message);
+      return encoded_;
+    }
+  }
+
+  Decoded decode_frame(ByteView frame) const {
+    Incoming message;
+    const std::size_t allowance =
+        std::min(codec::Reader(frame).memory_left(), memory_per_byte * frame.size() + spare_memory);
+    codec::Reader reader(frame, allowance);
+    const bool is_well_formed = reader.read(message) && reader.at_end();
+    const std::size_t cost = sizeof(Event) + allowance - reader.memory_left();
+    if (!is_well_formed) return {failure("it sent a malformed message"), cost};
+    if (handlers_.most_bytes && frame.size() > handlers_.most_bytes(message)) {
+      return {failure("it sent a message that is too long for its kind"), cost};
+    }
+    return {std::move(message), cost};
+  }
+
+  void on_frame(Id id, ByteView frame) {
+    Line& line = *find(id);
+    line.silence = {};
+    if (frame.empty() && rules_.silence_limit) return keep_pace(line, 0);
+    if (line.undecoded.empty() && frame.size() <= quick_frame_bytes) return accept(id, decode_frame(frame));
+    line.undecoded.push_back(std::make_shared<const Bytes>(frame.begin(), frame.end()));
+    line.update_reading();
+    if (line.undecoded.size() == 1) decode_elsewhere(id, line.account);
+  }
+
+  void keep_pace(Line& line, std::size_t bytes) {
+    if (rules_.pace) charge(line, rules_.pace->cost_of(bytes, loop().now() < line.bulk_awaited_until));
+  }
+
+  void on_scraps(Id id, std::size_t count) {
+    charge(*find(id), rules_.pace->per_frame * static_cast<Duration::rep>(count));
+  }
+
+  void inherit(Line& line, Account account) {
+    line.account = account;
+    const Duration owed = std::min(owed_until_[account] - loop().now(), ReadingPace::most_inherited);
+    ++lines_of_[account];
+    if (owed > -ReadingPace::most_saved) spend(line, ReadingPace::most_saved + owed);
+  }
+
+  void charge(Line& line, Duration cost) {
+    spend(line, rules_.pace->is_per_account ? cost * lines_of_[line.account] : cost);
+  }
+
+  void spend(Line& line, Duration cost) {
+    const Time now = loop().now();
+    line.allowance.spend(now, cost);
+    Time& owed_until = owed_until_[line.account];
+    owed_until = std::max(owed_until, line.allowance.free_at());
+    if (!line.allowance.allows(now)) rest(line, line.allowance.free_at() + least_rest);
+  }
+
+  void rest(Line& line, Time until) {
+    if (!line.rest) {
+      line.rest = std::make_unique<Timer>(loop(), [&line] {
+        line.rest.reset();
+        line.update_reading();
+      });
+    }
+    line.rest->set(until);
+    line.update_reading();
+  }
+
+  void decode_elsewhere(Id id, Account account) {
+    decoding_[account].waiting.push_back(id);
+    start_decoders(account);
+  }
+
+  void start_decoders(Account account) {
+    Decoding& decoding = decoding_[account];
+    for (; !decoding.waiting.empty() && decoding.running < decoders_per_account;
+         decoding.waiting.pop_front()) {
+      const Id id = decoding.waiting.front();
+      const Line* line = find(id);
+      if (line == nullptr) continue;
+      ++decoding.running;
+      decoders_.submit([this, id, account, frame = line->undecoded.front()] {
+        loop().post([this, id, account, decoded = decode_frame(*frame)]() mutable {
+          --decoding_[account].running;
+          on_decoded(id, std::move(decoded));
+          start_decoders(account);
+        });
+      });
+    }
+  }
+
+  void on_decoded(Id id, Decoded decoded) {
+    while (find(id) != nullptr) {
+      accept(id, std::move(decoded));
+      Line* line = find(id);
+      if (line == nullptr) return;
+      line->undecoded.pop_front();
+      if (line->undecoded.empty()) return line->update_reading();
+      const SharedBytes& next = line->undecoded.front();
+      if (next->size() > quick_frame_bytes) return decode_elsewhere(id, line->account);
+      decoded = decode_frame(*next);
+    }
+  }
+
+  void accept(Id id, Decoded decoded) {
+    keep_pace(*find(id), decoded.cost);
+    if (!decoded.event) return end(id, decoded.event.error());
+    make_room();
+    Line* line = find(id);
+    if (line == nullptr || push(id, line->account, std::move(decoded))) return;
+    line->held = true;
+    line->update_reading();
+  }
+
+  // No message is lost unless its connection ends too.
+  void make_room() {
+    const std::lock_guard lock(inbox_mutex_);
+    while (inbox_.is_full())
+      remove(inbox_.shed_heaviest(failure("it had the most waiting when memory ran short")));
+  }
+
+  void end(Id id, const Error& reason) {
+    push(id, find(id)->account, {tl::unexpected(reason)});
+    remove(id);
+  }
+
+  // What never became a message was work to read all the same.
+  void remove(Id id) {
+    Line* line = find(id);
+    if (line == nullptr) return;
+    keep_pace(*line, line->connection.partly_read_bytes() + line->undecoded_bytes());
+    --lines_of_[line->account];
+    lines_.erase(id);
+  }
+
+  // False if the connection must be held back.
+  bool push(Id id, Account account, Decoded decoded) {
+    std::unique_lock lock(inbox_mutex_);
+    const bool may_go_on = inbox_.push(id, std::move(decoded.event), decoded.cost, account);
+    const bool logic_knows = std::exchange(delivery_due_, true);
+    lock.unlock();
+    if (!logic_knows) logic_.post(while_alive(&Carrier::deliver));
+    return may_go_on;
+  }
+
+  void release(Id id) {
+    if (Line* line = find(id)) {
+      line->held = false;
+      line->update_reading();
+    }
+  }
+
+  void sweep() {
+    if (rules_.silence_limit) keep_alive();
+    shed_buffers();
+    sweep_timer_->set(loop().now() + sweep_period);
+  }
+
+  void keep_alive() {
+    std::vector<Id> silent;
+    for (auto& [id, line] : lines_) {
+      if (!std::exchange(line.sent_since_sweep, false)) line.connection.send({});
+      if (line.is_reading()) line.silence += sweep_period;
+      if (line.silence > *rules_.silence_limit) silent.push_back(id);
+    }
+    for (const Id id : silent) end(id, {"it fell silent"});
+  }
+
+  // By account, or many light connections would outlast an honest one with a single large frame.
+  void shed_buffers() {
+    struct Holdings {
+      std::size_t bytes = 0;
+      std::vector<std::pair<std::size_t, Id>> lines;
+    };
+    std::map<Account, Holdings> accounts;
+    std::size_t total = 0;
+    for (const auto& [id, line] : lines_) {
+      std::size_t bytes = line.connection.buffered_bytes() + line.undecoded_bytes();
+      if (line.counts_kernel_bytes || line.account == rules_.open_account)
+        bytes += line.connection.kernel_bytes();
+      if (bytes == 0) continue;
+      Holdings& holdings = accounts[line.account];
+      holdings.bytes += bytes;
+      holdings.lines.emplace_back(bytes, id);
+      total += bytes;
+    }
+    if (total <= rules_.buffered_bytes) return;
+    for (auto& [account, holdings] : accounts) std::ranges::sort(holdings.lines);
+    while (total > rules_.buffered_bytes) {
+      Holdings& most =
+          std::ranges::max_element(accounts, {}, [](const auto& one) { return one.second.bytes; })->second;
+      const auto [bytes, id] = most.lines.back();
+      most.lines.pop_back();
+      most.bytes -= bytes;
+      total -= bytes;
+      end(id, {"it held the most memory when memory ran short"});
+    }
+  }
+
+  EventLoop& logic_;
+  const CarrierRules rules_;
+  const Handlers handlers_;
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  std::vector<Order> outbox_;
+
+  std::mutex inbox_mutex_;
+  FairInbox<Event> inbox_;
+  bool delivery_due_ = false;
+
+  LoopThread thread_;
+  std::unordered_map<Id, Line> lines_;
+  std::unordered_map<Account, Time> owed_until_;
+  std::unordered_map<Account, int> lines_of_;
+  std::unordered_map<Account, Decoding> decoding_;
+  Bytes encoded_;
+  std::optional<Timer> sweep_timer_;
+  WorkerPool decoders_{"decode", Priority::normal, decoder_threads};
+};
+
+}  // namespace keelhold

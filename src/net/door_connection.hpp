@@ -1,0 +1,21 @@
+#pragma once
+
+#include "net/link.hpp"
+#include "protocol/door_messages.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+
+// A caller's end of a connection to a door. It checks nothing of what the door says: the caller must compare
+// the Greeting's lease with the key that `on_up` reports.
+class DoorConnection : public Link<FromDoor, ToDoor> {
+ public:
+  static constexpr FrameLimits frame_limits{.frame_bytes = limits::from_door_bytes,
+                                            .send_queue_bytes = 1 * mib};
+
+  DoorConnection(EventLoop& loop, Handshaker& handshaker, const Address& door, const SigningKey& key,
+                 Handlers handlers, Urgency urgency = Urgency::usual, Bytes hello = {})
+      : Link(loop, handshaker, door, {key, std::move(hello)}, frame_limits, std::move(handlers), urgency) {}
+};
+
+}  // namespace keelhold

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "net/session.hpp"
+#include "os/logic_loop.hpp"
+#include "protocol/links.hpp"
+
+namespace keelhold {
+
+struct DoorLimits {
+  std::size_t threads = 2;
+  std::size_t connections = 16'000;  // lowered to fit the limit on open files
+  std::size_t connections_per_key = 8;
+  decltype(Credentials::accepts) accepts;  // anybody, unless given
+};
+
+// The network side of a door. Reading, decoding, encoding and writing happen on its own threads.
+// When it is full, the oldest caller that has never been sent an Answer makes room for a new one: a stranger
+// if there is any, since a gateway's second connection is idle by design.
+class DoorServer final : public CallerLinks {
+ public:
+  // `loop` outlives the server.
+  static Expected<std::unique_ptr<DoorServer>> open(LogicLoop& loop, const Address& address,
+                                                    const SigningKey& key, DoorLimits limits = {});
+  ~DoorServer() override;
+
+  // Starts taking callers. Both are called on `loop`.
+  // `member_of` tells whose a key is, or nothing for a stranger's. Each member answers for its own memory.
+  using MemberOf = std::function<std::optional<u32>(const PublicKey&)>;
+  void start(CallerLogic& logic, MemberOf member_of = [](const PublicKey& /*key*/) { return std::nullopt; });
+
+  const Address& address() const;
+
+  void send(CallerId caller, FromDoor message) override;
+  // What was sent before still goes out if it can at once. on_caller_down() follows, as for any other end.
+  void close(CallerId caller) override;
+  void rest(CallerId caller, Time until) override;
+
+ private:
+  struct State;
+  explicit DoorServer(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace keelhold

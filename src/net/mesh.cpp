@@ -1,0 +1,271 @@
+#include "net/mesh.hpp"
+
+#include "net/carrier.hpp"
+#include "net/handshaker.hpp"
+#include "net/mesh_directory.hpp"
+#include "net/mesh_news.hpp"
+#include "os/seal.hpp"
+#include "protocol/limits.hpp"
+#include "protocol/verifier.hpp"
+
+namespace keelhold {
+namespace {
+
+// Sent once on each new link: where else there are processes to dial.
+struct News {
+  std::vector<Lease> leases;
+};
+
+using MeshFrame = std::variant<PeerMessage, News>;
+using PeerCarrier = Carrier<MeshFrame, SharedBytes>;
+
+constexpr std::size_t max_frame_bytes = limits::peer_message_bytes + 1;
+
+constexpr std::size_t door_carriers = 2;
+// A replica runs an event loop for each of f carriers, and up to 12 others after it is sealed.
+static_assert(limits::seats / 3 + 12 <= spare_epoll_instances);
+
+// For each thread.
+constexpr CarrierRules peer_rules(ReadingPace pace) {
+  return {.frames = {.frame_bytes = max_frame_bytes, .send_queue_bytes = limits::peer_queue_bytes},
+          .when_send_queue_is_full = WhenFull::drop_message,
+          .inbox = {.source_cost = 1 * mib, .total_cost = 128 * mib},
+          .buffered_bytes = 192 * mib,
+          .silence_limit = 3s,
+          .pace = pace};
+}
+
+// One machine runs many vaults, and a hostile seat reaches them all. They are sent nothing longer than news.
+constexpr CarrierRules vault_rules() {
+  CarrierRules rules = peer_rules(pace_of_history);
+  rules.frames.frame_bytes = 1 * mib;
+  rules.inbox.total_cost = 16 * mib;
+  rules.buffered_bytes = 64 * mib;
+  return rules;
+}
+static_assert(MeshNews::most_leases * Credentials::max_hello_bytes < vault_rules().frames.frame_bytes);
+static_assert(2 * limits::entries_per_slice * JournalEntry::encoded_bytes < vault_rules().frames.frame_bytes);
+
+// Each lease has been a hello.
+std::size_t most_bytes(const Cluster& /*cluster*/, const News& news) {
+  if (news.leases.size() > MeshNews::most_leases) return 0;
+  return sizeof(u32) + news.leases.size() * Credentials::max_hello_bytes;
+}
+
+// The encoding of MeshFrame{message}, without a copy of the message.
+SharedBytes frame_of(const PeerMessage& message) {
+  auto frame = std::make_shared<Bytes>(1, u8{0});
+  append_encoded(*frame, message);
+  return frame;
+}
+
+// The hello is the lease. Checking it during the handshake keeps strangers from the logic's thread.
+Credentials credentials_of(const Cluster& cluster, const Identity& identity, EventLoop& loop) {
+  return {identity.key, encode(identity.lease),
+          [&cluster, &loop, role = identity.lease.terms.role](const PublicKey& key, ByteView hello) {
+            const auto lease = decode<Lease>(hello);
+            return lease && lease->terms.key == key && may_link(role, lease->terms.role) &&
+                   Verifier(cluster).is_live(*lease, loop.now());
+          },
+          PeerAt{identity.seat(), identity.lease.terms.addresses.peers}};
+}
+
+}  // namespace
+
+struct Mesh::State {
+  State(LogicLoop& logic_loop, const Cluster& cluster, const Identity& identity, u32 shards,
+        std::span<const AddedHost> added_hosts)
+      : loop(logic_loop),
+        verifier(cluster),
+        own_role(identity.lease.terms.role),
+        credentials(credentials_of(cluster, identity, loop)),
+        directory(cluster, identity.lease, shards, added_hosts) {
+    verifier.learn(identity.lease.terms.wardens);
+    const PeerCarrier::Handlers handlers{
+        [this](PeerId peer, MeshFrame frame) { on_frame(peer, std::move(frame)); },
+        [this](PeerId peer, const Error& reason) {
+          drop(peer, reason.message);
+          timer.set(directory.next_due());
+        },
+        [&cluster](const MeshFrame& frame) {
+          return std::visit([&](const auto& kind) { return most_bytes(cluster, kind); }, frame) + 1;
+        },
+        [this](PeerId peer) { on_overflow(peer); }};
+    const auto add_carriers = [&](std::size_t count, const char* name, const CarrierRules& rules) {
+      while (count-- > 0) carriers.push_back(std::make_unique<PeerCarrier>(name, loop, rules, handlers));
+    };
+    add_carriers(1, own_role == Role::door ? "mesh" : "mesh-history",
+                 own_role == Role::vault ? vault_rules() : peer_rules(pace_of_history));
+    if (own_role != Role::replica) return;
+    add_carriers(cluster.f(), "mesh", peer_rules(pace_of_replicas(cluster)));
+    add_carriers(door_carriers, "mesh-doors", peer_rules(pace_of_doors));
+  }
+
+  // A replica has other carriers for vaults and for doors than for replicas, so that neither history nor
+  // requests are ever in the way of votes. The other roles have only one.
+  std::size_t carrier_for(const LeaseTerms& peer) const {
+    if (own_role != Role::replica || peer.role == Role::vault) return 0;
+    const std::size_t vote_carriers = verifier.cluster().f();
+    return peer.role == Role::replica ? 1 + peer.seat % vote_carriers
+                                      : 1 + vote_carriers + peer.seat % door_carriers;
+  }
+
+  // A peer's id tells its carrier.
+  PeerId new_peer_id(const Lease& lease) { return ++links_made * carriers.size() + carrier_for(lease.terms); }
+
+  PeerCarrier& carrier_of(PeerId peer) { return *carriers[peer % carriers.size()]; }
+
+  void tend() {
+    const Time now = loop.now();
+    for (const PeerId peer : directory.ending_peers(now)) drop(peer, "its lease ends");
+    for (const MeshDirectory::Host& host : directory.take_due_dials(now)) {
+      Credentials for_host = credentials;
+      for_host.callee = PeerAt{host.first, host.second};
+      dials.try_emplace(host, loop, handshaker, host.second, for_host,
+                        [this, host](Expected<Session> session) { on_dial_ended(host, std::move(session)); });
+    }
+    timer.set(directory.next_due());
+  }
+
+  void on_dial_ended(MeshDirectory::Host host, Expected<Session> session) {
+    dials.erase(host);
+    directory.on_dial_ended(host, loop.now());
+    // A faulty process may answer to another seat's name.
+    if (session && lease_of(*session).terms.seat == host.first) admit(std::move(*session), true);
+    timer.set(directory.next_due());
+  }
+
+  static Lease lease_of(const Session& session) { return decode<Lease>(session.peer_hello).value(); }
+
+  void admit(Session session, bool dialled_here) {
+    if (logic == nullptr) return;
+    const Lease lease = lease_of(session);
+    if (!verifier.learn(lease.terms.wardens) || verifier.is_superseded(lease)) return;
+    listener->reserve_room_for(session.peer_address.ip);
+    drop_superseded();
+    const auto [admitted, displaced] = directory.consider(lease, dialled_here, loop.now());
+    if (!admitted) return;
+    if (displaced) drop(*displaced, "a newer link takes its place");
+    const PeerId peer = new_peer_id(lease);
+    carrier_of(peer).attach(peer, std::move(session), lease.terms.seat);
+    // A seat may have dozens of such links, and the kernel lets each hold megabytes.
+    if (lease.terms.role == Role::vault) carrier_of(peer).count_kernel_bytes(peer);
+    if (News news{directory.news(lease.terms)}; !news.leases.empty()) {
+      news.leases.resize(std::min(news.leases.size(), MeshNews::most_leases));
+      carrier_of(peer).send(peer, std::make_shared<const Bytes>(encode(MeshFrame{std::move(news)})));
+    }
+    directory.on_up(peer, lease, dialled_here, loop.now());
+    timer.set(directory.next_due());
+    logic->on_peer_up(peer, lease);
+  }
+
+  void drop_superseded() {
+    std::vector<PeerId> superseded;
+    for (const auto& [id, peer] : directory.peers()) {
+      if (verifier.is_superseded(peer.lease)) superseded.push_back(id);
+    }
+    for (const PeerId peer : superseded) drop(peer, "its warden has been replaced");
+  }
+
+  void drop(PeerId peer, std::string_view reason) {
+    const auto found = directory.peers().find(peer);
+    if (found == directory.peers().end()) return;
+    const LeaseTerms& terms = found->second.lease.terms;
+    loop.log(Severity::debug, fmt::format("link to seat {} at {} is down: {}", terms.seat,
+                                          to_string(terms.addresses.peers), reason));
+    directory.on_down(peer, loop.now());
+    heard.on_down(peer);
+    carrier_of(peer).close(peer);
+    logic->on_peer_down(peer);
+  }
+
+  // The link stays up. Closing it would lose the whole queue, and would make a leader seem dead.
+  void on_overflow(PeerId peer) {
+    const auto found = directory.peers().find(peer);
+    if (found == directory.peers().end()) return;
+    const LeaseTerms& terms = found->second.lease.terms;
+    loop.warn("the queue to seat {} at {} is full, so messages are dropped", terms.seat,
+              to_string(terms.addresses.peers));
+  }
+
+  void on_frame(PeerId peer, MeshFrame frame) {
+    const auto found = directory.peers().find(peer);
+    if (found == directory.peers().end()) return;
+    // The timer may be late, after a pause of this process.
+    if (loop.now() >= found->second.lease.terms.expires) return tend();
+    if (auto* message = std::get_if<PeerMessage>(&frame))
+      return logic->on_peer_message(peer, std::move(*message));
+    // A door knows only of replicas, and its news would be checked at the expense of its seat's replica's.
+    if (found->second.lease.terms.role == Role::door) return;
+    if (heard.on_news(peer, found->second.lease.terms.seat, std::move(std::get<News>(frame).leases)))
+      news_timer.set(loop.now());
+  }
+
+  void check_news() {
+    news_timer.set(heard.poll(loop.now()));
+    drop_superseded();
+    timer.set(directory.next_due());
+  }
+
+  LogicLoop& loop;
+  Verifier verifier;
+  Role own_role;
+  Credentials credentials;
+  MeshDirectory directory;
+  PeerLogic* logic = nullptr;
+  u64 links_made = 0;
+  MeshNews heard{verifier, directory};
+
+  std::vector<std::unique_ptr<PeerCarrier>> carriers;
+  Handshaker handshaker;
+  std::unique_ptr<Listener> listener;
+  std::map<MeshDirectory::Host, Dial> dials;
+  Timer timer{loop, [this] { tend(); }};
+  Timer news_timer{loop, [this] { check_news(); }};
+};
+
+Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& cluster, const Identity& identity,
+                                           u32 shards, std::span<const AddedHost> added_hosts) {
+  auto state = std::make_unique<State>(loop, cluster, identity, shards, added_hosts);
+  auto listener =
+      Listener::open(loop, state->handshaker, identity.lease.terms.addresses.peers, state->credentials,
+                     [mesh = state.get()](Session session) { mesh->admit(std::move(session), false); });
+  KEELHOLD_TRY(listener);
+  state->listener = std::move(*listener);
+  state->listener->log_failures_to(loop);
+  for (const SeatCharter& seat : cluster.genesis().seats) {
+    for (const HostAddresses& host : seat.replica_hosts) state->listener->reserve_room_for(host.peers.ip);
+    for (const Address& host : seat.vault_hosts) state->listener->reserve_room_for(host.ip);
+    for (const HostAddresses& host : seat.door_hosts) state->listener->reserve_room_for(host.peers.ip);
+  }
+  for (const AddedHost& host : added_hosts) state->listener->reserve_room_for(host.addresses.peers.ip);
+  return std::unique_ptr<Mesh>(new Mesh(std::move(state)));
+}
+
+Mesh::Mesh(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+Mesh::~Mesh() = default;
+
+void Mesh::start(PeerLogic& logic) {
+  state_->logic = &logic;
+  state_->tend();
+}
+
+bool Mesh::is_dialling() const {
+  return !state_->dials.empty();
+}
+
+void Mesh::send(std::span<const PeerId> peers, const PeerMessage& message) {
+  if (peers.empty()) return;
+  const SharedBytes frame = frame_of(message);
+  if (frame->size() > max_frame_bytes) {
+    return state_->loop.warn("not sending a message of {} bytes, which is over the limit", frame->size());
+  }
+  for (const PeerId peer : peers) {
+    PeerCarrier& carrier = state_->carrier_of(peer);
+    if (asks_for_bulk(message)) carrier.await_bulk(peer, state_->loop.now() + bulk_awaited_for);
+    carrier.send(peer, frame);
+  }
+}
+
+}  // namespace keelhold

@@ -1,0 +1,82 @@
+#include "net/source_queue.hpp"
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t levels = sizeof(u32);
+
+u8 byte_of(u32 ip, std::size_t level) {
+  return static_cast<u8>(ip >> (8 * (levels - 1 - level)));
+}
+
+}  // namespace
+
+const SourceQueue::Network& SourceQueue::Network::heaviest_part() const {
+  KEELHOLD_ASSERT(!parts.empty());
+  // Of equals, the one that has held a place for longest. A newcomer then outlasts all that came before it.
+  const auto rank = [](const auto& part) { return std::pair(part.second.size, ~part.second.first_id); };
+  return std::ranges::max_element(parts, {}, rank)->second;
+}
+
+bool SourceQueue::Network::erase(u32 ip, std::size_t level, u64 id) {
+  if (level == levels) {
+    if (ids.erase(id) == 0) return false;
+  } else {
+    const auto part = parts.find(byte_of(ip, level));
+    if (part == parts.end() || !part->second.erase(ip, level + 1, id)) return false;
+    if (part->second.size == 0) parts.erase(part);
+  }
+  --size;
+  return true;
+}
+
+void SourceQueue::insert(u32 ip, u64 id) {
+  Network* network = &root_;
+  for (std::size_t level = 0; level < levels; ++level) {
+    ++network->size;
+    network = &network->parts.try_emplace(byte_of(ip, level), Network{.first_id = id}).first->second;
+  }
+  ++network->size;
+  const bool is_new = network->ids.insert(id).second;
+  KEELHOLD_ASSERT(is_new);
+}
+
+bool SourceQueue::erase(u32 ip, u64 id) {
+  return root_.erase(ip, 0, id);
+}
+
+u64 SourceQueue::oldest_of_heaviest() const {
+  const Network* network = &root_;
+  for (std::size_t level = 0; level < levels; ++level) network = &network->heaviest_part();
+  return *network->ids.begin();
+}
+
+u64 SourceQueue::next_in_turn() {
+  KEELHOLD_ASSERT(!empty());
+  Network* network = &root_;
+  for (std::size_t level = 0; level < levels; ++level) {
+    auto next = network->parts.upper_bound(network->last_served);
+    if (next == network->parts.end()) next = network->parts.begin();
+    network->last_served = next->first;
+    network = &next->second;
+  }
+  return *network->ids.begin();
+}
+
+bool SourceQueue::is_outweighed(u32 ip) const {
+  const Network* network = &root_;
+  for (std::size_t level = 0; level < levels && network->size > 0; ++level) {
+    const Network& heaviest = network->heaviest_part();
+    const auto own = network->parts.find(byte_of(ip, level));
+    if (own == network->parts.end()) return heaviest.size > 1;
+    if (&own->second != &heaviest) return heaviest.size > own->second.size + 1;
+    network = &heaviest;
+  }
+  return false;
+}
+
+}  // namespace keelhold

@@ -1,1 +1,0 @@
-keelhold_layer(ordering USES keelhold_protocol)

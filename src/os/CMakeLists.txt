@@ -1,0 +1,1 @@
+keelhold_layer(os USES keelhold_protocol Threads::Threads)

@@ -1,0 +1,268 @@
+#include "os/event_loop.hpp"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <map>
+
+#include "os/clock.hpp"
+#include "os/descriptor.hpp"
+#include "os/seal.hpp"
+
+namespace keelhold {
+namespace {
+
+using Tasks = std::vector<std::function<void()>>;
+
+// The alarm runs on the steady clock. Looking at the wall clock this often notices when it has jumped ahead.
+constexpr Duration longest_sleep = 10s;
+constexpr std::size_t events_per_turn = 256;
+
+}  // namespace
+
+struct Timer::State : std::enable_shared_from_this<State> {
+  using Schedule = std::multimap<Time, State*>;
+
+  State(Schedule& loop_schedule, std::function<void()> handler)
+      : schedule(loop_schedule), on_due(std::move(handler)) {}
+
+  void set(Time time) {
+    if (time == due) return;
+    if (due != never) schedule.erase(place);
+    due = time;
+    if (due != never) place = schedule.emplace(due, this);
+  }
+
+  Schedule& schedule;
+  std::function<void()> on_due;
+  Time due = never;
+  Schedule::iterator place;  // unless it is never due
+};
+
+struct Watch::State : std::enable_shared_from_this<State> {
+  State(EventLoop& event_loop, const Descriptor& loop_epoll, int watched)
+      : loop(event_loop), epoll(loop_epoll), descriptor(watched) {}
+
+  // One that is not wanted leaves the set altogether, or its end would be reported in every turn.
+  void want(u32 events) {
+    if (events == wanted) return;
+    const int change = wanted == 0 ? EPOLL_CTL_ADD : events == 0 ? EPOLL_CTL_DEL : EPOLL_CTL_MOD;
+    epoll_event event{.events = events, .data = {.ptr = this}};
+    if (epoll_ctl(epoll.get(), change, descriptor, &event) != 0 && change == EPOLL_CTL_ADD) keep_trying();
+    wanted = events;
+  }
+
+  // For what epoll does not take, such as a plain file: it counts as always ready.
+  void keep_trying() {
+    loop.post([self = shared_from_this()] {
+      self->on_ready(EPOLLERR);
+      if (self->wanted != 0) self->keep_trying();
+    });
+  }
+
+  void on_ready(u32 events) {
+    const bool has_ended = (events & (EPOLLERR | EPOLLHUP)) != 0;
+    const auto is_due = [&](u32 kind) { return (wanted & kind) != 0 && (has_ended || (events & kind) != 0); };
+    if (is_due(EPOLLIN)) on_readable();
+    if (!is_due(EPOLLOUT)) return;
+    want(wanted & ~EPOLLOUT);
+    on_writable();
+  }
+
+  EventLoop& loop;
+  const Descriptor& epoll;
+  int descriptor;
+  u32 wanted = 0;
+  std::function<void()> on_readable;
+  std::function<void()> on_writable;
+};
+
+struct EventLoop::State {
+  State() {
+    // Neither is ever read: each ring is an edge of its own.
+    for (Descriptor* own : {&bell, &alarm}) {
+      epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = own}};
+      KEELHOLD_ASSERT(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, own->get(), &event) == 0);
+    }
+  }
+
+  // Waits for an event, then handles all that were ready with it, and none that come later.
+  void handle_events() {
+    if (least_turn > 0s) std::this_thread::sleep_until(turn_began + least_turn);
+    await_events();
+    if (least_turn > 0s) turn_began = std::chrono::steady_clock::now();
+    for (const auto& task : take_posted()) task();
+    for (const auto& [watch, events] : ready) watch->on_ready(events);
+    ready.clear();
+    fire_timers();
+  }
+
+  void await_events() {
+    const bool sleeps = set_alarm() && fall_asleep();
+    std::array<epoll_event, events_per_turn> events;
+    const int count = epoll_wait(epoll.get(), events.data(), events.size(), sleeps ? -1 : 0);
+    for (const epoll_event& event : std::span(events).first(static_cast<std::size_t>(std::max(count, 0)))) {
+      if (event.data.ptr == &alarm) {
+        alarm_at = never;
+      } else if (event.data.ptr != &bell) {
+        ready.emplace_back(static_cast<Watch::State*>(event.data.ptr)->shared_from_this(), u32{event.events});
+      }
+    }
+  }
+
+  // False if a timer is due already. When timers are put off the alarm stays as it is, which saves a system
+  // call in most turns.
+  bool set_alarm() {
+    if (timers.empty()) return true;
+    const Time due = timers.begin()->first;
+    const Time now = clock.now();
+    if (due <= now) return false;
+    if (due >= alarm_at) return true;
+    alarm_at = std::min(due, now + longest_sleep);
+    const Duration delay = alarm_at - now;
+    const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count() * 1000}};
+    timerfd_settime(alarm.get(), 0, &setting, nullptr);
+    return true;
+  }
+
+  bool fall_asleep() {
+    const std::lock_guard lock(mutex);
+    return is_asleep = posted.empty();
+  }
+
+  Tasks take_posted() {
+    const std::lock_guard lock(mutex);
+    is_asleep = false;
+    return std::exchange(posted, {});
+  }
+
+  void fire_timers() {
+    const Time now = clock.now();
+    for (auto next = timers.begin(); next != timers.end() && next->first <= now; ++next) {
+      due_timers.push_back(next->second->shared_from_this());
+    }
+    for (const auto& timer : due_timers) {
+      if (timer->due > now) continue;
+      timer->set(never);
+      timer->on_due();
+    }
+    due_timers.clear();
+  }
+
+  void run_deferred() {
+    while (!deferred.empty()) {
+      for (const auto& task : std::exchange(deferred, {})) task();
+    }
+  }
+
+  // These come first, since a task that is left over may own a watch or a timer.
+  Descriptor epoll{open_epoll()};
+  Timer::State::Schedule timers;
+
+  Clock clock;
+  Descriptor alarm{timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)};
+  Time alarm_at = never;
+  std::vector<std::pair<std::shared_ptr<Watch::State>, u32>> ready;
+  std::vector<std::shared_ptr<Timer::State>> due_timers;
+  Tasks deferred;
+  bool stopping = false;
+  Duration least_turn{};
+  std::chrono::steady_clock::time_point turn_began;
+
+  // Other threads come in through `posted`. They ring the bell only if the loop sleeps, and after they have
+  // let go of the mutex, so that a background thread cannot be descheduled holding it.
+  std::mutex mutex;
+  Tasks posted;
+  bool is_asleep = false;
+  Descriptor bell{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  std::atomic<std::thread::id> runner;
+};
+
+EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::run(const std::function<Time()>& poll) {
+  Timer wake(*this, [] {});
+  state_->runner = std::this_thread::get_id();
+  while (true) {
+    if (poll) wake.set(poll());
+    state_->run_deferred();
+    if (std::exchange(state_->stopping, false)) break;
+    state_->handle_events();
+  }
+  state_->runner = std::thread::id();
+}
+
+void EventLoop::set_least_turn(Duration least) {
+  state_->least_turn = least;
+}
+
+void EventLoop::defer(std::function<void()> task) {
+  state_->deferred.push_back(std::move(task));
+}
+
+Time EventLoop::now() {
+  return state_->clock.now();
+}
+
+void EventLoop::post(std::function<void()> task) {
+  bool was_asleep = false;
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->posted.push_back(std::move(task));
+    was_asleep = std::exchange(state_->is_asleep, false);
+  }
+  if (was_asleep) eventfd_write(state_->bell.get(), 1);
+}
+
+void EventLoop::stop() {
+  if (state_->runner.load() == std::this_thread::get_id()) {
+    state_->stopping = true;
+  } else {
+    post([this] { state_->stopping = true; });
+  }
+}
+
+Timer::Timer(EventLoop& loop, std::function<void()> on_due)
+    : state_(std::make_shared<State>(loop.state_->timers, std::move(on_due))) {}
+
+Timer::~Timer() {
+  state_->set(never);
+}
+
+void Timer::set(Time due) {
+  state_->set(due);
+}
+
+Watch::Watch(EventLoop& loop, int descriptor, std::function<void()> on_readable,
+             std::function<void()> on_writable)
+    : state_(std::make_shared<State>(loop, loop.state_->epoll, descriptor)) {
+  state_->on_readable = std::move(on_readable);
+  state_->on_writable = std::move(on_writable);
+  set_reading(static_cast<bool>(state_->on_readable));
+}
+
+Watch::~Watch() {
+  state_->want(0);
+}
+
+void Watch::set_reading(bool reading) {
+  state_->want(reading ? state_->wanted | EPOLLIN : state_->wanted & ~EPOLLIN);
+}
+
+void Watch::await_writable() {
+  state_->want(state_->wanted | EPOLLOUT);
+}
+
+LoopThread::LoopThread(std::string name, Priority priority, std::function<Time()> poll)
+    : thread_(start_thread(std::move(name), priority, [this, poll = std::move(poll)] { loop_.run(poll); })) {}
+
+void LoopThread::join() {
+  if (!thread_.joinable()) return;
+  loop_.stop();
+  thread_.join();
+}
+
+}  // namespace keelhold

@@ -1,1 +1,0 @@
-keelhold_layer(recovery USES keelhold_ledger keelhold_ordering)

@@ -1,1 +1,0 @@
-keelhold_layer(salvage USES keelhold_recovery keelhold_vault)

@@ -1,0 +1,1 @@
+keelhold_layer(storage USES keelhold_execution)

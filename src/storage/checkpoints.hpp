@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "execution/state_machine.hpp"
+#include "storage/bad_files.hpp"
+#include "storage/checkpoint_file.hpp"
+
+namespace keelhold {
+
+// The checkpoints on a replica's disk. Hashing and writing run beside execution, on frozen pages, and
+// at a pace that leaves the disk to the log.
+//
+// One that is damaged is still offered to peers while its index is intact. Its manifest is then as good a
+// witness as any, and its other pieces may be the only ones left.
+class Checkpoints {
+ public:
+  Checkpoints(const Cluster& cluster, Runtime& runtime, Files& files)
+      : cluster_(cluster), runtime_(runtime), files_(files) {}
+
+  // Once, at start-up: the state of the newest checkpoint that is intact. Fails if the disk cannot be listed.
+  Expected<std::optional<StateMachine>> read();
+
+  // Written only once the block's own record, `logged`, is synced. Were the checkpoint to outrun the log, a
+  // power cut would leave blocks that lead up to nothing, and a laggard might find too few seats for either.
+  void save(Height height, Snapshot pages, LogMark logged);
+  Time poll(LogMark synced);
+  // For pages fetched from peers: `done` gets their state once they are on disk.
+  void install(Height height, Snapshot pages, std::function<void(StateMachine)> done);
+
+  // Frozen pages take memory, and no checkpoint may be skipped: execute no more for now.
+  bool is_congested() const { return frozen_.size() >= most_frozen; }
+
+  std::vector<CheckpointName> names() const;
+  std::shared_ptr<const CheckpointFile> find(const CheckpointName& name) const;
+
+  void on_damaged(Height height, const Error& error);
+  BadFiles& bad_files() { return bad_files_; }
+  const BadFiles& bad_files() const { return bad_files_; }
+
+  // Removes old checkpoints, but keeps for a while what follows `in_use`, for a peer that is working from
+  // there. Returns the height of the oldest that is left.
+  Height prune(std::optional<Height> in_use);
+
+ private:
+  static constexpr std::size_t most_frozen = 2;
+  static constexpr std::size_t kept = 3;
+  static constexpr std::size_t offered_max = 2 * kept;
+  static constexpr std::size_t kept_for_peers = 12;
+
+  struct Frozen {
+    std::shared_ptr<CheckpointFile::Writer> writer;
+    LogMark logged = 0;
+    Duration piece_gap{};
+  };
+
+  void write_piece();
+  void add(CheckpointFile file);
+  bool is_bad(Height height) const;
+  void remove(Height height, std::shared_ptr<const CheckpointFile> file);
+
+  const Cluster& cluster_;
+  Runtime& runtime_;
+  Files& files_;
+  BadFiles bad_files_{runtime_, files_};
+  std::map<Height, std::shared_ptr<const CheckpointFile>> on_disk_;  // null if the index is bad
+  std::deque<Frozen> frozen_;
+  Time frozen_at_;
+  bool writing_ = false;
+  Time next_piece_at_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,106 @@
+#include "storage/first_disk.hpp"
+
+#include "execution/state_machine.hpp"
+#include "storage/checkpoint_file.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
+
+namespace keelhold {
+namespace {
+
+Expected<> planted(const std::string& name) {
+  return failure("{} is not what the genesis file gives a new disk", name);
+}
+
+std::optional<std::vector<PublicKey>> opening_keys_in(const Cluster& cluster, const Ledger& ledger) {
+  const Opening& opening = cluster.genesis().opening;
+  std::vector<PublicKey> keys;
+  for (GatewayId number = 0; number < ledger.gateway_count(); ++number) {
+    const auto gateway = ledger.gateway(number);
+    if (!gateway || gateway->institution != number % opening.institutions) return std::nullopt;
+    keys.push_back(gateway->key);
+  }
+  if (keys.size() != opening.gateways || sha256({encode(keys)}) != cluster.genesis().gateway_keys)
+    return std::nullopt;
+  return keys;
+}
+
+bool have_same_pages(const Snapshot& one, const Snapshot& other) {
+  return std::ranges::equal(one, other, [](const auto& left, const auto& right) { return *left == *right; });
+}
+
+bool is_first_ledger(const Cluster& cluster, Ledger& ledger) {
+  const Genesis& genesis = cluster.genesis();
+  if (ledger.journal().size() != cluster.first_entries()) return false;
+  if (genesis.descent) {
+    return ledger.journal().root() == genesis.descent->journal_root &&
+           digest_of(manifest_of(Height{}, ledger.snapshot())) == genesis.descent->ledger;
+  }
+  const auto keys = opening_keys_in(cluster, ledger);
+  if (!keys) return false;
+  // Inventing a trial's history again would take minutes, so that is left to `audit`.
+  if (cluster.invented_entries() > 0) {
+    return ledger.accounts().size() == genesis.opening.accounts &&
+           ledger.accounts().money() == genesis.opening.accounts * genesis.opening.balance;
+  }
+  return have_same_pages(ledger.snapshot(), Ledger::open(cluster, *keys).snapshot());
+}
+
+Expected<> check_first_state(const Cluster& cluster, Files& files) {
+  const std::string name = numbered_name(checkpoint_prefix, 0);
+  const auto pages = CheckpointFile::open(files, Height{}).and_then(&CheckpointFile::read_pages);
+  if (is_unreadable(pages)) return tl::unexpected(pages.error());
+  if (!pages) {
+    // Copies that are damaged in different places could be pieced together later, into a state that nobody
+    // checked. The replica fetches its state instead.
+    KEELHOLD_TRY(files.rename(name, std::string(set_aside_prefix) + name));
+    return files.sync_names();
+  }
+  auto state = StateMachine::restore(cluster, *pages);
+  if (state && is_first_ledger(cluster, state->ledger()) &&
+      have_same_pages(*pages, StateMachine::first_snapshot(cluster, state->ledger())))
+    return {};
+  return planted(name);
+}
+
+Expected<> check_has_no_records(Files& files, const std::string& log_name) {
+  const auto file = files.open(log_name);
+  KEELHOLD_TRY(file);
+  bool found = false;
+  const LogEnd end = read_frames(**file, [&](ByteView bytes) {
+    const auto record = decode<LogRecord>(bytes);
+    const auto* start = record ? std::get_if<LogStart>(&*record) : nullptr;
+    found = found || (record && (start == nullptr || start->mark != VoteMark{}));
+    return true;
+  });
+  if (end == LogEnd::unreadable) return unreadable(failure("cannot read {}", log_name));
+  return found ? planted(log_name) : Expected<>{};
+}
+
+}  // namespace
+
+Expected<> format_first_disk(const Cluster& cluster, Seat seat, Ledger& ledger, Files& files) {
+  KEELHOLD_TRY(CheckpointFile::write(files, Height{}, StateMachine::first_snapshot(cluster, ledger)));
+  // A replica begins a file of its own at every start, so nothing is ever appended under this salt.
+  FrameBuilder frame(1, 0);
+  frame.add(LogStart{cluster.id(), seat, first_incarnation});
+  return write_atomically(files, numbered_name(log_prefix, 1), frame.finish());
+}
+
+Expected<> screen_unused_disk(const Cluster& cluster, Files& files) {
+  const auto names = files.list();
+  KEELHOLD_TRY(names);
+  for (const std::string& name : *names) {
+    if (name == numbered_name(checkpoint_prefix, 0)) {
+      KEELHOLD_TRY(check_first_state(cluster, files));
+    } else if (name == numbered_name(log_prefix, 1)) {
+      KEELHOLD_TRY(check_has_no_records(files, name));
+    } else if (name != std::string(set_aside_prefix) + numbered_name(checkpoint_prefix, 0)) {
+      // Even an empty file can mean something, such as that vaults hold segments which they do not.
+      return planted(name);
+    }
+  }
+  return {};
+}
+
+}  // namespace keelhold

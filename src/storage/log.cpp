@@ -1,0 +1,342 @@
+#include "storage/log.hpp"
+
+#include <ranges>
+#include <set>
+
+#include "base/overloaded.hpp"
+#include "consensus/ordering.hpp"
+#include "storage/log_gap.hpp"
+#include "storage/numbered_files.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t congested_bytes = 32 * mib;
+// A block may have more batches than any frame may, and so may the start of a file.
+constexpr std::size_t full_frame_bytes = largest_frame_bytes / 4;
+static_assert(full_frame_bytes + limits::peer_message_bytes <= largest_frame_bytes);
+constexpr Duration lazy_sync_after = 10ms;
+// A sync that need not grow the file skips the file system's own bookkeeping. That is not worth
+// writing everything twice when frames are large, as they are in a replica that is catching up.
+constexpr std::size_t zeros_ahead = 256 * kib;
+
+constexpr std::size_t largest_block_bytes = limits::seats * limits::seat_bytes_per_block;
+
+// The first byte of a record is its index in LogRecord.
+constexpr u8 log_start_tag = 0;
+static_assert(std::is_same_v<std::variant_alternative_t<log_start_tag, LogRecord>, LogStart>);
+constexpr u8 logged_block_tag = 2;
+static_assert(std::is_same_v<std::variant_alternative_t<logged_block_tag, LogRecord>, LoggedBlock>);
+
+// A batch follows the indexes of the variants that hold it.
+Extent batch_in(Extent record, u32 variants) {
+  return {record.offset + variants, record.size - variants};
+}
+
+Height height_of(const Log::StoredBlock& stored) {
+  return stored.block.height;
+}
+
+VoteMark next_mark(VoteMark mark, u64 file) {
+  return {file, mark.records + 1};
+}
+
+void add_vote(Log::Votes& votes, OrderingRecord record, u64 file) {
+  if (votes.start.carried > 0) {
+    --votes.start.carried;
+  } else {
+    votes.start.mark = next_mark(votes.start.mark, file);
+  }
+  // Only the last two epochs can be restored. A faulty warden can fill a file with many more.
+  std::vector<OrderingRecord>& records = votes.records;
+  const Epoch epoch = epoch_of(record);
+  if (!records.empty() && epoch > epoch_of(records.back()))
+    std::erase_if(records, [&](const OrderingRecord& old) { return epoch_of(old) + 1 < epoch; });
+  records.push_back(std::move(record));
+}
+
+// The votes rest on the file's blocks, so they need none of the batches that those have executed.
+void drop_executed_batches(Log::Votes& votes, const std::map<Epoch, Tips>& executed) {
+  std::erase_if(votes.records, [&](const OrderingRecord& record) {
+    const auto* batch = std::get_if<SharedBatch>(&record);
+    const auto tips = executed.find(epoch_of(record));
+    return batch != nullptr && tips != executed.end() &&
+           (*batch)->id() <= tip_in(tips->second, (*batch)->lane).id();
+  });
+}
+
+Expected<> write_frame(Files& files, Log::Handle& handle, FrameBuilder& frame, bool ends_start) {
+  if (handle.is_named) {
+    KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
+    if (const u64 end = frame.offset() + frame.size();
+        end > handle.written_to && frame.size() < zeros_ahead / 2) {
+      KEELHOLD_TRY(handle.file->write(end, Bytes(zeros_ahead)));
+      handle.written_to = end + zeros_ahead;
+    }
+    return handle.file->sync();
+  }
+  const std::string name = numbered_name(log_prefix, handle.number);
+  if (!handle.file) {
+    auto file = files.create(name + std::string(partial_suffix));
+    KEELHOLD_TRY(file);
+    handle.file = std::move(*file);
+  }
+  KEELHOLD_TRY(handle.file->write(frame.offset(), frame.finish()));
+  if (!ends_start) return {};
+  KEELHOLD_TRY(publish(files, *handle.file, name));
+  handle.is_named = true;
+  return {};
+}
+
+// What can be read need not be on disk: the last process may have died before its sync, or of it. Linux keeps
+// the pages of a failed sync readable and marks them clean, so no later sync writes them unless they are
+// written again. They may also leave the cache at any time, so these are the bytes that were checked. No
+// earlier frame needs this, since none is begun until the one before it is synced.
+Expected<> make_durable(Files& files, File& file, const GoodFrame& last) {
+  KEELHOLD_TRY(file.write(last.offset, last.header));
+  KEELHOLD_TRY(file.write(last.offset + last.header.size(), last.records));
+  KEELHOLD_TRY(file.sync());
+  return files.sync_names();
+}
+
+}  // namespace
+
+std::size_t Log::StoredBlock::batch_bytes() const {
+  std::size_t bytes = 0;
+  for (const Extent& extent : batches) bytes += extent.size;
+  return bytes;
+}
+
+Expected<ExecutedBlock> Log::StoredBlock::read(std::size_t begin, std::size_t end) const {
+  if (batch_bytes() > largest_block_bytes) return failure("a logged block is too large");
+  ExecutedBlock executed{block, {}, chain_before};
+  for (std::size_t index = begin; index < std::min(end + 1, batches.size()); ++index) {
+    const Extent& extent = batches[index];
+    auto batch = handle->file->read(extent.offset, extent.size).and_then(decode<SharedBatch>);
+    KEELHOLD_TRY(batch);
+    executed.batches.push_back(std::move(*batch));
+  }
+  std::set<Digest> vouched;
+  for (const Tip& tip : block.tips) vouched.insert(tip.digest);
+  if (end < batches.size()) {
+    vouched.insert(executed.batches.back()->parent);
+    executed.batches.pop_back();
+  }
+  for (const SharedBatch& batch : executed.batches | std::views::reverse) {
+    if (!vouched.contains(batch->digest())) return failure("a batch of block {} has changed", block.height);
+    vouched.insert(batch->parent);
+  }
+  return executed;
+}
+
+Expected<Log::Votes> Log::read() {
+  const auto numbers = list_numbered(files_, log_prefix);
+  KEELHOLD_TRY(numbers);
+  if (numbers->empty()) return failure("there is no log");
+  Votes votes;
+  GoodFrame last;
+  Expected<> read;
+  for (const u64 number : *numbers) {
+    handles_.push_back(std::make_shared<Handle>(Handle{number}));
+    last = {};
+    read = read_file(handles_.back(), number == numbers->back() ? &votes : nullptr, last);
+    if (!read) bad_files_.add(numbered_name(log_prefix, number), read.error());
+  }
+  if (is_unreadable(read)) return in_context("cannot read the log", read.error());
+  // Of a damaged file too, since its blocks are replayed and attested as being on disk.
+  const Expected<> synced =
+      last.header.empty() ? Expected<>{} : make_durable(files_, *handles_.back()->file, last);
+  // No vote is known to be lost, so the next start may do better. Were the replica found unfit instead, a
+  // passing fault at more than f seats would leave nobody to commit their handovers.
+  if (!synced) runtime_.halt({"cannot sync the log: " + synced.error().message});
+  KEELHOLD_TRY(synced);
+  if (!read) return in_context("the log is damaged", read.error());
+  appended_votes_ = synced_votes_ = votes.start.mark;
+  return votes;
+}
+
+Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, GoodFrame& last) {
+  auto file = files_.open(numbered_name(log_prefix, handle->number));
+  KEELHOLD_TRY(file);
+  handle->file = std::move(*file);
+  std::map<Epoch, Tips> executed;
+  const auto take_record = [&](ByteView bytes) {
+    if (votes == nullptr && bytes.front() != logged_block_tag && bytes.front() != log_start_tag) return true;
+    auto record = decode<LogRecord>(bytes);
+    if (!record) return false;
+    std::visit(Overloaded{
+                   [&](LogStart& start) {
+                     handle->start = start.executed;
+                     if (votes != nullptr) votes->start = start;
+                   },
+                   [&](OrderingRecord& vote) { add_vote(*votes, std::move(vote), handle->number); },
+                   [&](LoggedBlock& logged) {
+                     raise_tips(executed[logged.block.epoch], logged.block.tips);
+                     remember({std::move(logged), handle});
+                   },
+                   [](FetchedBatch& /*found through its block*/) {},
+               },
+               *record);
+    return true;
+  };
+  const LogEnd end = read_frames(*handle->file, take_record, &last);
+  if (end == LogEnd::unreadable) return unreadable(failure("a read failed"));
+  if (end == LogEnd::damaged) return failure("a frame does not match its checksum");
+  if (votes == nullptr) return {};
+  if (votes->start.carried > 0) return failure("it ends within its start, which was written atomically");
+  if (end == LogEnd::torn) runtime_.info("the log's last write was torn; nobody was told of it");
+  if (const StoredBlock* last_block = find(handle->highest_block);
+      handle->highest_block > votes->start.executed)
+    votes->start.chain = extend_chain(last_block->chain_before, digest_of(last_block->block));
+  votes->start.executed = std::max(votes->start.executed, handle->highest_block);
+  drop_executed_batches(*votes, executed);
+  return {};
+}
+
+void Log::keep_old_files() {
+  if (!handles_.empty()) kept_through_ = handles_.back()->number;
+}
+
+void Log::keep_files_begun_below(Height height) {
+  for (const auto& handle : handles_) {
+    if (handle->start < height) kept_through_ = std::max(kept_through_, handle->number);
+  }
+}
+
+// A read that failed may work the next time, and is not worth a rebuild.
+void Log::on_read_failed(const StoredBlock& stored, const Error& error) {
+  if (!error.unreadable) bad_files_.add(numbered_name(log_prefix, stored.handle->number), error);
+}
+
+void Log::remember(StoredBlock stored) {
+  const Height height = stored.block.height;
+  stored.handle->highest_block = std::max(stored.handle->highest_block, height);
+  const auto place = std::ranges::lower_bound(blocks_, height, {}, height_of);
+  if (place != blocks_.end() && place->block.height == height) {
+    *place = std::move(stored);
+  } else {
+    blocks_.insert(place, std::move(stored));
+  }
+}
+
+void Log::start_file(LogStart start, const std::vector<OrderingRecord>& records) {
+  if (open_frame_ && open_frame_->has_records()) close_frame();
+  handles_.push_back(std::make_shared<Handle>(Handle{handles_.empty() ? 1 : handles_.back()->number + 1}));
+  open_frame_.emplace(runtime_.random() | 1U, 0);
+  start.mark = appended_votes_;
+  start.carried = static_cast<u32>(records.size());
+  open_frame_->add(start);
+  batches_.clear();
+  for (const OrderingRecord& record : records) add(record);
+  newest_file_mark_ = ++appended_;
+  close_frame();
+  writes_.back()->ends_start = true;
+}
+
+Extent Log::add_to_frame(const LogRecord& record) {
+  if (open_frame_->size() >= full_frame_bytes) close_frame();
+  return open_frame_->add(record);
+}
+
+void Log::add(const OrderingRecord& record) {
+  const Extent extent = add_to_frame(record);
+  if (const auto* batch = std::get_if<SharedBatch>(&record)) batches_[*batch] = batch_in(extent, 2);
+}
+
+Extent Log::take_extent_of(const SharedBatch& batch) {
+  const auto logged = batches_.find(batch);
+  if (logged == batches_.end()) return batch_in(add_to_frame(FetchedBatch{batch}), 1);
+  return batches_.extract(logged).mapped();
+}
+
+LogMark Log::append(const OrderingRecord& record) {
+  add(record);
+  appended_votes_ = next_mark(appended_votes_, handles_.back()->number);
+  close_frame_at_ = Time{};
+  return ++appended_;
+}
+
+LogMark Log::append(const ExecutedBlock& executed) {
+  LoggedBlock logged{executed.block, {}, executed.chain_before};
+  for (const SharedBatch& batch : executed.batches) logged.batches.push_back(take_extent_of(batch));
+  add_to_frame(logged);
+  remember({std::move(logged), handles_.back(), ++appended_});
+  close_frame_at_ = std::min(close_frame_at_, runtime_.now() + lazy_sync_after);
+  return appended_;
+}
+
+bool Log::is_congested() const {
+  std::size_t bytes = open_frame_ ? open_frame_->size() : 0;
+  for (const auto& write : writes_) bytes += write->frame.size();
+  return bytes > congested_bytes;
+}
+
+void Log::close_frame() {
+  // An empty frame follows the last one soon, so that damage to that one is not taken for a torn write.
+  close_frame_at_ = open_frame_->has_records() ? runtime_.now() + lazy_sync_after : never;
+  FrameBuilder next = open_frame_->next();
+  writes_.push_back(
+      std::make_shared<Write>(Write{handles_.back(), std::move(*open_frame_), appended_, appended_votes_}));
+  open_frame_ = std::move(next);
+}
+
+Time Log::poll() {
+  if (writes_.empty() && close_frame_at_ <= runtime_.now()) close_frame();
+  if (!writing_ && !writes_.empty()) write_next();
+  return writing_ ? never : close_frame_at_;
+}
+
+void Log::write_next() {
+  writing_ = true;
+  runtime_.run(
+      Queue::log,
+      [&files = files_, write = writes_.front()] {
+        return write_frame(files, *write->handle, write->frame, write->ends_start);
+      },
+      [this, started = runtime_.now()](const Expected<>& written) {
+        // After a failed sync nobody can say what the disk holds, so there is no second try.
+        if (!written) return runtime_.halt({"cannot write the log: " + written.error().message});
+        synced_ = writes_.front()->mark;
+        synced_votes_ = writes_.front()->votes;
+        writes_.pop_front();
+        writing_ = false;
+        sync_time_ += (runtime_.now() - started - sync_time_) / 16;
+      });
+}
+
+const Log::StoredBlock* Log::find(Height height) const {
+  const auto found = std::ranges::lower_bound(blocks_, height, {}, height_of);
+  return found != blocks_.end() && found->block.height == height ? &*found : nullptr;
+}
+
+const Log::StoredBlock* Log::find_above(Height height) const {
+  const auto found = std::ranges::upper_bound(blocks_, height, {}, height_of);
+  return found != blocks_.end() ? &*found : nullptr;
+}
+
+void Log::forget_blocks_above(Height executed) {
+  while (!blocks_.empty() && blocks_.back().block.height > executed) blocks_.pop_back();
+}
+
+void Log::drop_through(Height height) {
+  while (!blocks_.empty() && blocks_.front().block.height <= height) blocks_.pop_front();
+  // Until the newest file is on disk, the one before it holds the votes.
+  if (!is_synced(newest_file_mark_)) return;
+  const auto is_needed = [&](const std::shared_ptr<Handle>& handle) {
+    return handle == handles_.back() || handle->highest_block > height || handle->number <= kept_through_ ||
+           bad_files_.contains(numbered_name(log_prefix, handle->number));
+  };
+  for (auto next = handles_.begin();
+       (next = std::find_if_not(next, handles_.end(), is_needed)) != handles_.end();) {
+    runtime_.submit(
+        Queue::bulk_write,
+        [&files = files_, handle = std::move(*next)]() mutable {
+          (void)files.remove(numbered_name(log_prefix, handle->number));  // a leftover only takes room
+          handle.reset();
+        },
+        [] {});
+    next = handles_.erase(next);
+  }
+}
+
+}  // namespace keelhold

@@ -1,0 +1,24 @@
+#include "storage/log_gap.hpp"
+
+namespace keelhold {
+
+LogGap::LogGap(Seat seats, BlockChain from, BlockChain to)
+    : from_(from), to_(to), offers_(seats, Offer{from.digest}) {
+  KEELHOLD_ASSERT(from.height < to.height && to.height <= from.height + most_blocks);
+}
+
+void LogGap::on_offer(Seat seat, const Block& block) {
+  if (is_known() || block.height != wanted_from(seat)) return;
+  Offer& offer = offers_[seat];
+  offer.chain = extend_chain(offer.chain, offer.blocks.emplace_back(digest_of(block)));
+  if (block.height < to_.height) return;
+  if (offer.chain == to_.digest) known_ = std::move(offer.blocks);
+  offer = {from_.digest};
+}
+
+bool LogGap::holds(const Block& block) const {
+  return is_known() && block.height > from_.height && block.height <= to_.height &&
+         known_[block.height.value - from_.height.value - 1] == digest_of(block);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,1 @@
+keelhold_layer(sync USES keelhold_storage)

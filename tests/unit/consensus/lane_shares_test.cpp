@@ -1,0 +1,132 @@
+#include "consensus/lane_shares.hpp"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "fakes/test_cluster.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// Offers each lane's requests for a simulated second, and returns how many it was let carry.
+std::vector<u64> carried(const std::vector<u64>& offered, std::size_t transfers_in_each = 1) {
+  const fakes::TestCluster keys({.seats = static_cast<Seat>(offered.size())});
+  LaneShares shares(keys.cluster());
+  const Request request =
+      GatewayRequest{{.operations = std::vector<Operation>(transfers_in_each, Transfer{})}};
+  std::vector<u64> done(offered.size());
+  for (u64 step = 1; step <= 1000; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (Seat lane = 0; lane < offered.size(); ++lane) {
+      const u64 count = std::min<u64>(1000, offered[lane] * step / 1000 - done[lane]);
+      if (!shares.has_room(lane)) continue;
+      shares.charge(Batch({.lane = {lane}}, std::vector(count, request)));
+      done[lane] += count;
+    }
+  }
+  return done;
+}
+
+// Right up to the ceiling, and however unevenly the rule for shares allows.
+TEST(LaneShares, LanesThatAreBusyTogetherAreNotHeldBack) {
+  for (const std::vector<u64>& offered : {std::vector<u64>{50'000, 36'667, 0, 33'333},
+                                          {50'000, 50'000, 50'000, 50'000},
+                                          {50'000, 27'000, 0, 0},
+                                          {50'000, 50'000, 27'000, 0, 0, 0, 0}}) {
+    EXPECT_EQ(carried(offered), offered);
+  }
+}
+
+TEST(LaneShares, NorAreTheirBatchesOfTransfers) {
+  const std::vector<u64> offered{4000, 4000, 0, 4000};
+  EXPECT_EQ(carried(offered, 100), offered);
+}
+
+// As when the doors of all other seats are hostile or down.
+TEST(LaneShares, OneSeatAloneHasRoomForThePeak) {
+  const std::vector<u64> offered{30'000, 0, 0, 0};
+  EXPECT_EQ(carried(offered), offered);
+}
+
+TEST(LaneShares, SoItHasBesideASeatThatFloods) {
+  const std::vector<u64> done = carried({100'000, 30'000, 0, 0, 0, 0, 0});
+  EXPECT_EQ(done[1], 30'000U);
+}
+
+TEST(LaneShares, ItHasIfThreeTransfersShareARequest) {
+  const std::vector<u64> offered{10'000, 0, 0, 0};
+  EXPECT_EQ(carried(offered, 3), offered);
+}
+
+TEST(LaneShares, LanesThatFloodTogetherMeetTheCeiling) {
+  for (const u64 done : carried({300'000, 220'000, 1'000'000, 200'000})) {
+    EXPECT_GT(done, 50'000U);
+    EXPECT_LE(done, 60'000U) << "the ceiling, a burst, and part of a batch for each fading time";
+  }
+}
+
+TEST(LaneShares, AllSeatsTogetherStayBelowWhatALaggardFetches) {
+  const fakes::TestCluster keys({.seats = 7});
+  LaneShares shares(keys.cluster());
+  const Request full = GatewayRequest{{.operations = std::vector<Operation>(1000, Transfer{})}};
+  std::size_t bytes = 0;
+  std::vector<Batch> floods;
+  for (Seat seat = 0; seat < 7; ++seat)
+    floods.emplace_back(BatchHeader{.lane = {seat}}, std::vector(4, full));
+  for (u64 step = 1; step <= 10'000; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (const Batch& batch : floods) {
+      for (; shares.has_room(batch.lane.seat); bytes += batch.bytes()) shares.charge(batch);
+    }
+  }
+  EXPECT_LT(bytes / 10'000'000, limits::fetched_bytes_per_microsecond * 6 / 10);
+}
+
+TEST(LaneShares, NorDoTheyOutrunItsExecutionOrCrowdOutAQuietSeat) {
+  std::vector<u64> offered(7, 50'000);
+  offered.back() = 10'000;
+  const std::vector<u64> done = carried(offered);
+  EXPECT_LT(std::reduce(done.begin(), done.end()), 240'000U);
+  EXPECT_EQ(done.back(), offered.back());
+}
+
+TEST(LaneShares, FLanesGetLittleMoreThanTheBusiestOfTheRest) {
+  const std::vector<u64> done = carried({1'000'000, 1'000'000, 8000, 7000, 7000, 5000, 0});
+  EXPECT_LT(done[0], 30'000U);
+  EXPECT_LT(done[1], 30'000U);
+  EXPECT_GT(done[0], 15'000U);
+  EXPECT_EQ(done[2], 8000U);
+}
+
+TEST(LaneShares, OthersSingleTransfersBuyALaneNoFloodOfOperations) {
+  const fakes::TestCluster keys;
+  LaneShares shares(keys.cluster());
+  const Request single = GatewayRequest{{.operations = {Transfer{}}}};
+  const Request heavy = GatewayRequest{{.operations = std::vector<Operation>(1000, ReadNextId{})}};
+  u64 operations = 0;
+  for (u64 step = 1; step <= 1000; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (Seat lane = 1; lane < 4; ++lane) shares.charge(Batch({.lane = {lane}}, std::vector(10, single)));
+    for (; shares.has_room(0); operations += 1000) shares.charge(Batch({.lane = {0}}, {heavy}));
+  }
+  EXPECT_GT(operations, 100'000U);
+  EXPECT_LT(operations, 150'000U);
+}
+
+// A batch is logged before it is authenticated, so one request may be padded to fill it.
+TEST(LaneShares, PaddingGetsNoMoreOfTheLogThanTransfers) {
+  const fakes::TestCluster keys;
+  LaneShares shares(keys.cluster());
+  const Batch padded({.lane = {0}}, {GatewayRequest{.tags = std::vector<Tag>(16'000)}});
+  std::size_t bytes = 0;
+  for (u64 step = 1; step <= 500; ++step) {
+    shares.advance_to(Time(1h) + step * 1ms);
+    for (; shares.has_room(0); bytes += padded.bytes()) shares.charge(padded);
+  }
+  EXPECT_LT(bytes, 16 * mib);
+}
+
+}  // namespace
+}  // namespace keelhold
