@@ -1,5 +1,7 @@
 # What a flooding member may cost
 
+Topic: The ledger and its gateways
+
 The shares that this entry chose have since been replaced by [one quota for each member](one-quota.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # What a flooding peer may cost
 
+Topic: Ordering
+
 ## The problem
 `flood` was the worst attack by far: p99 was 487 ms on a contended host, and honest leaders were deposed. By tactic, its fetches were the worst. Two
 earlier cures had made single kinds of fetch dearer, with little effect, because we had looked for a saturated thread and found none.

@@ -1,5 +1,7 @@
 # A lane for every door
 
+Topic: Ordering
+
 Each door process writes a lane of its own, named by its seat and a slot in its lease. A lane is written in runs, and a writer that cannot go on starts a higher run, which supersedes
 the rest of the old one. That one mechanism replaces three: withdrawing a batch, syncing a batch before it is sent, and admitting a door through the ledger.
 

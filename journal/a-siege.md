@@ -1,7 +1,9 @@
 # A siege: strangers and hostile seats at once
 
+Topic: Checking and measuring
+
 Each of the attacks C1 to C7 had a test of its own. `tests/cluster/test_siege.py`, in the soak, plays six of them together under a recorded load. Every request was answered, every seat was rebuilt, and no process ended by itself.
-Its first run showed [C17](c17-a-frame-decodes-to-64-times-its-size.md), and its limits on memory were then set to catch that.
+Its first run showed [C17](bugs/c17-a-frame-decodes-to-64-times-its-size.md), and its limits on memory were then set to catch that.
 
 ## What it plays
 - **Strangers, throughout, at every port that listens:** unfinished and strange TLS messages (C1), endless HTTP headers (C3), floods of probes (C6) and one-byte records (C7). That includes an HTTPS gateway and the console.

@@ -1,5 +1,7 @@
 # What a stolen warden adds, and other late finds
 
+Topic: Checking and measuring
+
 ## The problem
 The simulator's attacker steals processes, and so always speaks under an honest warden's leases. We read the protocol again as one who also
 holds the warden. None of what follows gave a wrong answer. Each has a test that failed before its fix.
@@ -26,7 +28,7 @@ The 5 s had a price too: beside one faulty seat, an honest lease's last 5 s were
 | Count silent seats among the f | No wait at all, but a faulty seat can talk and list nothing |
 | **Count those, and the owners of lanes that have waited 200 ms for such a lease** | More than f of them include an honest seat. The talker costs 200 ms a block |
 
-One case is left: too few lanes wait, such as only the ending seat's own, while the faulty seat talks. That lasts until another door has a request, or the lease ends. [A later rule](s20-doors-wait-for-an-ending-lease.md) covers that too.
+One case is left: too few lanes wait, such as only the ending seat's own, while the faulty seat talks. That lasts until another door has a request, or the lease ends. [A later rule](bugs/s20-doors-wait-for-an-ending-lease.md) covers that too.
 
 Believing the roster's ended leases in certificates would have been simpler. It was rejected on paper, to keep view-change evidence the only such case.
 

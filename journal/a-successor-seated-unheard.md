@@ -1,5 +1,7 @@
 # A successor that was seated unheard
 
+Topic: Rebuilds
+
 **Problem.** Seed 40286 of 100,000 stalled for good at 6ef611a. The fault was old: earlier runs of as many seeds had not met it.
 
 A handover committed, the successors voted on one more block, and 5 ms later all power failed. The predecessors had not yet synced the handover. The wardens had not heard of it,

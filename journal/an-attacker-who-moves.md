@@ -1,5 +1,7 @@
 # Keeping a closed epoch closed against an attacker who moves
 
+Topic: Ordering
+
 A view starts only on view changes whose leases are all live, and not at all if two blocks are locked in one view. A replica that is resumed on its own disk
 gets a lease that ends with the disk's first, or after the slack. The window of vulnerability counts every lease on a disk, and stretches for as long as the disk is kept.
 

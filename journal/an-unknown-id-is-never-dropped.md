@@ -1,5 +1,7 @@
 # An unknown id is never dropped
 
+Topic: The ledger and its gateways
+
 **Problem.** A gateway's floor may not pass an id whose fate its caller does not know, and ids beyond floor + 8,192 wait. One
 timed-out transfer that nobody asks about again would stop the gateway for good. These options were weighed on paper.
 

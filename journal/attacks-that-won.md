@@ -1,5 +1,7 @@
 # The attacks that won
 
+Topic: Checking and measuring
+
 Each attack was written with the source open. None got a wrong answer accepted. Four made honest gateways wait far too long.
 
 ## At a light load

@@ -1,5 +1,7 @@
 # An audit that cannot be misled, and does not stop the cluster
 
+Topic: The ledger and its gateways
+
 **A lying door.** At first runs of the journal came without proofs, since the auditor hashes everything anyway. But then
 a lie shows only at the end, as a wrong root that names no culprit, or sooner as a wrong verdict that accuses an honest
 ledger. Reading everything from f + 1 doors would have doubled the traffic (rejected on paper). Now each slice of 4,096

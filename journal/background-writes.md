@@ -1,5 +1,7 @@
 # Checkpoints must not stall the vote log
 
+Topic: Processes
+
 **Problem.** Votes wait for `fdatasync` on a disk that also takes checkpoints of hundreds of megabytes, and removes them.
 
 **Experiment.** One thread appends 4 KB and syncs, over and over, while another writes a 500 MB file and then removes it.

@@ -1,5 +1,7 @@
 # The baseline
 
+Topic: Checking and measuring
+
 The tag `baseline` is commit 4177454df99529d7fd1d98e9e087acd300634312. Transfers first settled through rebuilds a few commits
 earlier; this is the first that also has `bench/trial.py`, so that later commits can be timed against it in the same way.
 

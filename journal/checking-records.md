@@ -1,5 +1,7 @@
 # Checking records from outside
 
+Topic: Checking and measuring
+
 **Problem.** A 45-minute run at peak leaves 81 million recorded requests, and each must be judged against the promises by
 something that cannot share a mistake with the ledger.
 

@@ -1,5 +1,7 @@
 # Choosing a door: a score, a hedge, canaries and ejection
 
+Topic: The ledger and its gateways
+
 A gateway keeps a door open in two seats, on need in up to f+1, and one latency score for each. It takes no door's word about anything: a door loses its
 place when another seat does the same job better, in a hedge if it is late, or with canaries if it is only slow. The only penalty is ejection,
 which puts the door behind the others, for longer at each repeat.

@@ -1,5 +1,7 @@
 # How a vault shard fills itself
 
+Topic: History
+
 **Problem.** A shard must copy at about 200 MB/s from sources that may lie or trickle, while its own process is killed at the
 end of every lease.
 

@@ -1,5 +1,7 @@
 # Fuzzers, sanitizers and a model that fit in every test run
 
+Topic: Checking and measuring
+
 **Problem.** The codec is one small function of the types, so fuzzing it alone would show little. What an attacker can do is send a
 message that decodes, at the right moment, or leave a disk whose checksums are right. And checks that run only on request rot.
 

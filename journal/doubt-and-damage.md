@@ -1,5 +1,7 @@
 # A failed read is not damage, and lost state is not lost votes
 
+Topic: Ordering
+
 Every read of a disk now ends with the data, with proof of damage, or *unreadable*, and nothing is deleted or given up in the third case. A replica whose newest
 log file is intact keeps its votes whatever else is damaged, regains its state from any copy that it can verify, and votes again. Damaged files stay where they are, and still serve their intact parts.
 

@@ -1,5 +1,7 @@
 # Executing on a thread of its own
 
+Topic: Processes
+
 ## The problem
 At 120,000 requests a second a replica's logic thread was only 70% busy, yet every step of agreement took 2 to 6 ms instead of a fraction of one.
 More than half of that thread's work was executing blocks, each in one piece. A transfer passes through the thread about nine times, and

@@ -1,5 +1,7 @@
 # Finding a door again after a blackout
 
+Topic: The ledger and its gateways
+
 **Problem.** The [storm](../docs/promises.md) at seven replicas ended with 197,000 requests unanswered beside a healthy cluster,
 and waits of 145 s. We [had blamed](handshakes.md) the order of the dials, and then the number of threads.
 

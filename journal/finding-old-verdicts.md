@@ -1,5 +1,7 @@
 # Finding an id among 35,000 segments
 
+Topic: History
+
 **Problem.** A resend of any age must get its first verdict, but the live state knows only that the id was decided. Asking
 each segment's index would take 3,500 searches in each shard.
 

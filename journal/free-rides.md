@@ -1,5 +1,7 @@
 # A door that answers for others
 
+Topic: The ledger and its gateways (superseded)
+
 > Superseded by [Choosing a door](choosing-a-door.md), but for "Too old is not false". The attacks here are still tested.
 
 **Problem.** Under `garbage` one gateway's p99 was 496 ms, and at seven replicas one request waited 2.6 s. No other attack came near that.

@@ -1,5 +1,7 @@
 # An hour at full size
 
+Topic: History
+
 **Problem.** Nothing had run with more than 7 GB a seat, or been timed on separate machines. The result is in
 [docs/internals/separate-machines.md](../docs/internals/separate-machines.md). This is how it was reached.
 

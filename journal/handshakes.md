@@ -1,5 +1,7 @@
 # Handshakes without certificates
 
+Topic: Processes
+
 **Problem.** Both ends of every connection prove an Ed25519 key, and 6,000 gateways may reconnect at once. Nobody needs
 a certificate's names or dates: a lease or the ledger says what a key is worth.
 
@@ -17,7 +19,7 @@ in particular. Each end then signs its side's name and the exporter (RFC 8446, 7
 with two exporters, so he can pass on neither proof; `tests/unit/io/connection_test.cpp` tries. No X.509 from a stranger is
 parsed, and libsodium alone judges signatures. The price: the dialler waits one more round trip, and shows its public key
 to whoever answers. That stops no one from copying the bytes of a whole session to another listener, so each end now also
-[signs whom the call is for](c2-relayed-handshakes-cut-honest-links.md).
+[signs whom the call is for](bugs/c2-relayed-handshakes-cut-honest-links.md).
 
 **A wave.** Handshakes run on threads of their own, at most 16 at once towards one address, in a line. A listener keeps 512 unproved
 connections and drops the oldest.

@@ -1,5 +1,7 @@
 # Hedging a late request
 
+Topic: The ledger and its gateways (superseded)
+
 > Superseded by [Choosing a door](choosing-a-door.md). The hedge remains, with another budget and up to f+1 doors at every size.
 
 **Problem.** A gateway left a bad door only after [an inquiry](telling-a-bad-door-from-a-stall.md), which needs advancing blocks and an honest

@@ -1,5 +1,7 @@
 # Held payments in bulk
 
+Topic: Operators
+
 **How it showed.** With 100,000 held payments, `keelhold outbox list` kept saying to run it again. Payments that one command released could execute in any order, even those of one batch.
 
 **Cause.** Each start fetched the journal's entry for every held id, and kept no progress. Each release was a call of its own.

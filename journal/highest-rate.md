@@ -1,5 +1,7 @@
 # Towards 120,000 single transfers a second
 
+Topic: Processes
+
 **Problem.** At 120,000 a second p99 was 100 to 150 ms. Each second's burst doubles the rate, and we expected to find one saturated thread.
 There was none: on average the busiest was 62% busy, and a quarter of the machine was idle.
 

@@ -1,5 +1,7 @@
 # A key stands for ids, not for an answer
 
+Topic: The ledger and its gateways
+
 **Problem.** The ledger gives each id one verdict, but an HTTP client that lost its connection never learned the id. It has only its own
 key. The gateway can die between any two steps. These designs were weighed on paper.
 

@@ -1,5 +1,7 @@
 # The deployer hands over input, never state
 
+Topic: Operators
+
 Whoever runs `deploy` no longer writes any file that a warden, an agent or a replica starts from. It hands over the signed founding motion, which now holds the whole plan, and files
 that the motion names by digest. Each machine's owner runs `keelhold join`, which checks those and writes the rest.
 

@@ -1,5 +1,7 @@
 # Through lanes, or through the leader?
 
+Topic: Ordering
+
 **The problem.** In plain PBFT every request passes through the leader, in proposals of bounded size. A leader that stays just under
 its timeout then decides the throughput. Lanes avoid that, for the price of a round of summaries.
 

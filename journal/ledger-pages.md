@@ -1,5 +1,7 @@
 # The live state is its own snapshot
 
+Topic: The ledger and its gateways
+
 **Problem.** A checkpoint must not pause execution, and every variant must produce the same bytes. Encoding 2 million
 accounts when a checkpoint is due would mean copying 40 MB on the thread that executes.
 

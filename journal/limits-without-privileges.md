@@ -1,5 +1,7 @@
 # Limiting network, disk and processors without privileges
 
+Topic: Rebuilds
+
 The agent makes every `connect`, `bind` and `listen` on behalf of a sandboxed process, after checking the address against a table by role. It measures each process's
 files about once a second and kills one that has too much, and it keeps each process off at least one processor. None of this uses cgroups or root, so it works the same under systemd, in a container and under `keelhold up`.
 

@@ -1,5 +1,7 @@
 # One log, and what a sync costs
 
+Topic: Ordering
+
 ## The problem
 A transfer waited for five syncs in a row: its batch at the door and at the others, the leader's vote, a prepare vote, a lock.
 ([Two have gone since.](votes-without-syncs.md))

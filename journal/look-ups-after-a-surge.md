@@ -1,5 +1,7 @@
 # Look-ups after a surge
 
+Topic: History
+
 **Problem.** After 240,000 requests a second for 10 s, transfers were quick again within two seconds. But some 27,000 statements and resends kept waiting for as long as
 the ordinary peak went on, and the longest wait was 30 s. A long outage left the same tail.
 

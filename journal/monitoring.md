@@ -1,5 +1,7 @@
 # Watching processes that may lie
 
+Topic: Processes
+
 **The problem.** Every process should have metrics and a log. But a replica may be the attacker's, it has another address after each
 rebuild, and its logic thread is what every transfer waits for. Wardens and agents are the trusted parts, so whatever they listen to is a way in.
 

@@ -1,5 +1,7 @@
 # Signing apart
 
+Topic: Operators
+
 **The problem.** `deploy` made every key on one machine, and `admin` wanted m operators' keys in one process, on the network.
 
 Three things kept the keys together, and were found by following one order from an offline machine to the journal:

@@ -1,5 +1,7 @@
 # Old and borrowed answers
 
+Topic: Operators
+
 Whatever a tool or a warden takes as true now must name a nonce that it has just drawn. For the ledger that is a read which goes through agreement, and for a
 replica's disk it is a signature, in a domain of its own, over the warden's probe. [The list of claims](../docs/internals/claims.md) says which of the two each
 report rests on, or why it can never stop being true.

@@ -1,5 +1,7 @@
 # Finding out an old disk
 
+Topic: Ordering
+
 A replica counts the ordering records that it has synced, and its warden remembers the highest count, the *mark*. A replica whose disk is behind
 that mark never votes again. With more than f such disks the cluster stops and raises `votes_lost`, where it used to spend a balance twice.
 
@@ -43,7 +45,7 @@ the warden saves the highest that it may have sent to each host. An agent that k
 | Carry on as a new warden does, abandoning every disk | Rejected on paper. If all wardens were restored from one backup, it would give up every intact vote log |
 | **Stop, and have the operators replace the warden** | Chosen. It destroys nothing, but that seat does not heal unaided |
 
-[A majority of the agents has since become the witness](witnessing-a-wardens-state.md), and [the warden now catches up from them](r8-an-old-warden-never-catches-up.md). If they are old too, the old warden may issue an incarnation a second time, on an empty disk. A real successor is seated only after it has caught up, so a replica
+[A majority of the agents has since become the witness](witnessing-a-wardens-state.md), and [the warden now catches up from them](bugs/r8-an-old-warden-never-catches-up.md). If they are old too, the old warden may issue an incarnation a second time, on an empty disk. A real successor is seated only after it has caught up, so a replica
 that begins with no log and finds itself in the roster already is unfit. Our first version of that check failed its test: the second disk counted as caught up while it was still
 a few blocks before its own handover. It must now first reach the height that its peers had when it came near them.
 

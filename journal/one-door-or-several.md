@@ -1,5 +1,7 @@
 # One door, or f+1 at once?
 
+Topic: The ledger and its gateways
+
 **Problem.** A gateway's door may be faulty. Sending each request to f+1 doors always reaches an honest one, and needs no
 watching, racing or shunning. But each copy travels in a lane, and is logged and executed by every replica.
 

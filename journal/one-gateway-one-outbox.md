@@ -1,5 +1,7 @@
 # A gateway pays only from the outbox that the ledger knows
 
+Topic: The ledger and its gateways
+
 Every transfer now names the process that gave out its id, and the ledger remembers each gateway's last such transfer. A process pays only after it has
 found that transfer in its outbox and, by the same order, fenced off every order signed before. If the check fails, or a checksum does, it refuses
 payments and says what to do; what an earlier key took in is held back for a person to decide.
@@ -149,6 +151,6 @@ An eighth review followed two pieces of our own advice.
 - Once a held payment is released or discarded, the receipt for its old id is the ledger's entry for that id, which may be another process's payment.
 - A rescue also discards a waiting payment that had no key and was released. It names each.
 - A payment that names no gateway pays again through another.
-- A machine that is restored with its memory shared its origin and its session with the original, until [each transfer got an origin of its own](w7-a-gateway-restored-with-its-memory.md).
+- A machine that is restored with its memory shared its origin and its session with the original, until [each transfer got an origin of its own](bugs/w7-a-gateway-restored-with-its-memory.md).
 - `recover` cannot know what lost blocks had fenced, made void or declined, so it [only lists](requests-outside-blocks.md) the transfers that it finds outside any block.
   Such a transfer is then paid beside the one that replaced it. Executing none of them would end that, and would lose saved transfers that a lagging survivor holds.

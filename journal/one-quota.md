@@ -1,5 +1,7 @@
 # One quota for each member
 
+Topic: The ledger and its gateways
+
 A door gives each member one quota, in one currency, and the member's gateways divide it equally. The quota limits the work that a member has in the lane
 at a time, not its rate, so a quick cluster lends idle capacity without being asked. One figure, how far a gateway is ahead of its quota, decides when it
 is throttled, when it is refused, and when it is told to come back.

@@ -1,5 +1,7 @@
 # One rule for the leader
 
+Topic: Ordering
+
 A replica times one thing: from seeing a batch certified to seeing it proposed. It no longer times the decision, so a slow disk deposes nobody, and the bound can be tight. To make that
 enough, a prepare vote now carries its block, and a replica that the leader leaves out adopts a block that f+1 members have prepared.
 

@@ -1,5 +1,7 @@
 # A replica that outlived its lease
 
+Topic: Rebuilds
+
 Each agent forks a watchdog, which kills a process at its lease's end without needing the agent. A process talks to its agent through
 sockets instead of pipes, may make only listed system calls, and gives up loading code before it reads anything. Its memory, files and threads are
 limited with rlimits, and a host without a sandbox refuses to serve unless it is told to.

@@ -1,5 +1,7 @@
 # In an overload, gateways share signatures
 
+Topic: The ledger and its gateways
+
 **Problem.** Doors shed late: they queue about a second of requests before they say `busy`, so that a change of leader causes no
 resends. And on the way to that queue a request has already cost its signature, two system calls and TLS.
 

@@ -1,5 +1,7 @@
 # Rebuilding doors
 
+Topic: Processes
+
 A door is a process of its own, and its seat's warden replaces it every period: a successor starts in another bay, the predecessor tells its gateways
 where that is, and is killed a few seconds later. A door has no disk and no vote, so this needs no handover, no copy and no word from the ledger. Its lease lets it link to
 replicas and write one lane, and counts as nothing else anywhere.

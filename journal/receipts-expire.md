@@ -1,5 +1,7 @@
 # A receipt expires
 
+Topic: The ledger and its gateways
+
 **Problem.** People expect a receipt to be good for ever. But the attacker keeps every key that it ever stole, and can take one seat after
 another. After f + 1 break-ins, however far apart, it has keys of f + 1 seats, and the header's time is its own to choose. These were weighed
 on paper.

@@ -1,5 +1,7 @@
 # Recovering a long history
 
+Topic: Operators
+
 **How it showed.** `recover` took a seat with over 4 million segments for a hostile one, which is 101 days at peak. It also refused a seat with over 512 folders, which is about 1 TB in shards of 2 GB,
 and advised naming the disks one by one, which did not help.
 

@@ -1,5 +1,7 @@
 # Recovering from damaged logs
 
+Topic: Operators
+
 `recover` takes from a damaged log all that proves itself, and records every flaw in the new genesis file, which the operators sign. Only intact logs count towards "every saved
 transfer is here". It stops, until told otherwise, where damage may hide a saved transfer.
 

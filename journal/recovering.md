@@ -1,5 +1,7 @@
 # Recovering from the survivors
 
+Topic: Operators
+
 **The problem.** With two of four seats lost, one of the two that are left may be the attacker's. Saved transfers hide in four places: in
 checkpoints, in executed blocks, in blocks that a survivor only locked, and in batches that it held while the others decided without it.
 The choices below were made on paper, and each is held by a scenario in `tests/scenario/salvage_test.cpp`.

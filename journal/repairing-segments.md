@@ -1,5 +1,7 @@
 # Repairing a segment that no seat has whole
 
+Topic: History
+
 Each entry of a segment's file now has a four-byte checksum. When no source can supply a segment whole, a vault collects
 every disk's damaged copy, takes each entry from a copy whose checksum confirms it, and checks the result against the agreed root.
 A segment that is lost for good no longer stops the rebuilds of replicas.

@@ -1,5 +1,7 @@
 # Replacing a warden
 
+Topic: Operators
+
 **The problem.** A run on five virtual machines destroyed one seat's machine, and there was no safe way back: a warden without its `state`
 would sign again what it had signed. A stolen key was worse, since the genesis file names it for ever.
 

@@ -1,5 +1,7 @@
 # A door can send a signed read again
 
+Topic: The ledger and its gateways
+
 An order that only reads has no id to spend. So a hostile door that has seen one can put it into its lane again, at any later time, and learn the account's balance then. The
 [threat model](../docs/auditor/threat-model.md#doors) says so. A review asked whether reads should expire, and left them as they are.
 

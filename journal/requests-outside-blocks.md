@@ -1,5 +1,7 @@
 # Requests outside blocks are listed, not executed
 
+Topic: Operators
+
 `recover` never executes a transfer that is in no surviving block. It lists such transfers in `left-out.csv`, and their members pay again those that are
 still owed. Of the operators' orders it executes only a revocation whose serial is due.
 
@@ -22,7 +24,7 @@ so the key must be the gateway's, or be named by a signed admission whose serial
 
 **Locks could still pay twice.** A seat locks a block that pays id 1. The next view decides another at that height, which makes the id void, and the gateway pays by id 2 in the block after.
 Trusting that honest seat joined its stale lock to the later block, and paid both. A replacement is sent only after the rival is decided, so it is never in a lock of the stale one's view.
-So with a trusted seat, the trail ends where the view rises after a block that no survivor executed, and the rest is listed. We thought that f+1 logs needed no such rule, and [were wrong](w9-recover-pays-a-void-transfer-and-its-replacement.md).
+So with a trusted seat, the trail ends where the view rises after a block that no survivor executed, and the rest is listed. We thought that f+1 logs needed no such rule, and [were wrong](bugs/w9-recover-pays-a-void-transfer-and-its-replacement.md).
 
 **The list is signed.** At first the founding motion did not cover it, so whoever ran `recover` could drop a row, or change a payee, and `--examine --motion` still passed.
 The motion now names its digest, and through the salt so does the cluster's id. It is not in the genesis file itself, since no running process needs it.

@@ -1,5 +1,7 @@
 # A file that is sent again gets its first answer
 
+Topic: The ledger and its gateways
+
 The cache that this entry chose has since [moved into the replicated state](the-way-back-of-results.md#a-request-that-executes-twice).
 
 **Problem.** Offered 750,000 transfers a second in files of 500 for 8 s, the cluster settled 162,000 a second, and some waited 33 s.

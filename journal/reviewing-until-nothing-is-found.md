@@ -1,5 +1,7 @@
 # Reviewing until nothing is found
 
+Topic: Checking and measuring
+
 Each area of the system is reviewed by somebody who did not write it, with the attacker's powers spelled out, and who must reproduce what they report. An area counts as
 sound only when a fresh review after its last fix finds no wrong answer. At the time of the table below, two of five areas had had such a review.
 The latest reviews, at 60778bd, found no wrong answer in agreement. They found one or more in the gateway, `recover` and the wardens, and so did testers of those fixes. So those three do not count as sound.
@@ -42,18 +44,18 @@ A cap on each step of the floor would only slow the thief, and would add a rule 
 ## Read, and not reproduced
 - [A near seat that answers pings and never votes](watching-the-leader.md#a-near-seat-that-has-gone) was said to make leaders change for good. In one scenario, with one seat 15 ms away and a faulty one that complained of every leader,
   six leaders fell within 74 ms, and then none for 3 s. Every request was answered. Keeping the timeouts doubled after f+1 quick changes was tried. It was not kept, since no test failed without it, and it gives a slow leader a longer bound.
-  It was reproduced later, with that seat further away: see [S27](s27-a-mute-near-seat-changes-leaders.md).
-- After a disaster, a stale lock can make `recover` pay a transfer that was reported void. It reports that part of the journal as not proved, and [does not pay the replacement too](w20-a-forged-lock-on-another-replacement.md).
+  It was reproduced later, with that seat further away: see [S27](bugs/s27-a-mute-near-seat-changes-leaders.md).
+- After a disaster, a stale lock can make `recover` pay a transfer that was reported void. It reports that part of the journal as not proved, and [does not pay the replacement too](bugs/w20-a-forged-lock-on-another-replacement.md).
 - A bad first sector was suspected of hiding a whole log file from `recover`. It does not: the later frames' locks and batches are used, and the log is reported as damaged (`DamagedSalvages.ABadFirstSector*`).
-  A replica does pass over such a file. The sector holds the salt, without which a request could pass for a frame. It now [regains the blocks from any one seat](r10-a-block-at-only-one-other-seat.md).
-- The simulator does not recover into another number of seats, and need not: `recover` [refuses that](w11-recovery-into-fewer-seats.md). Its drills do play void ids, replacements and stale locks.
+  A replica does pass over such a file. The sector holds the salt, without which a request could pass for a frame. It now [regains the blocks from any one seat](bugs/r10-a-block-at-only-one-other-seat.md).
+- The simulator does not recover into another number of seats, and need not: `recover` [refuses that](bugs/w11-recovery-into-fewer-seats.md). Its drills do play void ids, replacements and stale locks.
 - `recover --into` asks doors whether the old cluster still answers, so silent doors defeat that check.
-- With about 28 seats or more, blocks in which hostile seats use every lane can make a NewView longer than the limit of a message. [It was reproduced later](s11-large-clusters-outgrow-their-limits.md), and a cluster now has at most 16.
+- With about 28 seats or more, blocks in which hostile seats use every lane can make a NewView longer than the limit of a message. [It was reproduced later](bugs/s11-large-clusters-outgrow-their-limits.md), and a cluster now has at most 16.
 - A sandboxed process's socket buffers are limited only by its host.
 
 ## Suspected of wardens, and dismissed
-- **A plan that repeats a warden's key.** `deploy` refuses it, and so does each machine's `join`, whoever wrote the founding (`check_keys` in `cluster/deploy.cpp`). A later list could repeat one: that is [C14](c14-a-list-of-wardens-repeats-a-key.md).
-- **A warden that is replaced after every lease has ended.** The other 2f+1 seats resume and seat its replica (`OldWardens.OneIsReplacedAfterEveryLeaseHasEnded`). What stops the bank is replacing more than f: see [R24](r24-two-wardens-replaced-at-once.md).
+- **A plan that repeats a warden's key.** `deploy` refuses it, and so does each machine's `join`, whoever wrote the founding (`check_keys` in `cluster/deploy.cpp`). A later list could repeat one: that is [C14](bugs/c14-a-list-of-wardens-repeats-a-key.md).
+- **A warden that is replaced after every lease has ended.** The other 2f+1 seats resume and seat its replica (`OldWardens.OneIsReplacedAfterEveryLeaseHasEnded`). What stops the bank is replacing more than f: see [R24](bugs/r24-two-wardens-replaced-at-once.md).
 - **A host that has missed an upgrade adopts a withdrawal that the upgrade overtook.** It does, and cannot know better: the operators signed the withdrawal, and it names the programs that this host was running anyway.
   When the upgrade arrives the host raises `images_ignored`, and the runbook's step ends that (`ImagesTest.AHostThatTookAnOvertakenWithdrawal*`).
 
@@ -61,12 +63,12 @@ A cap on each step of the floor would only slow the thief, and would add a rule 
 Both need a process that has been broken into, and harm only its own machine. [The threat model](../docs/auditor/threat-model.md) states them.
 - **It can use up the machine's memory for TCP.** The guide gives each seat machines of its own, and keeps doors off replicas' machines. So a hostile replica or vault slows only a seat that is already one of the f, and a hostile door only doors beside it.
   The kill needs no TCP: the agent and the watchdog go by their own clocks. It was not tried, since no namespace confines that limit. [The remedies](what-the-kernel-shares.md#what-is-left) cost more than they give.
-  That a mere stranger could do the same to an honest door is a bug, [C16](c16-strangers-fill-a-doors-tcp-memory.md).
+  That a mere stranger could do the same to an honest door is a bug, [C16](bugs/c16-strangers-fill-a-doors-tcp-memory.md).
 - **On a host with two processors it can delay its own kill.** It cannot prevent it: it has at most 1,024 threads, none above the watchdog's priority, and 1,000 of them [delayed it by 20 ms](limits-without-privileges.md#what-went-wrong) in five runs. Where the kernel schedules them in one group with the watchdog, it can be seconds.
   Nothing rests on the moment of the kill. Every honest peer ends the link with the lease, by its own clock, and the bay is neither wiped nor used again until the process has gone. A third processor removes the delay.
 
 ## Suspected of ordering and the ledger, and dismissed
-- **A lane waits 5 s for an honest lease to end.** That was [S20](s20-doors-wait-for-an-ending-lease.md). `OverdueRebuilds.*`, `UselessSummaries.*` and `BesideAnEndingLease.*` pay through a lease's last seconds.
+- **A lane waits 5 s for an honest lease to end.** That was [S20](bugs/s20-doors-wait-for-an-ending-lease.md). `OverdueRebuilds.*`, `UselessSummaries.*` and `BesideAnEndingLease.*` pay through a lease's last seconds.
 - **A key with no money grows the journal with declines.** It does, since an id has one verdict for ever. But a decline takes one entry, and as much of the member's quota as a payment does. Every member has a cent to pass
   between two of its accounts, so refusing declines would stop no thief. The quotas bound the rate, and revoking the key ends it. A hostile seat without a gateway's key adds no entry, since a replayed order has spent its ids.
 

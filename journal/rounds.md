@@ -1,5 +1,7 @@
 # Grouping batches, syncs and summaries
 
+Topic: Ordering
+
 ## The problem
 Three things are grouped on the way to a block: requests into batches, batches into summaries, summaries into proposals. Each had its own
 timer, and each log synced whatever had arrived during its last sync. A request waited for all of them in turn, at random phases. Timing each

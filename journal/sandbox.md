@@ -1,5 +1,7 @@
 # Running exactly the approved bytes, and leaving nothing behind
 
+Topic: Rebuilds
+
 **The problem.** An image's digest must be checked before each start, but a file can change between the check and `exec`.
 And a replica that was broken into must die when it is told to, or when its agent does.
 

@@ -1,5 +1,7 @@
 # Sharing a listener among strangers
 
+Topic: Rebuilds
+
 A connection that has proved no key gets a place and a handshake according to its source address, not its time of arrival. When a listener is full, the source that
 holds the most loses its oldest connection. Addresses of known peers and gateways have room of their own.
 

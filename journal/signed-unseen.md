@@ -1,5 +1,7 @@
 # Signing all that matters, and seeing all that is signed
 
+Topic: Operators
+
 The first state of a cluster is a function of its genesis file, and the first replica on each disk checks that. The words that operators read are made
 by code that stops compiling when a signed struct gains a field. A test changes every byte of every kind of motion, and demands other words or a refusal.
 

@@ -1,5 +1,7 @@
 # The simulator, and what it found
 
+Topic: Checking and measuring
+
 **Problem.** The failures that matter here need a crash in one particular millisecond of a handover, with another seat faulty.
 Tests of real processes seldom get there, and cannot go back to look.
 
@@ -51,15 +53,15 @@ Reviews, and not the simulator, found the stalls and the stopped rebuilds in thi
 
 | Bug | Mutant | Seed |
 |---|---|---|
-| [S1](s1-a-two-faced-leader-stops-all-payments.md) | `leader-two-faced-censors` | 55 |
-| [S1](s1-a-two-faced-leader-stops-all-payments.md), the backstop alone | `backstop-never-complains` | 55 |
-| [S2](s2-a-follower-deposes-honest-leaders.md) | `leader-times-itself` | 139 |
-| [S4](s4-a-large-block-cannot-be-fetched.md) | `recovery-block-sent-whole` | 2566 |
-| [R2](r2-kept-disks-fill-the-pool.md) | `full-pool-never-freed` | 422 |
-| [R3](r3-a-slow-start-is-taken-for-a-hang.md) | `slow-start-never-ends` | 326 |
-| [R5](r5-a-lost-vault-host-holds-up-rebuilds.md) | `shard-never-stays-on-its-host` | 39 |
+| [S1](bugs/s1-a-two-faced-leader-stops-all-payments.md) | `leader-two-faced-censors` | 55 |
+| [S1](bugs/s1-a-two-faced-leader-stops-all-payments.md), the backstop alone | `backstop-never-complains` | 55 |
+| [S2](bugs/s2-a-follower-deposes-honest-leaders.md) | `leader-times-itself` | 139 |
+| [S4](bugs/s4-a-large-block-cannot-be-fetched.md) | `recovery-block-sent-whole` | 2566 |
+| [R2](bugs/r2-kept-disks-fill-the-pool.md) | `full-pool-never-freed` | 422 |
+| [R3](bugs/r3-a-slow-start-is-taken-for-a-hang.md) | `slow-start-never-ends` | 326 |
+| [R5](bugs/r5-a-lost-vault-host-holds-up-rebuilds.md) | `shard-never-stays-on-its-host` | 39 |
 
-The outages also found [R25](r25-a-copy-on-every-host.md). Seeds 1 to 300 simulate 7% more time than before, and took 15% more processor time on a busy machine.
+The outages also found [R25](bugs/r25-a-copy-on-every-host.md). Seeds 1 to 300 simulate 7% more time than before, and took 15% more processor time on a busy machine.
 
 The new checks leave four things out, each of which failed a seed at first. A faulty gateway's requests are not timed, since a forged one is refused. No leader is judged in the first 400 ms, when it may not
 have started. And the time for rebuilds counts from the end of any hostile vault's lease: a new copy that refuses to fill keeps the old one in place until then.

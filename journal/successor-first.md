@@ -1,5 +1,7 @@
 # Start the successor first, or kill first?
 
+Topic: Rebuilds
+
 **The problem.** Killing a replica before rebuilding it, as PBFT does, gets an intruder out a second or two sooner and needs no
 overlap of hosts. But the seat is empty meanwhile, and counts among the f. Both orders are built: `up --kill-first`.
 

@@ -1,5 +1,7 @@
 # Telling a bad door from a stall
 
+Topic: The ledger and its gateways (superseded)
+
 > Superseded by [Choosing a door](choosing-a-door.md): gateways no longer probe a witness or keep an adaptive patience.
 
 **Problem.** An answer is late. If the door is at fault the gateway must move within tens of milliseconds. If the leader has

@@ -1,5 +1,7 @@
 # A simulated attacker who moves between seats
 
+Topic: Checking and measuring
+
 One seed in ten now has an attacker who takes another seat as soon as the warden's own window of vulnerability allows, and keeps everything
 that it has taken or seen. It has no script: it builds well-formed evidence from what it holds, and draws its abilities and its control of the
 network anew at each break-in. With any one of the three rules against such an attacker taken out, it finds the fault within about a thousand seeds.

@@ -1,5 +1,7 @@
 # Keeping a thief out of the operators' way
 
+Topic: Operators
+
 An agent follows a new warden or a new list of images first, and records it afterwards. Proofs of double voting are ranked by whether the accused can still vote, and no longer by its incarnation alone.
 Every key that may send an unsigned read has a quota at each door.
 

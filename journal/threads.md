@@ -1,5 +1,7 @@
 # Which thread does what
 
+Topic: Processes
+
 **Problem.** A transfer crosses six hops between replicas, so each hop must be short. But the one thread that runs a
 replica's logic also limits its rate, and a hostile peer or gateway must not be able to occupy it.
 

@@ -1,5 +1,7 @@
 # Rebuilds with too little processor time
 
+Topic: Rebuilds
+
 **Problem.** Four light [storms](../docs/promises.md#the-storm) ran at once on eight cores that other work also used, and all but stopped. No answer was wrong.
 It needs no fault. Two clusters of seven, side by side on three cores with a busy loop, each at 1,000 requests a second for 80 s, one run a row:
 

@@ -1,5 +1,7 @@
 # Four compilations, and a layout for each process
 
+Topic: Rebuilds
+
 There are four compilations of the source, and seat s may run only the one built for group s mod 4, so at most f seats ever share one. An image holds
 relocatable objects, and the agent links one with an allocator, in a random order, each time that it starts a process. A rebuild changes the allocator, and any
 start changes the layout.

@@ -1,5 +1,7 @@
 # A view change that does not grow with the checkpoint interval
 
+Topic: Ordering
+
 ## The problem
 The leader watch is meant to be tight, tens of milliseconds, so false alarms will happen and must be cheap. PBFT's view
 change carries a certificate for every height since the last stable checkpoint. Our checkpoints are up to 4,096 blocks

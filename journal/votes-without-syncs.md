@@ -1,5 +1,7 @@
 # A prepare vote that waits for no sync
 
+Topic: Ordering
+
 ## The problem
 A transfer waited for five syncs in a row: its batch at the door and at the others, the leader's vote, a prepare vote and a lock. Timing
 each step inside a replica at peak, on a busy machine, showed the two votes' syncs costing 2.1 to 2.3 ms each of 18.

@@ -1,5 +1,7 @@
 # The warden decides, saves, and only then acts
 
+Topic: Rebuilds
+
 **The problem.** A warden may be killed between any two steps of a rebuild. Two slips would be fatal: telling two processes
 of one incarnation that each is the first, so that one forgets its votes; and forgetting a signed handover, so that the
 roster comes to name a disk that was wiped.

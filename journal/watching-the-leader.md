@@ -1,5 +1,7 @@
 # When to give up on a leader
 
+Topic: Ordering
+
 ## The problem
 A fixed timeout lets a faulty leader run just under it. A tight one deposes honest leaders. Since the leader only proposes lane
 tips, its work is the same at any load, and the bound can follow the network: 15 ms plus three times the measured delay, from
@@ -100,7 +102,7 @@ blocks that needed the far one. The simulator changed leaders 11 times a second,
 At first a laggard also dropped a seat that had been handed over meanwhile, and a liar then set all its waits. It now measures any process that is ahead of it.
 
 A faulty seat that answers pings and does not vote still has that effect. Every request was answered, the slowest in 180 ms. Ranking only
-the seats that vote was rejected on paper: a faulty leader could starve f honest seats, and let the liars set the bound. With the far seat 50 ms away or more, this became [S27](s27-a-mute-near-seat-changes-leaders.md).
+the seats that vote was rejected on paper: a faulty leader could starve f honest seats, and let the liars set the bound. With the far seat 50 ms away or more, this became [S27](bugs/s27-a-mute-near-seat-changes-leaders.md).
 
 ## Late for f lanes
 A leader's own summary can keep any lane back in its certificates. The owners complain of the habit, and are too few. The others hold it to the full bound

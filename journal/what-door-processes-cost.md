@@ -1,5 +1,7 @@
 # What door processes cost
 
+Topic: Ordering
+
 Doors are processes of their own, although on one machine that makes a transfer slower. They are what lets the rate grow with machines, and keeps strangers from replicas. `up` leaves them out
 only where more than seven seats share fewer than four cores each.
 

@@ -1,5 +1,7 @@
 # What `recover` promises, and testing it at random
 
+Topic: Operators
+
 `recover` makes [one stated promise](../docs/operator/recovery.md), and calls its result complete only on positive evidence from 2f+1 seats. A replaced replica's disk, and a segment that no log
 confirms, no longer count as a seat's word. One simulator seed in four now runs `recover` on wrecked copies of the disks, and checks its claims against what the cluster really decided.
 

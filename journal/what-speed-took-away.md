@@ -1,5 +1,7 @@
 # What the changes for speed silently took away
 
+Topic: Checking and measuring
+
 ## The problem
 [One removed sync](votes-without-syncs.md) had been doing a second job. So we read the core again, asking of each change what else the old
 way had guaranteed. Thousands of seeds had passed with all of the following. Each now has a scenario that failed before its fix.

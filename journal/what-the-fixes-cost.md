@@ -1,5 +1,7 @@
 # What the fixes cost
 
+Topic: Checking and measuring
+
 With nobody hostile, the fixes for the [bugs](README.md#bugs) raised the median p99 at peak from 19.7 to 22.0 ms with four seats, and from 43.0 to 50.2 ms with seven. The ranges of three runs overlap, so part of that may be chance.
 At seven seats a replica takes 25 MB more memory, for a reason that was not traced.
 
@@ -58,23 +60,23 @@ Each bug's own file says what it cost; these are the largest.
 
 | Fix | Cost |
 |---|---|
-| [W7](w7-a-gateway-restored-with-its-memory.md) | A gateway with an outbox has one paying order in flight. On a busy machine its payroll fell from 42,000 to 48,000 transfers a second to 23,000 to 39,000. `bench` keeps no outbox, so no run at peak is under this rule |
-| [W20](w20-a-forged-lock-on-another-replacement.md) | A recovery from fewer than 2f+1 busy seats often needs `--accept-locks` |
-| [S5](s5-hostile-lanes-outrun-a-successor.md) | All lanes together carry at most about 208,000 requests a second |
-| [S20](s20-doors-wait-for-an-ending-lease.md) | A hostile leader can date an entry up to 7 s early, where it was 2 s |
-| [R8](r8-an-old-warden-never-catches-up.md) | Every agent syncs its warden's marks once a second. A warden whose state or marks are lost [waits for all its hosts](w65-an-old-host-vouches-for-its-own-marks.md) before it resumes a replica |
-| [S29](s29-a-follower-deposes-beside-an-ending-lease.md) | While more than f leases are ending, a slow leader stays for about a second |
-| [G22](g22-the-last-honest-door-has-no-history.md) | Other seats' doors can take half of a replica's time for history |
-| [C20](c20-strangers-fill-the-http-servers-kernel.md) | A large batch takes two to four times as long to reach a distant gateway |
-| [R60](r60-slow-replicas-restart-out-of-step.md) | Slow replicas whose rebuilds are overdue all restart together. An outage can last one more reading of disks that were already slow before it ([R65](r65-a-lease-cut-short-wastes-a-reading.md)) |
-| [R61](r61-a-second-copy-fills-the-sound-host.md) | A shard that fits on no host twice is not rebuilt until room is made |
-| [R62](r62-tight-seats-stop-their-copies-in-step.md) | On a seat's last host, an old copy of a shard makes room up to 20 s later with four seats, and 30 s more after a try that failed. It also waits up to a lease for a gap in other seats' vaults, and up to a lease for its own seat's last turn |
-| [W92](w92-an-interrupted-transfer-is-paid-twice.md) | `transfer` refuses once if an equal payment of an earlier run was left unknown |
-| [W93](w93-the-end-of-a-batch-passes-its-void-start.md) | If another program spends a waiting payment's id, all that wait are held |
-| [W95](w95-named-disks-replace-the-directorys-own.md) | A recovery from named disks is refused until a backup's used hosts are moved away |
-| [C30](c30-closed-connections-fill-tcp-memory.md) | Every connection to a replica, door or vault ends with a reset, so a last message can be lost |
-| [W63](w63-the-end-of-a-forgotten-batch-goes-first.md) | `outbox release` reads every key, and refuses a batch's end while its start is held |
-| [R16](r16-a-start-outlasts-its-lease.md) | A slow start can widen the window of vulnerability by up to 16 minutes |
-| [R35](r35-a-hung-disk-stops-a-shard.md) | A write or sync that takes over 15 s ends its process |
+| [W7](bugs/w7-a-gateway-restored-with-its-memory.md) | A gateway with an outbox has one paying order in flight. On a busy machine its payroll fell from 42,000 to 48,000 transfers a second to 23,000 to 39,000. `bench` keeps no outbox, so no run at peak is under this rule |
+| [W20](bugs/w20-a-forged-lock-on-another-replacement.md) | A recovery from fewer than 2f+1 busy seats often needs `--accept-locks` |
+| [S5](bugs/s5-hostile-lanes-outrun-a-successor.md) | All lanes together carry at most about 208,000 requests a second |
+| [S20](bugs/s20-doors-wait-for-an-ending-lease.md) | A hostile leader can date an entry up to 7 s early, where it was 2 s |
+| [R8](bugs/r8-an-old-warden-never-catches-up.md) | Every agent syncs its warden's marks once a second. A warden whose state or marks are lost [waits for all its hosts](bugs/w65-an-old-host-vouches-for-its-own-marks.md) before it resumes a replica |
+| [S29](bugs/s29-a-follower-deposes-beside-an-ending-lease.md) | While more than f leases are ending, a slow leader stays for about a second |
+| [G22](bugs/g22-the-last-honest-door-has-no-history.md) | Other seats' doors can take half of a replica's time for history |
+| [C20](bugs/c20-strangers-fill-the-http-servers-kernel.md) | A large batch takes two to four times as long to reach a distant gateway |
+| [R60](bugs/r60-slow-replicas-restart-out-of-step.md) | Slow replicas whose rebuilds are overdue all restart together. An outage can last one more reading of disks that were already slow before it ([R65](bugs/r65-a-lease-cut-short-wastes-a-reading.md)) |
+| [R61](bugs/r61-a-second-copy-fills-the-sound-host.md) | A shard that fits on no host twice is not rebuilt until room is made |
+| [R62](bugs/r62-tight-seats-stop-their-copies-in-step.md) | On a seat's last host, an old copy of a shard makes room up to 20 s later with four seats, and 30 s more after a try that failed. It also waits up to a lease for a gap in other seats' vaults, and up to a lease for its own seat's last turn |
+| [W92](bugs/w92-an-interrupted-transfer-is-paid-twice.md) | `transfer` refuses once if an equal payment of an earlier run was left unknown |
+| [W93](bugs/w93-the-end-of-a-batch-passes-its-void-start.md) | If another program spends a waiting payment's id, all that wait are held |
+| [W95](bugs/w95-named-disks-replace-the-directorys-own.md) | A recovery from named disks is refused until a backup's used hosts are moved away |
+| [C30](bugs/c30-closed-connections-fill-tcp-memory.md) | Every connection to a replica, door or vault ends with a reset, so a last message can be lost |
+| [W63](bugs/w63-the-end-of-a-forgotten-batch-goes-first.md) | `outbox release` reads every key, and refuses a batch's end while its start is held |
+| [R16](bugs/r16-a-start-outlasts-its-lease.md) | A slow start can widen the window of vulnerability by up to 16 minutes |
+| [R35](bugs/r35-a-hung-disk-stops-a-shard.md) | A write or sync that takes over 15 s ends its process |
 
 These formats changed, with no migration: orders, an admission's entry, the log, checkpoints, the outbox, lists of images, a recovery's findings, the warden's state and marks, the agent's record, grants, and messages between peers, between wardens and to agents.

@@ -1,5 +1,7 @@
 # Bounding what the kernel counts by user or by machine
 
+Topic: Rebuilds
+
 A process makes 24 spare `epoll` instances before it seals itself, and can make none afterwards, so the limit on open files also limits its watches. The filter refuses the other ways
 to take what the kernel shares, and the agent limits connections to each address. The memory of sockets' buffers is still bounded only for the whole machine.
 

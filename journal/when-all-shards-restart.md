@@ -1,5 +1,7 @@
 # When all shards restart at once
 
+Topic: History
+
 **Problem.** With 5 GB of history, a 20 s period and a copy rate of 25 MB/s, 30,000 rows/s ran with a p99 of about 100 ms
 for 26 s. Then the slowest 2% waited ever longer, up to 18 s.
 

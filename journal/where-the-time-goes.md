@@ -1,5 +1,7 @@
 # Where a transfer's time goes
 
+Topic: Checking and measuring
+
 Each door samples one request in 13, and its answer carries how long it spent in each of 15 stages. Only durations travel, each measured by one
 process, unsigned, on messages that are sent anyway. `bench` explains a p99 by each stage's mean among the slowest 1% of transfers.
 

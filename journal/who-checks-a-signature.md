@@ -1,5 +1,7 @@
 # Who checks a gateway's signature
 
+Topic: Ordering
+
 ## The problem
 Gateways send five transfers a second each, so they cannot batch, and every transfer has its own Ed25519 signature. One
 check costs 82 us: 2.5 cores at 30,000 a second, for each replica that does it.

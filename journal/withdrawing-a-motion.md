@@ -1,5 +1,7 @@
 # Withdrawing a motion
 
+Topic: Operators
+
 `keelhold admin withdraw FILE` drafts the motion that makes an abandoned one worthless, whatever its kind. Two wardens' keys that were signed for one term cancel each other, so
 operators who simply start again are safe too. A list of wardens replaces another in the leases only if it shuts out every key that the other did.
 

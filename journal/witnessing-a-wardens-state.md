@@ -1,5 +1,7 @@
 # Witnessing a warden's state, and an unbounded window
 
+Topic: Operators
+
 A warden's state counts as saved only once it is on its disk and a majority of its agents have recorded it, and after a start the warden waits for them to say so again. A warden signs a
 lease only while 2f others confirm that the lease carries every replacement that they have saved. The window of vulnerability is one formula, and is unbounded unless one predicate shows that the formula applies.
 

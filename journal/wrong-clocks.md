@@ -1,5 +1,7 @@
 # A clock that was wrong leaves no lasting harm
 
+Topic: Operators
+
 A warden signs, believes and wipes nothing unless 2f other wardens have just agreed with its clock. Nothing that must go on, such as
 a rebuild, waits for the ledger's time, because that time can be wrong and never goes back by itself. The operators can set it right with an
 m-of-n order, which begins a new era.

@@ -224,7 +224,7 @@ Action recover_command(CLI::App& command) {
   // Keeps the transfers in blocks that too few survivors hold. Of recoveries from f+1 busy seats that stopped
   // at once, 39 of 66 needed it at four seats, and 15 of 30 at seven. It is off because a forged lock can pay
   // a transfer and its replacement. Turn it on when `recover` asks, for a seat that is known not to have been
-  // broken into. See journal/w20-a-forged-lock-on-another-replacement.md.
+  // broken into. See journal/bugs/w20-a-forged-lock-on-another-replacement.md.
   command.add_option("--accept-locks", options->accepted_locks,
                      "Execute the signed transfers in blocks that only this seat has; repeat it");
   // Lets such a recovery go on with nobody's word. It is off because it may give up saved transfers, which it

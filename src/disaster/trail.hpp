@@ -23,7 +23,7 @@ struct JournalPrefix {
 
 // What the operators say of blocks that too few seats confirm. Both are off by default, since one may pay
 // twice and the other may give up saved transfers. They are for a recovery that has refused, and let it go on
-// without trusting a seat: see journal/w20-a-forged-lock-on-another-replacement.md.
+// without trusting a seat: see journal/bugs/w20-a-forged-lock-on-another-replacement.md.
 struct LockChoices {
   // These seats forged no lock or block. Signatures are still checked, and their checkpoints, segments and
   // contradictions count for no more than any seat's.

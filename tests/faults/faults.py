@@ -88,13 +88,13 @@ def arguments():
     p.add_argument("--up", default="", help="more flags for `keelhold up`")
     p.add_argument("--hostile", choices=["no", "persist", "roam", "doors"], default="no")
     # Lets attacks that need the lead act at once. Off, so that runs also cover hostile followers; turn it on with such
-    # attacks. No gain was measured. See journal/s1-a-two-faced-leader-stops-all-payments.md.
+    # attacks. No gain was measured. See journal/bugs/s1-a-two-faced-leader-stops-all-payments.md.
     p.add_argument("--leaders", action="store_true", help="the hostile seats are the leader's and the next ones")
     p.add_argument("--kinds", help="the attacks to draw from, joined by commas")
     p.add_argument("--faults", help="the faults to draw from, joined by commas")
     p.add_argument("--long", type=float, default=0.06, help="the share of faults that outlast a lease")
     # Finds what was never synced, which a kill cannot. Off, because it needs root and loop devices; turn it on where there
-    # are. No gain was measured. See journal/w14-a-power-cut-after-recover.md for such a bug.
+    # are. No gain was measured. See journal/bugs/w14-a-power-cut-after-recover.md for such a bug.
     p.add_argument("--power-cuts", action="store_true", help="give each host a file system of its own, which loses all unsynced writes when the host goes down")
     p.add_argument("--trace-command", help="prints a trace, in place of bench's own workload")
     p.add_argument("--judge", default=HERE / "second-judge.py", help="one more checker, called with one merged record and the journal")

@@ -12,6 +12,6 @@ And a door had just two accounts: all gateways shared one, and operators and war
 At first a replica that is its own door could not look a gateway up by its key. All its gateways shared one account, so one member's stolen keys could cost another a connection, which breaks P22.
 It now finds the gateway in its table of tag keys, and the member in the ledger. As at a door, a key that several members have is charged to none of them, and a revoked key is a stranger's.
 
-**Tests.** `Shedding.Takes*`, `OwnDoorMembers.*`, and [the siege](a-siege.md).
+**Tests.** `Shedding.Takes*`, `OwnDoorMembers.*`, and [the siege](../a-siege.md).
 
 **Cost.** None was measured.

@@ -10,7 +10,7 @@
 of agents hold that very state. So safety does not rest on which agent it asks. Its marks come from the agents too.
 A warden that is shown a later state when it has already begun to act ends, and catches up at its next start.
 
-[The model](../spec/README.md#a-warden-whose-state-is-old-or-lost) came first, and refutes these simpler designs.
+[The model](../../spec/README.md#a-warden-whose-state-is-old-or-lost) came first, and refutes these simpler designs.
 
 | Design | Counterexample |
 |---|---|

@@ -2,7 +2,7 @@
 
 **How it showed.** One honest seat's rebuild was overdue, and its lease had under 5 s left. A hostile seat sent a batch to that seat and one follower. It showed that follower a summary that listed the batch,
 under a lease that ended just after the honest one, and showed the others empty summaries under a long lease. The follower complained, the hostile seat joined it, and an honest leader fell.
-That happened once in the 3 s of the test, and no payment waited half a second. It breaks [the promise](../docs/promises.md) that a stolen warden's leases depose no honest leader.
+That happened once in the 3 s of the test, and no payment waited half a second. It breaks [the promise](../../docs/promises.md) that a stolen warden's leases depose no honest leader.
 
 **Found by** the developer, while fixing [S29](s29-a-follower-deposes-beside-an-ending-lease.md), and then shown in the simulator. It needs a seat whose warden's key is stolen too.
 

@@ -18,7 +18,7 @@ The alarm `too_many_wardens_replaced` says so. These cures were weighed, and non
 |---|---|
 | Undo a replacement | A list must never forget one, or a stolen key counts again. And a key that is lost does not come back |
 | Order replacements through the ledger | That closes the race, but a silent cluster then keeps a thief in office, and it does nothing for lost keys |
-| Resume the disk that the roster names | [The model](../spec/README.md#a-new-warden-and-the-old-replicas) refutes it. A stopped cluster orders no read, and an older header can name a tainted disk of a seat that was since called whole |
+| Resume the disk that the roster names | [The model](../../spec/README.md#a-new-warden-and-the-old-replicas) refutes it. A stopped cluster orders no read, and an older header can name a tainted disk of a seat that was since called whole |
 | Take over the predecessor's saved state and marks from the agents, and resume its disks | Not refuted, so we have not shown that no cure exists. A lease would have to name an incarnation of an earlier term, which every verifier refuses. The state may be a thief's, and the window would have to cover disks of unknown age |
 
 **Tests.** `test_a_second_warden_is_not_replaced_while_the_first_seat_is_still_empty` and `test_a_new_warden_does_not_start_while_another_seat_is_still_empty` in `test_keys.py`, and `OldWardens.AnAlarmNamesTheStep*`. The scenario `OldWardens.OneIsReplacedAfterEveryLeaseHasEnded` shows that ended leases alone do no harm.

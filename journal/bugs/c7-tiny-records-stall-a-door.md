@@ -12,4 +12,4 @@ and ends a connection's turn after 64 records and frames, so tiny records that d
 
 **Tests.** `TinyRecords.*`, `Connections.ATurnEndsSoonIfItsFramesAreTiny`.
 
-**Cost.** A rule for gateways in [the wire protocol](../docs/developer/wire-protocol.md#connecting). A door makes one system call for each 4 KiB of a long request, not each 64 KiB.
+**Cost.** A rule for gateways in [the wire protocol](../../docs/developer/wire-protocol.md#connecting). A door makes one system call for each 4 KiB of a long request, not each 64 KiB.

@@ -7,7 +7,7 @@
 **Cause.** Each epoch started the followers' clocks again, and each new leader had fresh grace. The gap between a seat's handovers is waived after 128 blocks. Closing that waiver does
 not help: with one honest clock ahead, they can date each handover before the last.
 
-**Fix.** The [backstop](../docs/internals/protocol.md#the-longest-delay) keeps each lane's wait and each seat's charge across views and epochs. And a seat has fresh grace only if f others have
+**Fix.** The [backstop](../../docs/internals/protocol.md#the-longest-delay) keeps each lane's wait and each seat's charge across views and epochs. And a seat has fresh grace only if f others have
 led since it last did. The payment now takes under 0.5 s, or 1.7 s with the backstop alone, and then an honest seat leads. With no gap between handovers at all, and an epoch every 4 ms, it takes 2.1 s at seven seats and 3.2 s at ten.
 
 **Tests.** `LeadersInRelay.*`, `LeadersInRelayByTwoClocks.*` and `EpochsWithoutPause.*`, which hold the attacker to the stated bound.

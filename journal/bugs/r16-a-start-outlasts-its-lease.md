@@ -7,7 +7,7 @@
 **Cause.** A process reads its disk after its lease has begun, and a resumed replica's lease may be as short as the slack.
 
 **Fix.** If a process spends over half of its lease before its first report, the next lease on that disk is twice as long, up to a full lease. The window of vulnerability already covers the end of every lease
-on a disk, so it grows by as much. [The model](../spec/README.md#leases-and-an-attacker-who-moves) has such leases, and finds a forged header if the window leaves them out.
+on a disk, so it grows by as much. [The model](../../spec/README.md#leases-and-an-attacker-who-moves) has such leases, and finds a forged header if the window leaves them out.
 Reading the disk before asking for the lease was the rival. It keeps the window, but a process would then read an attacker's disk for minutes with no lease to end it, and without the limits that begin with one.
 
 **Tests.** The scenario `SlowStarts.SoItDoesIfReadingTakesLongerThanALease`, and `SlowDisks.*` in `unit_warden`.

@@ -10,6 +10,6 @@
 
 Until its first start a warden has no state, and [compares the list with the genesis file](r47-hosts-are-moved-before-the-first-start.md).
 
-**Tests.** `Wipes.GoToNoOtherHostWhenTheConfigurationChanges`, and `test_operators_tools_mislead.py`. In [the model](../spec/README.md#hosts-that-change-places), `BREAK_same_hosts`.
+**Tests.** `Wipes.GoToNoOtherHostWhenTheConfigurationChanges`, and `test_operators_tools_mislead.py`. In [the model](../../spec/README.md#hosts-that-change-places), `BREAK_same_hosts`.
 
 **Cost.** The state grows by about 50 bytes for each host, and its format changes. The last host can no longer be removed even if it is empty, since a majority of fewer hosts need not meet the one that saved a later state. A dead host stays in the list, and its successor takes its name.

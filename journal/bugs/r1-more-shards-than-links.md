@@ -19,4 +19,4 @@ Taking f+1 replicas' word for old history, without hearing from the shards, was 
 **Tests.** `ManyShards.*` in `unit_io`. `tests/cluster/test_many_shards.py` (soak) runs four seats of over 140 shards as real processes, through five rebuilds of each replica.
 
 **Cost.** A vault's lease has a slot, and a grant has one more field. After a partition, a link to a vault may take 2 s to come back instead of 250 ms.
-[The other ceilings](../docs/operator/growth.md) are listed, and not removed. In particular, transfers are not refused when the vaults are full ([R18](r18-full-vaults-refuse-nothing.md)).
+[The other ceilings](../../docs/operator/growth.md) are listed, and not removed. In particular, transfers are not refused when the vaults are full ([R18](r18-full-vaults-refuse-nothing.md)).

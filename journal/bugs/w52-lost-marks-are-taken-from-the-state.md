@@ -11,7 +11,7 @@ each of its leased disks gets a mark that it cannot reach. If the last process t
 
 A `marks` file that looks intact beside an old or lost state is doubted too, since nothing shows that it is the latest.
 
-**Tests.** `RecentMarks.That*` and `OldWardens.AllRegainTheirMarks*`. In [the model](../spec/README.md#a-warden-whose-state-is-old-or-lost), `BREAK_doubting_marks` and `BREAK_saving_doubt`.
+**Tests.** `RecentMarks.That*` and `OldWardens.AllRegainTheirMarks*`. In [the model](../../spec/README.md#a-warden-whose-state-is-old-or-lost), `BREAK_doubting_marks` and `BREAK_saving_doubt`.
 
 **Cost.** If a warden's disk is old or lost and its replica has stopped, that replica is replaced although its disk may be whole. With more than f such seats the cluster stops, so R8 is open again for that case.
 In the simulator, 5 of the 27 runs with a stolen warden in seeds 1 to 600 end so. It counts them, and checks their answers against the journal, if a door still gives that. Its excuse for the stall is wider than R8: it also covers a seat

@@ -2,7 +2,7 @@
 
 **How it showed.** With no bay left for another shard, `no_free_host` was raised and transfers went on. The new segments stayed on the replicas, which halt when their disks are full.
 
-**Found by** the developer, while listing [the ceilings of a growing journal](../docs/operator/growth.md).
+**Found by** the developer, while listing [the ceilings of a growing journal](../../docs/operator/growth.md).
 
 **Cause.** Nothing that admits a transfer looked at how much history is not yet safe.
 

@@ -10,7 +10,7 @@ false signature displaced its recorded vote, a proof against a later incarnation
 
 **Fix.** There are two, and either ends the stall.
 
-- `ordering/backstop`: what is certified must be executed in time. [The protocol](../docs/internals/protocol.md#the-longest-delay) has the rule, and the longest delay that is left.
+- `ordering/backstop`: what is certified must be executed in time. [The protocol](../../docs/internals/protocol.md#the-longest-delay) has the rule, and the longest delay that is left.
 - A follower keeps the leader's checked signature with the block, and shows it to each seat that prepared another. That seat checks it against its own block and complains, whatever
   evidence it holds. Shown votes no longer share a budget with accusations.
 

@@ -14,5 +14,5 @@ This time was charged to them, which cost the attacker nothing.
 **Cost.** An honest seat that a used-up one follows, while a lane is late, is charged a look or two more.
 
 **What the scenario leaves out.** It ends an epoch every 4 ms, where a real cluster allows one a second. A lane is then certified for only part of each epoch, so the time until f+1 replicas
-find it late is a matter of chance. [The bound](../docs/internals/protocol.md#the-longest-delay) does not count that time, and the scenario does. Of 20 starting times at seven seats, 19 took 2.0 to 2.2 s, and one
+find it late is a matter of chance. [The bound](../../docs/internals/protocol.md#the-longest-delay) does not count that time, and the scenario does. Of 20 starting times at seven seats, 19 took 2.0 to 2.2 s, and one
 took 3.0 s: its third complaint came a second later, and the rest took as long as ever. So a change that only shifts the simulator's timing can fail `EpochsWithoutPause.*`.

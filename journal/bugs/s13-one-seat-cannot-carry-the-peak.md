@@ -12,7 +12,7 @@ A seat's share was 10,000 requests a second, plus one and a half times the load 
 
 ## Fix
 A seat may also carry whatever part of 40,000 requests a second is not carried by the seats behind the f busiest. Alone, it has all of that. At the peak, with the load spread as usual,
-the rule adds nothing, so a seat that floods is [held as before](attacks-that-won.md). A fixed allowance of 40,000 had been tried, and gave up that defence.
+the rule adds nothing, so a seat that floods is [held as before](../attacks-that-won.md). A fixed allowance of 40,000 had been tried, and gave up that defence.
 The ceilings [for a seat](s6-doors-raise-each-others-share.md) and [for the cluster](s5-hostile-lanes-outrun-a-successor.md) still apply.
 
 ## Tests

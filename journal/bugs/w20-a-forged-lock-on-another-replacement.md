@@ -14,7 +14,7 @@ at most one transfer, and no order but a revocation. Beyond that it refuses, unl
 Where damage has taken a block's record, [the chain of digests](r10-a-block-at-only-one-other-seat.md) in the next record shows that the seat executed it. Without that, one flipped bit could put saved transfers in doubt.
 
 No rule can do without that refusal. The forged disks can be the same as those of two honest survivors, of which one has locked two separate payments that were both saved. So the operators choose, and
-[neither choice](../docs/operator/recovery.md#a-payment-and-its-replacement) needs `--trust-seat`:
+[neither choice](../../docs/operator/recovery.md#a-payment-and-its-replacement) needs `--trust-seat`:
 
 - `--accept-locks N` takes seat N's word for its blocks, and the founding motion says so. It checks every signature, and executes no funding on that word. If the operators name a seat that was broken into,
   a transfer and its replacement can still both be paid.

@@ -20,5 +20,5 @@ The three kinds are told apart, so no call counts for another purpose. A dialler
 
 **Tests.** `test_relayed_handshakes_cut_honest_links.py`, `RelayedCallers.*`, `Meshes.ACallThatIsMeantForAnotherDisplacesNoLink`.
 
-**Cost.** The handshake changed, [also for gateways](../docs/developer/wire-protocol.md#connecting). A door must be dialled at the address in its lease: a
+**Cost.** The handshake changed, [also for gateways](../../docs/developer/wire-protocol.md#connecting). A door must be dialled at the address in its lease: a
 forwarded port no longer works.

@@ -10,6 +10,6 @@
 witnessed in this way is not called saved, and is never acted on or vouched for. It only allows the next to be written.
 Writing the next state without witnesses was the rival: an old copy of the state could then count its way past the real one.
 
-**Tests.** The scenarios `LaterLists.*`, and `StateStores.ANewWardenSavesNoState*` in `unit_warden`. The change is argued in [the safety argument](../docs/internals/safety.md), and is in [the model](../spec/README.md#a-replaced-warden), which fails if those agents lose the list or that state is called saved.
+**Tests.** The scenarios `LaterLists.*`, and `StateStores.ANewWardenSavesNoState*` in `unit_warden`. The change is argued in [the safety argument](../../docs/internals/safety.md), and is in [the model](../../spec/README.md#a-replaced-warden), which fails if those agents lose the list or that state is called saved.
 
 **Cost.** None.

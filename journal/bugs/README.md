@@ -1,0 +1,224 @@
+# Bugs
+
+One file for each: how it showed, its cause, its fix and its tests. The letter of its number is its class.
+
+<!-- scripts/index-journal writes all that follows. -->
+
+## Open
+- [G37: A statement waits behind a gateway's retried batches](g37-a-statement-waits-behind-retried-batches.md)
+- [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
+- [R63: A copy on a lost host is not written off while the next copy waits for room](r63-a-lost-hosts-copy-is-never-written-off.md)
+- [R64: A gap that keeps reopening in another seat keeps a tight seat from rebuilding its shards](r64-a-reopening-gap-keeps-a-tight-seat-waiting.md)
+- [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md)
+- [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
+- [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md)
+- [S40: Hostile doors that flood the lanes can depose an honest leader](s40-flooded-lanes-depose-an-honest-leader.md)
+- [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
+- [W94: A silent agent hides its replica's votes, so a rollback of that disk goes unseen](w94-a-silent-agent-hides-votes.md)
+- [W102: A clock at 1970 raises `connection_flood`](w102-a-clock-at-1970-names-a-flooder.md)
+
+## Wrong answers and lost data
+- [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
+- [W2: A key that names no gateway pays again through the member's other one](w2-a-key-that-names-no-gateway-pays-twice.md)
+- [W3: The rescue of an outbox drops intact rows](w3-the-rescue-drops-intact-rows.md)
+- [W4: Putting the good outbox back destroys it](w4-putting-the-good-outbox-back-destroys-it.md)
+- [W5: An answer is about another payment, or stops being true](w5-an-answer-is-about-another-payment.md)
+- [W6: An answered payment is sent again after `recover`](w6-an-answered-payment-is-sent-again-after-recover.md)
+- [W7: A gateway that is restored with its memory pays twice](w7-a-gateway-restored-with-its-memory.md)
+- [W8: A clock jump makes a gateway forget fresh keys](w8-a-clock-jump-forgets-fresh-keys.md)
+- [W9: `recover` pays a void transfer and its replacement](w9-recover-pays-a-void-transfer-and-its-replacement.md)
+- [W10: `recover` advises trusting a seat whose lock is stale](w10-trusting-a-stale-lock.md)
+- [W11: A recovery into fewer seats says "Complete"](w11-recovery-into-fewer-seats.md)
+- [W12: `recover`, run again, hides the loss](w12-recover-run-again-hides-the-loss.md)
+- [W13: `recover` founds a second ledger beside a live one](w13-recover-beside-a-live-cluster.md)
+- [W14: A power cut after `recover` empties the keys](w14-a-power-cut-after-recover.md)
+- [W15: A failed sync is believed](w15-a-failed-sync-is-believed.md)
+- [W16: `up` in a copy reports the original](w16-up-in-a-copy-reports-the-original.md)
+- [W17: Lists of images are reported in force when they are not](w17-lists-of-images-are-reported-in-force.md)
+- [W18: `down` leaves the cluster running](w18-down-leaves-the-cluster-running.md)
+- [W19: One replica declares that the cluster has stopped](w19-one-replica-declares-the-cluster-stopped.md)
+- [W20: A forged lock can hold a payment and a replacement that differs from it](w20-a-forged-lock-on-another-replacement.md)
+- [W21: A failed sync costs a gateway its number](w21-a-failed-sync-costs-a-gateway-its-number.md)
+- [W22: A recovery makes a good outbox read as behind](w22-a-recovery-makes-a-good-outbox-read-as-behind.md)
+- [W23: A release after `recover` pays a key twice](w23-a-release-after-recover-pays-a-key-twice.md)
+- [W24: A new directory is not synced](w24-a-new-directory-is-not-synced.md)
+- [W25: The library's release pays twice after `recover`](w25-the-librarys-release-is-unchecked.md)
+- [W26: A door's word names a flooder](w26-a-door-names-a-flooder.md)
+- [W27: A withdrawal of images undoes a later upgrade](w27-a-withdrawal-undoes-an-upgrade.md)
+- [W28: Half a key passes for the whole](w28-half-a-key-passes-for-the-whole.md)
+- [W29: `status` says that the journal is empty](w29-status-says-the-journal-is-empty.md)
+- [W30: The end of a copy is not audited](w30-the-end-of-a-copy-is-not-audited.md)
+- [W31: `up` counts a seat that is dead](w31-up-counts-a-dead-seat.md)
+- [W32: A revocation fails the audit of a true journal](w32-a-revocation-fails-the-audit.md)
+- [W33: `recover` on an early backup repeats old findings](w33-an-early-backup-repeats-old-findings.md)
+- [W34: Two `recover --into` could work in one directory](w34-two-recoveries-in-one-directory.md)
+- [W35: A held batch executes out of order](w35-a-held-batch-executes-out-of-order.md)
+- [W36: A restart makes a damaged outbox pay again, which spoils the good copy](w36-a-restart-forgets-damage.md)
+- [W37: A key in quotation marks is taken for the key without them](w37-a-key-in-quotes-is-another-key.md)
+- [W38: A look-up calls a payment discarded although it was paid](w38-a-paid-key-is-called-discarded.md)
+- [W39: Asking about an id that was skipped makes a payment](w39-asking-about-a-skipped-id-pays.md)
+- [W40: `admin submit --json` omits that seats did not confirm a list](w40-submit-json-omits-a-warning.md)
+- [W41: A copy of a directory proposes a withdrawal that no warden confirms](w41-a-copy-withdraws-unconfirmed.md)
+- [W42: `admin submit` approves damaged programs, and deletes the good ones](w42-damaged-programs-are-approved.md)
+- [W43: `recover` silently undoes an upgrade](w43-recover-undoes-an-upgrade.md)
+- [W44: `down` says that a cluster on many machines was not running](w44-down-on-many-machines.md)
+- [W45: `recover --into`, run again, ignores other images](w45-recover-into-ignores-other-images.md)
+- [W46: `relink` skips what runs on a silent host](w46-relink-skips-silent-hosts.md)
+- [W50: A checkpoint can follow a segment that was not written](w50-a-checkpoint-follows-a-failed-segment.md)
+- [W51: A warden that catches up erases its own marks](w51-a-warden-erases-its-marks.md)
+- [W52: Lost marks are taken from a state that is 10 s old](w52-lost-marks-are-taken-from-the-state.md)
+- [W53: A leader backdates entries](w53-a-leader-backdates-entries.md)
+- [W60: `recover` answers other survivors with an earlier run's findings](w60-other-survivors-get-old-findings.md)
+- [W61: A withdrawn list is refused for a false reason](w61-a-withdrawn-list-is-refused-for-a-false-reason.md)
+- [W62: A payment that `recover` lost is called void, and is then paid twice](w62-a-lost-payment-is-called-void.md)
+- [W63: The end of a batch is released before a start that the outbox had forgotten](w63-the-end-of-a-forgotten-batch-goes-first.md)
+- [W64: `transfer` reports a plain failure of a payment that is made later](w64-a-failed-commit-hides-a-payment-in-doubt.md)
+- [W65: A host that came back old vouches for its own replica's mark](w65-an-old-host-vouches-for-its-own-marks.md)
+- [W85: A second withdrawal of images undoes an upgrade](w85-a-second-withdrawal-undoes-an-upgrade.md)
+- [W86: `recover` on an early backup still says "Complete"](w86-an-early-backup-says-complete.md)
+- [W87: `recover` passes over hosts that were added under other names](w87-recover-skips-an-added-host.md)
+- [W88: A host that joins after an upgrade runs the replaced images, with no alarm](w88-a-late-host-runs-replaced-images.md)
+- [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)
+- [W92: A `transfer` that is interrupted, and run again, pays twice](w92-an-interrupted-transfer-is-paid-twice.md)
+- [W93: The end of a batch executes while its start is held](w93-the-end-of-a-batch-passes-its-void-start.md)
+- [W95: A disk that is named to `recover` silently replaces all of the directory's own](w95-named-disks-replace-the-directorys-own.md)
+- [W96: `recover` says that gateways retry by themselves](w96-recover-says-that-gateways-retry.md)
+- [W97: No guide says how to repeat an order of unknown outcome after a recovery](w97-an-order-of-unknown-outcome-after-a-recovery.md)
+- [W100: A successor's old disk is resumed without its mark](w100-an-old-successor-is-resumed-without-its-mark.md)
+- [W101: An incarnation that has voted is made again, and a confirmed transfer is lost](w101-an-incarnation-that-voted-starts-afresh.md)
+
+## Crashes and security holes
+- [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
+- [C2: Relayed handshakes cut honest links](c2-relayed-handshakes-cut-honest-links.md)
+- [C3: Headers without end fill the gateway's memory](c3-headers-without-end.md)
+- [C4: Frames of closed links fill a replica's memory](c4-frames-of-closed-links-fill-the-memory.md)
+- [C5: Hostile wardens fill the console's memory](c5-hostile-wardens-fill-the-consoles-memory.md)
+- [C6: Strangers' probes escape the quota](c6-strangers-probes-escape-the-quota.md)
+- [C7: Strangers' tiny TLS records stall a door](c7-tiny-records-stall-a-door.md)
+- [C8: A full inbox silently drops an honest request](c8-a-full-inbox-drops-an-honest-request.md)
+- [C9: One flipped bit in the outbox ends the gateway](c9-a-damaged-outbox-ends-the-gateway.md)
+- [C10: A lookalike warden key shares a quota](c10-a-lookalike-warden-key-shares-a-quota.md)
+- [C11: A stolen key uses up its gateway's ids](c11-a-stolen-key-uses-up-the-ids.md)
+- [C12: A member works out another's payment](c12-a-member-works-out-anothers-payment.md)
+- [C13: A chunked body trips an assertion in Beast](c13-a-chunked-body-trips-an-assertion.md)
+- [C14: A list of wardens may name a key twice](c14-a-list-of-wardens-repeats-a-key.md)
+- [C15: Strangers make a door shed an honest gateway](c15-strangers-make-a-door-shed-a-gateway.md)
+- [C16: Strangers fill the memory for TCP of a door's machine](c16-strangers-fill-a-doors-tcp-memory.md)
+- [C17: A frame between seats decodes to 64 times its size](c17-a-frame-decodes-to-64-times-its-size.md)
+- [C18: The watcher's key reads every layout's seed](c18-the-watcher-reads-every-layout.md)
+- [C19: A read, an open or a listing that hangs is not timed](c19-a-read-that-hangs-is-not-timed.md)
+- [C20: Strangers fill the memory for TCP of a gateway's or the console's machine](c20-strangers-fill-the-http-servers-kernel.md)
+- [C21: One hostile warden makes the others dial until they run out of files](c21-a-warden-makes-the-others-dial.md)
+- [C30: Closed connections fill a door's or a replica's memory for TCP](c30-closed-connections-fill-tcp-memory.md)
+- [C31: An HTTP caller that stays silent leaves its answer in the kernel](c31-a-timeout-leaves-an-http-answer-in-the-kernel.md)
+- [C32: A hostile seat's links as vaults fill every machine's memory for TCP](c32-a-hostile-seats-vault-links-fill-tcp-memory.md)
+
+## Stalls by hostile seats
+- [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
+- [S2: A follower deposes every honest leader](s2-a-follower-deposes-honest-leaders.md)
+- [S3: Two leaders in relay pay nothing](s3-two-leaders-in-relay.md)
+- [S4: A large block cannot be fetched](s4-a-large-block-cannot-be-fetched.md)
+- [S5: Hostile lanes outrun a successor](s5-hostile-lanes-outrun-a-successor.md)
+- [S6: Doors raise each other's share](s6-doors-raise-each-others-share.md)
+- [S7: A dripped laggard never fetches a checkpoint](s7-a-dripped-laggard-never-fetches-a-checkpoint.md)
+- [S8: Retired keys starve a successor](s8-retired-keys-starve-a-successor.md)
+- [S9: Hostile seats choke honest links](s9-hostile-seats-choke-honest-links.md)
+- [S10: A hostile door and an ending lease depose honest leaders](s10-a-door-and-an-ending-lease-depose-leaders.md)
+- [S11: Large clusters outgrow their limits](s11-large-clusters-outgrow-their-limits.md)
+- [S12: Runs bring too many checkpoints, or none](s12-runs-bring-too-many-checkpoints-or-none.md)
+- [S13: One seat cannot carry the peak](s13-one-seat-cannot-carry-the-peak.md)
+- [S20: Doors wait while an honest lease ends](s20-doors-wait-for-an-ending-lease.md)
+- [S21: A door's bare openings depose honest leaders](s21-bare-openings-depose-leaders.md)
+- [S22: Used-up leaders stretch the longest delay](s22-used-up-leaders-stretch-the-bound.md)
+- [S23: Runs of several seats bring a checkpoint every second](s23-runs-of-several-seats-bring-checkpoints.md)
+- [S25: Useless summaries stall payments beside an ending lease](s25-useless-summaries-beside-an-ending-lease.md)
+- [S26: A replica shuts its seat's doors](s26-a-replica-shuts-its-seats-doors.md)
+- [S27: A near seat that never votes makes leaders change for good](s27-a-mute-near-seat-changes-leaders.md)
+- [S28: Faulty seats' links keep the last piece of a checkpoint from a successor](s28-faulty-links-hoard-a-piece.md)
+- [S29: While an honest lease ends, a follower deposes honest leaders](s29-a-follower-deposes-beside-an-ending-lease.md)
+- [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
+- [S31: History queries fill the links that carry votes](s31-history-crowds-out-votes.md)
+
+## Rebuilds that stop
+- [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
+- [R2: Kept disks fill the pool](r2-kept-disks-fill-the-pool.md)
+- [R3: A slow start is taken for a hang](r3-a-slow-start-is-taken-for-a-hang.md)
+- [R4: Two spoiled copies of a shard are never wiped](r4-two-spoiled-copies-are-never-wiped.md)
+- [R5: A lost vault host holds up its shard's rebuilds](r5-a-lost-vault-host-holds-up-rebuilds.md)
+- [R6: A vault that hangs up starves an emptied one](r6-a-vault-that-hangs-up-starves-another.md)
+- [R7: One agent's word, or one flipped bit, ends a warden](r7-one-bad-file-ends-a-warden.md)
+- [R8: A warden with an old or lost state never catches up](r8-an-old-warden-never-catches-up.md)
+- [R9: A bad sector hides later blocks](r9-a-bad-sector-hides-later-blocks.md)
+- [R10: A block at only one other seat](r10-a-block-at-only-one-other-seat.md)
+- [R11: A later list of wardens stalls a new warden](r11-a-later-list-stalls-a-new-warden.md)
+- [R12: A seat stays without a door](r12-a-seat-stays-without-a-door.md)
+- [R13: Small steps back of a clock add up](r13-small-steps-of-a-clock-add-up.md)
+- [R14: Late word gets a shard wiped](r14-late-word-wipes-a-shard.md)
+- [R15: A new copy of a shard that hangs is never wiped](r15-a-new-copy-that-hangs-is-never-wiped.md)
+- [R16: A start that outlasts its lease never serves](r16-a-start-outlasts-its-lease.md)
+- [R17: Junk fills the last vault host](r17-junk-fills-the-last-vault-host.md)
+- [R18: Transfers are not refused when the vaults are full](r18-full-vaults-refuse-nothing.md)
+- [R19: A wipe has the replica rebuilt for ever](r19-a-wipe-rebuilds-the-replica-for-ever.md)
+- [R20: A shard is never rebuilt on a slow host](r20-a-slow-host-never-gets-a-shard.md)
+- [R21: A public file comes back private](r21-a-public-file-comes-back-private.md)
+- [R22: A warden whose disk hangs raises no alarm](r22-a-wardens-disk-hangs-unnoticed.md)
+- [R23: A shard's copy that reaches no peer is never moved](r23-a-copy-without-peers-is-never-moved.md)
+- [R25: A shard with a copy on every host is never rebuilt](r25-a-copy-on-every-host.md)
+- [R26: A replica that is stuck is said to vote](r26-a-stuck-replica-is-said-to-vote.md)
+- [R27: Removing a host from `warden.toml` shifts its wipe to a live host](r27-a-removed-host-shifts-a-wipe.md)
+- [R28: A second `recover` sticks beside the first one's old disks](r28-a-second-recovery-sticks.md)
+- [R35: A disk that hangs stops a shard's rebuilds](r35-a-hung-disk-stops-a-shard.md)
+- [R36: `recover` steers honest survivors to give up saved transfers, or leaves no way on](r36-honest-survivors-are-steered-to-a-loss.md)
+- [R37: The true directories no longer mend the cluster](r37-the-true-directories-no-longer-mend-the-cluster.md)
+- [R38: `recover` fails if seat 0's warden is among what was lost](r38-recover-needs-the-first-warden.md)
+- [R39: Hosts at new addresses hide the cluster from itself](r39-hosts-at-new-addresses-hide-the-cluster.md)
+- [R41: A warden gives up the mark of a replica that is still voting](r41-a-voting-replica-loses-its-mark.md)
+- [R45: A new copy of a shard that never fills is never given up](r45-a-copy-that-never-fills.md)
+- [R46: A vault host that answers, and can run nothing, stops a shard's rebuilds](r46-a-bad-vault-host-stops-a-shard.md)
+- [R47: Hosts that are moved before a warden's first start hide the first disks](r47-hosts-are-moved-before-the-first-start.md)
+- [R48: Root writes first disks that the unit cannot use](r48-roots-disks-in-a-units-home.md)
+- [R49: A replaced warden is never told, and runs on](r49-a-replaced-warden-runs-on.md)
+- [R60: Slow replicas that restart out of step never make a quorum](r60-slow-replicas-restart-out-of-step.md)
+- [R61: A second copy of a shard fills the sound host, and stops the whole copy](r61-a-second-copy-fills-the-sound-host.md)
+- [R62: Seats with no room for a second copy stop their whole ones in step](r62-tight-seats-stop-their-copies-in-step.md)
+- [R65: A lease that is cut short wastes a whole reading of the disk](r65-a-lease-cut-short-wastes-a-reading.md)
+- [R70: A sandbox that `up` leaves behind keeps its disk locked for ever](r70-an-orphaned-sandbox-keeps-its-disk.md)
+- [R75: A recovery into another directory on one machine never serves](r75-a-recovery-into-another-directory-never-serves.md)
+- [R80: Junk on every vault host of a seat is never wiped](r80-junk-on-every-vault-host-stays.md)
+- [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
+
+## Requests that are never answered
+- [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)
+- [G2: Hostile doors hand a request to and fro](g2-hostile-doors-take-turns.md)
+- [G3: A gateway never finds the honest door](g3-a-gateway-never-finds-the-honest-door.md)
+- [G4: Overlapping retries of settled batches never finish](g4-retried-batches-never-finish.md)
+- [G5: Added door hosts hide the cluster from new gateways](g5-added-hosts-hide-the-cluster.md)
+- [G6: One key holds up all history with costly look-ups](g6-costly-look-ups.md)
+- [G7: A hostile door blocks a member's history at honest doors](g7-a-hostile-door-blocks-history.md)
+- [G8: Two doors drip a statement past its deadline](g8-a-dripped-statement.md)
+- [G9: A receipt that is asked for early is never answered](g9-an-early-receipt-is-never-answered.md)
+- [G10: After many stalls, f doors hold a payment for seconds](g10-stalls-spend-the-dial-budget.md)
+- [G11: One quick door makes every honest page of a statement too late](g11-a-quick-door-spoils-honest-pages.md)
+- [G12: A newer header spoils the proof that is on its way](g12-a-newer-header-spoils-the-proof.md)
+- [G13: A look-up behind sixteen stuck ones is never tried again](g13-an-overtaken-look-up-is-never-retried.md)
+- [G14: A member claims another's key, and gets it throttled](g14-a-member-claims-anothers-key.md)
+- [G15: Damage that the first commit meets stops every look-up](g15-damage-at-the-start-stops-look-ups.md)
+- [G16: An idle gateway does not notice that its session has ended](g16-an-idle-gateway-misses-the-end-of-its-session.md)
+- [G17: The TypeScript client gets no answer if its patience is very long](g17-long-patience-gets-no-answer.md)
+- [G18: Look-ups lapse before their caller comes back](g18-look-ups-lapse-before-the-retry.md)
+- [G19: A bad sector beyond the end of its log keeps the outbox from opening](g19-a-bad-sector-beyond-the-log.md)
+- [G20: A payment that is refused for full vaults holds up its gateway's reads](g20-a-refused-payment-holds-up-reads.md)
+- [G21: One silent door holds up all reads while payments are refused](g21-a-silent-door-holds-reads-behind-a-refused-payment.md)
+- [G22: The last honest door gives no history if its replica is the faulty one](g22-the-last-honest-door-has-no-history.md)
+- [G23: A replica can fill the connections of its seat's doors](g23-a-replica-fills-its-doors-connections.md)
+- [G24: The health check and a new door do not know that payments are refused](g24-full-vaults-go-unreported.md)
+- [G31: `outbox release` refuses for ever, because of a payment that it is releasing](g31-a-release-stands-in-its-own-way.md)
+- [G32: While its outbox's disk hangs, a gateway says that it is healthy, and then stops answering](g32-a-hung-outbox-stops-reads.md)
+- [G33: A look-up that was signed with a refused payment is never answered](g33-a-look-up-waits-with-a-refused-payment.md)
+- [G35: After a kill, a settled payment is `unknown` while the vaults are full](g35-a-settled-payment-is-unknown-after-a-kill.md)
+- [G36: With one seat's doors left, a look-up waits with a refused payment](g36-one-honest-door-cannot-free-a-look-up.md)
+
+## Faults in tests and guides
+- [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
+- [T3: Commands in the guides fail as written](t3-commands-fail-as-written.md)
+- [T4: A unit cannot read a key that root makes after its first run](t4-a-unit-cannot-read-roots-key.md)
