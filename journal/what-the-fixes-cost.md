@@ -2,7 +2,7 @@
 
 Topic: Checking and measuring
 
-With nobody hostile, the fixes for the [bugs](README.md#bugs) raised the median p99 at peak from 19.7 to 22.0 ms with four seats, and from 43.0 to 50.2 ms with seven. The ranges of three runs overlap, so part of that may be chance.
+With nobody hostile, the fixes for the [bugs](bugs/README.md) raised the median p99 at peak from 19.7 to 22.0 ms with four seats, and from 43.0 to 50.2 ms with seven. The ranges of three runs overlap, so part of that may be chance.
 At seven seats a replica takes 25 MB more memory, for a reason that was not traced.
 
 ## At the end

@@ -47,8 +47,10 @@ def test_the_pages_that_code_and_messages_name_exist():
 
 
 def test_every_page_is_in_its_index():
-    for index in (ROOT / "docs" / "README.md", ROOT / "journal" / "README.md"):
-        assert set(index.parent.rglob("*.md")) - {index} - {target for target, _ in links(index)} == set()
+    for indexes in (["docs/README.md"], ["journal/README.md", "journal/bugs/README.md"]):
+        top = ROOT / indexes[0]
+        listed = {target for index in indexes for target, _ in links(ROOT / index)}
+        assert set(top.parent.rglob("*.md")) - {top} - listed == set()
 
 
 def test_every_test_that_holds_a_promise_exists():
