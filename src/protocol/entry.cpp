@@ -1,0 +1,138 @@
+#include "protocol/entry.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t max_tail_bytes = max_entry_bytes - EntryFrame::encoded_bytes;
+
+u8 flags_of(const Entry& entry) {
+  return (entry.first_member ? EntryHead::has_first : 0) | (entry.second_member ? EntryHead::has_second : 0) |
+         (entry.first_is_payee ? EntryHead::first_is_payee : 0);
+}
+
+EntryHead head_of(const Entry& entry, std::size_t tail_bytes) {
+  return {.length = static_cast<u16>(EntryFrame::encoded_bytes + tail_bytes),
+          .type = static_cast<u8>(entry.type()),
+          .verdict = static_cast<u8>(entry.verdict),
+          .flags = flags_of(entry),
+          .first_member = entry.first_member.value_or(0),
+          .second_member = entry.second_member.value_or(0),
+          .time = entry.time,
+          .debit = entry.debit,
+          .credit = entry.credit,
+          .amount = entry.amount,
+          .reference = entry.reference};
+}
+
+template <class Tail>
+bool has_valid_tail(const Tail& tail) {
+  if constexpr (requires { tail.details; }) return has_valid_texts(tail.details);
+  return true;
+}
+
+bool read_tail(u8 type, ByteView stored, EntryTail& tail) {
+  if (stored.size() > max_tail_bytes || (!stored.empty() && stored.back() == 0)) return false;
+  // The codec takes a variant's index from the byte before it.
+  std::array<u8, 1 + max_tail_bytes> padded{type};
+  std::ranges::copy(stored, padded.begin() + 1);
+  codec::Reader reader(padded);
+  return reader.read(tail) && reader.rest().size() + stored.size() <= max_tail_bytes &&
+         std::visit([](const auto& kind) { return has_valid_tail(kind); }, tail);
+}
+
+}  // namespace
+
+std::string_view to_string(EntryType type) {
+  constexpr auto names = std::to_array<std::string_view>(
+      {"transfer",  "hold",          "capture",        "void",     "expiry",     "return",
+       "opening",   "account_state", "cancellation",   "void_ids", "funding",    "defunding",
+       "admission", "revocation",    "member_added",   "limits",   "suspension", "resumption",
+       "window",    "window_closed", "window_settled", "set_time", "version"});
+  static_assert(names.size() == std::variant_size_v<EntryTail>);
+  return names[static_cast<std::size_t>(type)];
+}
+
+bool Entry::moves_money() const {
+  switch (type()) {
+    case EntryType::transfer:
+    case EntryType::capture:
+    case EntryType::return_payment:
+    case EntryType::funding:
+    case EntryType::defunding:
+      return verdict == Verdict::ok;
+    case EntryType::hold:
+    case EntryType::void_hold:
+    case EntryType::expiry:
+    case EntryType::opening:
+    case EntryType::account_state:
+    case EntryType::cancellation:
+    case EntryType::void_ids:
+    case EntryType::admission:
+    case EntryType::revocation:
+    case EntryType::member_added:
+    case EntryType::limits:
+    case EntryType::suspension:
+    case EntryType::resumption:
+    case EntryType::window:
+    case EntryType::window_closed:
+    case EntryType::window_settled:
+    case EntryType::set_time:
+    case EntryType::version:
+      break;
+  }
+  return false;
+}
+
+void append_entry(Bytes& out, const Entry& entry) {
+  std::array<u8, max_entry_bytes> buffer;
+  u8* const tail = buffer.data() + EntryFrame::encoded_bytes;
+  std::size_t tail_bytes = std::visit(
+      [&](const auto& kind) {
+        const std::size_t size = encoded_size(kind);
+        KEELHOLD_ASSERT(size <= max_tail_bytes);
+        encode_at(tail, kind);
+        return size;
+      },
+      entry.tail);
+  while (tail_bytes > 0 && tail[tail_bytes - 1] == 0) --tail_bytes;
+  encode_at(buffer.data(), EntryFrame{head_of(entry, tail_bytes), entry.seed, entry.first, entry.second});
+  out.insert(out.end(), buffer.data(), tail + tail_bytes);
+}
+
+Bytes encode_entry(const Entry& entry) {
+  Bytes bytes;
+  append_entry(bytes, entry);
+  return bytes;
+}
+
+Expected<Entry> decode_entry(ByteView bytes) {
+  const auto frame = frame_of(bytes);
+  if (!frame) return failure("the entry is malformed, or not in format 2");
+  return decode_entry(*frame, bytes.subspan(EntryFrame::encoded_bytes));
+}
+
+Expected<Entry> decode_entry(const EntryFrame& frame, ByteView tail) {
+  const EntryHead& head = frame.head;
+  const auto member = [&](u8 flag, MemberId number) {
+    return (head.flags & flag) != 0 ? std::optional(number) : std::nullopt;
+  };
+  Entry entry{.verdict = static_cast<Verdict>(head.verdict),
+              .first_member = member(EntryHead::has_first, head.first_member),
+              .second_member = member(EntryHead::has_second, head.second_member),
+              .first_is_payee = (head.flags & EntryHead::first_is_payee) != 0,
+              .time = head.time,
+              .debit = head.debit,
+              .credit = head.credit,
+              .amount = head.amount,
+              .reference = head.reference,
+              .seed = frame.seed,
+              .first = frame.first,
+              .second = frame.second};
+  if (entry.verdict > highest(Verdict{}) || !read_tail(head.type, tail, entry.tail) ||
+      head_of(entry, tail.size()) != head) {
+    return failure("the entry is malformed, or from a later release");
+  }
+  return entry;
+}
+
+}  // namespace keelhold

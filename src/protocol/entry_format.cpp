@@ -1,0 +1,107 @@
+#include "protocol/entry_format.hpp"
+
+#include "protocol/entry.hpp"
+#include "protocol/journal_entry.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::string_view salts_domain = "keelhold/entry-salts";
+constexpr std::string_view first_seal_domain = "keelhold/first-side";
+constexpr std::string_view second_seal_domain = "keelhold/second-side";
+
+struct SeedInput {
+  static constexpr std::string_view domain = "keelhold/block-seed";
+
+  BlockSeed previous{};
+  std::vector<Digest> batches;
+};
+
+constexpr std::size_t seed_offset = EntryHead::encoded_bytes;
+constexpr std::size_t first_offset = seed_offset + sizeof(BlockSeed);
+constexpr std::size_t second_offset = first_offset + FirstSide::encoded_bytes;
+constexpr std::array<u8, 1> separator{0};
+
+template <class T>
+std::array<u8, T::encoded_bytes> fixed_encoding(const T& value) {
+  std::array<u8, T::encoded_bytes> bytes;
+  encode_at(bytes.data(), value);
+  return bytes;
+}
+
+bool is_format_1(ByteView entry) {
+  return entry[0] <= static_cast<u8>(highest(EntryKind{}));
+}
+
+DigestHalves salts_of_encoding(ByteView entry) {
+  return halves_of(
+      digest_of_encoding(salts_domain, entry.subspan(seed_offset, EntryFrame::encoded_bytes - seed_offset)));
+}
+
+Seal seal_of_encoding(std::string_view domain, const Salt& salt, ByteView side) {
+  return sha256({bytes_of(domain), separator, salt, side});
+}
+
+// The first byte keeps it from passing for a leaf of format 1, which has the same domain.
+Digest leaf_of_parts(ByteView head, const Seal& first, const Seal& second, ByteView tail) {
+  return sha256({bytes_of(JournalEntry::domain), separator, head, first, second, tail});
+}
+
+}  // namespace
+
+std::optional<BookIds> ids_used_by(const EntryHead& head, const FirstSide& side) {
+  if (side.is_of_call()) return BookIds{side.book, side.id, 1};
+  if (head.type == static_cast<u8>(EntryType::void_ids)) return BookIds{side.book, side.id, head.amount};
+  return std::nullopt;
+}
+
+std::optional<std::size_t> entry_length(ByteView bytes) {
+  if (bytes.size() < JournalEntry::encoded_bytes) return std::nullopt;
+  if (is_format_1(bytes)) return JournalEntry::encoded_bytes;
+  const std::size_t length = bytes[1] | std::size_t{bytes[2]} << 8;
+  if (bytes[0] != entry_format_byte || length < EntryFrame::encoded_bytes ||
+      length > std::min(max_entry_bytes, bytes.size())) {
+    return std::nullopt;
+  }
+  return length;
+}
+
+Digest entry_leaf(ByteView entry) {
+  KEELHOLD_ASSERT(entry_length(entry) == entry.size());
+  if (is_format_1(entry)) return digest_of_encoding(JournalEntry::domain, entry);
+  const DigestHalves salts = salts_of_encoding(entry);
+  return leaf_of_parts(
+      entry.first(EntryHead::encoded_bytes),
+      seal_of_encoding(first_seal_domain, salts.first, entry.subspan(first_offset, FirstSide::encoded_bytes)),
+      seal_of_encoding(second_seal_domain, salts.second,
+                       entry.subspan(second_offset, SecondSide::encoded_bytes)),
+      entry.subspan(EntryFrame::encoded_bytes));
+}
+
+[[gnu::flatten]] std::optional<EntryFrame> frame_of(ByteView entry) {
+  EntryFrame frame;
+  if (!codec::Reader(entry).read(frame) || frame.head.format != entry_format_byte) return std::nullopt;
+  return frame;
+}
+
+DigestHalves salts_of(const EntryFrame& frame) {
+  return salts_of_encoding(fixed_encoding(frame));
+}
+
+Seal seal_of(const OpenSide<FirstSide>& open) {
+  return seal_of_encoding(first_seal_domain, open.salt, fixed_encoding(open.side));
+}
+
+Seal seal_of(const OpenSide<SecondSide>& open) {
+  return seal_of_encoding(second_seal_domain, open.salt, fixed_encoding(open.side));
+}
+
+Digest sealed_leaf(const EntryHead& head, const Seal& first, const Seal& second, ByteView tail) {
+  return leaf_of_parts(fixed_encoding(head), first, second, tail);
+}
+
+BlockSeed next_seed(const BlockSeed& previous, const std::vector<Digest>& batches) {
+  return halves_of(digest_of(SeedInput{previous, batches})).first;
+}
+
+}  // namespace keelhold
