@@ -80,6 +80,7 @@ Entries tell what was true when they were written, and name files by the paths o
 ## Processes
 - [Checkpoints must not stall the vote log](background-writes.md)
 - [Executing on a thread of its own](executing-beside-the-votes.md)
+- [Files from another release](files-from-another-release.md)
 - [Handshakes without certificates](handshakes.md)
 - [Towards 120,000 single transfers a second](highest-rate.md)
 - [Watching processes that may lie](monitoring.md)

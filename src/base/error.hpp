@@ -13,6 +13,8 @@ struct Error {
   std::string message;
   // A read failed, which says nothing about what is stored. See is_unreadable() in base/files.hpp.
   bool unreadable = false;
+  // It is unreadable only to this release. See from_other_release() there.
+  bool other_release = false;
 };
 
 template <class T = void>

@@ -2,6 +2,15 @@
 
 namespace keelhold {
 
+tl::unexpected<Error> from_other_release(std::string_view what) {
+  return tl::unexpected(Error{
+      .message = fmt::format("{} is from another release of Keelhold, and is left as it is: if that is a "
+                             "later release, run it again; if an earlier one, upgrade as CHANGELOG.md says",
+                             what),
+      .unreadable = true,
+      .other_release = true});
+}
+
 Expected<> write_atomically(Files& files, const std::string& name, ByteView bytes) {
   auto file = files.create(name + std::string(partial_suffix));
   KEELHOLD_TRY(file);

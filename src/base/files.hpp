@@ -22,8 +22,18 @@ inline tl::unexpected<Error> unreadable(tl::unexpected<Error> cause) {
   return cause;
 }
 
-inline tl::unexpected<Error> in_context(std::string_view context, const Error& cause) {
-  return tl::unexpected(Error{fmt::format("{}: {}", context, cause.message), cause.unreadable});
+// For data that has a good checksum and does not decode. It counts as unreadable, since it is intact. Trying
+// again cannot help, so a program that finds it among its own files stops.
+tl::unexpected<Error> from_other_release(std::string_view what);
+
+template <class T>
+bool is_from_other_release(const Expected<T>& result) {
+  return !result && result.error().other_release;
+}
+
+inline tl::unexpected<Error> in_context(std::string_view context, Error cause) {
+  cause.message = fmt::format("{}: {}", context, cause.message);
+  return tl::unexpected(std::move(cause));
 }
 
 // An open file. It stays readable after its name is removed. Reads may overlap a write to other bytes.

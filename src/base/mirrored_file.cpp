@@ -58,12 +58,16 @@ Expected<> overwrite_mirrored(Files& files, const std::string& name, ByteView co
 Expected<Mirrored> read_mirrored(Files& files, const std::string& name, std::size_t max_bytes) {
   const auto file = files.open(name);
   KEELHOLD_TRY(file);
-  const auto size = (*file)->size();
+  return read_mirrored(**file, max_bytes);
+}
+
+Expected<Mirrored> read_mirrored(File& file, std::size_t max_bytes) {
+  const auto size = file.size();
   KEELHOLD_TRY(size);
   const u64 half = *size / 2;
-  if (half > max_bytes + 2 * sector_bytes) return failure("{} is larger than it can be", name);
-  auto first = read_copy(**file, 0, half);
-  auto second = read_copy(**file, half, half);
+  if (half > max_bytes + 2 * sector_bytes) return failure("it is larger than it can be");
+  auto first = read_copy(file, 0, half);
+  auto second = read_copy(file, half, half);
   if (first || second) {
     const bool needs_repair = !first || !second;
     return Mirrored{std::move(first ? *first : *second), needs_repair};

@@ -19,6 +19,8 @@ Expected<> write_mirrored(Files& files, const std::string& name, ByteView conten
 // file system copies on write. After a power cut the file holds these contents, or those from before.
 Expected<> overwrite_mirrored(Files& files, const std::string& name, ByteView contents);
 
+// To get a value out of one, use load_record().
+Expected<Mirrored> read_mirrored(File& file, std::size_t max_bytes);
 Expected<Mirrored> read_mirrored(Files& files, const std::string& name, std::size_t max_bytes);
 
 }  // namespace keelhold

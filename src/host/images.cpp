@@ -8,7 +8,7 @@
 #include <set>
 
 #include "base/files.hpp"
-#include "base/mirrored_file.hpp"
+#include "base/record.hpp"
 #include "host/linker.hpp"
 #include "os/cluster_files.hpp"
 #include "os/disk_files.hpp"
@@ -51,20 +51,15 @@ Expected<Bytes> load_approved(const fs::path& store, const ImageFile& file) {
   return bytes;
 }
 
-Expected<Approval> check_approval(const Cluster& cluster, const fs::path& file, ByteView bytes,
-                                  u64 above_version = 0) {
-  auto approval = decode<Approval>(bytes);
+Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u64 above_version = 0) {
+  const auto bytes = load_file(file, max_approval_bytes);
+  KEELHOLD_TRY(bytes);
+  auto approval = decode<Approval>(*bytes);
   if (approval && approval->list.version <= above_version) return Approval{};
   if (!approval || !is_signed_by_operators(cluster, approval->subject(), approval->signatures)) {
     return failure("{} is not signed by this cluster's operators", file.string());
   }
   return approval;
-}
-
-Expected<Approval> load_approval(const Cluster& cluster, const fs::path& file, u64 above_version = 0) {
-  const auto bytes = load_file(file, max_approval_bytes);
-  KEELHOLD_TRY(bytes);
-  return check_approval(cluster, file, *bytes, above_version);
 }
 
 std::set<fs::path> entries_of(const fs::path& folder) {
@@ -285,21 +280,28 @@ ApprovedImages::ApprovedImages(const Cluster& cluster, fs::path store, fs::path 
   (void)recall();  // refresh() tries again, and says why it fails
 }
 
+Expected<> ApprovedImages::check_release(Files& home, const std::string& memory) {
+  const auto file = load_record<Approval>(home, memory, max_approval_bytes);
+  if (is_from_other_release(file)) return tl::unexpected(file.error());
+  return {};
+}
+
 // While the remembered list is unreadable nothing is approved, since the store's may be older. Only if
 // both its copies are damaged is it replaced by the store's, which the operators have signed.
 Expected<> ApprovedImages::recall() {
   const auto files = open_disk_files(memory_.parent_path());
   KEELHOLD_TRY(files);
-  const auto file = read_mirrored(**files, memory_.filename(), max_approval_bytes);
+  const auto file = load_record<Approval>(**files, memory_.filename(), max_approval_bytes);
+  KEELHOLD_TRY(file);
   // Files takes a link for a missing file, but the list may be behind it.
   std::error_code none;
-  const bool is_hidden = is_unreadable(file) || (!file && fs::is_symlink(memory_, none));
-  if (is_hidden) return tl::unexpected(file.error());
-  if (!file) return {};
-  const auto remembered = check_approval(cluster_, memory_, file->contents);
-  if (!remembered) return {};
+  if (file->state == RecordState::missing && fs::is_symlink(memory_, none))
+    return failure("{} is a link: put the file itself there", memory_.string());
+  const std::optional<Approval>& remembered = file->value;
+  if (!remembered || !is_signed_by_operators(cluster_, remembered->subject(), remembered->signatures))
+    return {};
   list_ = remembered->list;
-  if (file->needs_repair) unsaved_ = file->contents;
+  if (file->state == RecordState::needs_repair) unsaved_ = encode(*remembered);
   return {};
 }
 

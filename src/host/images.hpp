@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <set>
 
+#include "base/files.hpp"
 #include "host/image_list.hpp"
 #include "protocol/agent_messages.hpp"
 #include "protocol/request.hpp"
@@ -74,6 +75,9 @@ class ApprovedImages {
  public:
   // The newest approval that the host has seen is kept in the mirrored file `memory`.
   ApprovedImages(const Cluster& cluster, std::filesystem::path store, std::filesystem::path memory);
+
+  // Fails if that file is from another release. One that is merely unreadable is tried again by refresh().
+  static Expected<> check_release(Files& home, const std::string& memory);
 
   // Adopts the store's list if it is newer. If that is no good, the last good one stays in force. One that
   // cannot be remembered, as on a full disk, is in force all the same, and this fails until it has been.

@@ -1,6 +1,6 @@
 #include "host/master.hpp"
 
-#include "base/mirrored_file.hpp"
+#include "base/record.hpp"
 #include "protocol/agent_messages.hpp"
 
 namespace keelhold {
@@ -23,9 +23,9 @@ Expected<Master> Master::load(const Cluster& cluster, Seat seat, Files& home) {
     KEELHOLD_TRY(write_mirrored(home, file_name, encode(StoredWarden{cluster.id(), listed})));
   // An earlier agent may have died before it had made the name durable.
   KEELHOLD_TRY(home.sync_names());
-  const auto file = read_mirrored(home, file_name, 1 * kib);
-  if (is_unreadable(file)) return in_context("cannot read which warden this host obeys", file.error());
-  const auto stored = file.and_then([](const Mirrored& read) { return decode<StoredWarden>(read.contents); });
+  const auto file = load_record<StoredWarden>(home, file_name, 1 * kib);
+  if (!file) return in_context("cannot read which warden this host obeys", file.error());
+  const std::optional<StoredWarden>& stored = file->value;
   if (!stored || stored->cluster != cluster.id() || stored->warden.seat != seat) {
     return failure(
         "this host's file `{}` is damaged, or another seat's: put the present warden-list, if there is one, "

@@ -27,6 +27,7 @@
 namespace keelhold {
 namespace {
 
+constexpr const char* approval_memory = "approved";
 constexpr Duration approval_beat = 1s;
 constexpr Duration master_retry_beat = 5s;
 constexpr Duration measuring_beat = 1s;
@@ -54,7 +55,7 @@ class Host final : public Machine {
         disks_(home),
         sandbox_(sandbox),
         watchdog_(watchdog),
-        images_(cluster, config.images, home / "approved"),
+        images_(cluster, config.images, home / approval_memory),
         agent_(config.bays, loop, *this) {
     if (const auto& missing = sandbox_.missing()) {
       loop_.warn("NO SANDBOX: a replica that is broken into can read and change all that this agent can. {}",
@@ -382,6 +383,7 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(key);
   const auto files = open_disk_files(home);
   KEELHOLD_TRY(files);
+  KEELHOLD_TRY(ApprovedImages::check_release(**files, approval_memory));
   auto master = Master::load(*cluster, config->seat, **files);
   KEELHOLD_TRY(master);
   auto record = load_warden_record(**files, cluster->id());

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "base/mirrored_file.hpp"
+#include "base/record.hpp"
 
 namespace keelhold {
 namespace {
@@ -59,9 +59,9 @@ Expected<> save_warden_record(Files& files, const Digest& cluster, const WardenR
 }
 
 Expected<WardenRecord> load_warden_record(Files& files, const Digest& cluster) {
-  const auto file = read_mirrored(files, file_name, most_room);
-  if (is_unreadable(file)) return tl::unexpected(file.error());
-  const auto stored = file.and_then([](const Mirrored& read) { return decode<Stored>(read.contents); });
+  const auto file = load_record<Stored>(files, file_name, most_room);
+  KEELHOLD_TRY(file);
+  const std::optional<Stored>& stored = file->value;
   const WardenRecord record = stored && stored->cluster == cluster ? stored->record : WardenRecord{};
   // The last agent may have died before it had made the record, or the file's name, durable.
   KEELHOLD_TRY(save_warden_record(files, cluster, record));

@@ -1,5 +1,6 @@
 #include "storage/checkpoint_file.hpp"
 
+#include "base/record.hpp"
 #include "protocol/limits.hpp"
 #include "storage/numbered_files.hpp"
 
@@ -89,11 +90,11 @@ Expected<CheckpointFile> CheckpointFile::open(Files& files, Height height) {
   if (length > index_end || length > largest_index_bytes) return failure("its index is damaged");
   const auto bytes = (*file)->read(index_end - length, length);
   KEELHOLD_TRY(bytes);
-  auto index = decode<Index>(*bytes);
-  if (sha256({*bytes}) != trailer->checksum || !index || index->manifest.height != height ||
-      index->manifest.pieces.size() != index->piece_ends.size()) {
+  if (sha256({*bytes}) != trailer->checksum) return failure("its index is damaged");
+  auto index = decode_stored<Index>(numbered_name(checkpoint_prefix, height.value), *bytes);
+  KEELHOLD_TRY(index);
+  if (index->manifest.height != height || index->manifest.pieces.size() != index->piece_ends.size())
     return failure("its index is damaged");
-  }
   return CheckpointFile(std::move(*file), std::move(*index));
 }
 
@@ -113,7 +114,7 @@ Expected<Snapshot> CheckpointFile::read_pages() const {
   for (std::size_t index = 0; index < manifest().pieces.size(); ++index) {
     const auto piece = read_piece(index);
     KEELHOLD_TRY(piece);
-    const auto run = decode<Snapshot>(*piece);
+    const auto run = decode_stored<Snapshot>(numbered_name(checkpoint_prefix, name_.height.value), *piece);
     KEELHOLD_TRY(run);
     pages.insert(pages.end(), run->begin(), run->end());
   }

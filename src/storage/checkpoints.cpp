@@ -32,12 +32,13 @@ Expected<std::optional<StateMachine>> Checkpoints::read() {
       const auto pages = file->read_pages();
       KEELHOLD_TRY(pages);
       auto state = StateMachine::restore(cluster_, *pages);
-      if (!state || state->height() != height) file.reset();  // intact, but not worth offering
-      KEELHOLD_TRY(state);
+      if (!state) return from_other_release(file_name(height));
+      if (state->height() != height) file.reset();  // intact, but not worth offering
       if (!file) return failure("it is of another height");
       newest.emplace(std::move(*state));
       return {};
     }();
+    if (is_from_other_release(usable)) return tl::unexpected(usable.error());
     if (!usable) bad_files_.add(file_name(height), usable.error());
   }
   return newest;

@@ -19,7 +19,8 @@ class Checkpoints {
   Checkpoints(const Cluster& cluster, Runtime& runtime, Files& files)
       : cluster_(cluster), runtime_(runtime), files_(files) {}
 
-  // Once, at start-up: the state of the newest checkpoint that is intact. Fails if the disk cannot be listed.
+  // Once, at start-up: the state of the newest checkpoint that is intact. Fails if the disk cannot be listed,
+  // or holds a checkpoint of another release.
   Expected<std::optional<StateMachine>> read();
 
   // Written only once the block's own record, `logged`, is synced. Were the checkpoint to outrun the log, a

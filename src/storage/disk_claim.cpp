@@ -1,6 +1,6 @@
 #include "storage/disk_claim.hpp"
 
-#include "base/mirrored_file.hpp"
+#include "base/record.hpp"
 #include "storage/first_disk.hpp"
 
 namespace keelhold {
@@ -16,8 +16,8 @@ struct DiskClaim {
   Incarnation incarnation;
 };
 
-std::optional<Incarnation> claimant_in(Verifier& verifier, Seat seat, const Expected<Mirrored>& file) {
-  const auto claim = file.and_then([](const Mirrored& read) { return decode<Endorsement>(read.contents); });
+std::optional<Incarnation> claimant_in(Verifier& verifier, Seat seat,
+                                       const std::optional<Endorsement>& claim) {
   if (!claim || claim->seat() != seat) return std::nullopt;
   const Incarnation incarnation = claim->lease.terms.incarnation;
   if (!verifier.is_genuine(*claim, digest_of(DiskClaim{incarnation}))) return std::nullopt;
@@ -25,10 +25,11 @@ std::optional<Incarnation> claimant_in(Verifier& verifier, Seat seat, const Expe
 }
 
 Expected<bool> is_claimed(Verifier& verifier, const Identity& own, Files& files) {
-  const auto file = read_mirrored(files, file_name, file_bytes_max);
-  if (is_unreadable(file)) return tl::unexpected(file.error());
-  if (claimant_in(verifier, own.seat(), file) != own.incarnation()) return false;
-  if (file->needs_repair) KEELHOLD_TRY(write_mirrored(files, file_name, file->contents));
+  const auto claim = load_record<Endorsement>(files, file_name, file_bytes_max);
+  KEELHOLD_TRY(claim);
+  if (claimant_in(verifier, own.seat(), claim->value) != own.incarnation()) return false;
+  if (claim->state == RecordState::needs_repair)
+    KEELHOLD_TRY(write_mirrored(files, file_name, encode(*claim->value)));
   return true;
 }
 
@@ -45,9 +46,9 @@ Expected<> set_all_aside(Files& files) {
 }  // namespace
 
 Expected<std::optional<Incarnation>> claimant_of(Verifier& verifier, Seat seat, Files& files) {
-  const auto file = read_mirrored(files, file_name, file_bytes_max);
-  if (is_unreadable(file)) return tl::unexpected(file.error());
-  return claimant_in(verifier, seat, file);
+  const auto claim = load_record<Endorsement>(files, file_name, file_bytes_max);
+  KEELHOLD_TRY(claim);
+  return claimant_in(verifier, seat, claim->value);
 }
 
 Expected<> claim_disk(Verifier& verifier, const Identity& own, bool first_start, Runtime& runtime,

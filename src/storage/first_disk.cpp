@@ -57,7 +57,8 @@ Expected<> check_first_state(const Cluster& cluster, Files& files) {
     return files.sync_names();
   }
   auto state = StateMachine::restore(cluster, *pages);
-  if (state && is_first_ledger(cluster, state->ledger()) &&
+  if (!state) return from_other_release(name);
+  if (is_first_ledger(cluster, state->ledger()) &&
       have_same_pages(*pages, StateMachine::first_snapshot(cluster, state->ledger())))
     return {};
   return planted(name);
@@ -71,8 +72,9 @@ Expected<> check_has_no_records(Files& files, const std::string& log_name) {
     const auto record = decode<LogRecord>(bytes);
     const auto* start = record ? std::get_if<LogStart>(&*record) : nullptr;
     found = found || (record && (start == nullptr || start->mark != VoteMark{}));
-    return true;
+    return record.has_value();
   });
+  if (end == LogEnd::other_release) return from_other_release(log_name);
   if (end == LogEnd::unreadable) return unreadable(failure("cannot read {}", log_name));
   return found ? planted(log_name) : Expected<>{};
 }

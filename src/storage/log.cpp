@@ -140,6 +140,7 @@ Expected<Log::Votes> Log::read() {
     handles_.push_back(std::make_shared<Handle>(Handle{number}));
     last = {};
     read = read_file(handles_.back(), number == numbers->back() ? &votes : nullptr, last);
+    if (is_from_other_release(read)) return tl::unexpected(read.error());
     if (!read) bad_files_.add(numbered_name(log_prefix, number), read.error());
   }
   if (is_unreadable(read)) return in_context("cannot read the log", read.error());
@@ -180,6 +181,7 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, G
     return true;
   };
   const LogEnd end = read_frames(*handle->file, take_record, &last);
+  if (end == LogEnd::other_release) return from_other_release(numbered_name(log_prefix, handle->number));
   if (end == LogEnd::unreadable) return unreadable(failure("a read failed"));
   if (end == LogEnd::damaged) return failure("a frame does not match its checksum");
   if (votes == nullptr) return {};

@@ -47,7 +47,7 @@ class Log {
   Log(Runtime& runtime, Files& files) : runtime_(runtime), files_(files) {}
 
   // Once, at start-up. Finds the blocks in all files, and fails if the newest is missing, damaged or
-  // unreadable. What it finds is durable by the time it returns.
+  // unreadable, or if any is from another release. What it finds is durable by the time it returns.
   Expected<Votes> read();
   // Those that read() found. For a log that has lost votes: `keelhold recover` may need what is left of them.
   void keep_old_files();

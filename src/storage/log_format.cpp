@@ -117,7 +117,7 @@ Expected<LogEnd> scan_frames(SectorReader& file, const std::function<bool(ByteVi
     if (offset == 0) salt = frame->salt;
     if (frame->records && frame->salt == salt) {
       last = {offset, std::move(frame->header), std::move(*frame->records)};
-      if (!visit_records(last.records, visit)) return LogEnd::damaged;
+      if (!visit_records(last.records, visit)) return LogEnd::other_release;
       offset += FrameHeader::encoded_bytes + last.records.size();
       continue;
     }
@@ -156,6 +156,7 @@ LogEnd read_frames(File& file, const std::function<bool(ByteView)>& visit, GoodF
   GoodFrame unwanted;
   SectorReader reader(file);
   const auto end = scan_frames(reader, visit, last != nullptr ? *last : unwanted);
+  if (end == LogEnd::other_release) return *end;
   return is_unreadable(end) || reader.has_failed() ? LogEnd::unreadable : end.value_or(LogEnd::damaged);
 }
 

@@ -82,7 +82,8 @@ enum class LogEnd : u8 {
   whole,
   torn,
   damaged,
-  unreadable,  // a read failed, so it is not known how the file ends
+  unreadable,     // a read failed, so it is not known how the file ends
+  other_release,  // a frame has a good checksum, and records that do not decode
 };
 
 struct GoodFrame {
@@ -92,8 +93,8 @@ struct GoodFrame {
 };
 
 // Hands `visit` each record of each good frame, those that follow a damaged or unreadable one too. It returns
-// false for a record that it cannot use, which counts as damage and ends the reading. `last`, if given,
-// receives the last good frame.
+// false for a record that does not decode, which ends the reading. `last`, if given, receives the last good
+// frame.
 LogEnd read_frames(File& file, const std::function<bool(ByteView record)>& visit, GoodFrame* last = nullptr);
 
 }  // namespace keelhold

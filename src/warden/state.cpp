@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "base/mirrored_file.hpp"
+#include "base/record.hpp"
 #include "warden/schedule.hpp"
 
 namespace keelhold {
@@ -26,6 +26,12 @@ Expected<> check_same_hosts(const std::vector<KnownHost>& known, const std::vect
       return failure("the configuration gives {} the key of {}: put it back", holder->name, was.name);
   }
   return {};
+}
+
+Expected<LoadedRecord<WardenState>> read_state(Files& files) {
+  auto file = load_record<WardenState>(files, file_name, max_file_bytes);
+  if (!file) return in_context("cannot read the warden's state", file.error());
+  return file;
 }
 
 }  // namespace
@@ -86,10 +92,11 @@ Expected<> save_state(const WardenState& state, Files& files) {
 }
 
 Expected<bool> repair_state(Files& files) {
-  const auto file = read_mirrored(files, file_name, max_file_bytes);
+  const auto file = read_state(files);
   KEELHOLD_TRY(file);
-  if (file->needs_repair) KEELHOLD_TRY(write_mirrored(files, file_name, file->contents));
-  return file->needs_repair;
+  if (!file->value) return failure("the warden's state is missing or damaged");
+  if (file->state == RecordState::needs_repair) KEELHOLD_TRY(save_state(*file->value, files));
+  return file->state == RecordState::needs_repair;
 }
 
 Expected<> check_belongs(const WardenState& state, const WardenSettings& settings) {
@@ -109,18 +116,16 @@ Expected<> check_belongs(const WardenState& state, const WardenSettings& setting
 }
 
 Expected<bool> has_state(Files& files) {
-  const auto file = read_mirrored(files, file_name, max_file_bytes);
-  if (is_unreadable(file)) return in_context("cannot read the warden's state", file.error());
-  return file.has_value();
+  return read_state(files).map([](const LoadedRecord<WardenState>& file) { return file.value.has_value(); });
 }
 
 Expected<WardenState> load_state(const WardenSettings& settings, Files& files) {
-  const auto file = read_mirrored(files, file_name, max_file_bytes);
-  if (is_unreadable(file)) return in_context("cannot read the warden's state", file.error());
-  auto stored = file.and_then([](const Mirrored& read) { return decode<WardenState>(read.contents); });
-  if (!stored) return in_context("the warden's state is damaged", stored.error());
-  KEELHOLD_TRY(check_belongs(*stored, settings));
-  return stored;
+  auto file = read_state(files);
+  KEELHOLD_TRY(file);
+  if (file->state == RecordState::missing) return failure("the warden has no state");
+  if (!file->value) return failure("the warden's state is damaged: neither copy matches its checksum");
+  KEELHOLD_TRY(check_belongs(*file->value, settings));
+  return std::move(*file->value);
 }
 
 }  // namespace keelhold

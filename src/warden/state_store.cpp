@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/record.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -97,7 +99,7 @@ bool StateStore::is_held_by_most(const WardenRecord& record) const {
 }
 
 bool StateStore::adopt(const WardenRecord& record) {
-  auto state = decode<WardenState>(record.contents);
+  auto state = decode_stored<WardenState>("it", record.contents);
   const Expected<> fits =
       state.and_then([&](const WardenState& one) { return check_belongs(one, settings_); });
   if (!fits) {
