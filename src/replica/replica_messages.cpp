@@ -11,10 +11,6 @@ constexpr std::size_t checkpoints_per_standing = 8;
 constexpr Duration longest_echo = 10s;
 // Under load a write first waits for the sync before it. The floors of the bounds have room for this much.
 constexpr Duration quick_sync = 3ms;
-constexpr Duration door_standing_lasts = 2ms;
-// Ten times the rate at which an honest warden probes.
-constexpr Duration signature_gap = 5ms;
-constexpr int signature_burst = 16;
 
 // Between a replica and a lane's writer, in either direction.
 bool concerns_a_writer(const PeerMessage& message) {
@@ -39,9 +35,9 @@ void Replica::on_peer_up(PeerId peer, const Lease& lease) {
   peers_.add(peer, lease);
   peers_.send(peer, standing());
   for (const Equivocation& proof : evidence_.all()) peers_.send(peer, proof);
-  if (!state_) return;
-  peers_.send(peer, attestations_.attestation(state_->height()));
-  if (memory_ == Memory::in_doubt) peers_.send(peer, RecallVote{});
+  if (!state()) return;
+  peers_.send(peer, attestations_.attestation(state()->height()));
+  if (joining_.is_in_doubt()) peers_.send(peer, RecallVote{});
 }
 
 void Replica::on_peer_down(PeerId peer) {
@@ -65,30 +61,27 @@ void Replica::on_peer_message(PeerId from, PeerMessage message) {
   if (concerns_a_writer(message)) return on_writer_message(from, peer->lease, std::move(message));
   const Seat seat = peer->lease.terms.seat;
   const auto account =
-      CheckBudget::account_for(message, state_ && seat == epochs_.current().views().leader());
+      CheckBudget::account_for(message, state() && seat == epochs().current().views().leader());
   if (!check_budget_.allows(seat, account, process_.now())) return;
   const u64 checks_before = verifier_.checks();
   const auto* new_view = new_view_in(message);
-  const bool was_started = new_view != nullptr && epochs_.has_started(*new_view);
+  const bool was_started = new_view != nullptr && epochs().has_started(*new_view);
   std::visit(Overloaded{
-                 [&](const Equivocation& proof) { on_equivocation(proof); },
+                 [&](const Equivocation& proof) { pipeline_.on_equivocation(proof); },
                  [](const HistoryMessage& /*taken above*/) {},
                  [](const DoorLinkMessage& /*taken above*/) {},
                  [&](const auto& family) { on_message(from, *peer, family); },
              },
              message);
   // Once a view, it is free. Faulty seats can fill it with old locks, which its sender must pass on.
-  if (new_view != nullptr && !was_started && epochs_.has_started(*new_view)) return;
+  if (new_view != nullptr && !was_started && epochs().has_started(*new_view)) return;
   check_budget_.charge(seat, account, verifier_.checks() - checks_before, process_.now());
 }
 
 // From a door, or from a replica, this one included. Nothing else that a door sends is looked at.
 void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage message) {
   const auto* ordering = std::get_if<OrderingMessage>(&message);
-  if (const auto* batch = std::get_if<SharedBatch>(ordering)) {
-    tracer_.on_arrival(writer, **batch, process_.now());
-    return epochs_.on_message(writer, *ordering);
-  }
+  if (std::get_if<SharedBatch>(ordering) != nullptr) return pipeline_.on_batch(writer, *ordering);
   if (const auto* query = std::get_if<LaneQuery>(ordering)) return on_lane_query(from, writer, *query);
   const auto* link = std::get_if<DoorLinkMessage>(&message);
   if (const auto* query = std::get_if<ForwardedQuery>(link)) {
@@ -98,7 +91,7 @@ void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage me
     if (seat != identity_.seat() && writer.terms.role != Role::door) return;
     queries_.on_query(from, seat != identity_.seat() ? std::optional(seat) : std::nullopt, *query, state());
   } else if (const auto* fetch = std::get_if<FetchRegistryPage>(link)) {
-    if (state_) door_feed_.on_fetch(from, *fetch, *state_);
+    if (state()) door_feed_.on_fetch(from, *fetch, *state());
   } else {
     ingress_.on_replica_message(from, std::move(message));
   }
@@ -106,8 +99,8 @@ void Replica::on_writer_message(PeerId from, const Lease& writer, PeerMessage me
 
 void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message) {
   if (const auto* fetch = std::get_if<FetchBatches>(&message)) return on_fetch_batches(from, peer, *fetch);
-  epochs_.on_message(peer.lease, message);
-  carry_out_effects();  // now, so that checking an accusation is charged to its sender
+  epochs().on_message(peer.lease, message);
+  pipeline_.carry_out_effects();  // now, so that checking an accusation is charged to its sender
 }
 
 void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message) {
@@ -116,21 +109,17 @@ void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message
                  [&](const Standing& standing) { on_standing(from, peer, standing); },
                  [&](const Echo& echo) { on_echo(peer, echo); },
                  [&](const Blocks& reply) {
-                   if (!state_ || reply.blocks.size() > CatchUp::blocks_per_reply) return;
+                   if (!state() || reply.blocks.size() > CatchUp::blocks_per_reply) return;
                    for (const Block& block : reply.blocks) catch_up_.on_claim(peer.lease, block);
-                   if (unrestored_) log_replay_.on_blocks(peer.lease.terms.seat, reply.blocks);
+                   joining_.on_blocks(peer.lease.terms.seat, reply.blocks);
                  },
                  [&](const Contents& contents) { catch_up_.on_contents(from, contents); },
-                 [&](const Manifest& manifest) {
-                   if (transfer_ && !installing_) transfer_->on_manifest(manifest);
-                 },
-                 [&](const Piece& piece) {
-                   if (transfer_ && !installing_) transfer_->on_piece(from, piece);
-                 },
+                 [&](const Manifest& manifest) { joining_.fetcher().on_manifest(manifest); },
+                 [&](const Piece& piece) { joining_.fetcher().on_piece(from, piece); },
                  [&](const RecallVote& /*recall*/) {
-                   peers_.send(from, RecalledVote{epochs_.newest_vote_of(peer.lease)});
+                   peers_.send(from, RecalledVote{epochs().newest_vote_of(peer.lease)});
                  },
-                 [&](const RecalledVote& recalled) { on_recalled_vote(peer, recalled); },
+                 [&](const RecalledVote& recalled) { joining_.on_recalled_vote(peer.lease, recalled); },
                  [&](const auto& fetch) { supplier_.on_fetch(from, peer.lease, fetch); },
              },
              message);
@@ -138,7 +127,7 @@ void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message
 
 void Replica::on_attestation(Peer& peer, const Attestation& attestation) {
   peer.executed = std::max(peer.executed.value_or(Height{}), attestation.header.height);
-  if (!state_) return;
+  if (!state()) return;
   attestations_.on_attestation(peer.lease, attestation);
   // The header of a checkpoint comes with an empty block, of height 0.
   catch_up_.on_claim(peer.lease, attestation.block);
@@ -158,20 +147,20 @@ void Replica::on_echo(const Peer& peer, const Echo& echo) {
   if (echo.sent > now || echo.sent < now - longest_echo || seat == identity_.seat()) return;
   // A successor that is busy catching up says nothing about how fast its seat votes. One that is ahead may
   // have been seated since.
-  if (state_ && !state_->chain().terms.has_member(peer.lease) && peer.executed <= state_->height()) return;
+  if (state() && !state()->chain().terms.has_member(peer.lease) && peer.executed <= state()->height()) return;
   const Duration sync = std::clamp<Duration>(echo.sync_time, 0s, longest_echo);
   gauge_.on_sample(seat, now - echo.sent + sync + std::max(sync - quick_sync, Duration{}));
 }
 
 void Replica::on_lane_query(PeerId from, const Lease& writer, const LaneQuery& query) {
-  Ordering* ordering = epochs_.find(query.epoch);
-  if (ordering == nullptr || !epochs_.is_voting()) return;
+  Ordering* ordering = epochs().find(query.epoch);
+  if (ordering == nullptr || !epochs().is_voting()) return;
   if (query.lane == LaneId{writer.terms.seat, writer.terms.slot})
     loopback_.send_to(from, ordering->lanes().on_query(query));
 }
 
 void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches& fetch) {
-  Ordering* ordering = epochs_.find(fetch.epoch);
+  Ordering* ordering = epochs().find(fetch.epoch);
   if (ordering == nullptr || !supplier_.may_serve(peer.lease)) return;
   std::size_t bytes = 0;
   for (const SharedBatch& found : ordering->lanes().on_fetch(fetch)) {
@@ -182,8 +171,7 @@ void Replica::on_fetch_batches(PeerId from, const Peer& peer, const FetchBatches
 }
 
 void Replica::on_caller_message(CallerId caller, ToDoor message) {
-  if (const auto* probe = std::get_if<Probe>(&message); probe != nullptr && ingress_.may_answer_probe(caller))
-    on_probe(caller, *probe);
+  if (const auto* probe = std::get_if<Probe>(&message)) probes_.on_probe(caller, *probe, follows_blocks_);
   if (auto* shown = std::get_if<ShowWardens>(&message)) warden_news_.on_shown(caller, shown->wardens);
   ingress_.on_caller_message(caller, std::move(message));
 }
@@ -191,36 +179,6 @@ void Replica::on_caller_message(CallerId caller, ToDoor message) {
 void Replica::on_caller_down(CallerId caller) {
   ingress_.on_caller_down(caller);
   warden_news_.on_caller_down(caller);
-}
-
-// Whether a reply to this caller's probe is worth a signature: it is a warden, and within its rate limit.
-bool Replica::may_sign_for(CallerId caller) {
-  const auto seat = ingress_.seat_of_warden(caller);
-  if (!seat) return false;
-  Allowance& quota = probe_signatures_.try_emplace(*seat, signature_burst * signature_gap).first->second;
-  if (!quota.allows(process_.now())) return false;
-  quota.spend(process_.now(), signature_gap);
-  return true;
-}
-
-void Replica::on_probe(CallerId caller, const Probe& probe) {
-  const Time now = process_.now();
-  if (!door_standing_ || door_standing_->first + door_standing_lasts <= now) {
-    DoorStanding standing{
-        .attested = follows_blocks_ ? attestations_.newest_attested() : std::nullopt,
-        .evidence = evidence_.all(),
-    };
-    for (const auto& [id, peer] : peers_.all()) standing.replicas.push_back(peer.lease);
-    door_standing_.emplace(now, std::move(standing));
-  }
-  DoorStanding reply = door_standing_->second;
-  reply.query = probe.query;
-  if (may_sign_for(caller))
-    reply.synced =
-        attestations_.newest_synced([this](LogMark mark) { return log_.is_synced(mark); }, probe.query);
-  reply.state = ingress_.state_for(caller);
-  reply.wait = ingress_.wait();
-  callers_.send(caller, std::move(reply));
 }
 
 }  // namespace keelhold

@@ -1,0 +1,58 @@
+#include "replica/checkpoint_fetcher.hpp"
+
+namespace keelhold {
+
+void CheckpointFetcher::on_manifest(const Manifest& manifest) {
+  if (is_fetching()) transfer_->on_manifest(manifest);
+}
+
+void CheckpointFetcher::on_piece(PeerId from, const Piece& piece) {
+  if (is_fetching()) transfer_->on_piece(from, piece);
+}
+
+Time CheckpointFetcher::poll(std::optional<Height> executed, bool needs_state) {
+  KEELHOLD_ASSERT(executed || needs_state);
+  if (installing_) return never;
+  if (transfer_ && executed && (!needs_state || transfer_->target().height <= *executed)) transfer_.reset();
+  if (needs_state && (!transfer_ || transfer_->is_stalled())) choose_checkpoint(executed);
+  if (!transfer_) return never;
+  if (!transfer_->is_complete()) return transfer_->poll();
+
+  installing_ = true;
+  checkpoints_.install(transfer_->target().height, transfer_->take_pages(), [this](StateMachine checkpoint) {
+    KEELHOLD_ASSERT(installing_ && transfer_);
+    installing_ = false;
+    transfer_.reset();
+    on_installed_(std::move(checkpoint));
+  });
+  return never;
+}
+
+// The newest that is ahead of the state. If that has proved to have no intact copy, the next older, in turn.
+void CheckpointFetcher::choose_checkpoint(std::optional<Height> executed) {
+  std::vector<CheckpointName> names =
+      peers_.checkpoints(process_.verifier, process_.now(), checkpoints_.names());
+  if (executed) std::erase_if(names, [&](const CheckpointName& name) { return name.height <= *executed; });
+  if (names.empty()) {
+    if (executed) transfer_.reset();
+    return;
+  }
+  std::size_t choice = 0;
+  if (transfer_ && transfer_->looks_hopeless()) {
+    const auto tried = std::ranges::find(names, transfer_->target());
+    if (tried != names.end()) choice = static_cast<std::size_t>(tried - names.begin() + 1) % names.size();
+  }
+  process_.runtime.info("fetches checkpoint {}", names[choice].height);
+  if (!transfer_) transfer_.emplace(process_, peers_);
+  transfer_->aim_at(names[choice]);
+  const auto own = checkpoints_.find(names[choice]);
+  if (!own || std::exchange(reading_own_pieces_, true)) return;
+  process_.runtime.run(
+      Queue::supply, [own] { return own->read_intact_pieces(); },
+      [this, own](std::vector<std::optional<Snapshot>> pieces) {
+        reading_own_pieces_ = false;
+        if (is_fetching()) transfer_->on_own_pieces(own->manifest(), std::move(pieces));
+      });
+}
+
+}  // namespace keelhold

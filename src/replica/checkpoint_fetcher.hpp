@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+
+#include "storage/checkpoints.hpp"
+#include "sync/state_transfer.hpp"
+
+namespace keelhold {
+
+// Chooses a checkpoint that peers offer, has it fetched, and installs it on the disk.
+class CheckpointFetcher {
+ public:
+  // The state may have passed the checkpoint meanwhile.
+  using OnInstalled = std::function<void(StateMachine)>;
+
+  CheckpointFetcher(const Process& process, const ReplicaPeers& peers, Checkpoints& checkpoints,
+                    OnInstalled on_installed)
+      : process_(process), peers_(peers), checkpoints_(checkpoints), on_installed_(std::move(on_installed)) {}
+  CheckpointFetcher(const CheckpointFetcher&) = delete;
+  CheckpointFetcher& operator=(const CheckpointFetcher&) = delete;
+
+  void on_manifest(const Manifest& manifest);
+  void on_piece(PeerId from, const Piece& piece);
+
+  // From choosing a checkpoint until it is installed or given up.
+  bool is_busy() const { return transfer_.has_value(); }
+  u32 pieces_fetched() const { return transfer_ ? transfer_->pieces_fetched() : 0; }
+  u32 pieces_total() const { return transfer_ ? transfer_->pieces_total() : 0; }
+
+  // `executed` is nothing for a replica without a state, which always needs one.
+  Time poll(std::optional<Height> executed, bool needs_state);
+
+ private:
+  bool is_fetching() const { return transfer_ && !installing_; }
+  void choose_checkpoint(std::optional<Height> executed);
+
+  const Process& process_;
+  const ReplicaPeers& peers_;
+  Checkpoints& checkpoints_;
+  OnInstalled on_installed_;
+  std::optional<StateTransfer> transfer_;
+  bool reading_own_pieces_ = false;
+  bool installing_ = false;  // the transfer's pages are being written
+};
+
+}  // namespace keelhold

@@ -1,0 +1,226 @@
+#include "replica/commit_pipeline.hpp"
+
+#include "consensus/checks.hpp"
+#include "consensus/cut.hpp"
+
+namespace keelhold {
+namespace {
+
+// A replica that is catching up takes a breath this often, to hear its peers and answer them.
+constexpr u64 blocks_per_poll = 16;
+
+}  // namespace
+
+CommitPipeline::CommitPipeline(const Parts& parts)
+    : owner_(parts.owner),
+      process_(parts.process),
+      peers_(parts.peers),
+      log_(parts.log),
+      checkpoints_(parts.checkpoints),
+      archive_(parts.archive),
+      catch_up_(parts.catch_up),
+      log_replay_(parts.log_replay),
+      attestations_(parts.attestations),
+      door_feed_(parts.door_feed),
+      ingress_(parts.ingress),
+      evidence_(parts.evidence) {}
+
+void CommitPipeline::resume_from(StateMachine checkpoint) {
+  KEELHOLD_ASSERT(!state_);
+  set_state(std::move(checkpoint));
+  replay_log();
+  announce_state();
+}
+
+void CommitPipeline::jump_to(StateMachine checkpoint) {
+  KEELHOLD_ASSERT(!state_ || checkpoint.height() > state_->height());
+  set_state(std::move(checkpoint));
+  announce_state();
+}
+
+void CommitPipeline::set_state(StateMachine checkpoint) {
+  state_.emplace(process_.runtime, std::move(checkpoint));
+  archive_.on_state(state_->machine().ledger());
+  attestations_.restart_at(state_->chain().header);
+}
+
+void CommitPipeline::replay_log() {
+  while (const Log::StoredBlock* stored = log_.find(state_->height() + 1)) {
+    const auto executed = stored->read();
+    if (!executed) return log_.on_read_failed(*stored, executed.error());
+    std::map<Digest, SharedBatch> logged;
+    for (const SharedBatch& batch : executed->batches) logged.try_emplace(batch->digest(), batch);
+    const auto batches = state_->machine().gather(executed->block, [&](const Tip& tip) {
+      const auto found = logged.find(tip.digest);
+      return found != logged.end() ? found->second : nullptr;
+    });
+    if (!batches) return;
+    Executor::Finished finished = state_->execute_here(executed->block, *batches);
+    apply(finished, 0);
+  }
+}
+
+void CommitPipeline::announce_state() {
+  const Chain& chain = state_->chain();
+  advanced_at_ = process_.now();
+  door_feed_.on_state();
+  follow_own_lane(chain.terms.epoch, chain.tips);
+  epochs_.follow(chain, chain.tips);
+  catch_up_.on_executed(state_->height(), chain.terms.epoch);
+}
+
+void CommitPipeline::on_batch(const Lease& writer, const OrderingMessage& batch) {
+  tracer_.on_arrival(writer, *std::get<SharedBatch>(batch), process_.now());
+  epochs_.on_message(writer, batch);
+}
+
+void CommitPipeline::on_equivocation(const Equivocation& proof) {
+  if (!evidence_.add(process_.verifier, proof, process_.now())) return;
+  process_.runtime.warn("seat {} prepared two blocks for height {}", proof.first.endorsement.seat(),
+                        proof.first.ballot.height);
+  peers_.send_to_all(proof);
+}
+
+void CommitPipeline::notice_syncs() {
+  for (; !unsynced_.empty() && log_.is_synced(unsynced_.front().second); unsynced_.pop_front()) {
+    effects_.on_synced(unsynced_.front().first);
+    tracer_.on_synced(unsynced_.front().first, process_.now());
+  }
+}
+
+void CommitPipeline::carry_out_effects() {
+  Effects effects = effects_.take();
+  tracer_.on_effects(effects, effects_.last_mark(), process_.now());
+  for (Effects::Message& outgoing : effects.send) send(std::move(outgoing));
+  for (const OrderingRecord& record : effects.persist) log_.append(record);
+  if (!effects.persist.empty()) unsynced_.emplace_back(effects_.last_mark(), log_.last_mark());
+  for (const Block& block : effects.decided) catch_up_.on_decided(block);
+  for (const Equivocation& proof : effects.equivocations) on_equivocation(proof);
+  start_checks(process_, effects, effects_, [this](Epoch epoch, CheckId id, std::optional<u32> forged) {
+    if (Ordering* ordering = epochs_.find(epoch)) ordering->lanes().on_checked(id, forged);
+  });
+}
+
+void CommitPipeline::send(Effects::Message outgoing) {
+  auto& [to, seat, message] = outgoing;
+  const Ordering* ordering = epochs_.find(epoch_of(message));
+  if (ordering == nullptr) return;
+  KEELHOLD_ASSERT(state_.has_value());
+  if (to == Effects::To::writers)
+    return door_feed_.send_to_writers(seat, state_->chain().terms, std::move(message));
+  const auto is_addressed = [&](const Lease& lease) {
+    return ordering->terms().has_member(lease) &&
+           (to == Effects::To::all_members || lease.terms.seat == seat);
+  };
+  peers_.send_where(is_addressed, std::move(message));
+}
+
+Time CommitPipeline::order_and_execute() {
+  KEELHOLD_ASSERT(state_.has_value());
+  const Height first = state_->height();
+  if (finish_block()) owner_.answer_queries();
+  while (true) {
+    Time wake = epochs_.is_voting() ? write_own_lane() : never;
+    wake = std::min(wake, epochs_.poll(peers_.executed()));
+    carry_out_effects();
+    if (state_->height() >= first + blocks_per_poll) return process_.now();
+    // A small block is finished at once. That may allow another vote, or another batch.
+    if (!start_next_block() || !finish_block()) return wake;
+  }
+}
+
+Time CommitPipeline::write_own_lane() {
+  owner_.deliver_own_messages();
+  const Time wake = ingress_.write_lane();
+  owner_.deliver_own_messages();
+  return wake;
+}
+
+// `tips` are those that the state has reached in `epoch`, which may have ended since.
+void CommitPipeline::follow_own_lane(Epoch epoch, const Tips& tips) {
+  const LaneWriter::Place executed{epoch, tip_in(tips, {process_.seat()}).id()};
+  ingress_.on_executed(executed);
+  ingress_.follow(state_->chain().header);
+}
+
+bool CommitPipeline::start_next_block() {
+  const Block* decided = catch_up_.decided(state_->height() + 1);
+  if (decided == nullptr || state_->is_busy() || log_.is_congested() || checkpoints_.is_congested())
+    return false;
+  KEELHOLD_ASSERT(decided->height == state_->height() + 1);
+  auto batches = gather(*decided);
+  if (!batches) return false;
+  tracer_.on_executing(process_.now());
+  state_->start(*decided, std::move(*batches));
+  return true;
+}
+
+std::optional<std::vector<SharedBatch>> CommitPipeline::gather(const Block& block) {
+  Lanes& lanes = epochs_.current().lanes();
+  std::vector<SharedBatch> held;
+  auto batches = state_->machine().gather(block, [&](const Tip& tip) {
+    SharedBatch found = lanes.find(tip);
+    if (found == nullptr) found = log_replay_.find(tip);
+    if (found == nullptr) found = catch_up_.find(tip);
+    if (found != nullptr) held.push_back(found);
+    return found;
+  });
+  if (batches) {
+    catch_up_.on_batches_found(*batches);
+    return batches;
+  }
+
+  catch_up_.on_batches_missing(std::move(held));
+  if (peers_.executed() > block.height + attests_within_blocks) return std::nullopt;
+  // Asking for later blocks' batches too keeps a replica that some lane leaves out one round trip behind,
+  // rather than one for each block.
+  for (Height height = block.height; height < block.height + attests_within_blocks; ++height) {
+    const Block* later = catch_up_.decided(height);
+    if (later == nullptr || later->epoch != block.epoch) break;
+    lanes.on_decided(*later);
+  }
+  lanes.fill_gaps();
+  return std::nullopt;
+}
+
+bool CommitPipeline::finish_block() {
+  const Digest chain_before = state_->chain().blocks;
+  auto finished = state_->take_finished();
+  if (!finished) return false;
+  const Block& block = finished->block;
+  KEELHOLD_ASSERT(block.height == state_->height());
+  Execution& execution = finished->execution;
+  apply(*finished, log_.append(ExecutedBlock{block, finished->batches, chain_before}));
+  const Chain& chain = state_->chain();
+  const bool is_recent = execution.ends_epoch || peers_.executed() <= block.height + attests_within_blocks;
+  door_feed_.on_executed(execution, tracer_.on_executed(block, process_.now()), *state_, is_recent);
+  if (is_recent) peers_.send_to_all(attestations_.attestation(block.height));
+  advanced_at_ = executed_at_ = process_.now();
+
+  if (execution.ends_epoch) {
+    process_.runtime.info("epoch {} begins after block {}, led by seat {}", chain.terms.epoch, block.height,
+                          chain.terms.first_leader);
+  }
+  follow_own_lane(block.epoch, execution.tips);
+  epochs_.follow(chain, execution.tips);
+  catch_up_.on_executed(block.height, chain.terms.epoch);
+  owner_.on_executed(execution.is_checkpoint);
+  return true;
+}
+
+// What happens to a block alike when it is new and when it is replayed from the log, with a mark of 0.
+void CommitPipeline::apply(Executor::Finished& finished, LogMark logged) {
+  for (SealedSegment& segment : finished.sealed) archive_.on_sealed(std::move(segment));
+  if (finished.checkpoint) checkpoints_.save(finished.block.height, std::move(*finished.checkpoint), logged);
+  attestations_.on_executed(state_->chain().header, finished.block, logged);
+}
+
+// While nothing happens, the last header must stay attested under whatever leases are live.
+void CommitPipeline::on_beat() {
+  KEELHOLD_ASSERT(state_.has_value());
+  if (process_.now() < executed_at_ + 4 * beat) return;
+  executed_at_ = process_.now();
+  peers_.send_to_all(attestations_.attestation(state_->height()));
+}
+
+}  // namespace keelhold

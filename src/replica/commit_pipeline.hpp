@@ -1,0 +1,117 @@
+#pragma once
+
+#include <deque>
+
+#include "door/ingress.hpp"
+#include "history/archive.hpp"
+#include "protocol/evidence.hpp"
+#include "replica/batch_tracer.hpp"
+#include "replica/door_feed.hpp"
+#include "replica/epochs.hpp"
+#include "storage/checkpoints.hpp"
+#include "sync/catch_up.hpp"
+#include "sync/log_replay.hpp"
+
+namespace keelhold {
+
+// Takes a block from proposal to answer. It carries out what the consensus core asks for, gathers each
+// decided block's batches, executes and logs the block, and hands the results to the lanes' writers.
+//
+// It owns the state. Blocks are executed one at a time and in order, and the state never goes back.
+class CommitPipeline {
+ public:
+  // Further behind than this, a replica's attestations are of no use to anybody.
+  static constexpr u64 attests_within_blocks = 32;
+
+  // What the replica does between two steps of the pipeline.
+  class Owner {
+   public:
+    // Between its own ingress and itself.
+    virtual void deliver_own_messages() = 0;
+    // Called between two blocks, so that queries are answered however busy the executor is.
+    virtual Time answer_queries() = 0;
+    // The block is in the log, though not yet synced, and ordering has moved on from it.
+    virtual void on_executed(bool is_checkpoint) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  // All of these outlive the pipeline.
+  struct Parts {
+    Owner& owner;
+    const Process& process;
+    const ReplicaPeers& peers;
+    Log& log;
+    Checkpoints& checkpoints;
+    Archive& archive;
+    CatchUp& catch_up;
+    const LogReplay& log_replay;
+    Attestations& attestations;
+    DoorFeed& door_feed;
+    Ingress& ingress;
+    Evidence& evidence;
+  };
+
+  explicit CommitPipeline(const Parts& parts);
+  CommitPipeline(const CommitPipeline&) = delete;
+  CommitPipeline& operator=(const CommitPipeline&) = delete;
+
+  // Null until a checkpoint has been read or fetched.
+  const Executor* state() const { return state_ ? &*state_ : nullptr; }
+  Epochs& epochs() { return epochs_; }
+  const Epochs& epochs() const { return epochs_; }
+  // When the state last changed, or else when the process began.
+  Time advanced_at() const { return advanced_at_; }
+
+  // Goes on from a checkpoint on its own disk, and from the logged blocks that follow it without a gap.
+  void resume_from(StateMachine checkpoint);
+  // Goes on from a fetched checkpoint, which is ahead of the state.
+  void jump_to(StateMachine checkpoint);
+
+  void on_batch(const Lease& writer, const OrderingMessage& batch);
+  void on_equivocation(const Equivocation& proof);
+
+  // Tells the consensus core which of its records have reached the disk.
+  void notice_syncs();
+  void carry_out_effects();
+  // These two need a state.
+  Time order_and_execute();
+  void on_beat();
+
+ private:
+  void set_state(StateMachine checkpoint);
+  void replay_log();
+  void announce_state();
+
+  void send(Effects::Message outgoing);
+  Time write_own_lane();
+  void follow_own_lane(Epoch epoch, const Tips& tips);
+  bool start_next_block();
+  std::optional<std::vector<SharedBatch>> gather(const Block& block);
+  bool finish_block();
+  void apply(Executor::Finished& finished, LogMark logged);
+
+  Owner& owner_;
+  const Process& process_;
+  const ReplicaPeers& peers_;
+  Log& log_;
+  Checkpoints& checkpoints_;
+  Archive& archive_;
+  CatchUp& catch_up_;
+  const LogReplay& log_replay_;
+  Attestations& attestations_;
+  DoorFeed& door_feed_;
+  Ingress& ingress_;
+  Evidence& evidence_;
+
+  std::optional<Executor> state_;
+  EffectQueue effects_;
+  std::deque<std::pair<LogMark, LogMark>> unsynced_;  // the marks of one record: ordering's, and the log's
+  BatchTracer tracer_;
+  Epochs epochs_{process_, effects_};
+  Time executed_at_;
+  Time advanced_at_ = process_.now();
+};
+
+}  // namespace keelhold
