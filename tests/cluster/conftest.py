@@ -11,6 +11,7 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
 from harness.drive import Drive, own_mounts  # noqa: E402
+from harness.fixtures import Fixture  # noqa: E402
 from harness.gateway import HttpGateway  # noqa: E402
 from storm.network import own_network  # noqa: E402
 
@@ -79,6 +80,18 @@ def new_cluster(scratch, request):
 def cluster(new_cluster):
     """Four replicas on the default schedule."""
     return new_cluster()
+
+
+@pytest.fixture
+def old_cluster(scratch, request):
+    """old_cluster("stopped") unpacks what 607c68a6 stored. To start it, ask for `network` first."""
+
+    def unpack(name):
+        old = Fixture(name, Path(tempfile.mkdtemp(prefix="c", dir=scratch)))
+        request.addfinalizer(old.stop)
+        return old
+
+    return unpack
 
 
 @pytest.fixture
