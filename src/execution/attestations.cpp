@@ -34,7 +34,15 @@ void Attestations::check_divergence(Height height) {
   const auto differing = std::ranges::count_if(by_seat->second, [&](const auto& seen) {
     return seen && seen->digest != own->digest && now < seen->endorsement.lease.terms.expires;
   });
-  diverged_ = diverged_ || static_cast<std::size_t>(differing) >= process_.cluster.weak_quorum();
+  if (divergence_ || static_cast<std::size_t>(differing) < process_.cluster.weak_quorum()) return;
+  divergence_ = fmt::format("block {}\nseat {} (this disk): header {}, journal of {} entries with root {}\n",
+                            height, process_.seat(), to_hex(own->digest), own->header.journal_size,
+                            to_hex(own->header.journal_root));
+  for (const std::optional<Seen>& seen : by_seat->second) {
+    if (!seen) continue;
+    *divergence_ += fmt::format("seat {}: header {}, signed {}\n", seen->endorsement.seat(),
+                                to_hex(seen->digest), to_hex(encode(seen->endorsement)));
+  }
 }
 
 Attestations::Own* Attestations::find(Height height) {

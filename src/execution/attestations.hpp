@@ -33,8 +33,11 @@ class Attestations {
   std::optional<AttestedHeader> newest_attested();
   std::optional<SyncedHeader> newest_synced(const std::function<bool(LogMark)>& is_synced, u64 probe) const;
 
-  // f + 1 other seats agree on another header than this replica's: its state is wrong.
-  bool has_diverged() const { return diverged_; }
+  // f + 1 other seats attest another header than this replica's: its state is wrong, or the ledger has
+  // forked.
+  bool has_diverged() const { return divergence_.has_value(); }
+  // What each side has signed at the first height where that was seen, as text. Empty unless it has diverged.
+  std::string divergence() const { return divergence_.value_or(""); }
 
  private:
   struct Own {
@@ -58,7 +61,7 @@ class Attestations {
   const Process& process_;
   std::deque<Own> own_;                                      // consecutive heights
   std::map<Height, std::vector<std::optional<Seen>>> seen_;  // by seat
-  bool diverged_ = false;
+  std::optional<std::string> divergence_;
 };
 
 }  // namespace keelhold

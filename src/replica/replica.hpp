@@ -50,6 +50,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   Time answer_queries() override;
   void on_executed(bool is_checkpoint) override { joining_.on_executed(is_checkpoint); }
 
+  void stop_at_fork();
   void consider_deposing_leader();
   bool has_lost_leader(const Ordering& ordering) const;
   void consider_stopping();
@@ -80,6 +81,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   DelayGauge gauge_;
   TagKeys tag_keys_;
   Process process_;
+  Files& files_;
   ReplicaPeers peers_;
   Loopback loopback_;
   ForwardedQueries queries_;

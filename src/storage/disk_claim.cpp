@@ -6,7 +6,7 @@
 namespace keelhold {
 namespace {
 
-constexpr const char* file_name = "lease";
+constexpr const char* file_name = disk_claim_name;
 constexpr std::size_t file_bytes_max = 1 * mib;
 
 // What a replica signs, to say that a disk is its own. It is never sent to anybody.

@@ -10,6 +10,8 @@
 
 namespace keelhold {
 
+inline constexpr const char* disk_claim_name = "lease";
+
 // The incarnation of that seat whose lease is on the disk, if any is.
 Expected<std::optional<Incarnation>> claimant_of(Verifier& verifier, Seat seat, Files& files);
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/query_source.hpp"
+#include "storage/fork_notice.hpp"
 #include "unit/replica/lone_replica.hpp"
 
 namespace keelhold {
@@ -218,6 +219,20 @@ TEST_F(OneReplica, HaltsOnceFPlusOneSeatsAttestAnotherState) {
     deliver(member(seat), Attestation{other, {}, endorse(member(seat), other).signature});
   }
   EXPECT_TRUE(runtime->halted());
+}
+
+TEST_F(OneReplica, LeavesADurableForkNoticeWithWhatEachSideSigned) {
+  const BlockHeader other{.journal_size = 99};
+  for (const Seat seat : std::span(others).first(f + 1)) {
+    EXPECT_EQ(files.peek(fork_notice_name), nullptr);
+    deliver(member(seat), Attestation{other, {}, endorse(member(seat), other).signature});
+  }
+  files.cut_power();
+  const Bytes* notice = files.peek(fork_notice_name);
+  ASSERT_NE(notice, nullptr);
+  const std::string text(notice->begin(), notice->end());
+  EXPECT_TRUE(text.starts_with("block 0\nseat 1 (this disk): header ")) << text;
+  EXPECT_NE(text.find(to_hex(encode(endorse(member(others[0]), other)))), std::string::npos) << text;
 }
 
 TEST_F(OneReplica, VouchesForNoForgeryInItsOwnLaneAndGoesOnWithoutIt) {
