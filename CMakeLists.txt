@@ -11,6 +11,7 @@ enable_testing()
 include(cmake/Variants.cmake)
 include(cmake/Dependencies.cmake)
 include(cmake/Layer.cmake)
+include(cmake/Precompiled.cmake)
 
 # In order of dependence: a folder uses only those before it.
 set(folders

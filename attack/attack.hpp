@@ -1,6 +1,7 @@
 #pragma once
 
 #include "attack/foothold.hpp"
+#include "base/nested_variant.hpp"
 
 namespace keelhold::attack {
 
@@ -26,18 +27,6 @@ class Attack {
  protected:
   Foothold& foothold_;
 };
-
-// The T inside a message, however deeply its variants nest. Null if it holds something else.
-template <class T, class Message>
-const T* as(const Message& message) {
-  if constexpr (std::is_same_v<T, Message>) {
-    return &message;
-  } else if constexpr (codec::is_a<Message, std::variant>) {
-    return std::visit([](const auto& inner) { return as<T>(inner); }, message);
-  } else {
-    return nullptr;
-  }
-}
 
 // A door that has its gateways where it wants them never tells them to go.
 inline FromDoor always_open(FromDoor message) {

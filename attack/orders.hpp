@@ -3,6 +3,7 @@
 // Between `keelhold attack` and the back door of a drill image.
 
 #include "protocol/control_messages.hpp"
+#include "protocol/ordering_messages.hpp"
 #include "protocol/result.hpp"
 
 namespace keelhold::attack {

@@ -5,9 +5,7 @@
 namespace keelhold::attack {
 
 // As the mesh would send it.
-inline Bytes mesh_frame(const PeerMessage& message) {
-  return encode(std::variant<PeerMessage>(std::in_place_index<0>, message));
-}
+Bytes mesh_frame(const PeerMessage& message);
 
 // Connections of the attacker's own, for what the process's links would refuse to carry. Each sends what it
 // is given, ignores what comes back, and hangs up after `held`. False if too many are open.

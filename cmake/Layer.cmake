@@ -4,13 +4,16 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   add_compile_options(-Wno-maybe-uninitialized -Wno-array-bounds -Wno-stringop-overflow -Wno-restrict)
 endif()
 
-# keelhold_layer(name USES targets...): the library keelhold_<name>, made of this folder's sources except
-# main.cpp.
+# keelhold_layer(name [NO_PRECOMPILED] USES targets...): the library keelhold_<name>, made of this folder's
+# sources except main.cpp.
 function(keelhold_layer name)
-  cmake_parse_arguments(PARSE_ARGV 1 layer "" "" "USES")
+  cmake_parse_arguments(PARSE_ARGV 1 layer "NO_PRECOMPILED" "" "USES")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(keelhold_${name} STATIC ${sources})
   target_include_directories(keelhold_${name} PUBLIC $<BUILD_INTERFACE:${CMAKE_SOURCE_DIR}/src>)
   target_link_libraries(keelhold_${name} PUBLIC ${layer_USES})
+  if(NOT layer_NO_PRECOMPILED)
+    keelhold_use_precompiled(keelhold_${name} layers)
+  endif()
 endfunction()

@@ -16,6 +16,7 @@ foreach(folder ${folders})
   add_executable(unit_${layer} ${sources})
   target_include_directories(unit_${layer} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(unit_${layer} PRIVATE keelhold_${layer} keelhold_fakes GTest::gmock_main)
+  keelhold_use_precompiled(unit_${layer} units)
   add_test(NAME unit_${layer} COMMAND unit_${layer} ${without_soak})
 endforeach()
 

@@ -1,1 +1,1 @@
-keelhold_layer(base USES Boost::headers static_fmt OpenSSL::Crypto ${sodium_archive})
+keelhold_layer(base NO_PRECOMPILED USES Boost::headers static_fmt OpenSSL::Crypto ${sodium_archive})

@@ -5,5 +5,4 @@ target_link_libraries(keelhold PRIVATE
   nlohmann_json::nlohmann_json)
 target_include_directories(keelhold PRIVATE ${CMAKE_SOURCE_DIR})
 target_compile_definitions(keelhold PRIVATE KEELHOLD_VERSION="${PROJECT_VERSION}")
-# These two take longer to parse than any command does to compile.
-target_precompile_headers(keelhold PRIVATE <CLI/CLI.hpp> <nlohmann/json.hpp>)
+keelhold_use_precompiled(keelhold commands)

@@ -4,8 +4,8 @@
 // message is a u32 length and an encoding. The process exits when its input closes.
 
 #include "base/wait_histogram.hpp"
+#include "protocol/ballot.hpp"
 #include "protocol/history_messages.hpp"
-#include "protocol/ordering_messages.hpp"
 
 namespace keelhold {
 

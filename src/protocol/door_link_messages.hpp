@@ -4,6 +4,7 @@
 // believes what f + 1 seats say, and takes a single replica's word only where that replica is of its own
 // seat.
 
+#include "protocol/batch.hpp"
 #include "protocol/door_messages.hpp"
 
 namespace keelhold {

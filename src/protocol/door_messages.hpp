@@ -3,8 +3,8 @@
 // Between a door and its callers: gateways, wardens and operators' tools. A caller believes only what it can
 // verify. The rest is advice, which can cost a door its callers and nothing more.
 
+#include "protocol/ballot.hpp"
 #include "protocol/journal_entry.hpp"
-#include "protocol/ordering_messages.hpp"
 
 namespace keelhold {
 

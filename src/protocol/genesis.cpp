@@ -21,6 +21,9 @@ std::string to_string(const Address& address) {
   return fmt::format("{}:{}", ip_to_string(address.ip), address.port);
 }
 
+Cluster::Cluster(Genesis genesis)
+    : genesis_(std::move(genesis)), id_(digest_of(genesis_)), hosts_(genesis_.seats) {}
+
 Expected<Cluster> Cluster::from(Genesis genesis, SignedWardenList wardens) {
   const std::size_t seats = genesis.seats.size();
   if (seats < 4 || seats % 3 != 1 || seats > limits::seats) {

@@ -172,8 +172,7 @@ class Cluster {
   bool verify(const PublicKey& key, const Digest& subject, const Signature& signature) const;
 
  private:
-  explicit Cluster(Genesis genesis)
-      : genesis_(std::move(genesis)), id_(digest_of(genesis_)), hosts_(genesis_.seats) {}
+  explicit Cluster(Genesis genesis);
 
   std::array<u8, 64> signed_bytes(const Digest& subject) const;
 

@@ -3,8 +3,8 @@
 // Lanes and agreement. Links between replicas are authenticated, so only what may have to be shown to a
 // third replica is signed.
 
+#include "protocol/ballot.hpp"
 #include "protocol/batch.hpp"
-#include "protocol/lease.hpp"
 
 namespace keelhold {
 
@@ -55,18 +55,6 @@ struct Block {
   Tips tips;
 
   bool operator==(const Block&) const = default;
-};
-
-// What a prepare vote signs.
-struct Ballot {
-  static constexpr std::string_view domain = "keelhold/ballot";
-
-  Epoch epoch;
-  View view;
-  Height height;
-  Digest block{};
-
-  bool operator==(const Ballot&) const = default;
 };
 
 // PBFT's pre-prepare, and the leader's own prepare vote. The summaries certify the tips and fix the time.
@@ -165,21 +153,9 @@ struct CutNow {
   Epoch epoch;
 };
 
-// A prepare vote as a third party can check it.
-struct SignedBallot {
-  Ballot ballot;
-  Endorsement endorsement;
-};
-
 // A SignedBallot on its own shows a peer what the leader proposed here, when the peer prepared another block.
 using OrderingMessage =
     std::variant<SharedBatch, SharedSummary, Proposal, Prepare, Commit, SignedViewChange, NewView, Progress,
                  Reminder, FetchBatches, SignedBallot, LaneQuery, LaneReport, CutNow>;
-
-// Proof of misbehaviour: one incarnation prepared two blocks for one place in one view.
-struct Equivocation {
-  SignedBallot first;
-  SignedBallot second;
-};
 
 }  // namespace keelhold

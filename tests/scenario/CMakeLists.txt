@@ -1,6 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(scenarios ${sources})
 target_link_libraries(scenarios PRIVATE keelhold_sim GTest::gmock_main)
+keelhold_use_precompiled(scenarios simulator)
 foreach(shard RANGE 3)
   add_test(NAME scenarios-${shard} COMMAND scenarios ${without_soak})
   set_tests_properties(scenarios-${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")

@@ -10,6 +10,9 @@ constexpr Site outsider_site = 3 * first_outside_site;
 
 }  // namespace
 
+Scenario::Scenario() = default;
+Scenario::~Scenario() = default;
+
 void Scenario::begin(Seat seats, Duration period, GatewayId gateways) {
   const Opening opening{.accounts = 4, .gateways = gateways, .institutions = 2, .balance = 1000};
   begin(calm_plan({.seats = seats, .opening = opening}, period));

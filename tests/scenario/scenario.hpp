@@ -12,6 +12,10 @@ class Scenario : public testing::Test {
  protected:
   using Rule = std::function<bool(Seat from, Seat to, const PeerMessage&)>;
 
+  // Not inline, so that each file of scenarios need not compile them.
+  Scenario();
+  ~Scenario() override;
+
   // Returns once the cluster serves. With the default period, no seat's turn comes.
   void begin(Seat seats = 4, Duration period = 16min, GatewayId gateways = 2);
   void begin(const Plan& plan);

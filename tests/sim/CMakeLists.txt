@@ -4,11 +4,13 @@ add_library(keelhold_sim STATIC ${sources})
 target_link_libraries(keelhold_sim
   PUBLIC keelhold_fakes keelhold_replica keelhold_vault keelhold_warden keelhold_host keelhold_admin
          keelhold_disaster)
+keelhold_use_precompiled(keelhold_sim simulator)
 # Compiled into each program that links the simulator, where it wins over the library's real signatures.
 target_sources(keelhold_sim INTERFACE cheap_signature.cpp)
 
 add_executable(keelhold-sim main.cpp)
 target_link_libraries(keelhold-sim PRIVATE keelhold_sim)
+keelhold_use_precompiled(keelhold-sim simulator)
 if(NOT KEELHOLD_SANITIZER)
   # A seed spends a seventh of its time in glibc's allocator.
   find_library(quick_allocator libtcmalloc_minimal.a REQUIRED)
@@ -21,4 +23,5 @@ add_test(NAME simulator COMMAND keelhold-sim --seeds 1..300 --jobs 3)
 
 add_executable(simulator_test simulator_test.cpp)
 target_link_libraries(simulator_test PRIVATE keelhold_sim GTest::gmock_main)
+keelhold_use_precompiled(simulator_test simulator)
 add_test(NAME simulator_test COMMAND simulator_test)

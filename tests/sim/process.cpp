@@ -33,6 +33,10 @@ Process::Process(Stage& stage, const SigningKey& key, const Grant& grant, Memory
   runtime_.drive([this] { return poll(); });
 }
 
+Process::~Process() {
+  runtime_.stop();
+}
+
 void Process::send(std::span<const PeerId> peers, const PeerMessage& message) {
   if (hooks.send_to_peer) {
     stage_.watch.note_intercepted(lease(), message);

@@ -28,7 +28,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   };
 
   Process(Stage& stage, const SigningKey& key, const Grant& grant, MemoryFiles& disk, Setting setting);
-  ~Process() override { runtime_.stop(); }
+  ~Process() override;
 
   Hooks hooks;
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/nested_variant.hpp"
 #include "fakes/fake_network.hpp"
 #include "fakes/memory_files.hpp"
 #include "fakes/test_cluster.hpp"
@@ -26,25 +27,6 @@ constexpr Site warden_site(Seat seat) {
 }
 constexpr Seat seat_of(Site site) {
   return static_cast<Seat>(site / sites_per_seat);
-}
-
-// The message of this kind, if that is what `message` is.
-template <class Kind>
-const Kind* as(const PeerMessage& message) {
-  const Kind* found = nullptr;
-  const auto look = [&](const auto& inner) {
-    if constexpr (std::is_same_v<std::decay_t<decltype(inner)>, Kind>) found = &inner;
-  };
-  std::visit(
-      [&](const auto& family) {
-        if constexpr (codec::is_a<std::decay_t<decltype(family)>, std::variant>) {
-          std::visit(look, family);
-        } else {
-          look(family);
-        }
-      },
-      message);
-  return found;
 }
 
 template <class Kind>

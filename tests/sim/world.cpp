@@ -20,6 +20,8 @@ World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
   }
 }
 
+World::~World() = default;
+
 bool World::is_faulty(Seat seat) {
   if (!faulty_.contains(seat)) return false;
   if (is_harmed_since(seat, stage.now()) || !seats[seat]->is_voting()) return true;

@@ -10,6 +10,8 @@ namespace keelhold::sim {
 class World {
  public:
   World(u64 seed, const Plan& chosen, Verbosity verbosity);
+  // Not inline: it destroys every class of the product, which takes seconds to compile.
+  ~World();
 
   const Plan plan;
   Stage stage;
