@@ -10,5 +10,6 @@ find_package(OpenSSL 3 REQUIRED)
 find_library(sodium_archive libsodium.a REQUIRED)
 find_library(seccomp_archive libseccomp.a REQUIRED)
 find_library(sqlite_archive libsqlite3.a REQUIRED)
+find_library(zstd_archive libzstd.a REQUIRED)
 
 add_library(static_fmt STATIC cmake/static_fmt.cpp)

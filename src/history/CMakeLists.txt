@@ -1,1 +1,1 @@
-keelhold_layer(history USES keelhold_ledger)
+keelhold_layer(history USES keelhold_ledger ${zstd_archive})

@@ -3,6 +3,7 @@
 // Between replicas and vaults, and among vaults. All that a vault serves is checked against hashes.
 
 #include "protocol/journal_entry.hpp"
+#include "protocol/stream.hpp"
 
 namespace keelhold {
 
@@ -72,6 +73,19 @@ struct ChainFrom {
 struct VerdictOn {
   GatewayId gateway = 0;
   TransferId id = 0;
+};
+
+// The entry that decides an id of a book, or that has a number in a member's feed.
+struct NumberIn {
+  Stream stream;
+  u64 number = 0;
+};
+
+// The path ends at the root of the entry's segment, or of any page above it.
+struct FoundEntry {
+  Position position = 0;
+  Bytes entry;
+  MerklePath path;
 };
 
 using Sought = std::variant<ChainFrom, VerdictOn>;

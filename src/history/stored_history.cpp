@@ -1,0 +1,289 @@
+#include "history/stored_history.hpp"
+
+#include "history/entries.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// About 25 KB each.
+constexpr std::size_t max_cached_headers = 512;
+// A broken checker can add any number. The current copy is always among those tried.
+constexpr std::size_t max_copies_tried = 16;
+
+tl::unexpected<Flaw> flaw_from(const ObjectId& id, const Error& error) {
+  return tl::unexpected(Flaw{error.unreadable ? Flaw::Kind::unreadable : Flaw::Kind::damaged, id.node,
+                             fmt::format("{}: {}", key_prefix(id), error.message)});
+}
+
+tl::unexpected<Flaw> absent(const ObjectId& id) {
+  return tl::unexpected(Flaw{Flaw::Kind::absent, id.node, key_prefix(id) + " is not in the store"});
+}
+
+Expected<const MerkleTree*> tree_of(const ObjectReader& object) {
+  if (object.tree() == nullptr) return failure("its header is damaged");
+  return object.tree();
+}
+
+void prepend(MerklePath& path, const MerklePath& lower) {
+  path.insert(path.begin(), lower.begin(), lower.end());
+}
+
+}  // namespace
+
+ObjectId object_with_rows(const TreeNode& node) {
+  return {node.id.level == 0 ? ObjectKind::segment : ObjectKind::index, node.id, node.root};
+}
+
+const StoredCopy* current_copy(std::span<const StoredCopy> copies) {
+  const StoredCopy* last = nullptr;
+  for (const StoredCopy& copy : copies) {
+    if (copy.name.copy > (last != nullptr ? last->name.copy + 1 : 0)) break;
+    last = &copy;
+  }
+  return last;
+}
+
+Expected<StoredHistory::Reader> StoredHistory::open(const StoredCopy& copy) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (const auto known = headers_.find(copy); known != headers_.end()) return known->second;
+  }
+  auto opened = ObjectReader::open(store_, shape_, copy);
+  KEELHOLD_TRY(opened);
+  const auto reader = std::make_shared<const ObjectReader>(std::move(*opened));
+  const std::scoped_lock lock(mutex_);
+  // Segments sort before the pages above them, and old ones before new.
+  if (headers_.size() >= max_cached_headers) headers_.erase(headers_.begin());
+  return headers_[copy] = reader;
+}
+
+void StoredHistory::forget(const StoredCopy& copy) {
+  const std::scoped_lock lock(mutex_);
+  headers_.erase(copy);
+}
+
+Stored<> StoredHistory::try_copies(const ObjectId& id, Order order,
+                                   const std::function<Expected<>(const ObjectReader&)>& use) {
+  std::optional<Error> worst;
+  const auto works = [&](const StoredCopy& copy) {
+    const Expected<> used = open(copy).and_then([&](const Reader& reader) { return use(*reader); });
+    if (used) return true;
+    forget(copy);
+    if (!worst || used.error().unreadable) worst = used.error();
+    return false;
+  };
+  const StoredCopy first{{id}};
+  if (order == Order::first_copy_first && works(first)) return {};
+  auto copies = store_.copies(id);
+  if (!copies) return flaw_from(id, copies.error());
+  if (copies->empty()) return absent(id);
+  if (const StoredCopy* current = current_copy(*copies))
+    std::reverse(copies->begin(), copies->begin() + (current - copies->data()) + 1);
+  copies->resize(std::min(copies->size(), max_copies_tried));
+  if (order == Order::first_copy_first) std::erase(*copies, first);
+  if (std::ranges::any_of(*copies, works)) return {};
+  return flaw_from(id, *worst);
+}
+
+Stored<ObjectReader> StoredHistory::open_current(const ObjectId& id) {
+  const auto copies = store_.copies(id);
+  if (!copies) return flaw_from(id, copies.error());
+  const StoredCopy* current = current_copy(*copies);
+  if (current == nullptr) return absent(id);
+  auto object = ObjectReader::open(store_, shape_, *current);
+  if (!object) return flaw_from(id, object.error());
+  return std::move(*object);
+}
+
+Stored<RowSummary> StoredHistory::summary(const TreeNode& node) {
+  const ObjectId id = object_with_rows(node);
+  return open_current(id).and_then([&](const ObjectReader& object) -> Stored<RowSummary> {
+    auto found = object.summary();
+    if (!found) return flaw_from(id, found.error());
+    return std::move(*found);
+  });
+}
+
+Stored<std::vector<Digest>> StoredHistory::roots(const TreeNode& node) {
+  std::vector<Digest> found;
+  const auto take = [&](const ObjectReader& object) {
+    return tree_of(object).map([&](const MerkleTree* tree) { found = tree->level(0); });
+  };
+  const Stored<> read = try_copies(object_with_rows(node), Order::first_copy_first, take);
+  if (read) return found;
+  if (node.id.level > 0) {
+    const Stored<> page = try_copies({ObjectKind::page, node.id, node.root}, Order::first_copy_first, take);
+    if (page) return found;
+    return tl::unexpected(std::ranges::max({read.error(), page.error()}, {}, &Flaw::kind));
+  }
+  if (read.error().kind != Flaw::Kind::damaged) return tl::unexpected(read.error());
+  for (const Bytes& chunk : chunks(node, 0, shape_.chunks()).chunks)
+    found.push_back(root_of_chunk(shape_, chunk).value_or(Digest{}));
+  if (root_over(found) == node.root) return found;
+  return tl::unexpected(read.error());
+}
+
+StoredHistory::ChunkRun StoredHistory::chunks(const TreeNode& segment, u64 first, u64 count) {
+  ChunkRun run{std::vector<Bytes>(count)};
+  std::vector<bool> is_proved(count);
+  const auto take = [&](const ObjectReader& object) -> Expected<> {
+    Expected<> outcome = tree_of(object).map([](const MerkleTree* /*tree*/) {});
+    std::vector<Expected<Bytes>> read = object.chunks(first, count);
+    for (u64 index = 0; index < count; ++index) {
+      Expected<Bytes>& chunk = read[index];
+      if (is_proved[index]) continue;
+      if (chunk && object.tree() != nullptr) {
+        is_proved[index] = root_of_chunk(shape_, *chunk) == object.tree()->leaf(first + index);
+        if (!is_proved[index]) chunk = failure("a chunk does not have its root");
+      }
+      if (chunk) run.chunks[index] = std::move(*chunk);
+      if (!chunk && !is_unreadable(outcome)) outcome = tl::unexpected(chunk.error());
+    }
+    return outcome;
+  };
+  if (const Stored<> read = try_copies(object_with_rows(segment), Order::first_copy_first, take); !read)
+    run.flaw = read.error();
+  return run;
+}
+
+Stored<TreeNode> StoredHistory::descend(TreeNode top, NodeId wanted) {
+  KEELHOLD_ASSERT(shape_.contains(top.id, wanted));
+  while (top.id != wanted) {
+    const auto children = roots(top);
+    if (!children) return tl::unexpected(children.error());
+    const NodeId next = shape_.over(shape_.first_segment(wanted), top.id.level - 1U);
+    top = {next, (*children)[shape_.index_in_parent(next)]};
+  }
+  return top;
+}
+
+FoundEntry StoredHistory::OpenChunk::entry(u64 index) const {
+  FoundEntry found{first + index, {entries[index].begin(), entries[index].end()}, above};
+  prepend(found.path, tree.path(index));
+  return found;
+}
+
+Stored<StoredHistory::OpenChunk> StoredHistory::open_chunk(TreeNode top, Order order, const Choice& choose) {
+  OpenChunk chunk;
+  const auto read_chunk = [&](const ObjectReader& object, u64 index) -> Expected<> {
+    auto bytes = std::move(object.chunks(index, 1).front());
+    KEELHOLD_TRY(bytes);
+    chunk.bytes = std::move(*bytes);
+    chunk.entries = split_entries(chunk.bytes, shape_.fan_out()).value_or(std::vector<ByteView>());
+    chunk.tree = {};
+    for (const Digest& leaf : leaves_of(chunk.entries)) chunk.tree.append(leaf);
+    if (chunk.tree.root() != object.tree()->leaf(index)) return failure("a chunk does not have its root");
+    chunk.first = (top.id.number << shape_.segment_bits()) + index * shape_.fan_out();
+    return {};
+  };
+  const auto go_down = [&](const ObjectReader& object) -> Expected<> {
+    KEELHOLD_TRY(tree_of(object));
+    const auto index = choose(object);
+    KEELHOLD_TRY(index);
+    if (top.id.level == 0) KEELHOLD_TRY(read_chunk(object, *index));
+    if (top.id.level > 0) top = {shape_.child(top.id, *index), object.tree()->leaf(*index)};
+    prepend(chunk.above, object.tree()->path(*index));
+    return {};
+  };
+  while (chunk.first == no_position) {
+    if (const Stored<> step = try_copies(object_with_rows(top), order, go_down); !step)
+      return tl::unexpected(step.error());
+  }
+  return chunk;
+}
+
+StoredHistory::Findings StoredHistory::seek(const Cover& cover, const ChainFrom& chain) {
+  const std::size_t count = std::min<std::size_t>(chain.count, limits::entries_per_query);
+  Findings findings;
+  OpenChunk chunk;
+  for (Position next = chain.start; next != no_position && findings.entries.size() < count;) {
+    if (next - next % shape_.fan_out() != chunk.first) {
+      const SegmentNumber segment = next >> shape_.segment_bits();
+      const auto top = std::ranges::upper_bound(
+          cover, segment, {}, [&](const auto& one) { return shape_.end_segment(one->node.id); });
+      if (top == cover.end() || shape_.first_segment((*top)->node.id) > segment) break;
+      if (findings.effort++ == store_.chunks_per_look_up()) break;
+      auto opened = open_chunk((*top)->node, Order::first_copy_first, [&](const ObjectReader& object) {
+        const unsigned level = object.copy().name.id.node.level;
+        return level == 0 ? (next >> shape_.fan_bits()) % shape_.chunks()
+                          : shape_.index_in_parent(shape_.over(segment, level - 1));
+      });
+      if (!opened) {
+        findings.flaw = opened.error();
+        break;
+      }
+      chunk = std::move(*opened);
+    }
+    findings.entries.push_back(chunk.entry(next - chunk.first));
+    next = previous_of(findings.entries.back().entry, chain.account);
+  }
+  return findings;
+}
+
+StoredHistory::Findings StoredHistory::seek(const Cover& cover, const NumberIn& wanted) {
+  const auto choose = [&](const ObjectReader& object) {
+    return object.child_with(wanted.stream, wanted.number);
+  };
+  const auto is_it = [&](ByteView entry) { return takes_number(entry, wanted.stream, wanted.number); };
+  Findings findings;
+  for (const auto& top : cover) {
+    if (find_row(top->summary.rows, wanted.stream, wanted.number) == nullptr) continue;
+    // False rows show only further down, so the whole search is made again.
+    for (const Order order : {Order::first_copy_first, Order::current_copy_first}) {
+      if (findings.effort++ == store_.chunks_per_look_up()) return findings;
+      const auto chunk = open_chunk(top->node, order, choose);
+      if (!chunk) {
+        findings.flaw = chunk.error();
+        if (chunk.error().kind == Flaw::Kind::unreadable) return findings;
+      } else if (const auto found = std::ranges::find_if(chunk->entries, is_it);
+                 found != chunk->entries.end()) {
+        return {{chunk->entry(static_cast<u64>(found - chunk->entries.begin()))}, findings.effort};
+      } else {
+        findings.flaw = {
+            Flaw::Kind::damaged, {0, chunk->first >> shape_.segment_bits()}, "its rows are wrong"};
+      }
+    }
+  }
+  return findings;
+}
+
+Stored<ObjectContents> StoredHistory::index_contents(NodeId page, std::vector<Digest> children) {
+  std::vector<Stored<RowSummary>> read(children.size());
+  store_.overlap(read.size(), [&](std::size_t index) {
+    read[index] = summary({shape_.child(page, index), children[index]});
+  });
+  std::vector<RowSummary> summaries;
+  for (Stored<RowSummary>& one : read) {
+    if (!one) return tl::unexpected(one.error());
+    summaries.push_back(std::move(*one));
+  }
+  ObjectContents contents = page_contents(page, std::move(children));
+  derive_rows(contents, summaries);
+  return contents;
+}
+
+Stored<ObjectName> StoredHistory::check(const ObjectId& id) {
+  const auto object = open_current(id);
+  if (!object) return tl::unexpected(object.error());
+  if (object->tree() == nullptr) return flaw_from(id, {"its header is damaged"});
+  Bytes entries;
+  Stored<ObjectContents> expected;
+  if (id.kind == ObjectKind::index) expected = index_contents(id.node, object->tree()->level(0));
+  if (id.kind == ObjectKind::segment) {
+    for (const Expected<Bytes>& chunk : object->chunks(0, shape_.chunks())) {
+      if (!chunk) return flaw_from(id, chunk.error());
+      if (!split_entries(*chunk, shape_.fan_out()))
+        return flaw_from(id, {"a chunk is cut in the wrong place"});
+      entries.insert(entries.end(), chunk->begin(), chunk->end());
+    }
+    expected = segment_contents(shape_, id.node.number, entries).value();
+    if (expected->id != id) return flaw_from(id, {"its entries do not have its root"});
+    derive_rows(shape_, *expected);
+  }
+  if (!expected) return tl::unexpected(expected.error());
+  if (const Expected<> same = object->compare(*expected); !same) return flaw_from(id, same.error());
+  return object->copy().name;
+}
+
+}  // namespace keelhold

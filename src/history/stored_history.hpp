@@ -1,0 +1,109 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "history/object.hpp"
+#include "ledger/open_pages.hpp"
+#include "protocol/history_messages.hpp"
+
+namespace keelhold {
+
+// Why a store could not give something.
+struct Flaw {
+  enum class Kind : u8 { absent, damaged, unreadable };
+
+  Kind kind = Kind::absent;
+  NodeId node;
+  std::string cause;
+};
+
+template <class T = void>
+using Stored = tl::expected<T, Flaw>;
+
+// A node of which a store has all: a segment, or a page with its index.
+struct Subtree {
+  TreeNode node;
+  RowSummary summary;
+};
+
+// Subtrees that do not overlap, the oldest first.
+using Cover = std::vector<std::shared_ptr<const Subtree>>;
+
+// The segment, or the page's index.
+ObjectId object_with_rows(const TreeNode& node);
+
+// The copy that stands for an object, which is the last before a gap in their numbers. It is the one that is
+// scrubbed, and a repair takes the next number. So junk under any number is outdone by one repair.
+const StoredCopy* current_copy(std::span<const StoredCopy> copies);
+
+// Reads the journal out of a store, from whichever copies serve. Whatever it returns has been checked against
+// the root that it was given. Every call blocks, and any thread may make it.
+class StoredHistory {
+ public:
+  struct ChunkRun {
+    std::vector<Bytes> chunks;  // each is empty if no copy has it
+    std::optional<Flaw> flaw;   // of one of those
+  };
+
+  struct Findings {
+    std::vector<FoundEntry> entries;  // each path ends at the root of a subtree of the cover
+    u64 effort = 0;                   // chunks read
+    std::optional<Flaw> flaw;
+  };
+
+  StoredHistory(TreeShape shape, StoreReader& store) : shape_(shape), store_(store) {}
+
+  const TreeShape& shape() const { return shape_; }
+
+  // Of the current copy. Only check() can tell whether the rows are true.
+  Stored<RowSummary> summary(const TreeNode& node);
+  // Of its chunks, or its children.
+  Stored<std::vector<Digest>> roots(const TreeNode& node);
+  // The chunks must exist. Those of a copy whose header is damaged cannot be checked, and are still returned.
+  ChunkRun chunks(const TreeNode& segment, u64 first, u64 count);
+  // Goes down from `top` to a node below it.
+  Stored<TreeNode> descend(TreeNode top, NodeId wanted);
+
+  Findings seek(const Cover& cover, const ChainFrom& chain);
+  Findings seek(const Cover& cover, const NumberIn& wanted);
+
+  // Reads all of the current copy, and derives its rows again: a segment's from its entries, and an index's
+  // from its children's summaries. Returns the copy's name.
+  Stored<ObjectName> check(const ObjectId& id);
+  // What the index of this page must hold. Fails unless the store has every child.
+  Stored<ObjectContents> index_contents(NodeId page, std::vector<Digest> children);
+
+ private:
+  using Reader = std::shared_ptr<const ObjectReader>;
+
+  // A chunk that has its root, and the way from there to the top.
+  struct OpenChunk {
+    Position first = no_position;
+    Bytes bytes;
+    std::vector<ByteView> entries;
+    MerkleTree tree;
+    MerklePath above;
+
+    FoundEntry entry(u64 index) const;
+  };
+
+  // A repair leaves the first copy where it is. Trying that one first saves a listing.
+  enum class Order : u8 { first_copy_first, current_copy_first };
+  using Choice = std::function<Expected<u64>(const ObjectReader&)>;
+
+  Expected<Reader> open(const StoredCopy& copy);
+  void forget(const StoredCopy& copy);
+  // Until `use` succeeds.
+  Stored<> try_copies(const ObjectId& id, Order order,
+                      const std::function<Expected<>(const ObjectReader&)>& use);
+  Stored<ObjectReader> open_current(const ObjectId& id);
+  Stored<OpenChunk> open_chunk(TreeNode top, Order order, const Choice& choose);
+
+  TreeShape shape_;
+  StoreReader& store_;
+  std::mutex mutex_;
+  std::map<StoredCopy, Reader> headers_;  // a cache, which check() and summary() bypass
+};
+
+}  // namespace keelhold

@@ -1,0 +1,209 @@
+#include <gtest/gtest.h>
+
+#include "history/entries.hpp"
+#include "unit/history/mixed_journal.hpp"
+
+namespace keelhold::history_test {
+namespace {
+
+struct CountingStore final : FileStore {
+  using FileStore::FileStore;
+
+  Expected<Bytes> read(const StoredCopy& copy, u64 offset, std::size_t size) override {
+    ++calls;
+    return FileStore::read(copy, offset, size);
+  }
+  Expected<std::vector<StoredCopy>> copies(const ObjectId& id) override {
+    ++calls;
+    return FileStore::copies(id);
+  }
+
+  u64 calls = 0;
+};
+
+class Reading : public testing::Test, protected MixedJournal {
+ protected:
+  explicit Reading(u8 segment_bits = 4, SegmentNumber segments = 27) : MixedJournal(segment_bits) {
+    grow_to((segments << segment_bits) + 3);
+    fill(store);
+    for (const TreeNode& top : pages().nodes())
+      cover.push_back(std::make_shared<const Subtree>(Subtree{top, history.summary(top).value()}));
+  }
+
+  void expect_entry(const FoundEntry& found, Position position) const {
+    ASSERT_EQ(found.position, position);
+    EXPECT_EQ(found.entry, entries[position]);
+    MerklePath path = tree.path(position);
+    ASSERT_GE(found.path.size(), shape.segment_bits());
+    path.resize(found.path.size());
+    EXPECT_EQ(found.path, path);
+  }
+
+  void expect_every_number(u64 step = 1) {
+    for (const auto& [stream, positions] : takers) {
+      for (u64 number = 1; number <= positions.size(); number += step) {
+        const auto found = history.seek(cover, NumberIn{stream, number}).entries;
+        ASSERT_EQ(found.size(), positions[number - 1] >> shape.segment_bits() < sealed() ? 1U : 0U);
+        if (!found.empty()) expect_entry(found[0], positions[number - 1]);
+      }
+      EXPECT_TRUE(history.seek(cover, NumberIn{stream, 0}).entries.empty());
+    }
+  }
+
+  std::string file(const ObjectId& id, u32 copy = 0) const { return file_name_of({id, copy}); }
+
+  fakes::MemoryFiles files;
+  CountingStore store{files};
+  StoredHistory history{shape, store};
+  Cover cover;
+};
+
+TEST_F(Reading, FindsEveryIdAndFeedNumberInBothFormats) {
+  expect_every_number();
+}
+
+TEST_F(Reading, WalksAStatementAcrossFormats) {
+  for (auto [account, positions] : statements) {
+    std::erase_if(positions, [&](Position position) { return position >> shape.segment_bits() >= sealed(); });
+    while (!positions.empty()) {
+      const auto found = history.seek(cover, ChainFrom{account, positions.back(), 1000}).entries;
+      ASSERT_GE(found.size(), std::min(positions.size(), store.chunks_per_look_up()));
+      for (const FoundEntry& one : found) {
+        expect_entry(one, positions.back());
+        positions.pop_back();
+      }
+    }
+  }
+}
+
+TEST_F(Reading, NoFlippedBitGivesAWrongAnswerAndACheckMissesNoneThatMatters) {
+  const NodeId page{1, 1};
+  for (const ObjectId& id : {object_with_rows(node({0, 5})), object_with_rows(node(page))}) {
+    const Bytes whole = *files.peek(file(id));
+    u64 harmless = 0;
+    for (u64 at = 0; at < whole.size(); ++at) {
+      files.flip_bit(file(id), 8 * at + at % 8);
+      StoredHistory fresh(shape, store);
+      const bool passes = fresh.check(id).has_value();
+      harmless += passes ? 1 : 0;
+      for (const auto& [stream, positions] : takers) {
+        const auto first = std::ranges::lower_bound(positions, 5 << shape.segment_bits());
+        const auto found = fresh.seek(cover, NumberIn{stream, u64(first - positions.begin()) + 1}).entries;
+        if (!found.empty()) expect_entry(found[0], *first);
+        ASSERT_TRUE(!passes || !found.empty()) << "byte " << at;
+      }
+      files.put(file(id), whole);
+    }
+    // A frame of zstd has a few bits that mean nothing.
+    EXPECT_LT(harmless, whole.size() / 50);
+  }
+}
+
+TEST_F(Reading, TakesEachChunkFromACopyThatHasIt) {
+  const TreeNode segment = node({0, 2});
+  const ObjectId id = object_with_rows(segment);
+  const std::vector<Bytes> chunks = history.chunks(segment, 0, shape.chunks()).chunks;
+  const Bytes whole = *files.peek(file(id));
+  files.put(file(id, 1), whole);
+  files.flip_bit(file(id), 8 * 40);      // a root in the header
+  files.flip_bit(file(id, 1), 8 * 300);  // the first chunk
+  StoredHistory fresh(shape, store);
+  EXPECT_EQ(fresh.chunks(segment, 0, shape.chunks()).chunks, chunks);
+  ASSERT_TRUE(files.remove(file(id, 1)));
+  EXPECT_EQ(root_over(StoredHistory(shape, store).roots(segment).value()), segment.root);
+}
+
+TEST_F(Reading, TellsAbsenceDamageAndAFailedReadApart) {
+  const ObjectId id = object_with_rows(node({0, 2}));
+  files.fail_reads([](ByteView /*bytes*/) { return true; });
+  EXPECT_EQ(history.check(id).error().kind, Flaw::Kind::unreadable);
+  files.repair();
+  files.put(file(id), Bytes(10));
+  EXPECT_EQ(history.check(id).error().kind, Flaw::Kind::damaged);
+  ASSERT_TRUE(files.remove(file(id)));
+  EXPECT_EQ(history.check(id).error().kind, Flaw::Kind::absent);
+}
+
+TEST_F(Reading, FalseRowsFailTheCheckAndARepairOutdoesThem) {
+  const SealedSegment sealed_segment = segment(6);
+  ObjectContents forged = segment_contents(shape, 6, *sealed_segment.entries).value();
+  derive_rows(shape, forged);
+  for (IndexRow& row : forged.rows) row.child ^= 1;
+  files.put(file(forged.id), encode_object(shape, forged));
+  EXPECT_EQ(history.check(forged.id).error().kind, Flaw::Kind::damaged);
+  files.put(file(forged.id, 1), encode_segment(shape, sealed_segment).bytes);
+  EXPECT_EQ(history.check(forged.id).value().copy, 1U);
+  expect_every_number();
+}
+
+class ReadingFullSize : public Reading {
+ protected:
+  ReadingFullSize() : Reading(16, 1) {}
+};
+
+TEST_F(ReadingFullSize, FindsIdsAndFeedNumbers) {
+  expect_every_number(97);
+  EXPECT_TRUE(history.check(object_with_rows(node({0, 0}))));
+}
+
+// One real segment in a journal of over 3 x 10^12 entries. Every other subtree is a random root.
+TEST_F(ReadingFullSize, ASparseTreeOfTrillionsHasNoCeilingAndCostsFewReads) {
+  const SegmentNumber segments = 3'100'000'000'000 >> 16;
+  const SegmentNumber number = 23'456'789;
+  SealedSegment real = segment(0);
+  real.number = number;
+  Subtree top{{{0, number}, real.root}, encode_segment(shape, real).summary};
+  MerklePath path;
+  while (top.node.id.level < 3) {
+    std::vector<Digest> children(shape.fan_out());
+    std::ranges::generate(children, [&] { return random.bytes<32>(); });
+    const u64 index = shape.index_in_parent(top.node.id);
+    children[index] = top.node.root;
+    MerkleTree page;
+    for (const Digest& child : children) page.append(child);
+    std::ranges::copy(page.path(index), std::back_inserter(path));
+    std::vector<RowSummary> summaries(shape.fan_out());
+    summaries[index] = top.summary;
+    ObjectContents contents = page_contents(shape.parent(top.node.id), children);
+    derive_rows(contents, summaries);
+    ASSERT_TRUE(store.create({contents.id}, encode_object(shape, contents)).is_stored());
+    top.node = {contents.id.node, contents.id.root};
+  }
+  std::vector<Digest> open_roots(OpenPages::root_count(shape, segments));
+  std::ranges::generate(open_roots, [&] { return random.bytes<32>(); });
+  open_roots[top.node.id.number] = top.node.root;
+  const OpenPages open = OpenPages::restore(shape, segments, open_roots).value();
+  const MerklePath above = open.path(top.node.id, {});
+  path.insert(path.end(), above.begin(), above.end());
+  const BlockHeader header{.journal_size = segments << 16, .journal_root = open.root({})};
+  const Offer offered{ObjectKind::segment, {0, number}, *real.entries, {}, path, test.attest(header)};
+  ASSERT_EQ(Checker(test.cluster(), store, store).admit(offered, fakes::start_of_time).status,
+            OfferResult::Status::stored);
+
+  const Cover sparse{std::make_shared<const Subtree>(top)};
+  const auto reads_to_prove = [&](const auto& sought, Position offset) {
+    store.calls = 0;
+    FoundEntry found = StoredHistory(shape, store).seek(sparse, sought).entries.at(0);
+    found.path.insert(found.path.end(), above.begin(), above.end());
+    EXPECT_EQ(merkle_root_from(entry_leaf(entries[offset]), (number << 16) + offset, header.journal_size,
+                               found.path),
+              header.journal_root);
+    return store.calls;
+  };
+  EXPECT_EQ(reads_to_prove(ChainFrom{0, (number << 16) + 40'000, 1}, 40'000), 5U);
+  const Stream book{Stream::Kind::book, 3};
+  EXPECT_EQ(reads_to_prove(NumberIn{book, 9000}, takers[book][8999]), 9U);
+}
+
+TEST(Keys, NameOneObjectEach) {
+  const ObjectName name{{ObjectKind::index, {2, 69'888}, Digest{1}}, 3};
+  EXPECT_TRUE(key_of(name).starts_with("index/2/1/17/69888-0100"));
+  EXPECT_EQ(name_with_key(key_of(name)), name);
+  EXPECT_EQ(object_in_file(file_name_of(name)), name);
+  for (const std::string& other :
+       {key_of(name) + "x", "/" + key_of(name), key_prefix(name.id) + "03", std::string()})
+    EXPECT_EQ(name_with_key(other), std::nullopt) << other;
+}
+
+}  // namespace
+}  // namespace keelhold::history_test
