@@ -30,8 +30,8 @@ void Door::on_peer_down(PeerId peer) {
 }
 
 void Door::on_peer_message(PeerId peer, PeerMessage message) {
-  const auto found = ingress_.replicas().find(peer);
-  if (found == ingress_.replicas().end()) return;
+  const auto found = ingress_.replicas().all().find(peer);
+  if (found == ingress_.replicas().all().end()) return;
   const Lease& lease = found->second;
   if (verifier_.has_ended(lease, runtime_.now())) return on_peer_down(peer);
   auto* own_family = std::get_if<DoorLinkMessage>(&message);
@@ -48,7 +48,7 @@ void Door::on_news(PeerId from, ClusterNews news) {
   // A false list costs signature checks, so a link gets one try.
   if (!verifier_.learn(news.wardens)) return on_peer_down(from);
   note_fullness(from, news.is_full);
-  if (from != ingress_.own_replica()) return;
+  if (from != ingress_.replicas().own_replica()) return;
   ingress_.set_quorum_delay(std::clamp<Duration>(news.quorum_delay, 0s, 1s));
   doors_ = std::move(news.doors);
 }
@@ -58,22 +58,24 @@ void Door::note_fullness(PeerId replica, bool is_full) {
   full_replicas_.erase(replica);
   if (is_full) full_replicas_.insert(replica);
   std::bitset<limits::seats> seats;
-  for (const auto& [peer, lease] : ingress_.replicas()) {
+  for (const auto& [peer, lease] : ingress_.replicas().all()) {
     if (full_replicas_.contains(peer)) seats.set(lease.terms.seat);
   }
   ingress_.set_full(seats.count() >= verifier_.cluster().weak_quorum());
 }
 
 void Door::on_caller_message(CallerId caller, ToDoor message) {
-  if (const auto* probe = std::get_if<Probe>(&message); probe != nullptr && ingress_.may_answer_probe(caller))
+  if (const auto* probe = std::get_if<Probe>(&message);
+      probe != nullptr && ingress_.clients().may_answer_probe(caller))
     on_probe(caller, *probe);
   ingress_.on_caller_message(caller, std::move(message));
 }
 
 void Door::on_probe(CallerId caller, const Probe& probe) {
-  DoorStanding reply{.query = probe.query, .state = ingress_.state_for(caller), .wait = ingress_.wait()};
+  DoorStanding reply{
+      .query = probe.query, .state = ingress_.clients().state_for(caller), .wait = ingress_.wait()};
   if (const auto& newest = ingress_.newest_attested()) reply.attested = *newest;
-  for (const auto& [peer, lease] : ingress_.replicas()) reply.replicas.push_back(lease);
+  for (const auto& [peer, lease] : ingress_.replicas().all()) reply.replicas.push_back(lease);
   // A few at a time, so that a probe stays cheap however many doors there are.
   const std::size_t shown = std::min<std::size_t>(doors_.size(), 2 * verifier_.cluster().seats());
   while (reply.doors.size() < shown) reply.doors.push_back(doors_[next_door_++ % doors_.size()]);
@@ -86,7 +88,7 @@ void Door::on_probe(CallerId caller, const Probe& probe) {
 DoorState Door::state() const {
   const Cluster& cluster = verifier_.cluster();
   std::bitset<limits::seats> linked;
-  for (const auto& [peer, lease] : ingress_.replicas()) linked.set(lease.terms.seat);
+  for (const auto& [peer, lease] : ingress_.replicas().all()) linked.set(lease.terms.seat);
   const std::size_t needed = ingress_.is_open() ? cluster.weak_quorum() : cluster.quorum();
   const bool can_serve = linked.count() >= needed && registry_.is_loaded() && ingress_.newest_attested();
   return can_serve ? DoorState::open : DoorState::joining;

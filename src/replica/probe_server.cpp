@@ -20,7 +20,7 @@ ProbeServer::ProbeServer(const Parts& parts)
       callers_(parts.callers) {}
 
 void ProbeServer::on_probe(CallerId caller, const Probe& probe, bool follows_blocks) {
-  if (!ingress_.may_answer_probe(caller)) return;
+  if (!ingress_.clients().may_answer_probe(caller)) return;
   const Time now = process_.now();
   if (!door_standing_ || door_standing_->first + door_standing_lasts <= now) {
     DoorStanding standing{
@@ -35,14 +35,14 @@ void ProbeServer::on_probe(CallerId caller, const Probe& probe, bool follows_blo
   if (may_sign_for(caller))
     reply.synced =
         attestations_.newest_synced([this](LogMark mark) { return log_.is_synced(mark); }, probe.query);
-  reply.state = ingress_.state_for(caller);
+  reply.state = ingress_.clients().state_for(caller);
   reply.wait = ingress_.wait();
   callers_.send(caller, std::move(reply));
 }
 
 // Whether a reply to this caller's probe is worth a signature: it is a warden, and within its rate limit.
 bool ProbeServer::may_sign_for(CallerId caller) {
-  const auto seat = ingress_.seat_of_warden(caller);
+  const auto seat = ingress_.clients().seat_of_warden(caller);
   if (!seat) return false;
   Allowance& quota = probe_signatures_.try_emplace(*seat, signature_burst * signature_gap).first->second;
   if (!quota.allows(process_.now())) return false;
