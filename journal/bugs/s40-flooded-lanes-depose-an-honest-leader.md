@@ -5,10 +5,24 @@ The simulator stops there, so what followed was not seen. It breaks [the promise
 
 **Found by** the simulator, with seeds 20389 and 21706. Seed 26578 shows the same with seven seats. That is three of the last 12,000 seeds.
 
-**Cause.** Not established. Both runs have the same tactics, so it may be that the starved leader cannot order in time what the others have certified.
+**Cause.** The leader may wait longer for a faulty seat than its followers wait for the leader. Prints in `LeaderMonitor` and `BatchFetcher` showed the same steps in all three seeds, at 607c68a6. The times are seed 21706's.
 
-**Open.** No fix was tried. `make soak` fails on those seeds.
+| ms | What happens |
+|---|---|
+| 0 | The attacker has kept its summaries back, so one block orders more than `limits::seat_bytes` of its batches. The leader proposes it on the others' summaries, and was sent none of the batches |
+| 1 | The followers execute it. `RecentBatches` keeps only `seat_bytes` for each seat, so they forget the oldest batch. The leader's `FetchBatches` gets the newest megabyte of each lane, and nobody can answer its next request |
+| 9 | More batches have made seven more blocks. The leader has executed none, so its pipeline is full, and it stops proposing. The followers have executed all eight, so `LeaderMonitor::is_pipeline_full` is false for them, and their clocks run |
+| 12 | The leader asks one seat for the block from its log (`FetchContents`). It has no experience of any source, so the lowest seat wins the tie. That is the attacker's, which does not answer. It has `limits::least_reply_time`, 100 ms |
+| 84 | The followers' turnaround rule runs out: `bound()`, 5 ms, and the grace of 70 ms. They ask for a view change |
 
-**Tests.** `known_bug_S40`, in `tests/sim/CMakeLists.txt`, replays the second seed, and passes only if it fails in this way.
+The backstop plays no part. The flood's volume does not matter either: ten full batches and a few small ones are enough. The first guess, that the leader could not keep up with the flood, was wrong, and so was a second, that
+the repeated replies to its overlapping `FetchBatches` used up its links' pace. It is rare in the simulator because the attacker must starve the leader, gather one block, refuse fetches and win the tie, all in one draw. An attacker who means to can do it at will, if the leader asks it first.
+
+**Open.** No fix was tried. `make soak` can fail on such a seed. Each of these would break the chain, and each changes ordering or catching up, so it needs the model and the sieges:
+- A leader whose pipeline is full asks f+1 seats at once for the block that it lacks. That costs f more copies of up to 2 MB, only then.
+- `FetchBatches` is answered from the log when memory no longer has the batch. It already tries each seat in turn, every 5 ms.
+- A leader proposes ahead of its execution. But `pipeline_depth` bounds what a view change carries, and is part of the format.
+
+**Tests.** `StarvedLeader.IsNotDeposedIfTheSeatThatItAsksIsSilent` scripts these steps, and is expected to fail. Its twin differs only in that the faulty seat answers, and keeps its leader. They replace a test that needed seed 21706 to fail, which any change of timing would have broken.
 
 **Cost.** None, since nothing was changed.

@@ -15,9 +15,6 @@ if(NOT KEELHOLD_SANITIZER)
   # A seed spends a seventh of its time in glibc's allocator.
   find_library(quick_allocator libtcmalloc_minimal.a REQUIRED)
   target_link_libraries(keelhold-sim PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${quick_allocator}>")
-  # Expected to fail: S40 in the README's known issues. A change to the simulator may need another seed.
-  add_test(NAME known_bug_S40 COMMAND keelhold-sim --seeds 21706..21706)
-  set_tests_properties(known_bug_S40 PROPERTIES PASS_REGULAR_EXPRESSION "was deposed on a sound network")
 endif()
 add_test(NAME simulator COMMAND keelhold-sim --seeds 1..300 --jobs 3)
 
