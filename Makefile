@@ -7,8 +7,8 @@
 # make drills  plays three failures at peak, with and without their defence, and plots them
 # make bench   measures every target, beside PostgreSQL and etcd; BENCH=--quick runs only the most telling cases
 # make package builds the Debian package, in build/
-# make lint    checks formatting and runs clang-tidy
-# make format  formats the sources
+# make lint    lints every source that scripts/old-files.txt does not list; FILES="PATH..." for some
+# make format  runs clang-format on the same
 
 CORES := $(shell nproc)
 # A compiler can take 1 GB.
@@ -20,9 +20,8 @@ FUZZ_SECONDS ?= 600
 
 COMPILATIONS := gcc clang-cfi gcc-zeroing
 SANITIZERS := address thread
-SOURCES = $(shell find src tests bench attack clients cmake -name '*.[ch]pp')
 
-.PHONY: all demo test soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools \
+.PHONY: all demo test soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools lint-tools \
   $(COMPILATIONS) $(SANITIZERS)
 
 # Each of these builds ends with one slow file, so a large machine runs the three at once.
@@ -83,12 +82,11 @@ bench: all test-programs
 	@scripts/install-packages $$(cat bench/packages.txt)
 	bench/measure.py $(BENCH)
 
-lint: configure
-	@scripts/install-packages clang-format-19 clang-tidy-19
-	@clang-format-19 --dry-run --Werror $(SOURCES)
-	cmake --build --preset default -j $(JOBS) --target keelhold
-	run-clang-tidy-19 -quiet -p build -j $(JOBS) '^$(CURDIR)/(src|bench|attack)/'
+lint-tools: packages
+	@scripts/install-packages $$(cat scripts/lint-packages.txt)
 
-format:
-	@scripts/install-packages clang-format-19
-	@clang-format-19 -i $(SOURCES)
+lint: lint-tools
+	@scripts/lint --jobs $(JOBS) $(FILES)
+
+format: lint-tools
+	@scripts/lint --format $(FILES)

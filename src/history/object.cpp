@@ -153,6 +153,7 @@ Expected<std::vector<Bytes>> ObjectReader::read_parts(u64 first, u64 count) cons
   const auto bytes = store_->read(copy_, ends.front(), ends.back() - ends.front());
   KEELHOLD_TRY(bytes);
   std::vector<Bytes> parts;
+  parts.reserve(count);
   for (u64 part = 0; part < count; ++part)
     parts.emplace_back(bytes->begin() + (ends[part] - ends.front()),
                        bytes->begin() + (ends[part + 1] - ends.front()));
