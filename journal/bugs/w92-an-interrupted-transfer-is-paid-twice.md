@@ -10,7 +10,7 @@
 
 A tester of that fix still paid twice in two ways. With `--json`, the outbox forgot the payment before anything was printed; it now closes last. And during an outage the repeat said "not sent, and never will be"; it now names the earlier payment.
 
-What is left: any other run of that gateway sends the waiting payment too, and the outbox then forgets it. That run prints the payment's accounts, amount and outcome, and the statement has it. A repeat after that is a new payment. Only an idempotency key, over HTTP, protects for longer.
+That left a gap, which [W131](w131-output-that-was-not-written.md) closed: any other run of that gateway sent the waiting payment too, and the outbox then forgot it.
 
 **Tests.** `test_transfer_does_not_repeat_what_a_killed_run_left_in_the_outbox`, which kills the command as it syncs the payment. Mutants `transfer-repeats-a-killed-run` and `transfer-forgets-before-it-prints`.
 

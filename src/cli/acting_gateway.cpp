@@ -16,6 +16,7 @@ Expected<std::unique_ptr<PayingGateway>> PayingGateway::open(const LocalGateways
   auto outbox = SqliteOutbox::open(client.loop(), local.outbox_file(id), local.cluster(), id, *least_id);
   KEELHOLD_TRY(outbox);
   made->outbox = std::move(*outbox);
+  KEELHOLD_TRY(made->outbox->keep_keyless_until_told());
   made->gateway.emplace(id, *key, client.trust(), client.loop(), client.links(), *made->outbox);
   return made;
 }

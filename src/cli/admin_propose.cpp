@@ -92,6 +92,9 @@ CLI::Option* add_hex_option(CLI::App& command, const std::string& name, std::arr
   const auto parse = [name, &bytes](const std::string& text) {
     if (!from_hex(text, bytes))
       throw CLI::ValidationError(name, fmt::format("needs {} hexadecimal digits", 2 * size));
+    // It would count as not given.
+    if (std::is_same_v<std::array<u8, size>, PublicKey> && bytes == std::array<u8, size>{})
+      throw CLI::ValidationError(name, "is all zeros, which is no key");
   };
   return command.add_option_function<std::string>(name, parse, description)->type_name("HEX");
 }
@@ -101,7 +104,8 @@ template <class Kind>
 Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
   auto serial = std::make_shared<u64>();
   add_number(command, "--serial", *serial,
-             "The order's number, if not the next: to ask again, or to propose several at once");
+             "The order's number, if not the next: to ask again, or to propose several at once")
+      ->check(CLI::Range(u64{1}, ~u64{0}).description(""));
   auto action = std::make_shared<Kind>();
   describe(command, *action);
   return motion_action(

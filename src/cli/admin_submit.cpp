@@ -101,6 +101,8 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
   output.json["serial"] = serial;
   // Said first, or an operator whose command was killed could only order the same thing a second time.
   output.say("Submitting order {}. If this is interrupted, ask again by {}.", serial, to_ask_again);
+  if (const auto written = Output::check_written(); !written)
+    return failure("the order was not sent this time: {}", written.error().message);
   SocketShell shell;
   OperatorDesk desk(cluster, shell, *key, std::chrono::seconds(options.timeout_s));
   return std::visit(

@@ -12,28 +12,10 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
-#include <nlohmann/json.hpp>
 
-#include "base/error.hpp"
+#include "cli/output.hpp"
 
 namespace keelhold::cli {
-
-// All that a command puts on standard output.
-struct Output {
-  bool as_json = false;
-  // With --json this is printed when the command ends, with "error" added if it failed.
-  nlohmann::ordered_json json = nlohmann::ordered_json::object();
-  // Lives until all is printed. An outbox forgets, as it closes, what it takes the caller to have heard.
-  std::shared_ptr<const void> closes_last;
-
-  // Prints a line for a person at once. With --json it prints nothing.
-  template <class... Args>
-  void say(fmt::format_string<Args...> format, Args&&... args) const {
-    if (!as_json) print_line(fmt::format(format, std::forward<Args>(args)...));
-  }
-
-  static void print_line(std::string_view line);
-};
 
 using Action = std::function<Expected<>(Output&)>;
 

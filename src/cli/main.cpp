@@ -1,21 +1,14 @@
-#include <csignal>
-#include <cstdio>
+#include <sys/stat.h>
 
+#include <csignal>
+#include <sstream>
+
+#include "cli/arguments.hpp"
 #include "cli/command.hpp"
 #include "os/descriptor.hpp"
 
 namespace keelhold::cli {
-
-void Output::print_line(std::string_view line) {
-  std::fwrite(line.data(), 1, line.size(), stdout);
-  std::fputc('\n', stdout);
-  std::fflush(stdout);
-}
-
 namespace {
-
-constexpr int exit_failed = 1;
-constexpr int exit_misused = 2;
 
 struct Command {
   CLI::App* options;
@@ -42,38 +35,28 @@ std::vector<Command> add_commands(CLI::App& app) {
   return commands;
 }
 
-int finish(const Output& output, int status) {
-  if (output.as_json) {
-    Output::print_line(output.json.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace));
-  }
-  return status;
-}
-
-int fail(Output& output, int status, std::string reason) {
-  std::ranges::replace(reason, '\n', ' ');
-  std::fputs(fmt::format("keelhold: {}\n", reason).c_str(), stderr);
-  output.json["error"] = reason;
-  return finish(output, status);
-}
-
 int run(int argc, char** argv, Output& output) {
   CLI::App app("A payment ledger that outlasts the loss of any replica to an attacker.", "keelhold");
   app.set_version_flag("--version", KEELHOLD_VERSION);
   app.require_subcommand(0, 1);
   const std::vector<Command> commands = add_commands(app);
   try {
-    app.parse(argc, argv);
+    parse_arguments(app, {argv + 1, argv + argc});
   } catch (const CLI::Success& request) {
-    return app.exit(request);
+    std::ostringstream text;
+    app.exit(request, text);
+    Output::print_line(text.view().substr(0, text.view().size() - 1));
+    output.as_json = false;
+    return output.finish(0);
   } catch (const CLI::ParseError& error) {
-    return fail(output, exit_misused, fmt::format("{} (see --help)", error.what()));
+    return output.finish(exit_misused, fmt::format("{} (see --help)", error.what()));
   }
   for (const auto& [options, action] : commands) {
     if (!options->parsed()) continue;
     const Expected<> done = action(output);
-    return done ? finish(output, 0) : fail(output, exit_failed, done.error().message);
+    return done ? output.finish(0) : output.finish(exit_failed, done.error().message);
   }
-  return fail(output, exit_misused, "name a command (see --help)");
+  return output.finish(exit_misused, "name a command (see --help)");
 }
 
 }  // namespace
@@ -81,6 +64,9 @@ int run(int argc, char** argv, Output& output) {
 
 int main(int argc, char** argv) {
   using namespace keelhold::cli;
+  Output::occupy_closed_descriptors();
+  // Whatever the caller's umask, the owner can use what a command makes, and nobody else can change it.
+  ::umask((::umask(0) | S_IWGRP | S_IWOTH) & ~S_IRWXU);
   std::signal(SIGPIPE, SIG_IGN);
   keelhold::raise_open_file_limit();
   // Read ahead of the parser, so that a command line that does not parse is reported as JSON too.
@@ -88,6 +74,6 @@ int main(int argc, char** argv) {
   try {
     return run(argc, argv, output);
   } catch (const std::exception& error) {
-    return fail(output, exit_failed, error.what());
+    return output.finish(exit_failed, error.what());
   }
 }

@@ -22,14 +22,19 @@ std::string describe(const Transfer& transfer) {
 // Until it is known of everything in the outbox whether it has executed.
 Expected<> start(PayingGateway& paying, Time deadline, Output& output) {
   Gateway& gateway = *paying.gateway;
-  const auto tell = [&output](const TransferReply& reply) {
+  const auto ended = std::make_shared<std::vector<Transfer>>();
+  const auto tell = [&output, ended](const TransferReply& reply) {
     if (reply.fate == Fate::held) return;
+    ended->push_back(reply.transfer);
     // Only a retry of its key shows whether `recover` had paid it under an earlier id.
     const std::string_view status = is_discard(reply) ? "decided" : status_of(reply);
     output.say("Id {} is {}: {}.", reply.transfer.id, status, describe(reply.transfer));
     output.json["ended"].push_back({{"id", reply.transfer.id}, {"status", status}});
   };
   gateway.start(never, [](const auto& /*header*/) {}, tell);
+  output.on_delivered = [&paying, ended] {
+    for (const Transfer& one : *ended) paying.outbox->note_told(one);
+  };
   const auto is_ready = [&] {
     return gateway.refusal() || (gateway.is_started() && gateway.unsettled() == 0);
   };

@@ -1,3 +1,4 @@
+#include "cli/arguments.hpp"
 #include "cli/gateway_options.hpp"
 #include "client/text_forms.hpp"
 #include "gateway/keyed_transfers.hpp"
@@ -13,22 +14,6 @@ struct TransferOptions : GatewayOptions {
 
 std::string_view outcome_of(const TransferReply& reply) {
   return reply.fate == Fate::decided ? to_string(reply.outcome) : to_string(reply.fate);
-}
-
-// A payment with an idempotency key is its own caller's, who can ask about it.
-Expected<> keep_those_without_keys(std::vector<Transfer>& transfers, PayingGateway& paying) {
-  if (transfers.empty()) return {};
-  std::set<TransferId> ids;
-  for (const Transfer& transfer : transfers) ids.insert(transfer.id);
-  std::optional<Expected<std::vector<std::vector<Transfer>>>> keys;
-  paying.outbox->find_with(ids, [&](auto found) { keys = std::move(found); });
-  paying.client.run_until(*paying.gateway, [&] { return keys.has_value(); });
-  if (!*keys) return failure("the transfer was not sent, and never will be: {}", keys->error().message);
-  for (const std::vector<Transfer>& batch : **keys) {
-    for (const Transfer& keyed : batch) ids.erase(keyed.id);
-  }
-  std::erase_if(transfers, [&](const Transfer& transfer) { return !ids.contains(transfer.id); });
-  return {};
 }
 
 Expected<TransferReply> refuse_to_repeat(const TransferReply& equal, GatewayId number, Output& output) {
@@ -48,21 +33,24 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
                              PayingGateway& paying, Output& output) {
   ClientLoop& client = paying.client;
   Gateway& gateway = *paying.gateway;
+  SqliteOutbox& outbox = *paying.outbox;
   const Time deadline = client.now() + options.timeout();
   gateway.start(
       never, [](const auto& /*header*/) {},
       [&](const TransferReply& late) {
         if (earlier && late.transfer.id == earlier->id) return;
         const Transfer& one = late.transfer;
-        fmt::print(stderr,
-                   "The earlier transfer with id {} ended as: {} ({} from account {} to account {}, "
-                   "reference \"{}\")\n",
-                   name_of(late), outcome_of(late), one.amount, one.debit, one.credit,
-                   format_reference(one.reference));
+        const std::string note = fmt::format(
+            "The earlier transfer with id {} ended as: {} ({} from account {} to account {}, "
+            "reference \"{}\")\n",
+            name_of(late), outcome_of(late), one.amount, one.debit, one.credit,
+            format_reference(one.reference));
+        std::fputs(note.c_str(), stderr);
       });
   // The run that took one of these in may have been killed before it told an id, and this may be its repeat.
   std::vector<Transfer> equal = earlier ? std::vector<Transfer>() : gateway.find_unsettled(payment);
-  KEELHOLD_TRY(keep_those_without_keys(equal, paying));
+  // A payment with an idempotency key is its own caller's, who can ask about it.
+  std::erase_if(equal, [&](const Transfer& one) { return !outbox.is_untold(one.id); });
   if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
     if (!equal.empty()) return refuse_to_repeat({equal.front()}, number, output);
     if (earlier)
@@ -71,16 +59,21 @@ Expected<TransferReply> send(const TransferOptions& options, const Payment& paym
     return failure("the transfer was not sent, and never will be: {}", gateway.trouble());
   }
   std::optional<TransferReply> reply;
-  KeyedTransfers keyed(gateway, *paying.outbox);
+  KeyedTransfers keyed(gateway, outbox);
   if (earlier) {
     keyed.ask_again(*earlier, payment, deadline, [&](const TransferReply& told) { reply = told; });
   } else if (!equal.empty()) {
     KEELHOLD_TRY(
         gateway.ask_again(equal.front(), deadline, [&](const TransferReply& told) { reply = told; }));
   } else {
-    KEELHOLD_TRY(gateway.transfer({&payment, 1}, deadline, [&](auto told) { reply = told.front(); }));
+    KEELHOLD_TRY(gateway.transfer({&payment, 1}, deadline, [&](auto told) {
+      reply = told.front();
+      outbox.keep_until_told(reply->transfer);
+    }));
   }
   client.run_until(gateway, [&] { return reply.has_value(); });
+  if (reply->fate == Fate::decided)
+    output.on_delivered = [&outbox, told = reply->transfer] { outbox.note_told(told); };
   if (!equal.empty()) return refuse_to_repeat(*reply, number, output);
   return *reply;
 }
@@ -155,8 +148,8 @@ Action transfer_command(CLI::App& command) {
   add_number(command, "from,--from,--debit", options->payment.debit, "The account to debit")->required();
   add_number(command, "to,--to,--credit", options->payment.credit, "The account to credit")->required();
   add_number(command, "amount,--amount", options->payment.amount, "In minor units")->required();
-  command.add_option("--reference", options->reference,
-                     "Up to 16 ASCII characters, or 32 hexadecimal digits");
+  allow_empty(command.add_option("--reference", options->reference,
+                                 "Up to 16 ASCII characters, or 32 hexadecimal digits"));
   command.add_option_function<std::string>(
       "--id", [options](const std::string& id) { options->id = id; },
       "Ask again about an earlier transfer, by its id as it was told and with the same contents; never pays "

@@ -409,6 +409,19 @@ Expected<std::vector<std::vector<Transfer>>> OutboxFile::find_with(const std::se
   return found;
 }
 
+Expected<> OutboxFile::remove_those_with_keys(std::set<TransferId>& ids) {
+  if (ids.empty()) return {};
+  const auto read = run("SELECT rowid, record FROM keys ORDER BY rowid DESC", 0, {},
+                        [&](sqlite3_stmt* statement) -> Expected<> {
+                          const auto row = unseal<Keyed>(statement);
+                          if (!row) return damaged("a row does not match its checksum");
+                          for (const Transfer& keyed : row->first.transfers) ids.erase(keyed.id);
+                          if (ids.empty()) return failure("there is no need to read on");
+                          return {};
+                        });
+  return ids.empty() ? Expected<>() : read;
+}
+
 Expected<> OutboxFile::execute(const char* sql) {
   if (handle_ == nullptr) return failure("outbox {} is closed", path_.string());
   errno = 0;

@@ -60,6 +60,8 @@ class OutboxFile {
   Expected<std::vector<Transfer>> find(std::string_view key);
   // The transfers of each key that has one of these ids. It reads every key.
   Expected<std::vector<std::vector<Transfer>>> find_with(const std::set<TransferId>& ids);
+  // Leaves the ids that no key stands for. It reads the newest keys first, and stops when no id is left.
+  Expected<> remove_those_with_keys(std::set<TransferId>& ids);
   // See Outbox::has_saved(). A row that is lost can only make it say no.
   Expected<bool> has_saved(TransferId id, Origin origin);
 

@@ -98,7 +98,27 @@ void SqliteOutbox::save_state(const OutboxState& state, std::function<void()> sa
   commit_if_due();
 }
 
+Expected<> SqliteOutbox::keep_keyless_until_told() {
+  std::set<TransferId> ids;
+  for (const Transfer& transfer : recovered_.transfers) ids.insert(transfer.id);
+  const std::scoped_lock lock(shared_->mutex);
+  const Expected<> searched = shared_->file.remove_those_with_keys(ids);
+  for (const Transfer& transfer : recovered_.transfers) {
+    if (ids.contains(transfer.id)) keep_until_told(transfer);
+  }
+  damage_ = shared_->file.damage();
+  return damage_ ? Expected<>() : searched;
+}
+
+void SqliteOutbox::note_told(const Transfer& decided) {
+  const auto kept = untold_.find(decided.id);
+  if (kept == untold_.end() || kept->second != decided) return;
+  untold_.erase(kept);
+  changes_.to_forget.push_back(decided.id);  // at the latest, the destructor commits it
+}
+
 void SqliteOutbox::forget(TransferId id) {
+  if (is_untold(id)) return;
   changes_.to_forget.push_back(id);
   commit_if_due();
 }

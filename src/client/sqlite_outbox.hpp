@@ -42,6 +42,14 @@ class SqliteOutbox final : public Outbox {
   void has_saved(TransferId id, Origin origin, std::function<void(Expected<bool>)> done) override;
   std::optional<Error> damage() const override { return damage_; }
 
+  // A caller with no idempotency key can only be recognised by its transfer. So forget() does not take effect
+  // for such a transfer until note_told() says that its verdict has reached that caller.
+  void keep_until_told(const Transfer& transfer) { untold_.emplace(transfer.id, transfer); }
+  // The same for each transfer without a key that earlier processes left. Call it before recover().
+  Expected<> keep_keyless_until_told();
+  bool is_untold(TransferId id) const { return untold_.contains(id); }
+  void note_told(const Transfer& decided);
+
   // Work has waited for the disk for `disk_patience`, and none has finished.
   bool is_hung() const { return jobs_ > 0 && runtime_.now() > progressed_ + disk_patience; }
 
@@ -81,6 +89,7 @@ class SqliteOutbox final : public Outbox {
   OutboxFile::Changes changes_;
   std::optional<OutboxFile::Keyed> keyed_;  // during save_under()
   std::vector<std::function<void()>> on_saved_;
+  std::map<TransferId, Transfer> untold_;
   std::optional<Error> damage_;
   GatewayId gateway_ = 0;
   std::size_t jobs_ = 0;

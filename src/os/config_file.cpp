@@ -79,8 +79,11 @@ bool ConfigTable::has(std::string_view key) const {
 
 std::string ConfigTable::text(std::string_view key) {
   const toml::node* node = table_->find(key);
+  std::string value = node != nullptr ? node->value_or(std::string()) : std::string();
   if (node == nullptr || !node->is_string()) reject(key, "must be text in quotes");
-  return node != nullptr ? node->value_or(std::string()) : std::string();
+  // An empty path would mean the file's own directory.
+  if (value.empty()) reject(key, "must not be empty");
+  return value;
 }
 
 bool ConfigTable::flag(std::string_view key, bool otherwise) {

@@ -56,7 +56,8 @@ Logger::Logger(LogSource source) : state_(new State{std::move(source)}) {
   // Adds debug lines. Off, because they bury the others, and a full queue drops the oldest; turn it on while
   // looking for a fault. Neither gain nor cost was measured. No journal entry is about it;
   // journal/monitoring.md is the nearest.
-  if (std::getenv("KEELHOLD_DEBUG") != nullptr) state_->logger->set_level(spdlog::level::debug);
+  const char* debug = std::getenv("KEELHOLD_DEBUG");
+  if (debug != nullptr && debug == std::string_view("1")) state_->logger->set_level(spdlog::level::debug);
 }
 
 Logger::~Logger() = default;

@@ -18,7 +18,7 @@ struct LogSource {
 };
 
 // Lines of JSON on standard error, written by a thread of their own: when that falls behind, lines are
-// dropped and nobody waits. Debug lines appear only if KEELHOLD_DEBUG is set. Any thread may use it.
+// dropped and nobody waits. Debug lines appear only if KEELHOLD_DEBUG is 1. Any thread may use it.
 //
 //   {"time":"2027-01-04T18:15:46.123456Z","level":"info","process":"warden","seat":2,"message":"..."}
 class Logger {

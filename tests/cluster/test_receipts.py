@@ -7,7 +7,7 @@ import time
 import pytest
 
 from harness import KEELHOLD, keelhold, wait_until
-from harness.programs import ROOT
+from harness.programs import ROOT, from_json
 
 
 def fetch(cluster, name, *arguments):
@@ -18,7 +18,7 @@ def fetch(cluster, name, *arguments):
 
 def verify(cluster, file, *arguments):
     result = keelhold("receipt", "verify", "--genesis", cluster.dir / "genesis", file, "--json", *arguments, check=False)
-    said = json.loads(result.stdout)
+    said = from_json(result.stdout)
     assert said["proved"] == (result.returncode == 0)
     return said
 

@@ -91,7 +91,7 @@ def test_the_hardened_units_carry_a_cluster(machine):
     assert {json.loads(line)["process"] for line in log.splitlines()} == {"agent", "replica"}
 
     machine.run("systemctl kill --signal=KILL 'keelhold-*'")
-    assert json.loads(machine.run(f"keelhold balance {DIR} 1 --timeout {PATIENCE_S} --json"))["balance"] == 1_000_005
+    assert json.loads(machine.run(f"keelhold balance {DIR} 1 --timeout {PATIENCE_S} --json"))["balance"] == "1000005"
 
     machine.run("keelhold admin make-key /var/lib/keelhold-gateway/40/key > /public-key")
     machine.run(f"""keelhold admin admit-gateway {DIR} --gateway 40 --institution 0 --public-key $(cat /public-key)

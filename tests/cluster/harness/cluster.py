@@ -1,13 +1,12 @@
 """A cluster of real processes on this machine."""
 
-import json
 import random
 import time
 from dataclasses import asdict
 
 from .load import Load
 from .processes import Process, families, paused, processes_in
-from .programs import check_records, keelhold
+from .programs import check_records, from_json, keelhold
 from .trace import Row, Shape, mixed_rows
 from .waiting import PATIENCE_S, wait_until
 
@@ -31,7 +30,7 @@ class Cluster:
         return keelhold(command, "--dir", self.dir, *arguments, **options)
 
     def json(self, command, *arguments, **options):
-        return json.loads(self.run(command, *arguments, "--json", **options).stdout)
+        return from_json(self.run(command, *arguments, "--json", **options).stdout)
 
     def up(self, *more_flags):
         """Creates the cluster, or starts it again."""

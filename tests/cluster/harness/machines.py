@@ -1,11 +1,10 @@
 """A cluster whose every key is made by its holder, in a directory that stands for the holder's own machine."""
 
-import json
 import random
 import shutil
 import subprocess
 
-from .programs import KEELHOLD, keelhold
+from .programs import KEELHOLD, from_json, keelhold
 from .waiting import wait_until
 
 HOSTS = ["replica0", "replica1", "replica2", "vault0", "vault1", "door0"]
@@ -13,7 +12,7 @@ HOSTS = ["replica0", "replica1", "replica2", "vault0", "vault1", "door0"]
 
 def admin(*arguments, check=True):
     result = keelhold("admin", *arguments, "--json", check=check)
-    answer = json.loads(result.stdout)
+    answer = from_json(result.stdout)
     assert (result.returncode != 0) == ("error" in answer) and result.stderr.count("\n") <= 1
     return answer
 

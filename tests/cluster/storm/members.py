@@ -104,7 +104,7 @@ class Members:
         if said.get("flaw") == "expired":
             self.counts["expired receipts"] += 1
             return
-        assert said["proved"] and (said["gateway"], said["id"]) == (number, int(id)), said
+        assert said["proved"] and (said["gateway"], said["id"]) == (number, str(id)), said
         self.counts["receipts"] += 1
         self._rows.append([sent_us, now_us(), number, "resend", id,
                            *(said[field] for field in ("debit", "credit", "amount", "outcome", "position")), ""])
