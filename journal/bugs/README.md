@@ -86,6 +86,9 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W97: No guide says how to repeat an order of unknown outcome after a recovery](w97-an-order-of-unknown-outcome-after-a-recovery.md)
 - [W100: A successor's old disk is resumed without its mark](w100-an-old-successor-is-resumed-without-its-mark.md)
 - [W101: An incarnation that has voted is made again, and a confirmed transfer is lost](w101-an-incarnation-that-voted-starts-afresh.md)
+- [W130: An empty option value swallows the next word, or counts as not given](w130-an-empty-value-swallows-the-next-word.md)
+- [W131: A verdict that was never printed is forgotten, and its repeat pays twice](w131-output-that-was-not-written.md)
+- [W132: `--json` gives amounts as numbers, which JavaScript rounds](w132-json-numbers-lose-digits.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
