@@ -12,7 +12,7 @@ It does not add them by itself, since they may be a backup's, which would then c
 A host under another name ([W87](w87-recover-skips-an-added-host.md)) is no longer passed over when other disks are named.
 
 A tester of that fix followed the refusal's advice to use `--ignore-seat`, which dropped a seat's named vaults too, and lost 46 confirmed entries. The refusal now only says to move the hosts away.
-The same tester named all of `D/hosts` as one seat's vaults, which skipped the check. A host now counts as named only under its own seat and role. Naming one bay of a host with another name still passes over its other bays.
+The same tester named all of `D/hosts` as one seat's vaults, which skipped the check. A host now counts as named only under its own seat and role. What that left is [W150](w150-a-damaged-copy-hides-the-intact-disk.md).
 
 **Tests.** The first two in `test_recover_passes_over_disks.py`. Two older tests named some disks and left the "lost" ones in the directory. They now remove those.
 

@@ -49,11 +49,11 @@ Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost)
   auto survivors = names_none ? own : Survivors{};
   KEELHOLD_TRY(add_named("--survivor", options.survivors, Role::replica, *survivors));
   KEELHOLD_TRY(add_named("--vault", options.vaults, Role::vault, *survivors));
-  KEELHOLD_TRY(check_no_other_hosts(lost, *survivors));
+  survivors->ignored = {options.ignored.begin(), options.ignored.end()};
+  KEELHOLD_TRY(check_every_disk_is_read(lost, *survivors));
   for (const Seat seat : options.ignored) {
     if (survivors->directories.erase(seat) == 0 && !own->directories.contains(seat))
       return failure("--ignore-seat: seat {} is not among the survivors", seat);
-    survivors->ignored.insert(seat);
   }
   survivors->trusted = options.trusted;
   survivors->accepted_locks = {options.accepted_locks.begin(), options.accepted_locks.end()};

@@ -5,10 +5,13 @@
 
 #include <fstream>
 
+#include "cluster/data_folders.hpp"
 #include "cluster/provision.hpp"
 #include "cluster/signs_of_life.hpp"
+#include "disaster/passed_over.hpp"
 #include "disaster/salvage.hpp"
 #include "history/segment_file.hpp"
+#include "host/config.hpp"
 #include "os/cluster_files.hpp"
 #include "os/descriptor.hpp"
 #include "os/disk_files.hpp"
@@ -50,6 +53,13 @@ bool lies_within(const fs::path& folder, const fs::path& outer) {
     return (fs::weakly_canonical(fs::absolute(path)) / "").native();
   };
   return text(folder).starts_with(text(outer));
+}
+
+// Whether open_disks_under() gets from `top` to `folder`, which is canonical.
+bool is_searched_from(const fs::path& top, const fs::path& folder) {
+  std::error_code error;
+  const fs::path below = folder.lexically_relative(fs::canonical(top, error));
+  return !error && *below.begin() != ".." && std::distance(below.begin(), below.end()) <= deepest_disk;
 }
 
 Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
@@ -178,38 +188,6 @@ fs::path fingerprint_file(const ClusterDirectory& directory) {
   return directory.recovered() / "survivors";
 }
 
-// The last block that the seat has executed, and the last that it has executed or locked.
-std::pair<Height, Height> progress_of(const Remains& remains, Seat seat) {
-  const Height executed = remains.reach.contains(seat) ? remains.reach.at(seat) : Height{};
-  Height locked = executed;
-  for (const auto& [height, held] : remains.locks) {
-    if (held.author.seat == seat) locked = std::max(locked, height);
-  }
-  return {executed, locked};
-}
-
-// Whether the seat's disks in `own` have a later block than its disks in `named`, or a segment that `named`
-// lacks. What the cluster was founded with does not count, since an early backup has that too.
-bool holds_more(const Cluster& cluster, Seat seat, bool is_trusted, const Remains& own,
-                const Remains& named) {
-  const auto [executed, locked] = progress_of(own, seat);
-  const auto [named_executed, named_locked] = progress_of(named, seat);
-  if (executed > named_executed || locked > named_locked) return true;
-  std::vector<SegmentRange> ranges;
-  for (const Remains::HeldSegments& held : named.segments) {
-    // Beyond the logs, only the trusted seat's own segments are taken.
-    if (!is_trusted || held.disk.seat == seat) ranges.push_back(held.range);
-  }
-  std::ranges::sort(ranges, {}, &SegmentRange::first);
-  return std::ranges::any_of(own.segments, [&](const Remains::HeldSegments& held) {
-    SegmentNumber next = std::max(held.range.first, first_segments(cluster));
-    for (const SegmentRange& range : ranges) {
-      if (range.first <= next) next = std::max(next, range.end);
-    }
-    return next < held.range.end;
-  });
-}
-
 // Named disks take the place of the directory's own, which may be a backup's and then must not count as
 // survivors. Only the operators know which they are, so nothing on them is given up until they have said.
 Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory& lost,
@@ -226,6 +204,8 @@ Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory
   if (own->directories.empty()) return {};
   const auto named = read_remains(cluster, open.disks);
   KEELHOLD_TRY(named);
+  ChosenDisks chosen(cluster, *named, survivors.trusted,
+                     {survivors.accepted_locks, survivors.leave_out_unconfirmed});
   std::set<std::string> flags;
   for (const auto& [seat, host] : own->directories) {
     const auto disks = open_disks({.directories = {{seat, host}}});
@@ -237,7 +217,7 @@ Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory
           "count ({})",
           host.path.string(), lost.hosts().string(), remains.error().message);
     }
-    if (holds_more(cluster, seat, survivors.trusted == seat, *remains, *named)) {
+    if (chosen.lack_part_of(seat, *remains)) {
       flags.insert(fmt::format(" --{} {}={}", host.role == Role::vault ? "vault" : "survivor", seat,
                                host.path.string()));
     }
@@ -504,6 +484,9 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   std::error_code none;
   for (const fs::directory_entry& home : fs::directory_iterator(directory.hosts(), none)) {
     const auto owner = owner_of(*cluster, home.path().filename().native());
+    // Only the agent can write this file, so a name that it contradicts says nothing.
+    const auto config = load_agent_config(home.path() / "agent.toml");
+    if (config && owner != std::pair(config->seat, config->role)) continue;
     // One that cannot be looked at is not absent, but --ignore-seat must get past it.
     std::error_code error;
     const fs::file_type type = fs::status(home.path() / "disks", error).type();
@@ -513,26 +496,38 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   return survivors;
 }
 
-Expected<> check_no_other_hosts(const ClusterDirectory& directory, const Survivors& named) {
-  const auto cluster = load_cluster(directory.genesis());
-  KEELHOLD_TRY(cluster);
+Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named) {
+  auto all = survivors_in(directory);
+  KEELHOLD_TRY(all);
+  std::vector<fs::path> roots;
+  std::vector<fs::path> left_out;
   std::error_code none;
-  for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) {
-    if (owner_of(*cluster, home.filename().native()) ||
-        home.filename().native().find("-door") != std::string::npos)
-      continue;
-    const auto has_it = [&](const auto& given) {
-      return lies_within(home, given.second.path) || lies_within(given.second.path, home);
-    };
-    if (std::ranges::any_of(named.directories, has_it)) continue;
-    const auto is_data = [](const fs::directory_entry& entry) {
-      return entry.is_regular_file() && entry.file_size() > 0;
-    };
-    if (std::ranges::any_of(fs::recursive_directory_iterator(home / "disks", none), is_data)) {
+  for (const auto& [seat, own] : all->directories) {
+    if (named.ignored.contains(seat)) left_out.push_back(own.path.parent_path());
+  }
+  for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) roots.push_back(home);
+  for (const auto& [seat, given] : named.directories) {
+    (named.ignored.contains(seat) ? left_out : roots).push_back(given.path);
+    all->directories.emplace(seat, given);
+  }
+  const auto is_left_out = [&](const fs::path& folder) {
+    return std::ranges::any_of(left_out, [&](const fs::path& outer) { return lies_within(folder, outer); });
+  };
+  for (const fs::path& root : roots) {
+    const auto folders = data_folders_under(root, is_left_out);
+    if (!folders) {
+      return failure("{}: mend that or move it away, or leave its seat out with --ignore-seat",
+                     folders.error().message);
+    }
+    for (const fs::path& folder : *folders) {
+      const auto reaches_it = [&](const auto& given) { return is_searched_from(given.second.path, folder); };
+      if (std::ranges::any_of(all->directories, reaches_it)) continue;
       return failure(
-          "{} has disks, and its name does not say whose: name every surviving host's with --survivor or "
-          "--vault. If it is a backup's, or you mean to give it up, move it out of there",
-          home.string());
+          "{} is a disk that {} leads to, and its name does not say whose: name it with --survivor or "
+          "--vault, "
+          "beside every other surviving disk. If it is a backup's, or you mean to give it up, move it out of "
+          "there",
+          folder.string(), root.string());
     }
   }
   return {};

@@ -26,9 +26,10 @@ struct Survivors {
 
 // The hosts' homes that are in the directory.
 Expected<Survivors> survivors_in(const ClusterDirectory& directory);
-// Fails if that would pass over a host that has data, such as one that was added under another name, unless
-// its disks are among `named`.
-Expected<> check_no_other_hosts(const ClusterDirectory& directory, const Survivors& named);
+// Fails if some disk under the directory's hosts, or under one of `named`, is found from neither: its host
+// was added under another name, or it lies behind a link or too deep. `named` still has its ignored seats'
+// disks.
+Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Survivors& named);
 
 struct Examination {
   Descent descent;

@@ -23,6 +23,8 @@ class Scanner {
     return is_torn_ ? std::optional(LogFlaw::Kind::torn) : std::nullopt;
   }
 
+  bool has_other_records() const { return has_other_records_; }
+
  private:
   // With zeros for the sectors that cannot be read.
   Bytes read(u64 start, u64 end) {
@@ -91,6 +93,7 @@ class Scanner {
       if (size == 0 || size > records.size() - sizeof(u32)) return false;
       const auto record = decode<LogRecord>(records.subspan(sizeof(u32), size));
       are_sound = are_sound && record;
+      has_other_records_ = has_other_records_ || (is_intact && !record);
       if (record) wants_more_ = visit_(*record, size, is_intact);
       records = records.subspan(sizeof(u32) + size);
     }
@@ -106,12 +109,15 @@ class Scanner {
   bool is_unreadable_ = false;
   bool is_damaged_ = false;
   bool is_torn_ = false;
+  bool has_other_records_ = false;
 };
 
 }  // namespace
 
-std::optional<LogFlaw::Kind> scan_log(File& file, u64 size, const RecordVisitor& visit) {
-  return Scanner(file, size, visit).run();
+LogScan scan_log(File& file, u64 size, const RecordVisitor& visit) {
+  Scanner scanner(file, size, visit);
+  const std::optional<LogFlaw::Kind> flaw = scanner.run();
+  return {flaw, scanner.has_other_records()};
 }
 
 }  // namespace keelhold

@@ -12,7 +12,12 @@ namespace keelhold {
 // other record is only as good as its own signatures and hashes. Returning false ends the scan.
 using RecordVisitor = std::function<bool(const LogRecord& record, std::size_t bytes, bool is_intact)>;
 
-// What is wrong with the file, if anything. The work is linear in `size`.
-std::optional<LogFlaw::Kind> scan_log(File& file, u64 size, const RecordVisitor& visit);
+struct LogScan {
+  std::optional<LogFlaw::Kind> flaw;
+  bool has_other_records = false;  // they have a good checksum, and do not decode
+};
+
+// The work is linear in `size`.
+LogScan scan_log(File& file, u64 size, const RecordVisitor& visit);
 
 }  // namespace keelhold

@@ -85,6 +85,7 @@ class Reader {
     Verifier verifier(cluster_);
     const auto claimant = claimant_of(verifier, disk.seat, *disk.files);
     if (!claimant) remains_.flaws.insert({disk.seat, LogFlaw::Kind::unreadable});
+    if (is_from_other_release(claimant)) remains_.other_release.insert(disk.seat);
     const Author author{disk.seat, claimant.value_or(std::nullopt).value_or(first_incarnation)};
     bool is_foreign = false;
     for (const u64 number : numbers_among(names, log_prefix))
@@ -98,6 +99,7 @@ class Reader {
       if (++load.checkpoints > checkpoints_per_seat) break;
       const auto file = CheckpointFile::open(*disk.files, Height{height});
       note_reach(disk.seat, Height{height});
+      if (is_from_other_release(file)) remains_.other_release.insert(disk.seat);
       if (!file) continue;
       remains_.checkpoints[file->name()].emplace(author, *file);
       const Roster roster = roster_in(*file).value_or(Roster{});
@@ -120,7 +122,7 @@ class Reader {
     if (load.log_file_bytes <= log_file_bytes_per_seat) load.log_file_bytes += *size;
     if (load.log_file_bytes > log_file_bytes_per_seat) return true;
     std::optional<bool> is_own;
-    const auto flaw =
+    const auto [flaw, has_other_records] =
         scan_log(**file, *size, [&](const LogRecord& record, std::size_t bytes, bool is_intact) {
           if (const auto* start = std::get_if<LogStart>(&record); start != nullptr && is_intact)
             is_own = start->cluster == cluster_.id() && start->seat == seat;
@@ -133,6 +135,7 @@ class Reader {
             load.log_bytes += bytes;
           return load.log_bytes <= log_bytes_per_seat;
         });
+    if (has_other_records) remains_.other_release.insert(seat);
     if (flaw || !is_own) remains_.flaws.insert({seat, flaw.value_or(LogFlaw::Kind::damaged)});
     return is_own.value_or(true);
   }
@@ -189,6 +192,13 @@ class Reader {
 };
 
 }  // namespace
+
+std::optional<DamagedCopy> read_copy(const SegmentLayout& layout, const SurvivingDisk& disk,
+                                     SegmentNumber number) {
+  const auto file = disk.files->open(segment_name(number));
+  if (!file) return std::nullopt;
+  return read_as_is(layout, SegmentReader(layout, number, *file), disk.seat);
+}
 
 Expected<Remains> read_remains(const Cluster& cluster, const std::vector<SurvivingDisk>& disks) {
   Reader reader(cluster);

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/files.hpp"
+#include "history/damaged_copies.hpp"
 #include "protocol/history_messages.hpp"
 #include "storage/checkpoint_file.hpp"
 
@@ -19,6 +20,10 @@ struct SurvivingDisk {
   // replica's. Where the role is not known, the disk is read as a replica's.
   Role role = Role::replica;
 };
+
+// Nothing if the segment's file cannot be opened.
+std::optional<DamagedCopy> read_copy(const SegmentLayout& layout, const SurvivingDisk& disk,
+                                     SegmentNumber number);
 
 // Whose word a disk holds. A seat's earlier disks may be among the survivors, and an attacker that has since
 // moved on may have written them. It could write any incarnation into a log, but had no lease of a later one.
@@ -48,6 +53,7 @@ struct Remains {
   std::set<Seat> survivors;  // have a log of this cluster
   std::set<Author> logs;     // those that are by the replica whose lease is on the disk
   std::set<LogFlaw> flaws;
+  std::set<Seat> other_release;  // have a file with a good checksum that does not decode
   std::map<Seat, Height> reach;  // the last block that the seat says it executed
   std::map<CheckpointName, std::multimap<Author, CheckpointFile>, std::greater<>>
       checkpoints;  // the newest first

@@ -144,17 +144,11 @@ class Salvager {
     return end;
   }
 
-  std::optional<DamagedCopy> read_copy(const SurvivingDisk& disk, SegmentNumber number) const {
-    const auto file = disk.files->open(segment_name(number));
-    if (!file) return std::nullopt;
-    return read_as_is(layout_, SegmentReader(layout_, number, *file), disk.seat);
-  }
-
   std::optional<Bytes> entries_with(SegmentNumber number, const Digest& root) const {
     if (const auto fresh = trail_.sealed.find(number); fresh != trail_.sealed.end()) return *fresh->second;
     std::vector<DamagedCopy> damaged;
     for (const SurvivingDisk& disk : holders_of(number)) {
-      auto copy = read_copy(disk, number);
+      auto copy = read_copy(layout_, disk, number);
       if (!copy) continue;
       if (root_of_entries(copy->entries) == root) return std::move(copy->entries);
       damaged.push_back(std::move(*copy));
@@ -208,7 +202,7 @@ class Salvager {
     }
     std::map<Digest, Bytes> versions;
     for (const SurvivingDisk& disk : holders_of(sealed())) {
-      const auto copy = disk.seat == orders_.trusted ? read_copy(disk, sealed()) : std::nullopt;
+      const auto copy = disk.seat == orders_.trusted ? read_copy(layout_, disk, sealed()) : std::nullopt;
       // With no root to compare, a flipped bit in an amount would obey every rule of the ledger.
       if (copy && is_intact(*copy)) versions[root_of_entries(copy->entries)] = copy->entries;
     }
@@ -285,6 +279,14 @@ std::set<Seat> blank_logs(const Remains& remains) {
 Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink) {
   auto remains = read_remains(cluster, orders.disks);
   KEELHOLD_TRY(remains);
+  // Taken for damage, such files would be given up with all that they hold.
+  if (!remains->other_release.empty()) {
+    return failure(
+        "seats {} have files from another release of Keelhold: recover with the release that wrote them. If "
+        "an "
+        "intruder did, remove that disk from the copy, or add --ignore-seat",
+        remains->other_release);
+  }
   if (const std::set<Seat> blank = blank_logs(*remains); blank.size() > orders.most_blank_logs) {
     for (const Seat seat : blank) remains->flaws.insert({seat, LogFlaw::Kind::unseated});
   }

@@ -1,8 +1,10 @@
 """Doing what `recover` says loses nothing that the cluster's own directory holds, and leaves a cluster that serves."""
 
 import shutil
+from pathlib import Path
 
-from harness import Cluster, keelhold
+from harness import Cluster, keelhold, paused
+from harness.disks import damage
 from harness.machines import admin
 from harness.waiting import wait_until
 
@@ -69,3 +71,107 @@ def test_a_recovery_into_another_directory_on_one_machine_serves(new_cluster, sc
     assert len(list(new.dir.glob("hosts/*-replica*/disks/*/log-*"))) == 4
     keelhold("up", "--dir", new.dir, "--detach")
     assert new.transfer(2, 3, 1)["position"] > saved["position"]
+
+
+def zero(file, size):
+    with file.open("r+b") as opened:
+        opened.seek(len(file.read_bytes().rstrip(b"\0")) // 3 // 512 * 512)
+        opened.write(bytes(size))
+
+
+def spoil_lease(disk):
+    (disk / "lease").write_bytes(bytes(8192))
+
+
+# None changes the last block that the copy says it has.
+HARMS = [
+    lambda disk: zero(max(disk.glob("log-*"), key=lambda log: len(log.read_bytes().rstrip(b"\0"))), 64 * 1024),
+    lambda disk: [zero(file, 512) for file in disk.glob("checkpoint-*")],
+    lambda disk: [file.unlink() for file in disk.glob("checkpoint-*")],
+    spoil_lease,
+]
+
+
+def test_a_damaged_copy_does_not_hide_the_intact_disk(new_cluster, scratch):
+    """W150."""
+    cluster = new_cluster(doors=0, segment_bits=16)
+    cluster.rebuild(0)
+    load = cluster.start_load()
+    cluster.wait_for_progress(200)
+    load.finish()
+    entries, disk = cluster.position(), Path(cluster.seat(0)["data_dir"])
+    cluster.down()
+    for other in cluster.dir.glob("hosts/seat[123]-*"):
+        shutil.rmtree(other)
+
+    copy = scratch / "copy"
+    examine = ["recover", "--examine", "--survivor", f"0={copy}", "--trust-seat", 0]
+    shutil.copytree(disk, copy)
+    assert cluster.json(*examine)["entries"] == entries, "an exact copy needs nothing more"
+    for harm in HARMS:
+        shutil.rmtree(copy)
+        harm(shutil.copytree(disk, copy))
+        said = cluster.json(*examine, check=False)
+        if "error" in said:
+            assert f"add --survivor 0={disk.parent}" in said["error"]
+            said = cluster.json(*examine, "--survivor", f"0={disk.parent}")
+        assert said["entries"] == entries
+
+
+def test_a_damaged_segment_does_not_hide_the_intact_one(new_cluster, scratch):
+    """W150."""
+    cluster = new_cluster(doors=0)
+    load = cluster.start_load(rate=400)
+    wait_until("seat 0's vaults hold a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
+    load.finish()
+    disk = Path(cluster.seat(0)["shards"][0]["data_dir"])
+    cluster.down()
+    for other in [*cluster.dir.glob("hosts/*-replica*"), *cluster.dir.glob("hosts/seat[123]-vault*")]:
+        shutil.rmtree(other)
+    examine = ["recover", "--examine", "--vault", f"0={shutil.copytree(disk, scratch / 'copy')}", "--trust-seat", 0]
+    entries = cluster.json(*examine)["entries"]
+    damage(scratch / "copy", "segment-*0000")
+    assert f"add --vault 0={disk.parent}" in cluster.json(*examine, check=False)["error"]
+    assert cluster.json(*examine, "--vault", f"0={disk.parent}")["entries"] == entries > 0
+
+
+# Where the seat's disk has got to, from the hosts' directory.
+HIDING_PLACES = {
+    "another bay of an added host": "added/disks/1",
+    "a host that is named like a door": "rack-door/disks/0",
+    "a host that is named like a vault": "seat0-vault9/disks/0",
+    "beside a host's disks": "seat0-replica1/rescued",
+    "deep in a host's disks": "seat0-replica1/disks/a/b/c/d/e",
+    "behind a link": "../../elsewhere",
+}
+
+
+def test_no_disk_is_passed_over_for_where_it_lies(new_cluster, scratch):
+    """W150."""
+    cluster = new_cluster(doors=0)
+    hosts = cluster.dir / "hosts"
+    cluster.transfer(0, 1, 5)
+    disk = Path(cluster.seat(0)["data_dir"])
+    with paused([cluster.replica(0)]):
+        old = shutil.copytree(disk, scratch / "old")
+    saved = cluster.transfer(0, 1, 900)
+    cluster.wait_until_whole()
+    cluster.down()
+    for other in hosts.glob("seat[123]-*"):
+        shutil.rmtree(other)
+    newest = shutil.move(disk, scratch / "newest")
+    shutil.copytree(old, hosts / "added/disks/0")
+    (hosts / "seat0-vault9").mkdir()
+    shutil.copy(hosts / "seat0-replica1/agent.toml", hosts / "seat0-vault9")
+    (hosts / "seat0-replica0/disks/1").symlink_to(cluster.home / "elsewhere")
+
+    examine = ["recover", "--examine", "--survivor", f"0={hosts}/added/disks/0", "--trust-seat", 0]
+    assert cluster.json(*examine)["entries"] == saved["position"]
+    passed_over = []
+    for name, place in HIDING_PLACES.items():
+        hidden = shutil.copytree(newest, (hosts / place).resolve())
+        if f"{hidden} is a disk" not in cluster.json(*examine, check=False).get("error", ""):
+            passed_over.append(name)
+        assert cluster.json(*examine, "--survivor", f"0={hidden}")["entries"] == saved["position"] + 1
+        shutil.rmtree(hidden)
+    assert not passed_over

@@ -159,6 +159,9 @@ def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scrat
         shutil.copytree(scratch / "mnt" / str(seat), early / "hosts" / f"rescued-{seat}")
     rescued = [word for seat in range(4) for word in ("--survivor", f"{seat}={early}/hosts/rescued-{seat}")]
     assert examine(*rescued)["entries"] > saved["position"]
+    assert "its name does not say whose" in examine("--trust-seat", 0)["error"]
+    for seat in range(4):
+        shutil.rmtree(early / "hosts" / f"rescued-{seat}")
     for disks in cluster.dir.glob("hosts/seat0-replica*/disks"):  # one seat's are put back, beside three that were never used
         shutil.rmtree(early / disks.relative_to(cluster.dir), ignore_errors=True)
         shutil.copytree(disks, early / disks.relative_to(cluster.dir))

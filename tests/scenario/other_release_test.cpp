@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/mirrored_file.hpp"
+#include "disaster/salvage.hpp"
 #include "scenario/scenario.hpp"
 #include "storage/numbered_files.hpp"
 
@@ -110,6 +111,16 @@ TEST_P(OtherReleases, AnIntruderWhoLeavesSuchAFileIsRebuiltAllTheSame) {
   EXPECT_TRUE(eventually([&] { return seated(1) > first_incarnation && machines(1).is_voting(); }));
   EXPECT_TRUE(eventually([&] { return !held.spoiled; })) << "the disk is never wiped";
   EXPECT_TRUE(settles());
+}
+
+// Even when it is told to go on past damage, and to trust the seat.
+TEST_P(OtherReleases, ARecoveryGivesNoSuchFileUp) {
+  GetParam().apply(disk(0).files);
+  const SalvageOrders orders{{{0, &disk(0).files}}, stage().keys.gateway_keys(), Seat{0}};
+  const auto salvaged =
+      salvage(stage().cluster(), orders, [](const auto& /*segment*/) { return Expected<>{}; });
+  ASSERT_FALSE(salvaged);
+  EXPECT_THAT(salvaged.error().message, testing::ContainsRegex("another release|no intact checkpoint"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, OtherReleases,

@@ -72,8 +72,8 @@ class AgreementWatch {
   std::set<Voter> wiped_;
   std::map<Height, BlockHeader> headers_;
   std::map<Epoch, Roster> rosters_;
-  std::unordered_set<Digest, DigestHash> listed_;          // batches, in honest replicas' summaries
-  std::map<Digest, Tips> proposed_by_faulty_;              // by block
+  std::unordered_set<Digest, DigestHash> listed_;  // batches, in honest replicas' summaries
+  std::map<Digest, Tips> proposed_by_faulty_;      // by block
   std::map<Place, Digest> prepared_;
   std::map<Digest, std::map<View, Tally>> tallies_;  // by block
   std::map<std::pair<Epoch, Height>, Ballot> decided_;

@@ -1,6 +1,5 @@
 #include "sim/lane_flood.hpp"
 
-
 namespace keelhold::sim {
 namespace {
 
