@@ -89,6 +89,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W130: An empty option value swallows the next word, or counts as not given](w130-an-empty-value-swallows-the-next-word.md)
 - [W131: A verdict that was never printed is forgotten, and its repeat pays twice](w131-output-that-was-not-written.md)
 - [W132: `--json` gives amounts as numbers, which JavaScript rounds](w132-json-numbers-lose-digits.md)
+- [W150: A damaged copy that is named to `recover` hides the intact disk](w150-a-damaged-copy-hides-the-intact-disk.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)

@@ -1045,7 +1045,7 @@ class Run:
             self.broke("the driver", "no stranger ever got a session, so stranger.cjs no longer speaks the handshake")
         header = (f"# keelhold-trace v1 accounts={args.accounts} gateways={self.gateways} "
                   f"institutions={args.institutions} opening_balance=500000 {open(record).readline().split()[-1]}\n")
-        text = lambda slack: "".join(",".join(map(str, (r[0] - slack, r[0] - slack, "" if r[1] is None else r[1] + slack, *r[2:]))) + "\n" for r in rows)
+        text = lambda slack: "".join(",".join(map(str, (max(r[0] - slack, 0), max(r[0] - slack, 0), "" if r[1] is None else r[1] + slack, *r[2:]))) + "\n" for r in rows)
         (self.out / "http.record").write_text(header + text(0))
         checks = [["keelhold-check", *["--whole-journal"] * ("--history" not in args.up), "--journal", journal, record, self.out / "http.record"]]
         if args.judge and "--history" not in args.up:
