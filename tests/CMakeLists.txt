@@ -5,6 +5,7 @@ set(without_soak --gtest_filter=-Soak*:*/Soak*)
 
 add_subdirectory(checker)
 add_subdirectory(fakes)
+add_subdirectory(ledger)
 add_subdirectory(sim)
 add_subdirectory(scenario)
 
@@ -20,6 +21,9 @@ foreach(folder ${folders})
   add_test(NAME unit_${layer} COMMAND unit_${layer} ${without_soak})
 endforeach()
 
+target_link_libraries(unit_ledger PRIVATE keelhold_test_ledger)
+set_source_files_properties(unit/ledger/case_file.cpp PROPERTIES
+  COMPILE_DEFINITIONS LEDGER_CASES="${CMAKE_SOURCE_DIR}/clients/ledger-cases.jsonl")
 target_link_libraries(unit_replica PRIVATE keelhold_vault)
 # The audit shares no code with the ledger, but its tests need a ledger to audit.
 target_link_libraries(unit_audit PRIVATE keelhold_ledger)

@@ -98,6 +98,19 @@ class PagedTable {
     ++size_;
   }
 
+  // Not for a table that is copied ahead.
+  void pop_back() {
+    KEELHOLD_ASSERT(size_ > 0 && twins_.empty());
+    if (--size_ % rows_per_page == 0) {
+      pages_.pop_back();
+      starts_.pop_back();
+      is_own_.pop_back();
+    } else {
+      make_own(pages_.size() - 1);
+      const_cast<Bytes&>(*pages_.back()).resize(size_ % rows_per_page * row_bytes);
+    }
+  }
+
   std::size_t page_count() const { return pages_.size(); }
 
   // Gives twins to this share of the pages, from 0 to 1, that could have one. It changes no contents.

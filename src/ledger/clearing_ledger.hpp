@@ -1,0 +1,79 @@
+#pragma once
+
+#include "ledger/entry_writer.hpp"
+#include "protocol/gateway_command.hpp"
+
+namespace keelhold {
+
+// Executes commands: a pure function of the blocks. It decides which calls and actions execute, and
+// EntryWriter does the rest. The caller appends the entries to the journal. Movable.
+//
+// Commands are authentic, and otherwise untrusted.
+class ClearingLedger {
+ public:
+  // After a replay, `seed` is the last entry's, which no member knows.
+  explicit ClearingLedger(LedgerState state, const BlockSeed& seed = {});
+  // Takes its pages from the front of `unread`. They are untrusted.
+  static Expected<ClearingLedger> restore(UnreadPages& unread, const IndexSeed& index_seed);
+
+  // Before each block's commands, even if it has none. `time` is the ledger's, which never goes back by
+  // itself, and `agreed` is what the seats' clocks say. Both are dates. Writes the expiries that are due.
+  void begin_block(Time time, Time agreed, const std::vector<Digest>& batches);
+  // For the block's header, once its commands have run.
+  Time time() const { return writer_.time(); }
+
+  // Starts to fetch from memory what the command will need first.
+  void prefetch(const GatewayCommand& command, const CommandBody& body) const;
+  // `body` is what read_body() made of it, or null if that failed, and `digest` is its digest_of(). Reuses
+  // the memory of `result`.
+  void execute(const GatewayCommand& command, const CommandBody* body, const Digest& digest,
+               GatewayResult& result);
+  OperatorResult execute(const NumberedCommand& command);
+  OperatorResult execute(const StopCommand& command);
+  OperatorResult execute(const ClerkCommand& command);
+
+  // False once a numbered command has raised the version beyond this release. The process must then stop,
+  // and neither attest nor store anything of that block.
+  bool is_runnable() const { return state().counters().version <= newest_ledger_version; }
+
+  // For `recover`, which may have lost ids that callers were told. Each book's next id becomes the time in
+  // microseconds, or rises by that much if it is beyond.
+  void skip_lost_ids(Time time);
+
+  // See EntryWriter.
+  Bytes take_entries(Bytes spare = {}) { return writer_.take_entries(std::move(spare)); }
+
+  // Between blocks. See LedgerState.
+  void share_into(Snapshot& snapshot);
+  void copy_ahead(double share) { writer_.state().copy_ahead(share); }
+
+  const LedgerState& state() const { return writer_.state(); }
+
+ private:
+  // PBFT's cache of replies, with a row for each of the ring's. A command is often executed twice: a gateway
+  // hedges through a second door, or a door packs it again after an epoch has ended. `known` would send the
+  // gateway to the journal, which costs far more than the call did. No entry depends on these rows, and a
+  // replay starts without them.
+  struct Reply {
+    static constexpr std::size_t encoded_bytes = 27;
+    static constexpr u16 no_call = 0xffff;
+
+    HalfDigest command{};
+    u16 call = no_call;  // its index in the command
+    Time time;
+    Verdict verdict = Verdict::ok;
+  };
+
+  ClearingLedger(LedgerState state, const BlockSeed& seed, TableOf<Reply> replies);
+
+  void execute(const Call& call, GatewayId signer, Reply reply, CallResult& result);
+  OperatorResult result_of(Disposition disposition) const;
+  OperatorResult result_of_writing(Disposition disposition) const;
+
+  EntryWriter writer_;
+  BlockSeed seed_;
+  TableOf<Reply> replies_;
+  Time agreed_;  // while a block executes
+};
+
+}  // namespace keelhold

@@ -1,0 +1,114 @@
+#include "ledger/judge.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// Each call operator puts what was sent into the entry, and says whether the action is valid. Only then does
+// it name a member, so no member's feed shows what the operators got wrong.
+class ActionJudge {
+ public:
+  ActionJudge(const LedgerState& state, Entry& entry) : state_(state), entry_(entry) {}
+
+  bool operator()(const OpenAccounts& action) {
+    entry_.tail = tail::Opening{action.institution};
+    entry_.amount = action.count;
+    entry_.reference = action.reference;
+    if (action.count == 0 || action.count > limits::accounts_per_order) return false;
+    if (accounts() + action.count > limits::accounts || !is_member(action.institution)) return false;
+    entry_.credit = accounts();
+    return concerns(action.institution);
+  }
+
+  bool operator()(const FundAccount& action) {
+    entry_.tail = tail::Funding{};
+    entry_.credit = action.account;
+    if (!takes_amount(action) || action.amount > limits::money - state_.counters().money) return false;
+    if (state_.accounts()[action.account].state == AccountState::closed) return false;
+    entry_.first_is_payee = true;
+    return concerns(state_.owner_of(action.account).id);
+  }
+
+  bool operator()(const DefundAccount& action) {
+    entry_.tail = tail::Defunding{};
+    entry_.debit = action.account;
+    if (!takes_amount(action) || action.amount > state_.accounts()[action.account].available()) return false;
+    return concerns(state_.owner_of(action.account).id);
+  }
+
+  bool operator()(const AdmitGateway& action) {
+    entry_.tail = tail::Admission{action.gateway, action.institution, action.key};
+    if (action.gateway > books() || action.gateway >= limits::gateways) return false;
+    // A gateway may read its book, so it must never pass to another member.
+    if (action.gateway < books() && member_of(action.gateway) != action.institution) return false;
+    return is_member(action.institution) && concerns(action.institution);
+  }
+
+  bool operator()(const RevokeGateway& action) {
+    entry_.tail = tail::Revocation{action.gateway};
+    return action.gateway < books() && concerns(member_of(action.gateway));
+  }
+
+  bool operator()(const SetTime& action) {
+    entry_.tail = tail::SetTime{action.not_before};
+    return is_date(action.not_before);
+  }
+
+  bool operator()(const AddMember& action) {
+    entry_.tail = tail::MemberAdded{action.member};
+    return !is_member(action.member) && state_.members().size() < limits::members && concerns(action.member);
+  }
+
+  bool operator()(const SetLimits& action) {
+    entry_.tail = tail::Limits{action.member, action.changes};
+    return is_member(action.member) && concerns(action.member);
+  }
+
+  bool operator()(const ResumeMember& action) {
+    entry_.tail = tail::Resumption{action.member, action.suspension};
+    const MemberRow* member = state_.find_member(action.member);
+    if (member == nullptr || !member->is_suspended() || member->suspension != action.suspension) return false;
+    return concerns(action.member);
+  }
+
+  bool operator()(const SettleWindow& action) {
+    entry_.tail = tail::WindowSettled{action.window};
+    entry_.reference = action.reference;
+    return action.window == state_.counters().settled_windows + 1 && action.window < state_.open_window();
+  }
+
+  // Whether this release can run that version must not matter: seats with different releases would disagree.
+  bool operator()(const RaiseVersion& action) {
+    entry_.tail = tail::Version{action.version};
+    return action.version == state_.counters().version + 1;
+  }
+
+ private:
+  u64 accounts() const { return state_.accounts().size(); }
+  u64 books() const { return state_.books().size(); }
+  bool is_member(MemberId member) const { return state_.index_of(member).has_value(); }
+  MemberId member_of(GatewayId gateway) const { return state_.members()[state_.books()[gateway].member].id; }
+
+  template <class Action>
+  bool takes_amount(const Action& action) {
+    entry_.amount = action.amount;
+    entry_.reference = action.reference;
+    return action.account < accounts() && action.amount > 0;
+  }
+
+  bool concerns(MemberId member) {
+    entry_.first_member = member;
+    return true;
+  }
+
+  const LedgerState& state_;
+  Entry& entry_;
+};
+
+}  // namespace
+
+void judge(const LedgerState& state, const NumberedAction& action, Entry& entry) {
+  entry.verdict = std::visit(ActionJudge(state, entry), action) ? Verdict::ok : Verdict::invalid;
+}
+
+}  // namespace keelhold

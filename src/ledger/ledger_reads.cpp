@@ -1,0 +1,95 @@
+#include "ledger/ledger_reads.hpp"
+
+namespace keelhold {
+namespace {
+
+template <class T>
+std::optional<T> only_if(bool condition, T value) {
+  return condition ? std::optional(value) : std::nullopt;
+}
+
+MemberReading reading_of(const LedgerState& state, const MemberRow& member) {
+  return {.member = member.id,
+          .suspension = only_if(member.is_suspended(), member.suspension),
+          .resumptions = member.resumptions,
+          .sequence = member.sequence,
+          .window = state.open_window(),
+          .debt = member.debt,
+          .limits = {only_if(member.has_cap, member.net_debit_cap), member.max_accounts, member.max_holds,
+                     member.max_returns},
+          .first_book = only_if(member.first_book != MemberRow::no_book, member.first_book)};
+}
+
+std::optional<WindowState> state_of(const LedgerState& state, WindowNumber window) {
+  if (window == 0 || window > state.open_window()) return std::nullopt;
+  if (window == state.open_window()) return WindowState::open;
+  return window <= state.counters().settled_windows ? WindowState::settled : WindowState::closed;
+}
+
+ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadBalance& read) {
+  if (read.account >= state.accounts().size()) return DeclinedRead{Verdict::invalid};
+  const AccountRow account = state.accounts()[read.account];
+  if (account.member != asker) return DeclinedRead{Verdict::forbidden};
+  return BalanceReading{account.balance, account.reserved, account.state, account.newest_entry};
+}
+
+ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadMember& /*read*/) {
+  return reading_of(state, state.members()[asker]);
+}
+
+ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadBook& read) {
+  if (read.book >= state.books().size()) return DeclinedRead{Verdict::invalid};
+  if (!may_use_book(state, asker, read.book)) return DeclinedRead{Verdict::forbidden};
+  const BookRow book = state.books()[read.book];
+  return BookReading{book.last_id, book.dropped_to, book.format1, state.counters().format1_ended};
+}
+
+ReadResult answer(const LedgerState& state, MemberIndex asker, const ReadWindow& read) {
+  const auto stage = state_of(state, read.window);
+  if (!stage) return DeclinedRead{Verdict::invalid};
+  if (stage == WindowState::open) return WindowReading{.totals = state.members()[asker].totals};
+  const WindowRow window = state.closed_windows()[read.window - 1];
+  if (asker >= window.members) return DeclinedRead{Verdict::invalid};
+  return WindowReading{.state = *stage, .entry = window.first_entry + asker};
+}
+
+}  // namespace
+
+ReadResult answer_read(const LedgerState& state, MemberIndex asker, const LedgerRead& read) {
+  return std::visit([&](const auto& kind) { return answer(state, asker, kind); }, read);
+}
+
+std::optional<WindowReport> report_on(const LedgerState& state, const ShowWindow& query) {
+  const auto stage = state_of(state, query.window);
+  if (!stage) return std::nullopt;
+  if (stage != WindowState::open) {
+    const WindowRow window = state.closed_windows()[query.window - 1];
+    return WindowReport{.state = *stage, .members = window.members, .first_entry = window.first_entry};
+  }
+  WindowReport report{.members = static_cast<u32>(state.members().size())};
+  for (MemberIndex index = query.first_member;
+       index < report.members && report.totals.size() < WindowReport::max_totals; ++index) {
+    report.totals.push_back({state.members()[index].id, state.members()[index].totals});
+  }
+  return report;
+}
+
+std::optional<MemberReading> report_on(const LedgerState& state, const ShowMember& query) {
+  const MemberRow* member = state.find_member(query.member);
+  if (member == nullptr) return std::nullopt;
+  return reading_of(state, *member);
+}
+
+std::optional<GatewayReport> report_on(const LedgerState& state, const ShowGateway& query) {
+  if (query.gateway >= state.books().size()) return std::nullopt;
+  const BookRow book = state.books()[query.gateway];
+  return GatewayReport{state.members()[book.member].id, book.key, book.revoked, book.admissions};
+}
+
+bool may_use_book(const LedgerState& state, MemberIndex member, BookId book) {
+  if (book >= state.books().size()) return false;
+  const BookRow row = state.books()[book];
+  return row.member == member && !row.closed;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,143 @@
+#include "ledger/ledger_replay.hpp"
+
+#include "ledger/ledger_reads.hpp"
+
+namespace keelhold {
+
+Expected<> LedgerReplay::add(ByteView entry) {
+  const LedgerCounters& counters = writer_.state().counters();
+  // What one request wrote is compared as its entries come.
+  if (writer_.entries().empty()) {
+    if (counters.version > newest_ledger_version) return failure("the journal goes on in a later release");
+    const auto decoded = decode_entry(entry);
+    KEELHOLD_TRY(decoded);
+    const bool may_go_back = decoded->type() == EntryType::set_time && decoded->verdict == Verdict::ok;
+    if (!is_date(decoded->time) || (decoded->time < counters.last_time && !may_go_back)) {
+      return failure("an entry has an impossible time");
+    }
+    writer_.stamp(decoded->time, decoded->seed);
+    if (!redo(*decoded))
+      return failure("nothing could have written this {} entry", to_string(decoded->type()));
+  }
+  given_.insert(given_.end(), entry.begin(), entry.end());
+  const ByteView written = writer_.entries();
+  if (written.empty()) return {};  // the call has more entries
+  const std::size_t start = std::exchange(compared_, given_.size());
+  if (given_.size() > written.size() ||
+      !std::equal(given_.data() + start, given_.data() + given_.size(), written.data() + start)) {
+    return failure("an entry is not what the rules give");
+  }
+  if (given_.size() == written.size()) {
+    spare_ = writer_.take_entries(std::move(spare_));
+    given_.clear();
+    compared_ = 0;
+  }
+  return {};
+}
+
+LedgerState LedgerReplay::finish() && {
+  KEELHOLD_ASSERT(is_at_boundary());
+  return std::move(writer_.state());
+}
+
+// False if it cannot be done. Unless the entry is of a call that has more, something has then been written.
+bool LedgerReplay::redo(const Entry& entry) {
+  if (entry.first.is_of_call() || !call_.operations.empty()) return redo_call(entry);
+  switch (entry.type()) {
+    case EntryType::transfer:
+    case EntryType::hold:
+    case EntryType::capture:
+    case EntryType::void_hold:
+    case EntryType::return_payment:
+    case EntryType::account_state:
+    case EntryType::cancellation:
+      break;
+    case EntryType::expiry:
+      writer_.expire_holds();
+      return !writer_.entries().empty();
+    case EntryType::void_ids:
+      return redo_void_ids(entry);
+    case EntryType::window:
+    case EntryType::window_closed:
+      return writer_.close_window(writer_.state().open_window()) == Disposition::executed;
+    case EntryType::suspension:
+      return redo_suspension(entry);
+    case EntryType::revocation:
+      return redo_revocation(entry);
+    case EntryType::opening:
+      return redo_numbered(OpenAccounts{std::get<tail::Opening>(entry.tail).member,
+                                        static_cast<u32>(entry.amount), entry.reference});
+    case EntryType::funding:
+      return redo_numbered(FundAccount{entry.credit, entry.amount, entry.reference});
+    case EntryType::defunding:
+      return redo_numbered(DefundAccount{entry.debit, entry.amount, entry.reference});
+    case EntryType::admission: {
+      const auto& admission = std::get<tail::Admission>(entry.tail);
+      return redo_numbered(AdmitGateway{admission.gateway, admission.member, admission.key});
+    }
+    case EntryType::member_added:
+      return redo_numbered(AddMember{std::get<tail::MemberAdded>(entry.tail).member});
+    case EntryType::limits: {
+      const auto& change = std::get<tail::Limits>(entry.tail);
+      return redo_numbered(SetLimits{change.member, change.changes});
+    }
+    case EntryType::resumption: {
+      const auto& resumption = std::get<tail::Resumption>(entry.tail);
+      return redo_numbered(ResumeMember{resumption.member, resumption.suspension});
+    }
+    case EntryType::window_settled:
+      return redo_numbered(SettleWindow{std::get<tail::WindowSettled>(entry.tail).window, entry.reference});
+    case EntryType::set_time:
+      return redo_numbered(SetTime{std::get<tail::SetTime>(entry.tail).not_before});
+    case EntryType::version:
+      return redo_numbered(RaiseVersion{std::get<tail::Version>(entry.tail).version});
+  }
+  return false;
+}
+
+bool LedgerReplay::redo_call(const Entry& entry) {
+  const FirstSide& side = entry.first;
+  auto operation = operation_of(entry);
+  if (!operation || side.index != call_.operations.size() || side.index >= side.count) return false;
+  call_.operations.push_back(std::move(*operation));
+  if (!side.ends_call()) return true;
+  call_.book = side.book;
+  call_.key = side.key;
+  call_.atomic = side.atomic;
+  const LedgerState& state = writer_.state();
+  if (!is_well_formed(call_) || !state.gateway(side.signer)) return false;
+  if (!may_use_book(state, state.books()[side.signer].member, side.book)) return false;
+  if (state.ring().slot_of(side.book, side.key)) return false;
+  writer_.write_call(side.signer, call_, result_);
+  call_.operations.clear();
+  return true;
+}
+
+bool LedgerReplay::redo_void_ids(const Entry& entry) {
+  const auto& books = writer_.state().books();
+  if (entry.first.book >= books.size() || entry.amount == 0) return false;
+  if (entry.amount > BookRow::max_id - std::min(BookRow::max_id, books[entry.first.book].last_id))
+    return false;
+  writer_.void_ids(entry.first.book, entry.amount);
+  return true;
+}
+
+bool LedgerReplay::redo_revocation(const Entry& entry) {
+  const GatewayId gateway = std::get<tail::Revocation>(entry.tail).gateway;
+  if (entry.first.id != 0) return redo_numbered(RevokeGateway{gateway});
+  const auto report = report_on(writer_.state(), ShowGateway{gateway});
+  return report && writer_.write_stop(StopGateway{gateway, report->admissions}) == Disposition::executed;
+}
+
+bool LedgerReplay::redo_suspension(const Entry& entry) {
+  const MemberRow* member = writer_.state().find_member(std::get<tail::Suspension>(entry.tail).member);
+  return member != nullptr &&
+         writer_.write_stop(SuspendMember{member->id, member->resumptions}) == Disposition::executed;
+}
+
+bool LedgerReplay::redo_numbered(const NumberedAction& action) {
+  writer_.write_numbered(action, writer_.time());
+  return true;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,96 @@
+#include "ledger/ledger_state.hpp"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+namespace keelhold {
+namespace {
+
+// Those of the opening, as far as there is room, and all that own anything, even beyond the limit.
+std::vector<MemberId> institutions_of(const Format1State& old) {
+  boost::unordered_flat_set<MemberId> seen;
+  for (MemberId member = 0; member < std::min<u64>(old.institutions, limits::members); ++member) {
+    seen.insert(member);
+  }
+  for (AccountId account = 0; account < old.accounts; ++account)
+    seen.insert(old.account(account).institution);
+  for (const Format1Gateway& gateway : old.gateways) seen.insert(gateway.institution);
+  std::vector<MemberId> sorted(seen.begin(), seen.end());
+  std::ranges::sort(sorted);
+  return sorted;
+}
+
+}  // namespace
+
+Expected<LedgerState> LedgerState::from(const Format1State& old, const CallRing::Shape& ring) {
+  KEELHOLD_ASSERT(ring.capacity <= limits::remembered_calls);
+  LedgerState state;
+  state.ring_ = CallRing(ring);
+  state.counters_ = {.journal_size = old.journal_size,
+                     .next_serial = old.next_serial,
+                     .era = old.era,
+                     .format1_ended = old.time};
+  for (const MemberId member : institutions_of(old)) state.add_member(member);
+  for (AccountId number = 0; number < old.accounts; ++number) {
+    const Format1Account account = old.account(number);
+    state.counters_.money += account.balance;
+    state.accounts_.push_back({.balance = account.balance,
+                               .newest_entry = account.newest_entry,
+                               .member = state.member_indexes_.at(account.institution)});
+  }
+  for (const Format1Gateway& gateway : old.gateways) {
+    state.add_book({.key = gateway.key,
+                    .member = state.member_indexes_.at(gateway.institution),
+                    .revoked = gateway.revoked,
+                    .closed = gateway.revoked,
+                    .admissions = gateway.admissions,
+                    .last_id = gateway.book.last_id,
+                    .dropped_to = gateway.book.last_id,
+                    .format1 = gateway.book});
+  }
+  KEELHOLD_TRY(state.check_accounts());
+  KEELHOLD_TRY(state.check_books());
+  return state;
+}
+
+std::optional<MemberIndex> LedgerState::index_of(MemberId member) const {
+  const auto found = member_indexes_.find(member);
+  if (found == member_indexes_.end()) return std::nullopt;
+  return found->second;
+}
+
+const MemberRow* LedgerState::find_member(MemberId member) const {
+  const auto index = index_of(member);
+  return index ? &members_[*index] : nullptr;
+}
+
+std::optional<AdmittedGateway> LedgerState::gateway(GatewayId gateway) const {
+  if (gateway >= books_.size()) return std::nullopt;
+  const BookRow row = books_[gateway];
+  if (row.revoked) return std::nullopt;
+  return AdmittedGateway{.institution = members_[row.member].id, .key = row.key};
+}
+
+std::optional<ReturnRow> LedgerState::lapsed_return(MemberIndex member, Time now, std::size_t skip) const {
+  const auto row = returns_.ranked_from({member, Time::min()}, skip);
+  return row && row->member == member && row->has_lapsed(now) ? row : std::nullopt;
+}
+
+void LedgerState::add_member(MemberId member) {
+  const bool is_new = list_member({.id = member});
+  KEELHOLD_ASSERT(is_new);
+  for (u64 window = 0; window < limits::unsettled_windows; ++window) nets_.push_back({});
+}
+
+bool LedgerState::list_member(const MemberRow& row) {
+  if (!member_indexes_.emplace(row.id, static_cast<MemberIndex>(members_.size())).second) return false;
+  members_.push_back(row);
+  return true;
+}
+
+void LedgerState::add_book(const BookRow& row) {
+  BookId& first_book = members_[row.member].first_book;
+  first_book = std::min(first_book, static_cast<BookId>(books_.size()));
+  books_.push_back(row);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "ledger/call_ring.hpp"
+#include "ledger/format1_state.hpp"
+#include "ledger/indexed_table.hpp"
+#include "protocol/entry.hpp"
+
+namespace keelhold {
+
+// What the state holds besides its tables.
+struct LedgerCounters {
+  LedgerVersion version = first_ledger_version;
+  u64 journal_size = 0;
+  Amount money = 0;  // all balances together; at most limits::money, so no credit can overflow
+  u64 next_serial = 1;
+  u64 era = 0;
+  u64 settled_windows = 0;
+  Time last_time;  // of the last format 2 entry
+  // The last entry that set the time back, and the latest time that any such entry left.
+  Position set_back_at = 0;
+  Time set_back_from;
+  Time format1_ended;
+};
+
+// Accounts, members, books, holds, returns and windows: a pure function of the entries applied. It decides
+// nothing: see judge.hpp. Movable.
+class LedgerState {
+ public:
+  // A return first drops up to this many of its member's lapsed rows. More than one, so that the table
+  // shrinks.
+  static constexpr std::size_t drops_per_return = 2;
+
+  // Makes a member of each institution, and opens window 1.
+  static Expected<LedgerState> from(const Format1State& old, const CallRing::Shape& ring);
+  // Takes its pages from the front of `unread`. They are untrusted.
+  static Expected<LedgerState> restore(UnreadPages& unread, const IndexSeed& seed);
+
+  // The entry takes the next position. It must be one that was judged in this state: LedgerReplay takes
+  // entries that may not be.
+  void apply(const Entry& entry);
+  // Undoes the last entry, which is an `ok` transfer or hold that did not end its call.
+  void take_back(const Entry& entry);
+
+  // Copies no page of a large table: a page is copied when it is next written.
+  void share_into(Snapshot& snapshot);
+  // Does this share, from 0 to 1, of the copying that would follow the next snapshot. It changes no result.
+  void copy_ahead(double share);
+
+  const LedgerCounters& counters() const { return counters_; }
+  const TableOf<AccountRow>& accounts() const { return accounts_; }
+  const std::vector<MemberRow>& members() const { return members_; }
+  const TableOf<BookRow>& books() const { return books_; }
+  const IndexedTable<HoldRow>& holds() const { return holds_; }
+  const IndexedTable<ReturnRow>& returns() const { return returns_; }
+  const TableOf<WindowRow>& closed_windows() const { return windows_; }  // window n is row n - 1
+  const CallRing& ring() const { return ring_; }
+
+  WindowNumber open_window() const { return windows_.size() + 1; }
+  std::optional<MemberIndex> index_of(MemberId member) const;
+  // Null if unknown. Valid until the next apply().
+  const MemberRow* find_member(MemberId member) const;
+  // For an account that exists.
+  const MemberRow& owner_of(AccountId account) const { return members_[accounts_[account].member]; }
+  // Nothing if unknown or revoked.
+  std::optional<AdmittedGateway> gateway(GatewayId gateway) const;
+  // The member's lapsed row that a return would drop after `skip` others.
+  std::optional<ReturnRow> lapsed_return(MemberIndex member, Time now, std::size_t skip = 0) const;
+
+ private:
+  class Applier;
+
+  LedgerState() = default;
+
+  void add_member(MemberId member);
+  // False if it is one already.
+  bool list_member(const MemberRow& row);
+  void add_book(const BookRow& row);
+  // What a closed, unsettled window adds to a member's debt is in this row of `nets_`.
+  static u64 net_row(MemberIndex member, WindowNumber window) {
+    return member * limits::unsettled_windows + window % limits::unsettled_windows;
+  }
+
+  // For restore(). Once they pass, no entry can break an assertion or overflow.
+  Expected<> check_accounts() const;
+  Expected<> check_holds() const;
+  Expected<> check_members() const;
+  Expected<> check_books() const;
+
+  LedgerCounters counters_;
+  TableOf<AccountRow> accounts_;
+  // Few, and written by nearly every entry. So they are plain rows, which a snapshot encodes.
+  std::vector<MemberRow> members_;
+  boost::unordered_flat_map<MemberId, MemberIndex> member_indexes_;
+  PagedTable<Sum> nets_;
+  TableOf<BookRow> books_;
+  IndexedTable<HoldRow> holds_;
+  IndexedTable<ReturnRow> returns_;
+  TableOf<WindowRow> windows_;
+  CallRing ring_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,183 @@
+// LedgerState as pages of a checkpoint, and what must hold of pages that a disk or a peer gave.
+
+#include "ledger/ledger_state.hpp"
+#include "protocol/limits.hpp"
+
+namespace keelhold {
+namespace {
+
+// The first page. The tables follow in the order of share_into(), each from a fresh page.
+struct Contents {
+  LedgerCounters counters;
+  u64 accounts = 0;
+  u64 members = 0;
+  u64 books = 0;
+  u64 holds = 0;
+  u64 returns = 0;
+  u64 closed_windows = 0;
+  u64 calls = 0;
+  u64 ring_capacity = 0;
+};
+
+// Far beyond any real count, and far enough from the end of the range that nothing overflows.
+constexpr u64 largest_count = u64{1} << 62;
+
+bool is_sound(const Sum& sum) {
+  constexpr auto bound = static_cast<std::int64_t>(largest_count / 2);
+  return sum.high > -bound && sum.high < bound;
+}
+
+bool is_sound(const Contents& contents) {
+  const LedgerCounters& counters = contents.counters;
+  return counters.version >= first_ledger_version && counters.journal_size < largest_count &&
+         counters.next_serial > 0 && counters.next_serial - 1 <= counters.journal_size &&
+         counters.era < counters.next_serial && contents.calls <= counters.journal_size &&
+         counters.settled_windows <= contents.closed_windows &&
+         contents.closed_windows - counters.settled_windows <= limits::unsettled_windows;
+}
+
+Expected<Contents> take_contents(UnreadPages& unread) {
+  if (unread.empty() || !unread.front()) return failure("the snapshot lacks the ledger");
+  const Bytes& page = *std::exchange(unread, unread.subspan(1)).front();
+  LedgerVersion version = 0;
+  if (codec::Reader(page).read(version) && version > newest_ledger_version) {
+    return failure("the ledger has version {}, which is from a later release", version);
+  }
+  auto contents = decode<Contents>(page);
+  if (!contents || !is_sound(*contents)) return failure("the ledger's first page is malformed");
+  return contents;
+}
+
+}  // namespace
+
+Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed& seed) {
+  const auto contents = take_contents(unread);
+  KEELHOLD_TRY(contents);
+  LedgerState state;
+  state.counters_ = contents->counters;
+  KEELHOLD_TRY(restore_into(state.accounts_, contents->accounts, unread));
+  TableOf<MemberRow> members;
+  KEELHOLD_TRY(restore_into(members, contents->members, unread));
+  for (u64 index = 0; index < members.size(); ++index) {
+    if (!state.list_member(members[index])) return failure("the snapshot has a member twice");
+  }
+  KEELHOLD_TRY(restore_into(state.nets_, members.size() * limits::unsettled_windows, unread));
+  KEELHOLD_TRY(restore_into(state.books_, contents->books, unread));
+  KEELHOLD_TRY(restore_into(state.holds_, contents->holds, unread));
+  KEELHOLD_TRY(restore_into(state.returns_, contents->returns, unread));
+  KEELHOLD_TRY(restore_into(state.windows_, contents->closed_windows, unread));
+  KEELHOLD_TRY(
+      restore_into(state.ring_, contents->calls, unread, CallRing::Shape{contents->ring_capacity, seed}));
+  KEELHOLD_TRY(state.check_accounts());
+  KEELHOLD_TRY(state.check_holds());
+  KEELHOLD_TRY(state.check_members());
+  KEELHOLD_TRY(state.check_books());
+  return state;
+}
+
+void LedgerState::share_into(Snapshot& snapshot) {
+  snapshot.push_back(std::make_shared<const Bytes>(encode(Contents{.counters = counters_,
+                                                                   .accounts = accounts_.size(),
+                                                                   .members = members_.size(),
+                                                                   .books = books_.size(),
+                                                                   .holds = holds_.size(),
+                                                                   .returns = returns_.size(),
+                                                                   .closed_windows = windows_.size(),
+                                                                   .calls = ring_.calls(),
+                                                                   .ring_capacity = ring_.capacity()})));
+  accounts_.share_into(snapshot);
+  TableOf<MemberRow> members;
+  for (const MemberRow& row : members_) members.push_back(row);
+  members.share_into(snapshot);
+  nets_.share_into(snapshot);
+  books_.share_into(snapshot);
+  holds_.share_into(snapshot);
+  returns_.share_into(snapshot);
+  windows_.share_into(snapshot);
+  ring_.share_into(snapshot);
+}
+
+// The other tables are written in order, or seldom, so their copying is spread out already.
+void LedgerState::copy_ahead(double share) {
+  accounts_.copy_ahead(share);
+  books_.copy_ahead(share);
+}
+
+Expected<> LedgerState::check_accounts() const {
+  if (counters_.money > limits::money) return failure("the ledger holds too much money");
+  Amount unaccounted = counters_.money;
+  Amount reserved = 0;
+  for (AccountId number = 0; number < accounts_.size(); ++number) {
+    const AccountRow account = accounts_[number];
+    if (account.balance > unaccounted) return failure("the balances add up to more than the money");
+    unaccounted -= account.balance;
+    if (account.reserved > account.balance) return failure("account {} reserves more than it has", number);
+    reserved += account.reserved;
+    if (account.member >= members_.size()) return failure("account {} has no member", number);
+    if (account.newest_entry != no_position && account.newest_entry >= counters_.journal_size) {
+      return failure("account {} points past the end of the journal", number);
+    }
+  }
+  if (unaccounted != 0) return failure("the balances add up to less than the money");
+  __int128 held = 0;
+  for (u64 place = 0; place < holds_.size(); ++place) held += holds_[place].amount;
+  if (held != reserved) return failure("the holds do not add up to what is reserved");
+  return {};
+}
+
+// check_accounts() has compared the totals, so an account without a hold has nothing reserved.
+Expected<> LedgerState::check_holds() const {
+  boost::unordered_flat_map<AccountId, Amount> held;
+  for (u64 place = 0; place < holds_.size(); ++place) {
+    const HoldRow hold = holds_[place];
+    if (std::max(hold.debit, hold.credit) >= accounts_.size() || hold.position >= counters_.journal_size) {
+      return failure("the hold at position {} is impossible", hold.position);
+    }
+    held[hold.debit] += hold.amount;
+  }
+  for (const auto& [account, amount] : held) {
+    if (accounts_[account].reserved != amount) return failure("account {} does not match its holds", account);
+  }
+  return {};
+}
+
+Expected<> LedgerState::check_members() const {
+  std::vector<u64> holds(members_.size());
+  std::vector<u64> returns(members_.size());
+  for (u64 place = 0; place < holds_.size(); ++place) ++holds[accounts_[holds_[place].debit].member];
+  for (u64 place = 0; place < returns_.size(); ++place) {
+    if (returns_[place].member >= members_.size()) return failure("a return has no member");
+    ++returns[returns_[place].member];
+  }
+  for (MemberIndex index = 0; index < members_.size(); ++index) {
+    const MemberRow& member = members_[index];
+    if (member.holds != holds[index] || member.returns != returns[index] ||
+        member.sequence > counters_.journal_size || !is_sound(member.totals.paid) ||
+        !is_sound(member.totals.received)) {
+      return failure("member {} has impossible counts", member.id);
+    }
+  }
+  for (u64 row = 0; row < nets_.size(); ++row) {
+    if (!is_sound(nets_[row])) return failure("a closed window has an impossible net");
+  }
+  return {};
+}
+
+Expected<> LedgerState::check_books() const {
+  for (BookId number = 0; number < books_.size(); ++number) {
+    const BookRow book = books_[number];
+    if (book.member >= members_.size() || book.dropped_to > book.last_id ||
+        book.last_id > BookRow::max_id + counters_.journal_size) {
+      return failure("book {} is impossible", number);
+    }
+  }
+  for (u64 slot = 0; slot < ring_.size(); ++slot) {
+    const CallRow call = ring_[slot];
+    if (call.book >= books_.size() || call.last_id() > books_[call.book].last_id) {
+      return failure("the ring has an impossible call");
+    }
+  }
+  return {};
+}
+
+}  // namespace keelhold

@@ -1,0 +1,1 @@
+keelhold_layer(test_ledger USES keelhold_ledger keelhold_fakes)

@@ -1,0 +1,168 @@
+#include "ledger/random_commands.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+template <class T>
+const T& recent(Random& random, const std::vector<T>& all) {
+  return all[all.size() - 1 - random.below(std::min<u64>(all.size(), 8))];
+}
+
+}  // namespace
+
+void RandomCommands::step() {
+  const u64 draw = random_.below(1000);
+  if (draw < 680 || commands_.empty()) {
+    send_calls();
+  } else if (draw < 730) {
+    test_.run(recent(random_, commands_));
+  } else if (draw < 830) {
+    begin_block();
+  } else if (draw < 970) {
+    test_.numbered(numbered_action());
+  } else if (draw < 980) {
+    test_.stop(stop_action());
+  } else if (draw < 999) {
+    test_.clerk(
+        random_.one_of<ClerkAction>({CloseWindow{test_.state().open_window()}, CloseWindow{window()},
+                                     ShowWindow{window()}, ShowMember{member()}, ShowGateway{gateway()}}));
+  } else {
+    test_.run(Recovery{test_.time()});
+  }
+}
+
+void RandomCommands::send_calls() {
+  const GatewayId signer = gateway();
+  CommandBody body;
+  for (u64 count = random_.one_of({0, 1, 1, 1, 3}); count > 0; --count) body.calls.push_back(call(signer));
+  while (body.operation_count() == 0 || random_.percent(20)) body.reads.push_back(read());
+  GatewayCommand& command = commands_.emplace_back(test_.command_of(signer, body));
+  if (random_.percent(1)) ++command.version;
+  if (random_.percent(1)) command.body.pop_back();
+  if (random_.percent(95)) test_.run(command);
+}
+
+void RandomCommands::begin_block() {
+  test_.block(random_.percent(3) ? random_.one_of<Duration>({-480h, -1s, 240h, 744h})
+                                 : random_.between(0s, 500ms));
+}
+
+Call RandomCommands::call(GatewayId signer) {
+  if (!calls_.empty() && random_.percent(15)) return recent(random_, calls_);
+  const auto admitted = test_.state().gateway(signer);
+  const bool is_atomic = random_.percent(20);
+  std::vector<CallOperation> operations(random_.percent(is_atomic ? 20 : 70) ? 1 : random_.between(2, 4));
+  for (CallOperation& one : operations) one = operation(admitted ? admitted->institution : 0, is_atomic);
+  Call& made = calls_.emplace_back(test_.call_of(random_.percent(85) ? signer : gateway(), operations));
+  made.atomic = is_atomic;
+  return made;
+}
+
+CallOperation RandomCommands::operation(MemberId member, bool is_atomic) {
+  const u64 draw = random_.below(is_atomic ? 55 : 100);
+  if (draw < 35) return transfer(member);
+  if (draw < 55) return PlaceHold{transfer(member), random_.one_of<u32>({0, 1, 2, 5, 5, 60, 2'592'000})};
+  if (draw < 68) return CaptureHold{hold(), random_.percent(50) ? std::optional(amount()) : std::nullopt};
+  if (draw < 74) return VoidHold{hold()};
+  if (draw < 88) return payment_back(member);
+  if (draw < 89) return OpenOwnAccounts{static_cast<u32>(random_.below(3))};
+  if (draw < 98) {
+    return SetAccountState{account_of(member),
+                           static_cast<AccountState>(random_.percent(70) ? 0 : random_.below(4))};
+  }
+  return CancelKey{};
+}
+
+MakeTransfer RandomCommands::transfer(MemberId payer) {
+  MakeTransfer made{account_of(payer), account(), amount(), random_.bytes<16>()};
+  if (random_.percent(10)) made.details.credit_member = member();
+  if (random_.percent(10)) made.details.end_to_end_id.assign(random_.below(36), 'e');
+  if (random_.percent(10)) made.details.remittance.assign(random_.below(141), random_.one_of({'r', '\0'}));
+  return made;
+}
+
+// Only the amount is a lie. It is the same for each return of one original.
+ReturnPayment RandomCommands::payment_back(MemberId member) {
+  const u64 size = test_.journal().size();
+  const Position original = random_.below(size + 2) / 64 * 64;
+  const Time time = original < size ? test_.entry(original).time : test_.time();
+  return {account_of(member), account(), amount(), {}, {original, 100, time, {'A', 'C', '0', '4'}}};
+}
+
+LedgerRead RandomCommands::read() {
+  return random_.one_of<LedgerRead>(
+      {ReadBalance{account()}, ReadMember{}, ReadBook{gateway()}, ReadWindow{window()}});
+}
+
+NumberedAction RandomCommands::numbered_action() {
+  const MemberId target = member();
+  const MemberRow* row = test_.state().find_member(target);
+  const auto quota = [&] { return random_.one_of<std::optional<u64>>({std::nullopt, 1, 3, 100, 100}); };
+  const auto cap = random_.one_of<std::optional<Amount>>({std::nullopt, std::nullopt, 0, 300});
+  const u64 draw = random_.below(100);
+  if (draw < 30) return ResumeMember{target, row != nullptr ? row->suspension : 0};
+  if (draw < 50) {
+    const GatewayId number = gateway();
+    const auto books = test_.state().books().size();
+    const MemberId owner =
+        number < books ? test_.state().members()[test_.state().books()[number].member].id : target;
+    return AdmitGateway{number, random_.percent(90) ? owner : target, random_.bytes<32>()};
+  }
+  if (draw < 62) return FundAccount{account(), amount()};
+  if (draw < 70) return DefundAccount{account(), amount()};
+  if (draw < 82) return SetLimits{target, {cap, quota(), quota(), quota()}};
+  if (draw < 88) return SettleWindow{test_.state().counters().settled_windows + random_.below(3)};
+  if (draw < 92) return AddMember{target};
+  if (draw < 95) return OpenAccounts{target, static_cast<u32>(random_.below(3))};
+  if (draw < 97) return RevokeGateway{gateway()};
+  if (draw < 99) return SetTime{random_.one_of({Time{}, Time{}, Time{-1s}})};
+  return RaiseVersion{first_ledger_version};
+}
+
+StopAction RandomCommands::stop_action() {
+  if (random_.percent(60)) {
+    const MemberRow& row = random_.pick(test_.state().members());
+    return SuspendMember{row.id + random_.percent(10), row.resumptions - random_.percent(20)};
+  }
+  const auto number = static_cast<GatewayId>(random_.below(test_.state().books().size()));
+  return StopGateway{number + random_.percent(10),
+                     test_.state().books()[number].admissions - random_.percent(20)};
+}
+
+AccountId RandomCommands::account() {
+  return random_.below(test_.state().accounts().size() + random_.percent(20));
+}
+
+AccountId RandomCommands::account_of(MemberId member) {
+  for (int tries = 0; tries < 10; ++tries) {
+    const AccountId number = random_.below(test_.state().accounts().size());
+    if (test_.state().owner_of(number).id == member) return number;
+  }
+  return account();
+}
+
+GatewayId RandomCommands::gateway() {
+  return static_cast<GatewayId>(random_.below(test_.state().books().size() + random_.percent(20)));
+}
+
+MemberId RandomCommands::member() {
+  return random_.percent(95) ? random_.pick(test_.state().members()).id
+                             : random_.one_of({3U, 4'000'000'000U});
+}
+
+Position RandomCommands::hold() {
+  const auto& holds = test_.state().holds();
+  if (holds.size() == 0 || random_.percent(10)) return random_.below(test_.journal().size() + 1);
+  return holds[random_.below(holds.size())].position;
+}
+
+WindowNumber RandomCommands::window() {
+  return random_.below(test_.state().open_window() + 2);
+}
+
+Amount RandomCommands::amount() {
+  return random_.percent(90) ? random_.between(1, 80)
+                             : random_.one_of<Amount>({0, 900, Amount{1} << 62, ~Amount{0}});
+}
+
+}  // namespace keelhold::fakes

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "fakes/random.hpp"
+#include "ledger/test_ledger.hpp"
+
+namespace keelhold::fakes {
+
+// Sends every kind of command, good and bad, and sends old commands and keys again. It never lies about
+// `read_to`, so no key may get two verdicts.
+class RandomCommands {
+ public:
+  RandomCommands(TestLedger& test, u64 seed) : test_(test), random_(seed) {}
+
+  void step();
+
+ private:
+  void send_calls();
+  void begin_block();
+  Call call(GatewayId gateway);
+  CallOperation operation(MemberId member, bool is_atomic);
+  MakeTransfer transfer(MemberId member);
+  ReturnPayment payment_back(MemberId member);
+  LedgerRead read();
+  NumberedAction numbered_action();
+  StopAction stop_action();
+
+  // Each of these mostly exists.
+  AccountId account();
+  AccountId account_of(MemberId member);
+  GatewayId gateway();
+  MemberId member();
+  Position hold();
+  WindowNumber window();
+  Amount amount();
+
+  TestLedger& test_;
+  Random random_;
+  std::vector<Call> calls_;
+  std::vector<GatewayCommand> commands_;
+};
+
+}  // namespace keelhold::fakes
