@@ -138,4 +138,8 @@ std::filesystem::path own_program() {
   return std::filesystem::read_symlink("/proc/self/exe");
 }
 
+std::filesystem::path program_beside(std::string_view name) {
+  return own_program().replace_filename(name);
+}
+
 }  // namespace keelhold

@@ -60,5 +60,7 @@ struct Pipe {
 };
 
 std::filesystem::path own_program();
+// Another of Keelhold's programs, which are installed in one folder.
+std::filesystem::path program_beside(std::string_view name);
 
 }  // namespace keelhold

@@ -27,6 +27,10 @@ def test_the_unpacked_package_runs_a_cluster(scratch, request):
     installed("up", "--detach")
     assert installed("transfer", 0, 1, 5)["outcome"] == "ok"
     assert len({seat["variant"] for seat in installed("status")["seats"]}) == 4
+    bench = installed("bench", "--rate", 50, "--seconds", 1)
+    assert bench["answered"] == bench["offered"] > 0
+    assert "equivocate" in run(root / "usr/bin/keelhold", ["attack", "--list"], True).stdout.split()
+    assert "--seconds" in run(root / "usr/bin/keelhold", ["demo", "--help"], True).stdout
     assert installed("relink")["processes"]
     installed("down")
 

@@ -124,12 +124,12 @@ class Narrator {
   bool attack_ended_ = false;
 };
 
-// Runs one of this program's own commands, as a user would, and returns the JSON that it prints.
+// Runs a command of `keelhold`, as a user would, and returns the JSON that it prints.
 Expected<nlohmann::ordered_json> run_command(std::vector<std::string> arguments,
                                              const ClusterDirectory& directory, HeldSignals& interruptions,
                                              const std::function<Expected<>()>& meanwhile = {}) {
   const std::string name = arguments.front();
-  arguments.insert(arguments.begin(), own_program());
+  arguments.insert(arguments.begin(), program_beside("keelhold"));
   arguments.insert(arguments.end(), {"--dir", directory.root(), "--json"});
   auto pipe = Pipe::open();
   KEELHOLD_TRY(pipe);

@@ -1,0 +1,1 @@
+keelhold_command_program(lab USES keelhold_attack_command keelhold_bench keelhold_cluster keelhold_console)
