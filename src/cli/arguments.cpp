@@ -56,7 +56,8 @@ std::vector<std::string> separate_values(CLI::App& app, std::span<char* const> w
       if (has_value) throw CLI::ValidationError(name, "takes no value");
       continue;
     }
-    if (!has_value && (++index == words.size() || std::string_view(words[index]).starts_with("--")))
+    if (!has_value) ++index;
+    if (!has_value && (index == words.size() || std::string_view(words[index]).starts_with("--")))
       throw CLI::ValidationError(
           name, fmt::format("its value is missing. If that begins with --, write {}=VALUE", name));
     const std::string& value = separate.emplace_back(has_value ? word.substr(name.size() + 1) : words[index]);
