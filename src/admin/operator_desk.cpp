@@ -34,8 +34,18 @@ bool records(const JournalEntry& entry, const OperatorAction& action) {
 }
 
 bool sets_gateway(const JournalEntry& entry) {
-  return entry.outcome == Outcome::ok &&
-         (entry.kind == EntryKind::admission || entry.kind == EntryKind::revocation);
+  switch (entry.kind) {
+    case EntryKind::admission:
+    case EntryKind::revocation:
+      return entry.outcome == Outcome::ok;
+    case EntryKind::transfer:
+    case EntryKind::void_ids:
+    case EntryKind::funding:
+    case EntryKind::opening:
+    case EntryKind::set_time:
+      break;
+  }
+  return false;
 }
 
 }  // namespace
@@ -114,8 +124,7 @@ Expected<OrderOutcome> OperatorDesk::look_up(const OperatorOrder& order, const B
       const JournalEntry& entry = entries->back();
       --position;
       if (sets_gateway(entry)) last_set.try_emplace(entry.gateway, entry);
-      const bool is_gateways = entry.kind == EntryKind::transfer || entry.kind == EntryKind::void_ids;
-      if (is_gateways || entry.id != order.serial) continue;
+      if (!is_operators_order(entry.kind) || entry.id != order.serial) continue;
       if (!records(entry, order.action)) return order_outcome::SerialTaken{};
       const bool opened = entry.kind == EntryKind::opening && entry.outcome == Outcome::ok;
       order_outcome::Executed executed{{entry.outcome, position, opened ? entry.credit : 0}, entry.time};

@@ -42,8 +42,19 @@ InstitutionId NetPositions::owner(AccountId account) const {
 }
 
 void NetPositions::count(const JournalEntry& entry, std::map<InstitutionId, Flows>& flows) const {
-  if (entry.kind == EntryKind::funding) flows[owner(entry.credit)].funded += entry.amount;
-  if (entry.kind != EntryKind::transfer) return;
+  switch (entry.kind) {
+    case EntryKind::transfer:
+      break;
+    case EntryKind::funding:
+      flows[owner(entry.credit)].funded += entry.amount;
+      return;
+    case EntryKind::void_ids:
+    case EntryKind::opening:
+    case EntryKind::admission:
+    case EntryKind::revocation:
+    case EntryKind::set_time:
+      return;
+  }
   const InstitutionId payer = owner(entry.debit);
   const InstitutionId payee = owner(entry.credit);
   if (payer == payee) {

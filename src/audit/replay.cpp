@@ -102,15 +102,26 @@ Expected<Amount> Replay::count_money() const {
 
 Expected<> Replay::follow(const JournalEntry& entry) {
   if (entry.time < time_ && !entry.begins_era()) return failure("its time is earlier than the last entry's");
-  if (entry.kind == EntryKind::transfer) return follow_transfer(entry);
-  if (entry.kind == EntryKind::void_ids) return follow_void(entry);
-  if (entry.id != ++totals_.operator_orders) {
+  if (is_operators_order(entry.kind) && entry.id != ++totals_.operator_orders) {
     return failure("its serial is {} and should be {}", entry.id, totals_.operator_orders);
   }
-  if (entry.kind == EntryKind::funding) return follow_funding(entry);
-  if (entry.kind == EntryKind::opening) return follow_opening(entry);
-  if (entry.kind == EntryKind::set_time) return follow_set_time(entry);
-  return entry.kind == EntryKind::admission ? follow_admission(entry) : follow_revocation(entry);
+  switch (entry.kind) {
+    case EntryKind::transfer:
+      return follow_transfer(entry);
+    case EntryKind::void_ids:
+      return follow_void(entry);
+    case EntryKind::funding:
+      return follow_funding(entry);
+    case EntryKind::opening:
+      return follow_opening(entry);
+    case EntryKind::admission:
+      return follow_admission(entry);
+    case EntryKind::revocation:
+      return follow_revocation(entry);
+    case EntryKind::set_time:
+      return follow_set_time(entry);
+  }
+  return failure("its kind is unknown");
 }
 
 Expected<> Replay::follow_transfer(const JournalEntry& entry) {

@@ -30,7 +30,7 @@ class Export {
   explicit Export(const std::filesystem::path& path) : path_(path), file_(path, std::ios::binary) {}
 
   void add(Position position, const JournalEntry& entry) {
-    if (entry.kind != EntryKind::transfer) return;
+    if (!is_gateways_payment(entry.kind)) return;
     std::array<char, 160> row;  // six numbers of at most 20 digits, and an outcome
     const char* end =
         fmt::format_to(row.data(), FMT_COMPILE("{},{},{},{},{},{},{}\n"), position, entry.gateway, entry.id,

@@ -79,20 +79,42 @@ std::string_view advice(ReceiptFlaw flaw) {
   return {};
 }
 
-std::string_view to_string(EntryKind kind) {
-  constexpr std::array<std::string_view, static_cast<std::size_t>(highest(EntryKind{})) + 1> names{
-      "transfer", "void_ids", "funding", "opening", "admission", "revocation", "set_time"};
-  return names[static_cast<std::size_t>(kind)];
+constexpr std::string_view to_string(EntryKind kind) {
+  switch (kind) {
+    case EntryKind::transfer:
+      return "transfer";
+    case EntryKind::void_ids:
+      return "void_ids";
+    case EntryKind::funding:
+      return "funding";
+    case EntryKind::opening:
+      return "opening";
+    case EntryKind::admission:
+      return "admission";
+    case EntryKind::revocation:
+      return "revocation";
+    case EntryKind::set_time:
+      return "set_time";
+  }
+  return {};
 }
+static_assert(to_string(EntryKind{static_cast<u8>(highest(EntryKind{})) + 1}).empty(),
+              "highest() must name the last");
 
 std::string in_words(const JournalEntry& entry) {
-  if (entry.kind == EntryKind::void_ids) {
-    return fmt::format("Nothing moved, or ever will, under gateway {}'s {} ids from {} on.", entry.gateway,
-                       entry.amount, entry.id);
-  }
-  if (entry.kind != EntryKind::transfer) {
-    return fmt::format("No transfer: the operators' order {} ({}) ended as {}.", entry.id,
-                       to_string(entry.kind), to_string(entry.outcome));
+  switch (entry.kind) {
+    case EntryKind::transfer:
+      break;
+    case EntryKind::void_ids:
+      return fmt::format("Nothing moved, or ever will, under gateway {}'s {} ids from {} on.", entry.gateway,
+                         entry.amount, entry.id);
+    case EntryKind::funding:
+    case EntryKind::opening:
+    case EntryKind::admission:
+    case EntryKind::revocation:
+    case EntryKind::set_time:
+      return fmt::format("No transfer: the operators' order {} ({}) ended as {}.", entry.id,
+                         to_string(entry.kind), to_string(entry.outcome));
   }
   const std::string what =
       fmt::format("{} from account {} to account {} (gateway {}, id {}, reference \"{}\")", entry.amount,

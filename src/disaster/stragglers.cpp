@@ -1,6 +1,7 @@
 #include "disaster/stragglers.hpp"
 
 #include "consensus/cut.hpp"
+#include "protocol/payments.hpp"
 
 namespace keelhold {
 namespace {
@@ -60,7 +61,7 @@ Stragglers::Stragglers(const Cluster& cluster, const Remains& remains, const std
 
 void Stragglers::add(const GatewayOrder& order) {
   for (const Operation& operation : order.operations) {
-    if (const auto* transfer = std::get_if<Transfer>(&operation))
+    if (const auto* transfer = payment_in(operation))
       transfers_[{order.gateway, transfer->id}].push_back({order.key, *transfer});
   }
 }
@@ -69,7 +70,7 @@ void Stragglers::drop_recorded(ByteView entries) {
   JournalEntry entry;
   for (codec::Reader reader(entries); !reader.at_end() && reader.read(entry);) {
     const auto found = transfers_.find({entry.gateway, entry.id});
-    if (entry.kind != EntryKind::transfer || found == transfers_.end()) continue;
+    if (!is_gateways_payment(entry.kind) || found == transfers_.end()) continue;
     std::erase_if(found->second, [&](const Signed& one) { return one.transfer == entry.transfer(); });
   }
 }

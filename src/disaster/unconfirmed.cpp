@@ -1,5 +1,7 @@
 #include "disaster/unconfirmed.hpp"
 
+#include "protocol/payments.hpp"
+
 namespace keelhold {
 
 void Unconfirmed::Run::add(const Block& block, const Evidence& evidence) {
@@ -58,7 +60,7 @@ bool Unconfirmed::has_unsafe_transfer(const Request& request) {
   const auto* gateways = std::get_if<GatewayRequest>(&request);
   if (!accepted_.first || gateways == nullptr) return false;
   for (const Operation& operation : gateways->order.operations) {
-    const auto* transfer = std::get_if<Transfer>(&operation);
+    const auto* transfer = payment_in(operation);
     if (transfer == nullptr) continue;
     const std::pair name(gateways->order.gateway, transfer->id);
     first_transfer_ = first_transfer_.value_or(name);

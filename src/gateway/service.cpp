@@ -192,7 +192,7 @@ void Service::send_receipt(TransferId id, Time deadline, const Respond& respond)
   const auto done = [this, respond](const Expected<std::optional<Receipt>>& receipt) {
     if (receipt && !*receipt) return respond(no_answer());
     // That an id is void proves nothing about its payment, which may have been released under another.
-    if (!receipt || (*receipt)->proven.entry.kind != EntryKind::transfer) return respond(no_verdict());
+    if (!receipt || !is_gateways_payment((*receipt)->proven.entry.kind)) return respond(no_verdict());
     respond({200, "text/plain", to_text(**receipt) + '\n'});
   };
   if (!gateway_.receipt(id, deadline, done)) respond(no_answer());

@@ -6,13 +6,6 @@
 namespace keelhold {
 namespace {
 
-// A walk may start only at such an entry, or it would show a gateway other institutions' business.
-bool is_on_statement(const JournalEntry& entry, AccountId account) {
-  if (entry.outcome != Outcome::ok) return false;
-  if (entry.kind == EntryKind::funding) return entry.credit == account;
-  return entry.kind == EntryKind::transfer && (entry.debit == account || entry.credit == account);
-}
-
 u64 journal_size_for(const JournalQueries::Question& question) {
   return std::visit(Overloaded{[](const ReadJournal& read) {
                                  return read.journal_size.value_or(std::max(read.start, read.start + 1));
@@ -213,7 +206,8 @@ JournalQueries::Next JournalQueries::extend_found(Id id, Query& query) {
 JournalQueries::Next JournalQueries::take(Query& query, ProvenEntry proven) {
   const auto* walk = std::get_if<WalkAccount>(&query.question);
   if (walk) {
-    if (!is_on_statement(proven.entry, walk->account)) return Next::reply;
+    // Otherwise a walk could show a gateway other institutions' business.
+    if (!proven.entry.moves_money_in(walk->account)) return Next::reply;
     query.next = proven.entry.previous_of(walk->account);
     --query.wanted;
   }

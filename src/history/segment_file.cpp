@@ -27,8 +27,7 @@ struct IdKey {
 };
 
 IdKey key_of(const JournalEntry& entry) {
-  const bool decides = entry.kind == EntryKind::transfer || entry.kind == EntryKind::void_ids;
-  return decides ? IdKey{entry.gateway, entry.id} : IdKey{no_gateway, 0};
+  return decides_id(entry.kind) ? IdKey{entry.gateway, entry.id} : IdKey{no_gateway, 0};
 }
 
 Expected<JournalEntry> entry_at(ByteView entries, u64 offset) {

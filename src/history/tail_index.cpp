@@ -19,7 +19,7 @@ bool TailIndex::catch_up(const Journal& journal) {
     const JournalEntry entry = journal.entry(position);
     if (entry.kind == EntryKind::void_ids) voids_[{entry.gateway, entry.id}] = position;
     const auto offset = static_cast<u32>(position - start_);
-    earlier_.push_back(entry.kind == EntryKind::transfer
+    earlier_.push_back(decides_id(entry.kind) && entry.kind != EntryKind::void_ids
                            ? std::exchange(newest_[bucket(entry.gateway, entry.id)], offset)
                            : none);
   }

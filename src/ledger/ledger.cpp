@@ -1,6 +1,7 @@
 #include "ledger/ledger.hpp"
 
 #include "protocol/admitted_key.hpp"
+#include "protocol/payments.hpp"
 
 namespace keelhold {
 namespace {
@@ -86,7 +87,7 @@ bool Ledger::is_fenced(const GatewayOrder& order) const {
   if (order.after == last) return false;
   bool pays = false;
   for (const Operation& operation : order.operations) {
-    const auto* transfer = std::get_if<Transfer>(&operation);
+    const auto* transfer = payment_in(operation);
     if (transfer == nullptr) continue;
     // A copy of an order that has executed must get its verdicts.
     if (transfer->origin == last) return false;

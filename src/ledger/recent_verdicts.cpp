@@ -1,19 +1,16 @@
 #include "ledger/recent_verdicts.hpp"
 
 #include "protocol/limits.hpp"
+#include "protocol/payments.hpp"
 
 namespace keelhold {
 namespace {
-
-bool is_transfer(const Operation& operation) {
-  return std::holds_alternative<Transfer>(operation);
-}
 
 // The results of the order's transfers, without those of its reads.
 template <class Results, class Visit>
 void for_each_transfer(const GatewayOrder& order, Results results, Visit visit) {
   for (std::size_t index = 0; index < results.size(); ++index) {
-    if (is_transfer(order.operations[index])) visit(results[index]);
+    if (is_payment(order.operations[index])) visit(results[index]);
   }
 }
 
@@ -42,9 +39,9 @@ void RecentVerdicts::share_into(Snapshot& snapshot) {
 }
 
 std::optional<u64> RecentVerdicts::slot_of(const GatewayOrder& order) {
-  const auto first = std::ranges::find_if(order.operations, is_transfer);
+  const auto first = std::ranges::find_if(order.operations, is_payment);
   if (first == order.operations.end()) return std::nullopt;
-  return order.gateway * slots_per_gateway + std::get<Transfer>(*first).id % slots_per_gateway;
+  return order.gateway * slots_per_gateway + payment_in(*first)->id % slots_per_gateway;
 }
 
 void RecentVerdicts::prefetch(const GatewayOrder& order) const {
@@ -92,7 +89,7 @@ void RecentVerdicts::repeat(const Slot& slot, const GatewayOrder& order,
                             std::span<OperationResult> results) const {
   const bool are_all_ok = slot.outcomes_at == all_ok;
   if (!are_all_ok) {
-    const auto transfers = static_cast<u64>(std::ranges::count_if(order.operations, is_transfer));
+    const auto transfers = static_cast<u64>(std::ranges::count_if(order.operations, is_payment));
     const u64 written_since = outcomes_written_ - slot.outcomes_at;
     if (written_since < transfers || written_since > outcomes_.size()) return;  // overwritten
   }

@@ -19,6 +19,56 @@ constexpr EntryKind highest(EntryKind /*kind*/) {
   return EntryKind::set_time;
 }
 
+// Ask one of these, or switch with no default, so that a new kind does not compile until it is handled.
+
+// Its `id` is one of `gateway`'s, and can be looked up.
+constexpr bool decides_id(EntryKind kind) {
+  switch (kind) {
+    case EntryKind::transfer:
+    case EntryKind::void_ids:
+      return true;
+    case EntryKind::funding:
+    case EntryKind::opening:
+    case EntryKind::admission:
+    case EntryKind::revocation:
+    case EntryKind::set_time:
+      break;
+  }
+  return false;
+}
+
+// Its `id` is the serial of an operators' order.
+constexpr bool is_operators_order(EntryKind kind) {
+  switch (kind) {
+    case EntryKind::funding:
+    case EntryKind::opening:
+    case EntryKind::admission:
+    case EntryKind::revocation:
+    case EntryKind::set_time:
+      return true;
+    case EntryKind::transfer:
+    case EntryKind::void_ids:
+      break;
+  }
+  return false;
+}
+
+// A gateway's payment or decline, as statements and the audit's export list them.
+constexpr bool is_gateways_payment(EntryKind kind) {
+  switch (kind) {
+    case EntryKind::transfer:
+      return true;
+    case EntryKind::void_ids:
+    case EntryKind::funding:
+    case EntryKind::opening:
+    case EntryKind::admission:
+    case EntryKind::revocation:
+    case EntryKind::set_time:
+      break;
+  }
+  return false;
+}
+
 // One leaf of the journal's Merkle tree; its index there is its position.
 struct JournalEntry {
   static constexpr std::string_view domain = "keelhold/entry";
@@ -48,6 +98,24 @@ struct JournalEntry {
     return account == credit ? previous_of_credit : previous_of_debit;
   }
 
+  // It changed that balance, and so is on the chain that a statement walks.
+  bool moves_money_in(AccountId account) const {
+    if (outcome != Outcome::ok) return false;
+    switch (kind) {
+      case EntryKind::transfer:
+        return account == debit || account == credit;
+      case EntryKind::funding:
+        return account == credit;
+      case EntryKind::void_ids:
+      case EntryKind::opening:
+      case EntryKind::admission:
+      case EntryKind::revocation:
+      case EntryKind::set_time:
+        break;
+    }
+    return false;
+  }
+
   // Only such an entry may be dated before the one that it follows.
   bool begins_era() const { return kind == EntryKind::set_time && outcome == Outcome::ok; }
 
@@ -55,7 +123,7 @@ struct JournalEntry {
   bool decides(GatewayId owner, TransferId wanted) const {
     if (gateway != owner) return false;
     if (kind == EntryKind::void_ids) return wanted >= id && wanted - id < amount;
-    return kind == EntryKind::transfer && wanted == id;
+    return decides_id(kind) && wanted == id;
   }
 };
 

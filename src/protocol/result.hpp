@@ -24,7 +24,19 @@ constexpr Outcome highest(Outcome /*outcome*/) {
 }
 
 constexpr bool is_verdict(Outcome outcome) {
-  return outcome <= Outcome::insufficient_funds;
+  switch (outcome) {
+    case Outcome::ok:
+    case Outcome::invalid:
+    case Outcome::forbidden:
+    case Outcome::insufficient_funds:
+      return true;
+    case Outcome::decided_earlier:
+    case Outcome::too_early:
+    case Outcome::not_admitted:
+    case Outcome::fenced:
+      break;
+  }
+  return false;
 }
 
 std::string_view to_string(Outcome outcome);

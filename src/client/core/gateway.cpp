@@ -2,6 +2,7 @@
 
 #include "client/core/statement_walk.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/payments.hpp"
 
 namespace keelhold {
 namespace {
@@ -18,14 +19,19 @@ bool always() {
   return true;
 }
 
-bool is_transfer(const Operation& operation) {
-  return std::holds_alternative<Transfer>(operation);
-}
-
 TransferReply last_word_in(const ProvenEntry& proven, TransferId id) {
   const JournalEntry& entry = proven.entry;
-  if (entry.kind == EntryKind::void_ids)
-    return {{.id = id}, Fate::void_id, Outcome::invalid, proven.position};
+  switch (entry.kind) {
+    case EntryKind::void_ids:
+      return {{.id = id}, Fate::void_id, Outcome::invalid, proven.position};
+    case EntryKind::transfer:
+    case EntryKind::funding:
+    case EntryKind::opening:
+    case EntryKind::admission:
+    case EntryKind::revocation:
+    case EntryKind::set_time:  // only a transfer comes here, since the others decide no id
+      break;
+  }
   return {entry.transfer(), Fate::decided, entry.outcome, proven.position};
 }
 
@@ -608,7 +614,7 @@ bool Gateway::send_order(bool is_passing) {
   std::vector<Ask> left_behind;
   for (; !asks_.empty() && operations.size() < limits::operations_per_request; asks_.pop_front()) {
     if (!asks_.front().is_wanted()) continue;
-    if (is_passing && is_transfer(asks_.front().operation)) {
+    if (is_passing && is_payment(asks_.front().operation)) {
       left_behind.push_back(std::move(asks_.front()));
     } else {
       operations.push_back(asked.emplace_back(std::move(asks_.front())).operation);
@@ -620,10 +626,10 @@ bool Gateway::send_order(bool is_passing) {
   for (const TransferId id : ids) operations.emplace_back(unsettled_.at(id).transfer);
   if (operations.empty()) return false;
   if (!ids.empty()) is_paying_ = outbox_.is_durable();
-  const bool pays = std::ranges::any_of(operations, is_transfer);
+  const bool pays = std::ranges::any_of(operations, is_payment);
   std::vector<OnResult> ask_handlers;
   for (Ask& ask : asked) {
-    if (pays && !is_transfer(ask.operation)) {
+    if (pays && !is_payment(ask.operation)) {
       // Whichever answer comes first counts.
       const auto done = std::make_shared<OnResult>(std::move(ask.done));
       ask.done = [done](const OperationResult& result, const Attested& attested) {

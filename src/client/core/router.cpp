@@ -1,6 +1,7 @@
 #include "client/core/router.hpp"
 
 #include "base/overloaded.hpp"
+#include "protocol/payments.hpp"
 
 namespace keelhold {
 namespace {
@@ -29,10 +30,9 @@ constexpr Duration outage_min = 2s;
 // An overload has payments refused too, but not for this long after they are overdue.
 constexpr Duration lasting_refusal = 4s;
 
-bool is_payment(const ToDoor& submit) {
+bool submits_payment(const ToDoor& submit) {
   const auto* request = std::get_if<GatewayRequest>(&std::get<Submit>(submit).request);
-  const auto is_transfer = [](const Operation& one) { return std::holds_alternative<Transfer>(one); };
-  return request != nullptr && std::ranges::any_of(request->order.operations, is_transfer);
+  return request != nullptr && has_payment(request->order);
 }
 
 }  // namespace
@@ -245,7 +245,7 @@ void Router::on_refusal(DoorId door, const Refusal& refusal) {
   const auto found = requests_.find(refusal.request);
   if (found == requests_.end()) return;
   // Of a copy too, since the payment's own door may hold it and say nothing.
-  if (refusal.reason != RefusalReason::not_open && is_payment(found->second->submit)) {
+  if (refusal.reason != RefusalReason::not_open && submits_payment(found->second->submit)) {
     if (found->second->refused_by.none()) ++refused_payments_;
     found->second->refused_by.set(pool_.seat_of(door));
   }
@@ -569,7 +569,7 @@ void Router::try_oldest_read(DoorId door, WakeTime& wake) {
   PendingRequest* oldest = nullptr;
   for (Requests* requests : {&in_flight_, &waiting_}) {
     for (PendingRequest& request : *requests) {
-      if ((oldest == nullptr || request.overdue_at < oldest->overdue_at) && !is_payment(request.submit))
+      if ((oldest == nullptr || request.overdue_at < oldest->overdue_at) && !submits_payment(request.submit))
         oldest = &request;
     }
   }

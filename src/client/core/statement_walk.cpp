@@ -27,7 +27,7 @@ bool StatementWalk::take(std::span<const ProvenEntry> page, Position asked_from)
   }
   for (const ProvenEntry& proven : page) {
     if (is_finished()) break;
-    if (proven.entry.kind == EntryKind::transfer) reply_.lines.push_back({proven.position, proven.entry});
+    if (is_gateways_payment(proven.entry.kind)) reply_.lines.push_back({proven.position, proven.entry});
     next_ = proven.entry.previous_of(account_);
     ++entries_taken_;
   }
