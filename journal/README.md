@@ -27,6 +27,7 @@ Entries tell what was true when they were written, and name files by the paths o
 - [Checking records from outside](checking-records.md)
 - [Fuzzers, sanitizers and a model that fit in every test run](deeper-checks.md)
 - [A test and a mutant for every check that safety rests on](mutants.md)
+- [One job for a class, and a compile error for a new kind](one-job-a-class.md)
 - [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)
 - [The simulator, and what it found](simulator.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
