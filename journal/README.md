@@ -24,6 +24,7 @@ Entries tell what was true when they were written, and name files by the paths o
 - [What a stolen warden adds, and other late finds](a-stolen-warden.md)
 - [The attacks that won](attacks-that-won.md)
 - [The baseline](baseline.md)
+- [Making builds and checks cheap](build-speed.md)
 - [Checking records from outside](checking-records.md)
 - [Fuzzers, sanitizers and a model that fit in every test run](deeper-checks.md)
 - [A test and a mutant for every check that safety rests on](mutants.md)
