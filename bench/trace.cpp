@@ -5,6 +5,8 @@
 
 #include <charconv>
 
+#include "base/text.hpp"
+
 namespace keelhold::bench {
 namespace {
 
@@ -49,8 +51,8 @@ Expected<Row> parse_row(std::string_view line) {
     if ((comma == std::string_view::npos) != (&field == &fields.back())) {
       return failure("expected six fields: at_us,gateway,op,a,b,amount");
     }
-    field = line.substr(0, comma);
-    line.remove_prefix(std::min(field.size() + 1, line.size()));
+    field = trimmed(line.substr(0, comma));
+    line.remove_prefix(comma == std::string_view::npos ? line.size() : comma + 1);
   }
   const auto op = std::ranges::find(op_names, fields[2]);
   if (op == op_names.end()) return failure("op must be transfer, balance, statement or resend");
@@ -74,9 +76,15 @@ Expected<std::unique_ptr<TraceReader>> TraceReader::open(const std::string& path
 
 Expected<std::unique_ptr<TraceReader>> TraceReader::from(Descriptor input) {
   std::unique_ptr<TraceReader> reader(new TraceReader(std::move(input)));
-  std::optional<std::string_view> line;
-  while (!(line = reader->take_line()) && !reader->has_ended_) KEELHOLD_TRY(reader->fill());
-  reader->first_line_ = line.value_or("");
+  while (reader->first_line_.empty()) {
+    const auto line = reader->take_line();
+    if (!line && reader->has_ended_) break;
+    if (!line) KEELHOLD_TRY(reader->fill());
+    const auto text = as_text(bytes_of(line.value_or("")));
+    if (!text) return failure("the trace {}", text.error().message);
+    // A spreadsheet pads it to six fields.
+    reader->first_line_ = trimmed(text->substr(0, text->find(',')));
+  }
   const auto opening = parse_first_line(reader->first_line_);
   KEELHOLD_TRY(opening);
   reader->opening_ = *opening;
@@ -103,11 +111,10 @@ Expected<> TraceReader::fill() {
 std::optional<std::string_view> TraceReader::take_line() {
   const std::size_t end = buffer_.find('\n', taken_);
   if (end == std::string::npos) return std::nullopt;
-  std::string_view line(buffer_.data() + taken_, end - taken_);
+  const std::string_view line(buffer_.data() + taken_, end - taken_);
   taken_ = end + 1;
   ++line_number_;
-  if (line.ends_with('\r')) line.remove_suffix(1);
-  return line;
+  return trimmed(line);
 }
 
 Expected<Row> TraceReader::take_row(std::string_view line) {
@@ -131,7 +138,7 @@ Expected<std::vector<Row>> TraceReader::next_chunk() {
   std::vector<Row> rows;
   while (true) {
     while (const auto line = take_line()) {
-      if (line->empty() || line->starts_with('#')) continue;
+      if (line->find_first_not_of(',') == std::string_view::npos || line->starts_with('#')) continue;
       const auto row = take_row(*line);
       if (!row) return failure("trace line {}: {}", line_number_, row.error().message);
       rows.push_back(*row);

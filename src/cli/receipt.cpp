@@ -63,7 +63,7 @@ Expected<> fetch(const FetchOptions& options, Output& output) {
 std::string_view advice(ReceiptFlaw flaw) {
   switch (flaw) {
     case ReceiptFlaw::malformed:
-      return "this is not a receipt, or not a whole one";
+      return "this is not a receipt, or not a whole one, or there is other text around it";
     case ReceiptFlaw::other_cluster:
       return "this receipt is not from the cluster of that genesis file";
     case ReceiptFlaw::not_in_journal:
@@ -158,14 +158,14 @@ Expected<> verify(const VerifyOptions& options, Output& output) {
   output.json["proved"] = false;
   const auto cluster = load_cluster(options.genesis);
   KEELHOLD_TRY(cluster);
-  const auto text = load_file(options.file, most_receipt_bytes);
+  const auto text = load_text(options.file, most_receipt_bytes);
   KEELHOLD_TRY(text);
   // Only now: the bearer of a receipt that comes through a pipe could keep it back until more keys are
   // stolen.
   const Time now = Clock().now();
   const auto at = options.held_since.empty() ? now : parse_time(options.held_since);
   if (!at || *at > now) return failure("--held-since takes a time in the past, such as {}", format_time(now));
-  const auto receipt = verify_receipt(*cluster, std::string(text->begin(), text->end()), *at);
+  const auto receipt = verify_receipt(*cluster, *text, *at);
   if (!receipt) {
     output.json["flaw"] = to_string(receipt.error());
     return failure("{}", advice(receipt.error()));

@@ -7,7 +7,7 @@
 
 #include "base/hash.hpp"
 #include "os/cluster_files.hpp"
-#include "os/disk_files.hpp"
+#include "os/private_files.hpp"
 
 namespace keelhold {
 namespace {
@@ -30,7 +30,7 @@ Expected<LocalGateways> LocalGateways::open_without_keys(const std::filesystem::
   auto cluster = load_cluster(directory / "genesis");
   KEELHOLD_TRY(cluster);
   const std::filesystem::path state_directory = directory / "gateways";
-  KEELHOLD_TRY(open_disk_files(state_directory));  // makes it, and syncs its name
+  KEELHOLD_TRY(make_private_directory(state_directory));
   return LocalGateways(std::move(*cluster), state_directory);
 }
 

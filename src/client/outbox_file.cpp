@@ -9,6 +9,7 @@
 #include "base/hash.hpp"
 #include "os/cluster_files.hpp"
 #include "os/descriptor.hpp"
+#include "os/private_files.hpp"
 
 namespace keelhold {
 namespace {
@@ -99,6 +100,12 @@ void OutboxFile::close() {
 }
 
 Expected<OutboxContents> OutboxFile::open() {
+  // SQLite gives a new log the mode of its database, but leaves that of an old one.
+  KEELHOLD_TRY(make_private_file(path_));
+  for (const char* suffix : {"-wal", "-journal", "-wal.of-another-outbox"}) {
+    if (const std::string log = path_.string() + suffix; ::access(log.c_str(), F_OK) == 0)
+      KEELHOLD_TRY(make_private_file(log));
+  }
   if (sqlite3_open(path_.c_str(), &handle_) != SQLITE_OK) return last_error();
   has_failed_ = true;
   KEELHOLD_TRY(check_header());

@@ -12,7 +12,7 @@ BoundedLog::BoundedLog(EventLoop& loop, std::filesystem::path file, Pipe pipe)
 }
 
 void BoundedLog::open() {
-  file_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  file_ = Descriptor(::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
 }
 
 void BoundedLog::copy() {

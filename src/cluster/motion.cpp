@@ -1,6 +1,7 @@
 #include "cluster/motion.hpp"
 
 #include "base/overloaded.hpp"
+#include "base/text.hpp"
 #include "os/cluster_files.hpp"
 
 namespace keelhold {
@@ -16,10 +17,6 @@ Digest subject_of(const Motion& motion) {
   return std::visit(Overloaded{[&](const Founding& /*founding*/) { return motion.approval().subject(); },
                                [](const auto& kind) { return digest_of(kind); }},
                     motion.matter);
-}
-
-std::string_view text_of(const Bytes& bytes) {
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 bool have_same_operators(const Genesis& one, const Genesis& other) {
@@ -82,13 +79,13 @@ Approval Motion::approval() const {
 }
 
 bool looks_like_motion(const fs::path& file) {
-  const auto bytes = load_file(file, max_motion_bytes);
-  return bytes && text_of(*bytes).starts_with(prefix);
+  const auto text = load_text(file, max_motion_bytes);
+  return text && digits_after(prefix, *text);
 }
 
 Expected<Motion> decode_motion(ByteView bytes) {
   auto motion = decode<Motion>(bytes);
-  if (!motion) return failure("is cut short or damaged: ask for it again");
+  if (!motion) return failure("is cut short, damaged, or followed by other text: ask for it again");
   const auto cluster = Cluster::from(motion->genesis);
   if (!cluster) return failure("has a bad genesis file ({}): ask for it again", cluster.error().message);
   const std::vector<PublicKey>& operators = motion->genesis.operators;
@@ -104,14 +101,17 @@ Expected<Motion> decode_motion(ByteView bytes) {
 }
 
 Expected<Motion> load_motion(const fs::path& file) {
-  const auto content = load_file(file, max_motion_bytes);
-  KEELHOLD_TRY(content);
-  std::string_view text = text_of(*content);
-  if (!text.starts_with(prefix))
-    return failure("{} is not a motion: name a file that --propose wrote", file.string());
-  text = text.substr(0, text.find_last_not_of(" \r\n") + 1).substr(prefix.size());
-  Bytes bytes(text.size() / 2);
-  if (!from_hex(text, bytes)) bytes.clear();
+  const auto text = load_text(file, max_motion_bytes);
+  KEELHOLD_TRY(text);
+  const auto digits = digits_after(prefix, *text);
+  if (!digits) {
+    return failure(
+        "{} is not a motion, which begins with {} and has no other text around it: name a file that "
+        "--propose wrote",
+        file.string(), prefix);
+  }
+  Bytes bytes(digits->size() / 2);
+  if (!from_hex(*digits, bytes)) bytes.clear();
   auto motion = decode_motion(bytes);
   if (!motion) return failure("{} {}", file.string(), motion.error().message);
   const auto* founding = std::get_if<Founding>(&motion->matter);
@@ -122,8 +122,9 @@ Expected<Motion> load_motion(const fs::path& file) {
   return motion;
 }
 
-Expected<> store_motion(const Motion& motion, const fs::path& file) {
-  return store_file(file, bytes_of(fmt::format("{}{}\n", prefix, to_hex(encode(motion)))), Readers::everyone);
+Expected<> store_motion(const Motion& motion, const fs::path& file, IfExists if_exists) {
+  return store_file(file, bytes_of(fmt::format("{}{}\n", prefix, to_hex(encode(motion)))), Readers::everyone,
+                    if_exists);
 }
 
 Expected<> approve_alone(Motion motion, const ClusterDirectory& directory) {

@@ -68,7 +68,8 @@ Expected<Motion> decode_motion(ByteView bytes);
 bool looks_like_motion(const std::filesystem::path& file);
 // Also refuses a founding whose genesis file was made for another.
 Expected<Motion> load_motion(const std::filesystem::path& file);
-Expected<> store_motion(const Motion& motion, const std::filesystem::path& file);
+Expected<> store_motion(const Motion& motion, const std::filesystem::path& file,
+                        IfExists if_exists = IfExists::replace);
 
 // For a directory that holds enough operators' keys itself: signs a founding or a list of images, and puts
 // it in force there.

@@ -41,8 +41,6 @@ Expected<SigningKey> load_single_key(const fs::path& file) {
 }
 
 Expected<PublicKey> make_key(const fs::path& file) {
-  if (fs::exists(fs::symlink_status(file)))
-    return failure("{} exists, and a key is never written over: name another file", file.string());
   const SigningKey key = fresh_key();
   KEELHOLD_TRY(store_key_seeds(file, {&key.seed(), 1}));
   KEELHOLD_TRY(hand_to_unit(file));

@@ -8,6 +8,7 @@
 
 #include "cluster/bounded_log.hpp"
 #include "cluster/signals.hpp"
+#include "os/private_files.hpp"
 #include "os/process_lock.hpp"
 
 namespace keelhold {
@@ -105,7 +106,8 @@ Expected<> supervise(const ClusterDirectory& directory) {
   const std::string root = directory.root();
   if (::ftruncate(lock->get(), 0) != 0 || ::write(lock->get(), root.data(), root.size()) < 0)
     fmt::print(stderr, "cannot write {}\n", directory.supervisor_lock().string());
-  std::filesystem::create_directories(directory.logs());
+  // The logs name each process's layout, which an intruder would have to guess.
+  KEELHOLD_TRY(make_private_directory(directory.logs()));
   Supervisor supervisor;
   for (const WardenConfig& config : *configs) KEELHOLD_TRY(supervisor.add_seat(directory, config.settings));
   supervisor.run();

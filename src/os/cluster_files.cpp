@@ -7,6 +7,7 @@
 
 #include <charconv>
 
+#include "base/text.hpp"
 #include "os/descriptor.hpp"
 #include "os/disk_files.hpp"
 
@@ -15,6 +16,18 @@ namespace {
 
 constexpr std::size_t max_genesis_bytes = 1 * mib;
 constexpr std::size_t max_key_file_bytes = 256 * mib;
+
+Expected<> give_name(const std::string& partial, const std::filesystem::path& path, IfExists if_exists) {
+  const unsigned flags = if_exists == IfExists::fail ? RENAME_NOREPLACE : 0;
+  if (renameat2(AT_FDCWD, partial.c_str(), AT_FDCWD, path.c_str(), flags) == 0) return {};
+  // NFS knows no such flag.
+  if (errno == EINVAL && flags != 0 && link(partial.c_str(), path.c_str()) == 0 &&
+      unlink(partial.c_str()) == 0)
+    return {};
+  if (errno == EEXIST && flags != 0)
+    return failure("{} exists, and is never written over: name another file", path.string());
+  return system_failure("cannot write", path.native());
+}
 
 }  // namespace
 
@@ -36,16 +49,35 @@ Expected<Bytes> load_file(const std::filesystem::path& path, std::size_t max_byt
   return failure("{} is longer than the limit of {} bytes", path.string(), max_bytes);
 }
 
-Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers) {
+Expected<std::string> load_text(const std::filesystem::path& path, std::size_t max_bytes) {
+  const auto bytes = load_file(path, max_bytes);
+  KEELHOLD_TRY(bytes);
+  const auto text = as_text(*bytes);
+  if (!text) return failure("{} {}", path.string(), text.error().message);
+  return std::string(*text);
+}
+
+Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers,
+                      IfExists if_exists) {
   const auto files = open_disk_files(path.has_parent_path() ? path.parent_path() : ".");
   KEELHOLD_TRY(files);
-  const auto file = (*files)->create(path.filename().string() + std::string(partial_suffix));
-  KEELHOLD_TRY(file);
-  KEELHOLD_TRY((*file)->write(0, bytes));
-  // Before the file has its name, which is synced, so that it never has that name with the wrong mode.
-  if (readers == Readers::everyone && chmod((path.string() + std::string(partial_suffix)).c_str(), 0644) != 0)
-    return system_failure("cannot let others read", path.native());
-  return publish(**files, **file, path.filename());
+  // A name of its own, so that neither a leftover nor another writer has a say in its bytes or its mode.
+  std::string partial = fmt::format("{}{}-XXXXXX", path.native(), partial_suffix);
+  const Descriptor made(mkostemp(partial.data(), O_CLOEXEC));
+  if (!made) return system_failure("cannot create", path.native());
+  const auto fill = [&]() -> Expected<> {
+    // Before the file has its name, which is synced, so that it never has that name with the wrong mode.
+    if (fchmod(made.get(), readers == Readers::everyone ? 0644 : 0600) != 0 && readers == Readers::everyone)
+      return system_failure("cannot let others read", path.native());
+    const auto file = (*files)->open(std::filesystem::path(partial).filename());
+    KEELHOLD_TRY(file);
+    KEELHOLD_TRY((*file)->write(0, bytes));
+    KEELHOLD_TRY((*file)->sync());
+    return give_name(partial, path, if_exists);
+  };
+  const Expected<> named = fill();
+  if (!named) unlink(partial.c_str());
+  return named.and_then([&] { return (*files)->sync_names(); });
 }
 
 Expected<SignedWardenList> load_warden_list(const std::filesystem::path& directory) {
@@ -103,8 +135,10 @@ Expected<SigningKey> load_key(const std::filesystem::path& path, std::size_t ind
   return SigningKey((*seeds)[index]);
 }
 
-Expected<> store_key_seeds(const std::filesystem::path& path, std::span<const KeySeed> seeds) {
-  return store_file(path, {reinterpret_cast<const u8*>(seeds.data()), seeds.size_bytes()}, Readers::owner);
+Expected<> store_key_seeds(const std::filesystem::path& path, std::span<const KeySeed> seeds,
+                           IfExists if_exists) {
+  return store_file(path, {reinterpret_cast<const u8*>(seeds.data()), seeds.size_bytes()}, Readers::owner,
+                    if_exists);
 }
 
 Expected<Address> parse_address(std::string_view text) {

@@ -9,11 +9,16 @@
 namespace keelhold {
 
 Expected<Bytes> load_file(const std::filesystem::path& path, std::size_t max_bytes);
+// For a file that a person writes or passes on. See as_text().
+Expected<std::string> load_text(const std::filesystem::path& path, std::size_t max_bytes);
 
 enum class Readers : u8 { owner, everyone };
+enum class IfExists : u8 { replace, fail };
 
 // Creates missing directories. After a power cut the file holds all of `bytes`, or what it held before.
-Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers);
+// Of writers that race, one wins whole. With IfExists::fail, the others fail.
+Expected<> store_file(const std::filesystem::path& path, ByteView bytes, Readers readers,
+                      IfExists if_exists = IfExists::replace);
 
 // Once a warden has been replaced, the operators' signed list may lie beside the genesis file, under this
 // name.
@@ -32,7 +37,8 @@ Expected<Cluster> load_cluster(const std::filesystem::path& genesis_file);
 // A key file holds 32-byte seeds back to back.
 Expected<std::vector<KeySeed>> load_key_seeds(const std::filesystem::path& path);
 Expected<SigningKey> load_key(const std::filesystem::path& path, std::size_t index = 0);
-Expected<> store_key_seeds(const std::filesystem::path& path, std::span<const KeySeed> seeds);
+Expected<> store_key_seeds(const std::filesystem::path& path, std::span<const KeySeed> seeds,
+                           IfExists if_exists = IfExists::fail);
 
 // "127.0.0.1:7000"
 Expected<Address> parse_address(std::string_view text);

@@ -45,14 +45,13 @@ struct ConfigTable::Document {
 };
 
 Expected<ConfigTable> ConfigTable::load(const std::filesystem::path& file) {
-  const auto bytes = load_file(file, 1 * mib);
-  KEELHOLD_TRY(bytes);
+  const auto text = load_text(file, 1 * mib);
+  KEELHOLD_TRY(text);
   auto document = std::make_shared<Document>();
   document->file = std::filesystem::absolute(file);
   try {
-    const std::string text(bytes->begin(), bytes->end());
-    static_cast<void>(toml::parse(in_ascii(text)));
-    document->root = toml::parse(text);
+    static_cast<void>(toml::parse(in_ascii(*text)));
+    document->root = toml::parse(*text);
   } catch (const toml::parse_error& error) {
     return failure("{}, line {}: {}", file.string(), error.source().begin.line, error.description());
   }

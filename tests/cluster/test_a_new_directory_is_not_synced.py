@@ -49,9 +49,9 @@ def test_a_public_file_is_readable_before_it_has_its_name(scratch):
     seats = [[f"127.9.{seat}.{host}:7400" for host in range(1, 7)] for seat in range(4)]
     plan.write_text("accounts = 10\ngateways = 2\ninstitutions = 1\n" + "".join(
         f"[[seat]]\nwarden = '{at[0]}'\nreplica_hosts = {at[1:4]}\nvault_hosts = {at[4:]}\n" for at in seats))
-    command = ["strace", "-z", "-s", 4096, "-o", trace, "-e", "trace=chmod", KEELHOLD, "deploy", "--plan", plan, "--dir", scratch / "D"]
+    command = ["strace", "-y", "-z", "-s", 4096, "-o", trace, "-e", "trace=chmod,fchmod", KEELHOLD, "deploy", "--plan", plan, "--dir", scratch / "D"]
     subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL, timeout=2 * PATIENCE_S)
-    opened = {Path(path) for path in re.findall(r'^chmod\("(.*?)", 0644', trace.read_text(), re.MULTILINE)}
+    opened = {Path(path) for path in re.findall(r'^f?chmod\((?:"|\d+<)(.*?)[">], 0644', trace.read_text(), re.MULTILINE)}
     assert any(path.stem == "approved" for path in opened)
     assert not {path for path in opened if path.exists()}
     assert (scratch / "D" / "images" / "approved").stat().st_mode & 0o777 == 0o644

@@ -14,7 +14,7 @@ from harness.disks import contents_under
 from harness.machines import admin
 
 # Not the syncs: a kill there leaves what a kill at the next of these does.
-WRITES = ["mkdir", "pwrite64", "sendfile", "chmod", "fchmod", "fchmodat", "renameat", "rename", "unlink", "unlinkat", "rmdir", "write"]
+WRITES = ["mkdir", "pwrite64", "sendfile", "chmod", "fchmod", "fchmodat", "renameat", "renameat2", "rename", "unlink", "unlinkat", "rmdir", "write"]
 
 
 class Disaster:

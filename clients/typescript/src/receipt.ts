@@ -96,8 +96,10 @@ function readTrusted(genesisFile: Uint8Array, wardenList?: Uint8Array) {
 
 function parse(text: string): Receipt {
   try {
-    const hex = /^([0-9a-f]*)[ \r\n]*$/i.exec(text.slice(PREFIX.length))?.[1];
-    if (text.startsWith(PREFIX) && hex !== undefined) return decode(fromHex(hex), readReceipt);
+    // Mail may wrap and indent it, and an editor may add a byte order mark.
+    const joined = text.replace(/^\uFEFF|[ \t\r\n]/g, "");
+    const hex = joined.slice(PREFIX.length);
+    if (joined.startsWith(PREFIX) && /^[0-9a-f]*$/i.test(hex)) return decode(fromHex(hex), readReceipt);
   } catch (error) {
     if (!(error instanceof Malformed)) throw error;
   }

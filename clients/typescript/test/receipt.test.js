@@ -42,3 +42,9 @@ test("a change to any one byte of a good receipt is caught", () => {
     assert.notEqual(verdictOn({ ...good, receipt }), "proved", `digit ${index}`);
   }
 });
+
+test("a receipt that was wrapped, indented and saved on Windows proves the same", () => {
+  const good = vectors.receipts.find((vector) => vector.verdict === "proved");
+  const mailed = "\uFEFF\r\n" + good.receipt.replace(/.{1,76}/g, "\t$&\r\n");
+  assert.deepEqual(verify({ ...good, receipt: mailed }), verify(good));
+});

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/text.hpp"
 #include "protocol/verifier.hpp"
 
 namespace keelhold {
@@ -10,11 +11,10 @@ namespace {
 constexpr std::string_view prefix = "keelhold-receipt-1:";
 
 std::optional<Receipt> parse(std::string_view text) {
-  text = text.substr(0, text.find_last_not_of(" \r\n") + 1);
-  if (!text.starts_with(prefix)) return std::nullopt;
-  text.remove_prefix(prefix.size());
-  Bytes bytes(text.size() / 2);
-  if (!from_hex(text, bytes)) return std::nullopt;
+  const auto digits = digits_after(prefix, text);
+  if (!digits) return std::nullopt;
+  Bytes bytes(digits->size() / 2);
+  if (!from_hex(*digits, bytes)) return std::nullopt;
   auto receipt = decode<Receipt>(bytes);
   return receipt ? std::optional(std::move(*receipt)) : std::nullopt;
 }

@@ -17,7 +17,8 @@ Expected<SigningKey> load_and_repair_key(const fs::path& file, const PublicKey& 
   for (const KeySeed& seed : *seeds) {
     const SigningKey key(seed);
     if (key.public_key() != appointed) continue;
-    if (const std::vector twice(2, seed); *seeds != twice) KEELHOLD_TRY(store_key_seeds(file, twice));
+    if (const std::vector twice(2, seed); *seeds != twice)
+      KEELHOLD_TRY(store_key_seeds(file, twice, IfExists::replace));
     return key;
   }
   return load_key(file);
