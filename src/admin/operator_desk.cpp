@@ -87,12 +87,35 @@ WardenList OperatorDesk::wardens() {
   return list;
 }
 
-OrderOutcome OperatorDesk::execute(const OperatorRequest& request) {
+Expected<std::vector<JournalEntry>> OperatorDesk::orders_before(u64 serial) {
+  const auto answer = submit(ledger_read({}));
+  KEELHOLD_TRY(answer);
+  const BlockHeader& header = answer->attested->header;
+  const u64 width = slice_entries(cluster_);
+  std::vector<JournalEntry> orders;
+  for (Position end = header.journal_size; end > 0 && orders.size() + 1 < serial;) {
+    end = (end - 1) / width * width;
+    const auto entries = read_slice(end, header);
+    KEELHOLD_TRY(entries);
+    std::ranges::copy_if(*entries, std::back_inserter(orders), [&](const JournalEntry& entry) {
+      return is_operators_order(entry.kind) && entry.id < serial;
+    });
+  }
+  return orders;
+}
+
+OrderOutcome OperatorDesk::execute(const OperatorRequest& request, const Check& check) {
   using namespace order_outcome;
   const auto next = next_serial();
   if (!next) return Unknown{false, next.error().message};
   // Once signed, an order stays good until its serial is spent, and any door could send it in then.
   if (request.order.serial > *next) return NotDue{*next};
+  // No other order can come in between: it would take this one's serial.
+  if (check && request.order.serial == *next) {
+    const auto earlier = orders_before(*next);
+    if (!earlier) return Unknown{false, earlier.error().message};
+    if (const auto checked = check(*earlier); !checked) return Refused{checked.error()};
+  }
   const auto answer = submit(request);
   if (!answer) return Unknown{true, answer.error().message};
   const OperationResult& result = answer->result.operations.front();

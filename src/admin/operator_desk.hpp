@@ -21,6 +21,11 @@ struct NotDue {
   u64 next_serial = 0;
 };
 
+// The caller's own check failed, so it was not sent.
+struct Refused {
+  Error reason;
+};
+
 // Its serial went to another order. It was never executed, and never will be.
 struct SerialTaken {};
 
@@ -35,7 +40,7 @@ struct Executed {
 }  // namespace order_outcome
 
 using OrderOutcome = std::variant<order_outcome::Unknown, order_outcome::NotDue, order_outcome::SerialTaken,
-                                  order_outcome::Executed>;
+                                  order_outcome::Executed, order_outcome::Refused>;
 
 // Sees operators' orders through. After a failure, or an unknown outcome, it is of no further use.
 class OperatorDesk {
@@ -49,8 +54,13 @@ class OperatorDesk {
   // Every replacement that a lease has shown, even if no one list has them all.
   WardenList wardens();
 
-  // It is safe to repeat this at any time: a serial is executed once.
-  OrderOutcome execute(const OperatorRequest& request);
+  // The entries of all orders below `serial`, which must be spent. It reads the journal back to the first.
+  Expected<std::vector<JournalEntry>> orders_before(u64 serial);
+
+  // It is safe to repeat this at any time: a serial is executed once. If that has not happened yet, `check`
+  // is shown the earlier orders, and may refuse this one.
+  using Check = std::function<Expected<>(std::span<const JournalEntry>)>;
+  OrderOutcome execute(const OperatorRequest& request, const Check& check = {});
 
  private:
   Expected<Answer> submit(OperatorRequest request);

@@ -52,7 +52,11 @@ Expected<> show_file(const fs::path& file, const fs::path& directory, Output& ou
   if (!directory.empty()) return failure("{} is not a motion, so leave --dir out", file.string());
   if (const auto key = load_single_key(file)) return say_public_key(key->public_key(), output);
   const auto cluster = load_cluster(file);
-  if (!cluster) return failure("{}: name a motion, a genesis file or a key", cluster.error().message);
+  if (!cluster) {
+    return failure(
+        "{}: name a genesis file, a key, or a motion that is saved as UTF-8 with no other text around it",
+        cluster.error().message);
+  }
   output.json = {{"cluster", to_hex(cluster->id())}, {"text", describe(*cluster)}};
   for (const std::string& line : describe(*cluster)) output.say("{}", line);
   return {};
@@ -96,6 +100,7 @@ Action submit_command(CLI::App& command) {
   command.add_option("file", *file, "A motion that enough operators have signed")->required();
   auto options = std::make_shared<AdminOptions>();
   add_directory(command, options->directory);
+  add_new_member_flag(command, *options);
   command.add_option("--key", options->key_files, "The clerk's key file, instead of the directory's")
       ->allow_extra_args(false);
   command.add_option("--timeout", options->timeout_s, "Seconds to wait for an answer")->capture_default_str();

@@ -48,7 +48,7 @@ Expected<> propose(const Cluster& cluster, const Draft& draft, const Options& op
     return failure("{} exists: give --propose another name", options.motion_file.string());
   const auto motion = draft(cluster, options);
   KEELHOLD_TRY(motion);
-  KEELHOLD_TRY(store_motion(*motion, options.motion_file));
+  KEELHOLD_TRY(store_motion(*motion, options.motion_file, IfExists::fail));
   show(*motion, &cluster, output);
   return {};
 }
@@ -69,6 +69,7 @@ Expected<> run(const Draft& draft, const Options& options, Output& output) {
 Action drafting_action(CLI::App& command, Draft draft) {
   auto options = std::make_shared<Options>();
   add_directory(command, options->directory);
+  if (command.get_option_no_throw("--institution") != nullptr) add_new_member_flag(command, *options);
   command.add_option("--propose", options->motion_file,
                      "Only write the motion to this file, for the operators to sign");
   command.add_option("--key", options->key_files,
@@ -99,6 +100,14 @@ CLI::Option* add_hex_option(CLI::App& command, const std::string& name, std::arr
   return command.add_option_function<std::string>(name, parse, description)->type_name("HEX");
 }
 
+// So that nobody signs an order that `submit` would refuse.
+Expected<> check_proposal(const Cluster& cluster, const OperatorOrder& order, const Options& options,
+                          OperatorDesk& desk) {
+  const auto check = check_for(cluster, order.action, options);
+  KEELHOLD_TRY(check);
+  return *check ? desk.orders_before(order.serial).and_then(*check) : Expected<>();
+}
+
 // `describe` ties the command's own options to the fields of an OperatorAction.
 template <class Kind>
 Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
@@ -121,10 +130,12 @@ Action order_action(CLI::App& command, void (*describe)(CLI::App&, Kind&)) {
         const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
         KEELHOLD_TRY(key);
         SocketShell shell;
-        const auto next =
-            OperatorDesk(cluster, shell, *key, std::chrono::seconds(options.timeout_s)).next_serial();
+        OperatorDesk desk(cluster, shell, *key, std::chrono::seconds(options.timeout_s));
+        const auto next = desk.next_serial();
         if (!next) return failure("the order was not sent: {}", next.error().message);
-        return OperatorOrder{*next, *action};
+        const OperatorOrder order{*next, *action};
+        if (!options.motion_file.empty()) KEELHOLD_TRY(check_proposal(cluster, order, options, desk));
+        return order;
       });
 }
 

@@ -1,10 +1,11 @@
 #include "cli/admin_submit.hpp"
 
-#include "admin/operator_desk.hpp"
+#include "admin/membership.hpp"
 #include "base/overloaded.hpp"
 #include "client/socket_shell.hpp"
 #include "client/text_forms.hpp"
 #include "cluster/lists_in_force.hpp"
+#include "cluster/provision.hpp"
 #include "os/cluster_files.hpp"
 #include "os/random.hpp"
 #include "protocol/limits.hpp"
@@ -97,6 +98,8 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
   using namespace order_outcome;
   const auto key = load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files);
   KEELHOLD_TRY(key);
+  const auto check = check_for(cluster, request.order.action, options);
+  KEELHOLD_TRY(check);
   const u64 serial = request.order.serial;
   output.json["serial"] = serial;
   // Said first, or an operator whose command was killed could only order the same thing a second time.
@@ -120,6 +123,9 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
                        "this same order again",
                        early.next_serial);
                  },
+                 [&](const Refused& refused) -> Expected<> {
+                   return failure("the order was not sent: {}", refused.reason.message);
+                 },
                  [&](const SerialTaken& /*taken*/) -> Expected<> {
                    if (only_spends_serial(request.order)) {
                      return failure(
@@ -131,7 +137,7 @@ Expected<> submit_order(const Cluster& cluster, const OperatorRequest& request, 
                        "serial {} went to another order, so this one did nothing: propose it again", serial);
                  },
                  [&](const Executed& executed) { return report(request.order, executed, output); }},
-      desk.execute(request));
+      desk.execute(request, *check));
 }
 
 Expected<> submit_images(const Cluster& cluster, const Approval& approval, const ClusterDirectory& directory,
@@ -219,6 +225,25 @@ Expected<> submit_withdrawal(const Motion& motion, const ClusterDirectory& direc
 }
 
 }  // namespace
+
+void add_new_member_flag(CLI::App& command, AdminOptions& options) {
+  // Brings a member in. Off, because a mistyped number would make one whose accounts take money that nobody
+  // can spend; turn it on for a member's first order. See journal/bugs/w134-a-slip-makes-a-member.md.
+  command.add_flag("--new-member", options.is_new_member,
+                   "The order names an institution that is not a member yet");
+}
+
+Expected<OperatorDesk::Check> check_for(const Cluster& cluster, const OperatorAction& action,
+                                        const AdminOptions& options) {
+  MembershipCheck check{cluster.genesis(), action, options.is_new_member};
+  if (!check.is_needed()) return OperatorDesk::Check();
+  if (std::holds_alternative<AdmitGateway>(action) && cluster.genesis().opening.gateways > 0) {
+    auto keys = load_gateway_keys(cluster, ClusterDirectory(options.directory));
+    KEELHOLD_TRY(keys);
+    check.first_gateway_keys = std::move(*keys);
+  }
+  return [check = std::move(check)](std::span<const JournalEntry> earlier) { return check.run(earlier); };
+}
 
 SigningKey key_to_ask_for_roster(const Cluster& cluster, const AdminOptions& options) {
   return load_clerk_key(cluster, ClusterDirectory(options.directory), options.key_files)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/operator_desk.hpp"
 #include "cli/command.hpp"
 #include "cluster/motion.hpp"
 
@@ -10,7 +11,13 @@ struct AdminOptions {
   std::filesystem::path directory;
   std::vector<std::filesystem::path> key_files;
   u32 timeout_s = 30;
+  bool is_new_member = false;
 };
+
+void add_new_member_flag(CLI::App& command, AdminOptions& options);
+// Empty if nothing that the journal holds could make the order a slip.
+Expected<OperatorDesk::Check> check_for(const Cluster& cluster, const OperatorAction& action,
+                                        const AdminOptions& options);
 
 // The clerk's or an operator's if there is one here, since replicas then answer too. Or else a stranger's.
 SigningKey key_to_ask_for_roster(const Cluster& cluster, const AdminOptions& options);

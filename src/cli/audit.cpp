@@ -9,7 +9,9 @@
 #include "client/text_forms.hpp"
 #include "cluster/operator_keys.hpp"
 #include "ledger/preload.hpp"
+#include "os/clock.hpp"
 #include "os/cluster_files.hpp"
+#include "os/private_files.hpp"
 
 namespace keelhold::cli {
 namespace {
@@ -38,9 +40,14 @@ class Export {
     file_.write(row.data(), end - row.data());
   }
 
-  Expected<> flush() {
-    if (!file_.flush()) return failure("cannot write {}", path_.string());
+  Expected<> check() const {
+    if (!file_) return failure("cannot write {}", path_.string());
     return {};
+  }
+
+  Expected<> close() {
+    file_.close();
+    return check();
   }
 
  private:
@@ -54,13 +61,26 @@ Expected<std::vector<KeySeed>> load_gateway_seeds(const std::filesystem::path& d
   return load_key_seeds(file);
 }
 
+// A date without its dashes, from 2000 to next year. A long journal has such positions too.
+bool looks_like_date(const std::string& digits) {
+  if (digits.size() != std::string_view("YYYYMMDD").size() || !digits.starts_with("20")) return false;
+  const auto day =
+      parse_time(fmt::format("{}-{}-{}", digits.substr(0, 4), digits.substr(4, 2), digits.substr(6)));
+  return day && *day < Clock().now() + std::chrono::years(1);
+}
+
 Expected<> parse_mark(const char* flag, const std::string& text, JournalMark& mark) {
-  if (const auto position = parse_whole_number(text)) {
+  if (looks_like_date(text)) {
+    return failure("{} {} may be a date or a position: write {}-{}-{} for the date, or +{} for the position",
+                   flag, text, text.substr(0, 4), text.substr(4, 2), text.substr(6), text);
+  }
+  if (const auto position = parse_whole_number(text.substr(text.starts_with('+') ? 1 : 0))) {
     mark = *position;
   } else if (const auto time = parse_time(text)) {
     mark = *time;
   } else if (!text.empty()) {
-    return failure("{} takes a journal position, or a time such as 2027-01-31 or 2027-01-31T18:30:00Z", flag);
+    return failure("{} takes a journal position, or a time in UTC such as 2027-01-31 or 2027-01-31T18:30:00Z",
+                   flag);
   }
   return {};
 }
@@ -98,6 +118,7 @@ void print(const NetPositions& positions, bool is_closed, Output& output) {
 void print(const AuditReport& report, Output& output) {
   const BlockHeader& header = report.header;
   const ReplayTotals& totals = report.totals;
+  const bool is_complete = report.accounts_compared == report.accounts;
   output.json = {{"ok", true},
                  {"height", header.height.value},
                  {"entries", header.journal_size},
@@ -109,16 +130,27 @@ void print(const AuditReport& report, Output& output) {
                  {"money", report.money},
                  {"funded", totals.funded},
                  {"accounts", report.accounts},
-                 {"accounts_compared", report.accounts_compared}};
-  output.say("The audit is clean.");
+                 {"accounts_compared", report.accounts_compared},
+                 {"complete", is_complete}};
+  if (is_complete) {
+    output.say("The audit is clean.");
+  } else {
+    output.say(
+        "The journal is sound, but the audit is INCOMPLETE: {} of {} balances were not compared with it.",
+        report.accounts - report.accounts_compared, report.accounts);
+  }
   output.say("  journal   {} entries hash to the root attested at height {}: {}", header.journal_size,
              header.height, to_hex(header.journal_root));
   output.say("  verdicts  {} settled and {} declined, each as the rules say", totals.settled,
              totals.declined);
   output.say("  money     {} in all: the opening balances, and {} that operators funded", report.money,
              totals.funded);
-  output.say("  balances  {} of {} accounts were read, and equal the replay", report.accounts_compared,
-             report.accounts);
+  if (report.accounts_compared > 0 || is_complete) {
+    output.say("  balances  {} of {} accounts were read, and equal the replay", report.accounts_compared,
+               report.accounts);
+  }
+  if (!is_complete)
+    output.say("  not read  a balance can be read only with an admitted key of its member, in keys/gateways");
 }
 
 Expected<> run_audit(const Options& options, Output& output) {
@@ -132,7 +164,12 @@ Expected<> run_audit(const Options& options, Output& output) {
   auto seeds = load_gateway_seeds(options.directory);
   KEELHOLD_TRY(seeds);
   std::optional<Export> rows;
-  if (!options.export_file.empty()) KEELHOLD_TRY(rows.emplace(options.export_file).flush());
+  if (!options.export_file.empty()) {
+    if (std::error_code none; equivalent(options.export_file, options.copy_file, none))
+      return failure("--export would write over the file of --copy");
+    KEELHOLD_TRY(make_private_file(options.export_file));
+    KEELHOLD_TRY(rows.emplace(options.export_file).check());
+  }
   NetPositions positions(cluster->genesis().opening, *range);
   InventedEntryCheck invented(*cluster);
   const auto observer = [&](Position position, const JournalEntry& entry) {
@@ -147,7 +184,15 @@ Expected<> run_audit(const Options& options, Output& output) {
   const auto report = audit(*cluster, source, observer, copy ? &copy : nullptr);
   KEELHOLD_TRY(report);
   KEELHOLD_TRY(invented.outcome());
-  if (rows) KEELHOLD_TRY(rows->flush());
+  if (rows) KEELHOLD_TRY(rows->close());
+  // An empty report would be true, but such a number is more likely a Unix time, or another ledger's.
+  if (const auto* from = std::get_if<Position>(&range->from);
+      from != nullptr && *from > report->header.journal_size) {
+    return failure(
+        "--from {} is past the end of the journal, which has {} entries. Write a time as "
+        "2027-01-31T18:30:00Z",
+        *from, report->header.journal_size);
+  }
   print(*report, output);
   output.json["invented"] = cluster->invented_entries();
   if (cluster->invented_entries() > 0) {

@@ -16,7 +16,7 @@ def admin(cluster, action, *arguments, check=True):
 def test_a_new_institution_is_opened_funded_admitted_and_revoked(cluster):
     shape = cluster.shape
     institution, gateway = shape.institutions, shape.gateways
-    account = admin(cluster, "open-accounts", "--institution", institution, "--count", 3)["first_account"]
+    account = admin(cluster, "open-accounts", "--institution", institution, "--count", 3, "--new-member")["first_account"]
     assert account == shape.accounts
     admin(cluster, "fund", "--account", account, "--amount", 700)
     admin(cluster, "admit-gateway", "--gateway", gateway, "--institution", institution, "--public-key", PUBLIC_KEY)
