@@ -10,6 +10,10 @@ info:
     `Keelhold-Gateway`, so that no other can take the retry for a new payment.
 
     Every 64-bit number is a string of decimal digits. Amounts are in minor units.
+
+    Nothing that could change a request's meaning is ignored. A query parameter that is unknown, empty or repeated is a 400
+    `bad-parameter`. An unknown `Keelhold-` header, or `If-Match` or `X-HTTP-Method-Override` on a POST, is a 400 `bad-header`.
+    An unknown field, or a body on a GET, is a 422 `bad-field`. A compressed body is a 415. Every GET also takes HEAD.
 servers:
   - url: http://127.0.0.1:8470
 security:
@@ -252,13 +256,15 @@ components:
         application/json:
           schema: { $ref: "#/components/schemas/Unknown" }
     Refused:
-      description: This request did nothing, and `detail` says what to change.
+      description: >
+        This attempt did nothing, and `detail` says what to change. An earlier attempt may have paid, also one that a proxy made
+        unseen, so keep the key.
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
     Unavailable:
       description: >
-        Send it again later, as it is. It did nothing, unless `detail` says that the outcome is unknown. `outbox-unsafe` lasts until the gateway's owner has
+        Send it again later, as it is. This attempt did nothing, unless `detail` says that the outcome is unknown. `outbox-unsafe` lasts until the gateway's owner has
         done what `detail` says: the outbox is damaged or lacks payments that the ledger has, or no ids are left.
       headers:
         Retry-After: { $ref: "#/components/headers/RetryAfter" }
@@ -294,7 +300,9 @@ components:
         debit: { $ref: "#/components/schemas/Number" }
         credit: { $ref: "#/components/schemas/Number" }
         amount: { $ref: "#/components/schemas/Amount" }
-        reference: { $ref: "#/components/schemas/Reference" }
+        reference:
+          description: "`null` counts as absent."
+          oneOf: [{ $ref: "#/components/schemas/Reference" }, { type: "null" }]
 
     Final:
       oneOf:
@@ -381,6 +389,7 @@ components:
             - urn:keelhold:problem:bad-http                # 400
             - urn:keelhold:problem:bad-json                # 400
             - urn:keelhold:problem:bad-parameter           # 400
+            - urn:keelhold:problem:bad-header              # 400
             - urn:keelhold:problem:bad-idempotency-key     # 400
             - urn:keelhold:problem:unauthorized            # 401
             - urn:keelhold:problem:forbidden               # 403

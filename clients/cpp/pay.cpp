@@ -35,7 +35,7 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* outbo
   const Time deadline = client.now() + 30s;
   gateway.start(never, [](const auto& /*header*/) {}, show);
   if (!client.run_until(gateway, [&] { return gateway.is_started(); }, deadline)) {
-    return failure("nothing was sent: {}", gateway.router().trouble());
+    return failure("this run sent nothing: {}", gateway.router().trouble());
   }
 
   std::optional<TransferReply> reply;
@@ -54,8 +54,9 @@ Expected<> pay(const char* genesis_file, const char* key_file, const char* outbo
 }  // namespace
 
 int main(int argc, char** argv) {
-  const Expected<> paid =
-      argc == 4 ? pay(argv[1], argv[2], argv[3]) : failure("usage: pay GENESIS KEY OUTBOX");
+  Expected<> paid = argc == 4 ? pay(argv[1], argv[2], argv[3]) : failure("usage: pay GENESIS KEY OUTBOX");
+  if (paid && std::fflush(stdout) != 0)
+    paid = failure("the transfer was sent, but its outcome could not be printed");
   if (!paid) fmt::print(stderr, "{}\n", paid.error().message);
   return paid ? 0 : 1;
 }

@@ -1,5 +1,6 @@
 #include "cli/gateway_options.hpp"
 #include "cluster/signals.hpp"
+#include "gateway/certificate_watch.hpp"
 #include "gateway/responses.hpp"
 #include "gateway/service.hpp"
 #include "http/server.hpp"
@@ -35,20 +36,25 @@ Expected<Address> listen_address(const ServeOptions& options) {
 
 Expected<Access> load_access(const std::filesystem::path& token_file) {
   if (token_file.empty()) return Access();
-  const auto token = load_file(token_file, most_token_bytes);
+  const auto token = load_text(token_file, most_token_bytes);
   KEELHOLD_TRY(token);
-  return Access::by_token(std::string(token->begin(), token->end()));
+  return Access::by_token(*token);
 }
 
-// Until a signal comes. Stopping is no different from a crash: all that matters is in the outbox.
-Expected<> run_until_stopped(ClientLoop& client, Gateway& gateway) {
-  HeldSignals signals({SIGINT, SIGTERM});
+// Until SIGINT or SIGTERM comes. Stopping is no different from a crash: all that matters is in the outbox.
+Expected<> run_until_stopped(ClientLoop& client, Gateway& gateway, HeldSignals& signals,
+                             std::optional<CertificateWatch>& certificate) {
   bool is_stopped = false;
-  const Watch watch(client.loop(), signals.descriptor(), [&] { is_stopped |= signals.take().has_value(); });
+  const Watch watch(client.loop(), signals.descriptor(), [&] {
+    const std::optional<int> signal = signals.take();
+    if (signal == SIGHUP && certificate) certificate->reload();
+    is_stopped |= signal && signal != SIGHUP;
+  });
   std::optional<u32> flooder;
   while (!client.run_until(gateway, [&] { return is_stopped; }, client.now() + clock_check_interval)) {
     if (const auto before = std::exchange(flooder, flood_source(client.now())); flooder && !before)
       client.loop().warn("{} floods this gateway with connections", ip_to_string(*flooder));
+    if (certificate) certificate->check();
     KEELHOLD_TRY(check_not_set_back(client.now()));
   }
   return {};
@@ -80,20 +86,26 @@ Expected<> serve(const ServeOptions& options, Output& output) {
   ClientLoop& client = (*paying)->client;
   Gateway& gateway = *(*paying)->gateway;
   const Digest cursor_secret = sha256({bytes_of("keelhold/cursor"), cluster.id(), (*paying)->key.seed()});
-  Service service({cluster.id(), id, cursor_secret, options.timeout(), *access,
-                   [&] { return local->claim_unnamed_requests(id); }},
-                  client.loop(), gateway, *(*paying)->outbox);
+  const HttpServer* listening = nullptr;
+  Service service(
+      {cluster.id(), id, cursor_secret, options.timeout(), *access,
+       [&] { return local->claim_unnamed_requests(id); }, [&] { return listening->certificate_expiry(); }},
+      client.loop(), gateway, *(*paying)->outbox);
   start(client, gateway, options.timeout());
 
   const auto server = HttpServer::open(
       client.loop(), *address, options.has_tls() ? std::optional(options.https) : std::nullopt,
       [&](const HttpRequest& request, const Respond& respond) { service.handle(request, respond); });
   KEELHOLD_TRY(server);
+  listening = server->get();
+  std::optional<CertificateWatch> certificate;
+  if (options.has_tls()) certificate.emplace(client.loop(), **server, options.https);
+  HeldSignals signals({SIGINT, SIGTERM, SIGHUP});
   const std::string url =
       fmt::format("http{}://{}", options.has_tls() ? "s" : "", to_string((*server)->address()));
   output.json = {{"gateway", id}, {"url", url}};
   output.say("Gateway {} serves at {}", id, url);
-  return run_until_stopped(client, gateway);
+  return run_until_stopped(client, gateway, signals, certificate);
 }
 
 }  // namespace

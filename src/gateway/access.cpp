@@ -2,6 +2,8 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "base/text.hpp"
+
 namespace keelhold {
 
 bool is_one_word(std::string_view text) {
@@ -9,7 +11,7 @@ bool is_one_word(std::string_view text) {
 }
 
 Expected<Access> Access::by_token(std::string_view token) {
-  token = token.substr(0, token.find_last_not_of("\r\n") + 1);
+  token = trimmed(token);
   if (token.size() < least_token_bytes || !is_one_word(token)) {
     return failure(
         "a token is {} or more ASCII characters without spaces: make one with `openssl rand -hex 32`",
@@ -27,8 +29,8 @@ OrProblem<> Access::check(const HttpRequest& request) const {
   }
   constexpr std::string_view scheme = "Bearer ";
   const std::string_view given = request.header("authorization");
-  if (boost::istarts_with(given, scheme) && sha256({bytes_of(given.substr(scheme.size()))}) == *token_)
-    return {};
+  const std::size_t start = std::min(given.find_first_not_of(' ', scheme.size()), given.size());
+  if (boost::istarts_with(given, scheme) && sha256({bytes_of(given.substr(start))}) == *token_) return {};
   return problem(problems::unauthorized,
                  "Send `Authorization: Bearer T`, where T is in the gateway's --token-file.");
 }

@@ -65,9 +65,14 @@ void KeyedTransfers::pay(const std::string& key, const Call& call) {
 
 Problem KeyedTransfers::why_refused(const Error& error) const {
   if (const auto refused = gateway_.refusal())
-    return {problems::outbox_unsafe, fmt::format("Nothing was sent, since {}.", refused->message)};
-  return {problems::unavailable, fmt::format("Nothing was sent, since {} ({}). Retry with the same key.",
-                                             error.message, gateway_.trouble())};
+    return {problems::outbox_unsafe, fmt::format("This attempt sent nothing, but an earlier one may have "
+                                                 "paid, so keep the key. It was refused since {}.",
+                                                 refused->message)};
+  return {
+      problems::unavailable,
+      fmt::format(
+          "This attempt sent nothing, since {} ({}). An earlier one may have paid: retry with the same key.",
+          error.message, gateway_.trouble())};
 }
 
 bool KeyedTransfers::is_held(TransferName name) const {

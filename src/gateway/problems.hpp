@@ -1,6 +1,7 @@
 #pragma once
 
-// Every way in which the service says no. None is ever about the outcome of a transfer.
+// Every way in which the service says no. None is ever about the outcome of a transfer: an earlier attempt
+// with the same key, or a proxy's, may have paid.
 
 #include "http/problem.hpp"
 
@@ -8,6 +9,7 @@ namespace keelhold::problems {
 
 inline constexpr ProblemType bad_json{400, "bad-json", "The body is not JSON"};
 inline constexpr ProblemType bad_parameter{400, "bad-parameter", "A part of the URL is wrong"};
+inline constexpr ProblemType bad_header{400, "bad-header", "A header asks for something that is not offered"};
 inline constexpr ProblemType bad_key{400, "bad-idempotency-key",
                                      "The Idempotency-Key is missing or malformed"};
 inline constexpr ProblemType unauthorized{401, "unauthorized", "The token is missing or wrong"};

@@ -6,6 +6,7 @@
 
 #include "client/text_forms.hpp"
 #include "gateway/access.hpp"
+#include "http/target.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -72,10 +73,13 @@ class Inspector final : public nlohmann::json_sax<json> {
 
 OrProblem<json> read_json(const HttpRequest& request) {
   const std::string_view type = request.header("content-type");
-  if (!boost::iequals(type.substr(0, type.find_first_of("; ")), "application/json")) {
+  if (!boost::iequals(type.substr(0, type.find_first_of("; \t")), "application/json")) {
     return problem(problems::wrong_media_type,
                    "Send `Content-Type: application/json`, as `curl --json` does.");
   }
+  if (const auto coding = request.header("content-encoding");
+      !coding.empty() && !boost::iequals(coding, "identity"))
+    return problem(problems::wrong_media_type, "Send the body uncompressed, with no Content-Encoding.");
   // The parser would take a zero byte for the end.
   if (request.body.find('\0') != std::string::npos)
     return problem(problems::bad_json, "Remove its zero byte.");
@@ -138,7 +142,7 @@ OrProblem<Payment> read_payment(const json& value, const std::string& at) {
   }
   const std::string* text = text_of(value, "reference");
   const auto reference = text != nullptr ? parse_reference(*text) : std::nullopt;
-  if (!reference && value.contains("reference")) {
+  if (!reference && value.contains("reference") && !value["reference"].is_null()) {
     return wrong("reference", "a string of up to 16 ASCII characters, or of 32 hexadecimal digits");
   }
   return Payment{*debit, *credit, *amount, reference.value_or(Reference{})};
@@ -186,19 +190,40 @@ OrProblem<KeyedPayments> read_batch(const HttpRequest& request) {
   return read_keyed(request, read_many);
 }
 
+OrProblem<> check_understood(const HttpRequest& request, std::span<const std::string_view> parameters) {
+  const auto given = parse_query(request.query);
+  if (!given)
+    return problem(problems::bad_parameter, "Write the query as name=value&name=value, percent-encoded.");
+  std::set<std::string_view> seen;
+  for (const auto& [name, value] : *given) {
+    if (std::ranges::find(parameters, name) == parameters.end()) {
+      const std::string known =
+          parameters.empty() ? "no query" : fmt::format("`{}`", fmt::join(parameters, "`, `"));
+      return problem(problems::bad_parameter,
+                     fmt::format("Remove `{}`: this path takes {}.", shortened(name), known));
+    }
+    if (value.empty() || !seen.insert(name).second)
+      return problem(problems::bad_parameter,
+                     fmt::format("Give `{}` once and with a value, or leave it out.", name));
+  }
+  const bool is_post = request.method == "POST";
+  for (const auto& [name, value] : request.headers) {
+    // Others are for proxies and caches, and HTTP lets a server ignore them.
+    const bool is_unknown = name.starts_with("keelhold-") && name != "keelhold-gateway";
+    const bool is_condition = name == "if-match" || name == "x-http-method-override";
+    if (is_unknown || (is_post && is_condition))
+      return problem(problems::bad_header, fmt::format("Remove the header `{}`.", shortened(name)));
+  }
+  if (!is_post && !request.body.empty())
+    return problem(problems::bad_field, "Remove the body: this path takes none.", "#");
+  return {};
+}
+
 OrProblem<StatementPage> read_statement_page(const HttpRequest& request) {
   StatementPage page;
-  if (request.query.empty()) return page;
-  for (const std::string& pair : split(request.query, '&')) {
-    const std::string value = pair.substr(pair.find('=') + 1);
-    if (pair.starts_with("cursor=")) {
-      page.cursor = value;
-    } else if (pair.starts_with("limit=")) {
-      page.limit = parse_whole_number(value).value_or(0);
-    } else {
-      return problem(problems::bad_parameter,
-                     fmt::format("Remove `{}`: a statement takes `limit` and `cursor`.", shortened(pair)));
-    }
+  for (const auto& [name, value] : parse_query(request.query).value_or(QueryParameters())) {
+    if (name == "cursor") page.cursor = value;
+    if (name == "limit") page.limit = parse_whole_number(value).value_or(0);
   }
   if (page.limit >= 1 && page.limit <= most_statement_lines) return page;
   return problem(problems::bad_parameter, fmt::format("Give a `limit` from 1 to {}.", most_statement_lines));

@@ -12,6 +12,10 @@ inline constexpr std::size_t most_transfers_in_batch = 1000;
 inline constexpr std::size_t most_statement_lines = 1000;
 inline constexpr std::size_t most_key_bytes = 255;
 
+// Refuses what would otherwise be ignored: a query parameter that is not one of these, or is empty or
+// repeated; a header that would change the request's meaning; and a body where none is read.
+OrProblem<> check_understood(const HttpRequest& request, std::span<const std::string_view> parameters);
+
 struct KeyedPayments {
   std::string key;
   std::vector<Payment> payments;

@@ -54,14 +54,15 @@ HttpResponse disk_hangs() {
 }  // namespace
 
 const std::vector<Service::Route>& Service::routes() {
-  static const std::vector<Route> all{{"POST", "/v1/transfers", &Service::post_transfer, true},
-                                      {"POST", "/v1/batches", &Service::post_batch, true},
-                                      {"GET", "/v1/transfers/{}", &Service::get_transfer, true},
-                                      {"GET", "/v1/transfers/{}/receipt", &Service::get_receipt, true},
-                                      {"GET", "/v1/accounts/{}/balance", &Service::get_balance},
-                                      {"GET", "/v1/accounts/{}/statement", &Service::get_statement},
-                                      {"GET", "/v1/health", &Service::get_health},
-                                      {"GET", "/metrics", &Service::get_metrics}};
+  static const std::vector<Route> all{
+      {"POST", "/v1/transfers", &Service::post_transfer, true},
+      {"POST", "/v1/batches", &Service::post_batch, true},
+      {"GET", "/v1/transfers/{}", &Service::get_transfer, true},
+      {"GET", "/v1/transfers/{}/receipt", &Service::get_receipt, true},
+      {"GET", "/v1/accounts/{}/balance", &Service::get_balance},
+      {"GET", "/v1/accounts/{}/statement", &Service::get_statement, false, {"limit", "cursor"}},
+      {"GET", "/v1/health", &Service::get_health},
+      {"GET", "/metrics", &Service::get_metrics}};
   return all;
 }
 
@@ -75,7 +76,8 @@ void Service::handle(const HttpRequest& request, const Respond& respond) {
     return counted(no_route, respond)(refusal(
         {problems::wrong_gateway,
          fmt::format(
-             "This is gateway {}. Send the request to the one that its Keelhold-Gateway header names.",
+             "This is gateway {}. Send the request to the one that its Keelhold-Gateway header names, "
+             "with the same key: an earlier attempt may have paid there.",
              settings_.gateway)}));
   }
   std::vector<std::string> known;
@@ -97,16 +99,17 @@ Respond Service::counted(std::string_view path, Respond respond) {
 }
 
 void Service::serve(const Route& route, const HttpRequest& request, const Respond& respond) {
-  if (request.method != route.method) {
+  const bool is_read = route.method == "GET";
+  if (request.method != route.method && !(is_read && request.method == "HEAD")) {
     const Problem wrong{problems::wrong_method, fmt::format("Use {}.", route.method)};
-    return respond(wrong.response({{"Allow", std::string(route.method)}}));
+    return respond(wrong.response({{"Allow", is_read ? "GET, HEAD" : std::string(route.method)}}));
   }
   const auto number = number_in(route.path, request.path);
   if (!number || (number->origin != 0 && !route.is_about_transfers))
     return respond(
         refusal({problems::bad_parameter, "Write an account in decimal digits, and an id as it was told."}));
-  if (route.is_about_transfers && route.method == "GET" && !request.query.empty())
-    return respond(refusal({problems::bad_parameter, "Remove the query, and write the id as it was told."}));
+  if (const auto understood = check_understood(request, route.parameters); !understood)
+    return respond(refusal(understood.error()));
   if (route.is_about_transfers && !request.headers.contains("keelhold-gateway")) {
     if (const auto served = check_serves_unnamed(); !served) return respond(refusal(served.error()));
   }
@@ -126,7 +129,9 @@ OrProblem<> Service::check_serves_unnamed() {
   if (!serves_unnamed_) {
     const auto claimed = settings_.claim_unnamed();
     if (!claimed)
-      return problem(problems::unavailable, fmt::format("Nothing was sent: {}.", claimed.error().message));
+      return problem(
+          problems::unavailable,
+          fmt::format("This attempt sent nothing: {}. Retry with the same key.", claimed.error().message));
     serves_unnamed_ = *claimed;
   }
   if (*serves_unnamed_) return {};
@@ -285,6 +290,10 @@ void Service::get_metrics(const Call& call) {
              gateway_.held().size());
   page.gauge("keelhold_gateway_outbox_unsafe", "1 if the outbox is damaged or behind the ledger", {},
              gateway_.refusal().has_value());
+  if (const Time expires = settings_.certificate_expiry(); expires != never) {
+    page.gauge("keelhold_gateway_certificate_left_seconds", "Until its HTTPS certificate expires", {},
+               (expires - runtime_.now()) / 1s);
+  }
   page.counter("keelhold_gateway_refusals_total", "Requests that a door turned away", {}, counts.refusals);
   page.counter("keelhold_gateway_doors_blamed_total", "Doors left for being late", {}, counts.doors_blamed);
   page.counter("keelhold_gateway_false_answers_total", "Answers whose proof failed", {},

@@ -17,6 +17,7 @@ class Service {
     Access access;
     // Asked when a payment, a look-up or a receipt names no gateway: whether this one serves those, for good.
     std::function<Expected<bool>()> claim_unnamed = [] { return false; };
+    std::function<Time()> certificate_expiry = [] { return never; };
   };
 
   Service(Settings settings, Runtime& runtime, Gateway& gateway, SqliteOutbox& outbox)
@@ -41,7 +42,8 @@ class Service {
     std::string_view method;
     std::string_view path;  // with "{}" for the number
     void (Service::*serve)(const Call&);
-    bool is_about_transfers = false;  // whose keys and ids mean something at one gateway alone
+    bool is_about_transfers = false;           // whose keys and ids mean something at one gateway alone
+    std::vector<std::string_view> parameters;  // of the query
   };
 
   struct Traffic {
@@ -79,8 +81,10 @@ class Service {
   const SqliteOutbox& outbox_;
   KeyedTransfers transfers_;
   std::optional<bool> serves_unnamed_;
-  std::map<std::string_view, Traffic> traffic_;    // by a route's path
-  std::map<std::string_view, u64> first_answers_;  // about transfers, by status
+  std::map<std::string_view, Traffic> traffic_;  // by a route's path
+  // About transfers, by status. Prometheus sees no rise in a counter that first appears with the value 1.
+  std::map<std::string_view, u64> first_answers_{
+      {"settled", 0}, {"declined", 0}, {"unknown", 0}, {"held", 0}};
   StageCounter stages_;
 };
 

@@ -7,7 +7,9 @@
 namespace keelhold {
 
 bool names_loopback(std::string_view host) {
-  const std::string name(host.substr(0, host.find(':')));
+  if (host == "[::1]" || host.starts_with("[::1]:")) return true;  // through a proxy
+  std::string name(host.substr(0, host.find(':')));
+  if (name.ends_with('.')) name.pop_back();
   const auto address = parse_address(name + ":0");
   return address ? is_loopback(address->ip) : boost::iequals(name, "localhost");
 }

@@ -1,6 +1,7 @@
 #include "http/server.hpp"
 
 #include <fcntl.h>
+#include <fmt/chrono.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
@@ -13,6 +14,7 @@
 #include <map>
 
 #include "http/problem.hpp"
+#include "http/target.hpp"
 #include "net/floods.hpp"
 #include "net/sockets.hpp"
 #include "net/source_queue.hpp"
@@ -53,18 +55,19 @@ constexpr std::size_t buffer_bytes = 2 * HttpServer::most_header_bytes;
 constexpr ProblemType bad_http{400, "bad-http", "The request is not HTTP/1.1"};
 constexpr ProblemType too_large{413, "too-large", "The request is too large"};
 
-HttpRequest head_of(const http::request<http::string_body>& message) {
-  const std::string target(message.target());
-  const std::size_t mark = target.find('?');
+std::optional<HttpRequest> head_of(const http::request<http::string_body>& message) {
+  auto target = parse_target(message.target());
+  if (!target) return std::nullopt;
   HttpRequest request{.method = std::string(message.method_string()),
-                      .path = target.substr(0, mark),
-                      .query = mark == std::string::npos ? "" : target.substr(mark + 1)};
+                      .path = std::move(target->path),
+                      .query = std::move(target->query)};
   for (const auto& field : message) {
     std::string name(field.name_string());
     for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
-    std::string& value = request.headers[name];
-    value += (value.empty() ? "" : ", ") + std::string(field.value());
+    const auto [header, is_first] = request.headers.try_emplace(std::move(name), field.value());
+    if (!is_first) header->second += ", " + std::string(field.value());
   }
+  if (!target->host.empty()) request.headers["host"] = std::move(target->host);
   return request;
 }
 
@@ -85,6 +88,8 @@ awaitable<void> send(Stream& stream, HttpResponse response, bool keep_alive, boo
   http::response<http::string_body> message;
   message.result(response.status);
   message.set(http::field::content_type, response.content_type);
+  message.set(http::field::date,
+              fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(std::time(nullptr))));
   message.set(http::field::cache_control, "no-store");
   for (const auto& [name, value] : response.headers) message.set(name, value);
   message.keep_alive(keep_alive);
@@ -106,12 +111,21 @@ std::size_t parse_some(beast::flat_buffer& buffer, Parser& parser, beast::error_
   }
 }
 
+// Some clients end a body with one more line break, which is then in front of their next request.
+std::size_t skip_empty_lines(beast::flat_buffer& buffer) {
+  const std::string_view text(static_cast<const char*>(buffer.data().data()), buffer.size());
+  const std::size_t skipped = std::min(text.find_first_not_of("\r\n"), text.size());
+  buffer.consume(skipped);
+  return skipped;
+}
+
 // Reads until the parser has the header, or if it has that already, the whole request. Beast's own loop would
 // apply the header's limit to each piece, and let what the parser throws end the process.
 template <class Stream>
 awaitable<beast::error_code> read_part(Stream& stream, beast::flat_buffer& buffer, Parser& parser) {
   const bool is_header = !parser.is_header_done();
   for (std::size_t taken = 0; is_header ? !parser.is_header_done() : !parser.is_done();) {
+    if (!parser.got_some()) taken += skip_empty_lines(buffer);
     beast::error_code error = http::error::need_more;
     if (buffer.size() > 0) taken += parse_some(buffer, parser, error);
     if (is_header && taken > HttpServer::most_header_bytes) co_return http::error::header_limit;
@@ -136,8 +150,10 @@ awaitable<beast::error_code> receive(Stream& stream, beast::flat_buffer& buffer,
   beast::get_lowest_layer(stream).expires_after(HttpServer::patience);
   const beast::error_code error = co_await read_part(stream, buffer, parser);
   if (error) co_return error;
-  request = head_of(parser.get());  // now, since the parser takes trailers for more headers
-  if (beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+  auto head = head_of(parser.get());  // now, since the parser takes trailers for more headers
+  if (!head) co_return http::error::bad_target;
+  request = std::move(*head);
+  if (parser.get().version() >= 11 && beast::iequals(parser.get()[http::field::expect], "100-continue")) {
     http::response<http::empty_body> go_on(http::status::continue_, parser.get().version());
     co_await http::async_write(stream, go_on, use_awaitable);
   }
@@ -155,19 +171,9 @@ awaitable<void> linger(beast::tcp_stream& stream) {
   }
 }
 
-Expected<asio::ssl::context> load_tls(const HttpsFiles& files) {
-  asio::ssl::context tls(asio::ssl::context::tls_server);
-  SSL_CTX_set_min_proto_version(tls.native_handle(), TLS1_2_VERSION);
-  beast::error_code error;
-  if (tls.use_certificate_chain_file(files.certificate_chain, error)) {
-    return failure("{} must hold a certificate chain in PEM: {}", files.certificate_chain.string(),
-                   error.message());
-  }
-  if (tls.use_private_key_file(files.private_key, asio::ssl::context::pem, error) ||
-      SSL_CTX_check_private_key(tls.native_handle()) != 1) {
-    return failure("{} must hold that certificate's private key in PEM", files.private_key.string());
-  }
-  return tls;
+asio::ssl::context context_of(const HttpsIdentity& identity) {
+  SSL_CTX_up_ref(identity.context.get());
+  return asio::ssl::context(identity.context.get());
 }
 
 }  // namespace
@@ -299,6 +305,9 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
       visit.plain.expires_after(patience);
       co_await secure.async_handshake(asio::ssl::stream_base::server, use_awaitable);
       co_await converse(secure, visit);
+      // Says that the last response is whole, and does not wait for the client to say the same.
+      SSL_set_shutdown(secure.native_handle(), SSL_RECEIVED_SHUTDOWN);
+      co_await secure.async_shutdown(without_throwing);
     } else {
       co_await converse(visit.plain, visit);
     }
@@ -358,6 +367,7 @@ struct HttpServer::State : std::enable_shared_from_this<State> {
   EventLoop& loop;
   Handler handler;
   std::optional<asio::ssl::context> tls;
+  Time certificate_expiry = never;  // the loop's alone
   asio::io_context context{1};
   std::map<u64, std::shared_ptr<Visit>>
       visits;  // an id is renewed whenever its visit becomes idle, so ids tell age
@@ -374,9 +384,10 @@ Expected<std::unique_ptr<HttpServer>> HttpServer::open(EventLoop& loop, const Ad
                                                        Handler handler) {
   auto state = std::make_shared<State>(loop, std::move(handler));
   if (https) {
-    auto tls = load_tls(*https);
-    KEELHOLD_TRY(tls);
-    state->tls.emplace(std::move(*tls));
+    const auto identity = load_https_identity(*https);
+    KEELHOLD_TRY(identity);
+    state->tls.emplace(context_of(*identity));
+    state->certificate_expiry = identity->expires;
   }
   raise_open_file_limit();
   auto listener = listen_on(address);
@@ -395,6 +406,16 @@ HttpServer::HttpServer(std::shared_ptr<State> state, Address address)
   co_spawn(state_->context, state_->accept_for_ever(), asio::detached);
   co_spawn(state_->context, state_->start_for_ever(), asio::detached);
   thread_ = start_thread("http", Priority::normal, [this] { state_->context.run(); });
+}
+
+void HttpServer::use(const HttpsIdentity& identity) {
+  state_->certificate_expiry = identity.expires;
+  // Each open connection keeps the old one alive.
+  asio::post(state_->context, [state = state_.get(), identity] { state->tls.emplace(context_of(identity)); });
+}
+
+Time HttpServer::certificate_expiry() const {
+  return state_->certificate_expiry;
 }
 
 HttpServer::~HttpServer() {

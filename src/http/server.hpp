@@ -1,18 +1,11 @@
 #pragma once
 
-#include <filesystem>
-
+#include "http/https.hpp"
 #include "http/messages.hpp"
 #include "os/event_loop.hpp"
 #include "protocol/genesis.hpp"
 
 namespace keelhold {
-
-// In PEM.
-struct HttpsFiles {
-  std::filesystem::path certificate_chain;
-  std::filesystem::path private_key;
-};
 
 // HTTP/1.1 on a thread of its own, so that no client's pace or handshakes hold up the loop that answers.
 class HttpServer {
@@ -37,6 +30,9 @@ class HttpServer {
   ~HttpServer();
 
   const Address& address() const { return address_; }
+  // For an HTTPS server, on the loop's thread. New connections get this certificate.
+  void use(const HttpsIdentity& identity);
+  Time certificate_expiry() const;
 
  private:
   struct State;

@@ -8,7 +8,7 @@ import { argv } from "node:process";
 import { Gateway, verifyReceipt } from "../src/index.js";
 
 const [url, genesisFile, key, number = "0"] = argv.slice(2);
-if (!url || !genesisFile || !key) throw new Error("usage: pay.js URL GENESIS KEY [GATEWAY]");
+if (!url || !genesisFile || !key || !/^\d+$/.test(number)) throw new Error("usage: pay.js URL GENESIS KEY [GATEWAY]");
 
 // A real program stores both the key and this number with its order, before it sends anything.
 const via = { gateway: Number(number) };

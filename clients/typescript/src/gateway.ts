@@ -6,10 +6,11 @@ export interface Payment {
   credit: bigint;
   amount: bigint;
   /** Up to 16 ASCII characters, or 32 hexadecimal digits. */
-  reference?: string;
+  reference?: string | null;
 }
 
-interface Decided extends Required<Payment> {
+interface Decided extends Payment {
+  reference: string;
   id: bigint;
   position: bigint;
 }
@@ -44,7 +45,7 @@ export interface StatementLine extends Decided {
   time: Date;
 }
 
-/** The gateway refused a request, and nothing came of it. The message says what to change. */
+/** The gateway refused a request. The message says what to change. */
 export class ProblemError extends Error {
   constructor(readonly problem: { type: string; title: string; status: number; detail: string; pointer?: string }) {
     super(`${problem.title}. ${problem.detail}`);
@@ -70,14 +71,23 @@ const LINES_PER_PAGE = 200;
 const BIG_FIELDS = new Set(["id", "debit", "credit", "amount", "position", "account", "balance"]);
 
 export class Gateway {
-  constructor(private readonly url = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {
+  private readonly url: string;
+
+  constructor(url: string | URL = "http://127.0.0.1:8470", private readonly options: GatewayOptions = {}) {
+    const base = new URL(url);
+    if (!/^https?:$/.test(base.protocol) || base.search || base.hash || base.username || base.password) {
+      throw new TypeError("The gateway's URL must begin with http:// or https://, and have no query, fragment or user.");
+    }
+    this.url = base.origin + base.pathname.replace(/\/+$/, "");
+    if (options.token === "") throw new TypeError("The token is empty: give one, or leave it out.");
     if (Number.isNaN(options.patienceMs)) throw new TypeError("patienceMs must be a number of milliseconds.");
   }
 
   /**
    * Pays at most once for each `key`. Store the key and the gateway's number with the order before calling,
    * and after `unknown` or a crash call again with both. Throws only if this call is sure to have paid nothing,
-   * which says nothing about an earlier call with the key.
+   * which says nothing about an earlier call with the key. After any other refusal the outcome is `unknown`,
+   * with the reason in `detail`: a proxy may have sent the request twice, and shown only the second answer.
    */
   async transfer(key: string, payment: Payment, via: Via): Promise<Outcome> {
     const { reply, trouble } = await this.pay("/v1/transfers", key, via, payment);
@@ -101,16 +111,17 @@ export class Gateway {
   }
 
   balance(account: bigint): Promise<Balance> {
-    return this.read(`/v1/accounts/${account}/balance`);
+    return this.read(`/v1/accounts/${encodeURIComponent(String(account))}/balance`);
   }
 
   /** The account's settled transfers, newest first, fetched as they are needed. */
   async *statement(account: bigint): AsyncGenerator<StatementLine, void> {
+    const path = `/v1/accounts/${encodeURIComponent(String(account))}/statement`;
     for (let cursor = ""; ; ) {
-      const page = await this.read(`/v1/accounts/${account}/statement?limit=${LINES_PER_PAGE}${cursor}`);
+      const page = await this.read(`${path}?limit=${LINES_PER_PAGE}${cursor}`);
       yield* page.transfers;
       if (page.next_cursor === undefined) return;
-      cursor = `&cursor=${page.next_cursor}`;
+      cursor = `&cursor=${encodeURIComponent(page.next_cursor)}`;
     }
   }
 
@@ -128,8 +139,9 @@ export class Gateway {
     const fields = { ...gatewayHeader(via), "Idempotency-Key": key, "Content-Type": "application/json" };
     const text = JSON.stringify(body, (_, value) => (typeof value === "bigint" ? String(value) : value));
     const result = await this.insist(path, "POST", fields, text);
-    // A refusal speaks for its own attempt alone. One before it may have got through.
-    if (result.refusal && result.attempts === 1) throw result.refusal;
+    // A refusal speaks for its own attempt alone, and a proxy may have made others. Only a 422 covers those too:
+    // it comes from the gateway that is named, and is about the contents, which every attempt shares.
+    if (result.refusal?.problem.status === 422 && result.attempts === 1) throw result.refusal;
     return result;
   }
 
@@ -177,7 +189,7 @@ async function exchange(url: URL, request: RequestInit, timeoutMs: number): Prom
   const [response, text] = await fetch(url, { ...request, signal: abort.signal })
     .then(async (head) => [head, await head.text()] as const)
     .finally(() => clearTimeout(timer));
-  const type = response.headers.get("Content-Type");
+  const type = response.headers.get("Content-Type")?.split(";")[0]?.trim().toLowerCase();
   if (type === "application/problem+json") {
     const problem = JSON.parse(text);
     if (String(problem.type).startsWith("urn:keelhold:")) throw new ProblemError(problem);

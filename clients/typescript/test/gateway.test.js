@@ -68,8 +68,40 @@ test("patience beyond the longest timer aborts no attempt", async () => {
 });
 
 test("a refusal is thrown only if no attempt before it can have paid", async () => {
-  await assert.rejects(against([problem(401)], pay), ProblemError);
-  assert.equal((await against([hangUp, problem(401)], pay))[0].status, "unknown");
+  await assert.rejects(against([problem(422)], pay), ProblemError);
+  assert.equal((await against([hangUp, problem(422)], pay))[0].status, "unknown");
+});
+
+test("a refusal that may be about a proxy's second attempt leaves the outcome unknown", async () => {
+  for (const status of [400, 401, 403, 404, 405, 413, 415, 421]) {
+    const refusal = answer(status, "application/problem+json", { type: "urn:keelhold:problem:x", status, detail: "Because." });
+    const [outcome, seen] = await against([refusal], pay);
+    assert.deepEqual([outcome.status, outcome.detail.endsWith("Because.")], ["unknown", true]);
+    assert.ok(seen.length <= (status === 421 ? 2 : 1), "only fetch() itself repeats one, after a 421");
+    const [outcomes] = await against([refusal], (gateway) => gateway.batch("payroll", [payment], via));
+    assert.deepEqual(outcomes.map((one) => one.status), ["unknown"]);
+  }
+});
+
+test("a charset that a proxy adds changes nothing", async () => {
+  const dressed = answer(200, "Application/JSON; charset=utf-8", { id: "7", status: "settled" });
+  assert.deepEqual((await against([dressed], pay, 2000))[0], { id: 7n, status: "settled" });
+  const refusal = answer(422, "application/problem+json;charset=UTF-8", { type: "urn:keelhold:problem:x", status: 422 });
+  await assert.rejects(against([refusal], pay, 2000), ProblemError);
+});
+
+test("the URL may have a path and end in a slash, and one that would be misread is refused", async () => {
+  const realFetch = globalThis.fetch;
+  const asked = [];
+  globalThis.fetch = async (url) => {
+    asked.push(String(url));
+    return new Response("{}", { headers: { "Content-Type": "application/json" } });
+  };
+  for (const url of ["http://bank/pay/", new URL("http://bank")]) await new Gateway(url).balance(7n);
+  globalThis.fetch = realFetch;
+  assert.deepEqual(asked, ["http://bank/pay/v1/accounts/7/balance", "http://bank/v1/accounts/7/balance"]);
+  for (const url of ["", "localhost:8470", "http://bank/?a=1", "http://bank/#a"]) assert.throws(() => new Gateway(url), TypeError);
+  assert.throws(() => new Gateway(undefined, { token: "" }), TypeError);
 });
 
 test("without a key or a gateway's number, nothing is sent", async () => {
