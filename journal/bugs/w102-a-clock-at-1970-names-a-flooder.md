@@ -4,10 +4,10 @@
 
 **Found by** the last independent check, on real processes, in one run.
 
-**Cause.** `flood_source` takes any time before ten seconds after the last flood to be in a flood, and with no flood that time is zero.
+**Cause.** `flood_source` took any time before ten seconds after the last flood to be in a flood, and with no flood that time was zero.
 
-**Open.** No fix was tried. It would also ask that the time is not before the flood.
+**Fix.** A flood is remembered only if there was one, and only within ten seconds of it, either way. Counting also starts afresh when the clock is set back: it used to go on until the clock had caught up, so that 200 connections in a day made a flood.
 
-**Tests.** `Floods.AreNotSeenByAClockThatIsSetBackTo1970` is expected to fail.
+**Tests.** `Floods.AreNotSeenByAClockThatIsSetBackTo1970` and `Floods.AreNeitherKeptNorMadeUpByAClockThatIsSetBack`.
 
-**Cost.** None, since nothing was changed.
+**Cost.** None.

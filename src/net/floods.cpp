@@ -16,7 +16,7 @@ struct Displacements {
   u32 candidate = 0;
   u64 lead = 0;
   u32 flooder = 0;
-  Time flooded_at;
+  std::optional<Time> flooded_at;
 };
 
 // One for the whole process, like the descriptors that a flood uses up.
@@ -30,7 +30,8 @@ Displacements& displacements() {
 void note_displaced_connection(u32 ip, Time now) {
   Displacements& all = displacements();
   const std::scoped_lock lock(all.mutex);
-  if (now >= all.period_began + counting_period) {
+  // The clock may have been set back, and connections displaced over hours are no flood.
+  if (std::chrono::abs(now - all.period_began) >= counting_period) {
     all.period_began = now;
     all.count = all.lead = 0;
   }
@@ -51,7 +52,9 @@ DisplacedConnections displaced_connections() {
 std::optional<u32> flood_source(Time now) {
   Displacements& all = displacements();
   const std::scoped_lock lock(all.mutex);
-  return now < all.flooded_at + flood_remembered_for ? std::optional(all.flooder) : std::nullopt;
+  // Either way, since another thread's reading of the clock may be a little ahead of `now`.
+  const bool is_recent = all.flooded_at && std::chrono::abs(now - *all.flooded_at) < flood_remembered_for;
+  return is_recent ? std::optional(all.flooder) : std::nullopt;
 }
 
 void KnownSources::add(u32 ip) {

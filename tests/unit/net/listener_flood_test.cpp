@@ -5,7 +5,6 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "fakes/known_bug.hpp"
 #include "loop_helpers.hpp"
 #include "net/floods.hpp"
 #include "net/handshake.hpp"
@@ -102,8 +101,17 @@ TEST(Floods, AreNamedFromTwoHundredDisplacedConnectionsInASecond) {
 }
 
 TEST(Floods, AreNotSeenByAClockThatIsSetBackTo1970) {
-  const KnownBug known("W102");
   EXPECT_EQ(flood_source(Time{} + 1s), std::nullopt);
+}
+
+TEST(Floods, AreNeitherKeptNorMadeUpByAClockThatIsSetBack) {
+  Time now = Clock().now() + 1000h;
+  for (int count = 0; count < 200; ++count) note_displaced_connection(hostile_ip, now);
+  ASSERT_EQ(flood_source(now), hostile_ip);
+  now -= 24h;
+  EXPECT_EQ(flood_source(now), std::nullopt);
+  for (int count = 0; count < 200; ++count) note_displaced_connection(honest_ip, now += 1min);
+  EXPECT_EQ(flood_source(now), std::nullopt);
 }
 
 TEST_P(FloodedListeners, AreNotFooledByANewAddressForEachConnection) {
