@@ -103,7 +103,9 @@ class Disk {
   static int open(sqlite3_vfs* /*vfs*/, const char* name, sqlite3_file* handle, int flags, int* out_flags) {
     handle->pMethods = nullptr;
     if (disk->is_killed_) return SQLITE_CANTOPEN;
-    const bool is_new = name != nullptr && !fs::exists(name);
+    // The outbox makes its file, empty and private, just before SQLite opens it.
+    const bool is_new =
+        name != nullptr && (!fs::exists(name) || (fs::is_empty(name) && !disk->names_.contains(name)));
     const int status = disk->real_->xOpen(disk->real_, name, handle, flags, out_flags);
     if (status != SQLITE_OK || name == nullptr) return status;
     if (is_new) disk->names_[name] = std::make_shared<File>();
