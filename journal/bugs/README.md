@@ -15,7 +15,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S40: Hostile doors that flood the lanes can depose an honest leader](s40-flooded-lanes-depose-an-honest-leader.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
 - [W94: A silent agent hides its replica's votes, so a rollback of that disk goes unseen](w94-a-silent-agent-hides-votes.md)
-- [W102: A clock at 1970 raises `connection_flood`](w102-a-clock-at-1970-names-a-flooder.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -86,9 +85,15 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W97: No guide says how to repeat an order of unknown outcome after a recovery](w97-an-order-of-unknown-outcome-after-a-recovery.md)
 - [W100: A successor's old disk is resumed without its mark](w100-an-old-successor-is-resumed-without-its-mark.md)
 - [W101: An incarnation that has voted is made again, and a confirmed transfer is lost](w101-an-incarnation-that-voted-starts-afresh.md)
+- [W102: A clock at 1970 raises `connection_flood`](w102-a-clock-at-1970-names-a-flooder.md)
 - [W130: An empty option value swallows the next word, or counts as not given](w130-an-empty-value-swallows-the-next-word.md)
 - [W131: A verdict that was never printed is forgotten, and its repeat pays twice](w131-output-that-was-not-written.md)
 - [W132: `--json` gives amounts as numbers, which JavaScript rounds](w132-json-numbers-lose-digits.md)
+- [W133: A part of a request is ignored, or a date is taken for a position](w133-a-request-is-partly-ignored.md)
+- [W134: A mistyped number makes a member, and one key is admitted for two](w134-a-slip-makes-a-member.md)
+- [W135: An audit that compared no balance says "clean"](w135-an-audit-that-compared-nothing-is-clean.md)
+- [W136: Of two `make-key` at once, one prints a key whose secret is gone](w136-two-runs-make-one-key.md)
+- [W137: After a proxy's retry, the TypeScript client says that nothing was paid](w137-a-refusal-after-a-proxys-retry.md)
 - [W150: A damaged copy that is named to `recover` hides the intact disk](w150-a-damaged-copy-hides-the-intact-disk.md)
 
 ## Crashes and security holes
@@ -116,6 +121,8 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [C30: Closed connections fill a door's or a replica's memory for TCP](c30-closed-connections-fill-tcp-memory.md)
 - [C31: An HTTP caller that stays silent leaves its answer in the kernel](c31-a-timeout-leaves-an-http-answer-in-the-kernel.md)
 - [C32: A hostile seat's links as vaults fill every machine's memory for TCP](c32-a-hostile-seats-vault-links-fill-tcp-memory.md)
+- [C130: Every local user can read the outbox](c130-other-users-can-read-the-outbox.md)
+- [C131: HTTPS takes ciphers without forward secrecy, whatever the machine's policy](c131-https-without-forward-secrecy.md)
 
 ## Stalls by hostile seats
 - [S1: A two-faced leader stops all payments](s1-a-two-faced-leader-stops-all-payments.md)
@@ -221,6 +228,9 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [G33: A look-up that was signed with a refused payment is never answered](g33-a-look-up-waits-with-a-refused-payment.md)
 - [G35: After a kill, a settled payment is `unknown` while the vaults are full](g35-a-settled-payment-is-unknown-after-a-kill.md)
 - [G36: With one seat's doors left, a look-up waits with a refused payment](g36-one-honest-door-cannot-free-a-look-up.md)
+- [G130: Ordinary HTTP is refused](g130-ordinary-http-is-refused.md)
+- [G131: A certificate lapses in silence, and its successor is never read](g131-a-certificate-lapses-in-silence.md)
+- [G132: Files that were saved on Windows, or mailed, are refused with misleading words](g132-saved-and-mailed-files-are-refused.md)
 
 ## Faults in tests and guides
 - [T1: Three tests failed now and then](t1-three-tests-failed-now-and-then.md)
