@@ -1,6 +1,7 @@
 # make         installs missing Debian packages; builds build/bin/keelhold and every variant
 # make demo    the same, then runs a cluster for you to watch
 # make test    the same, then runs the tests
+# make check   builds and tests what differs from BASE (origin/main), with its mutants and its lint
 # make soak    runs the long tests: real processes, mutants, a larger model, a simulated day, many more seeds
 # make mutants plants each bug of tests/mutants, and sees a test fail; MUTANTS="NAME..." or MUTANTS="--part 3/8" for some
 # make fuzz    runs each fuzz target for FUZZ_SECONDS
@@ -11,22 +12,28 @@
 # make format  runs clang-format on the same
 
 CORES := $(shell nproc)
+MEMORY_GB := $(shell awk '/MemTotal/ { print $$2 < 1e6 ? 1 : int($$2 / 1e6) }' /proc/meminfo)
 # A compiler can take 1 GB.
-JOBS ?= $(shell awk '/MemTotal/ { n = int($$2 / 1e6); print n < 1 ? 1 : n < $(CORES) ? n : $(CORES) }' /proc/meminfo)
+JOBS ?= $(shell echo $$(($(MEMORY_GB) < $(CORES) ? $(MEMORY_GB) : $(CORES))))
 # Each test of real processes runs a cluster of its own.
 CLUSTERS ?= $(shell echo $$((($(CORES) + 2) / 3)))
+BASE ?= origin/main
 SEEDS ?= 1..100000
 FUZZ_SECONDS ?= 600
 
 COMPILATIONS := gcc clang-cfi gcc-zeroing
 SANITIZERS := address thread
 
-.PHONY: all demo test soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools lint-tools \
+.PHONY: all demo test check soak mutants fuzz drills bench package lint format packages configure programs test-programs test-tools lint-tools \
   $(COMPILATIONS) $(SANITIZERS)
 
-# Each of these builds ends with one slow file, so a large machine runs the three at once.
-all: programs
-	@$(MAKE) --no-print-directory -o packages $(if $(shell test $(JOBS) -ge 12 && echo yes),-j3 JOBS=$$(($(JOBS) / 3))) $(COMPILATIONS)
+# A build begins with a few headers and ends with one slow file, so a large machine runs three at once. Each gets
+# half the cores if the memory allows, since they seldom all have work for that many.
+SHARE = $(shell echo $$(($(JOBS) / 2 < $(MEMORY_GB) / 3 ? $(JOBS) / 2 : $(MEMORY_GB) / 3)))
+AT_ONCE = --no-print-directory -o packages $(if $(shell test $(JOBS) -ge 12 && echo yes),-j3 JOBS=$(SHARE))
+
+all: packages
+	@$(MAKE) $(AT_ONCE) programs $(COMPILATIONS)
 
 packages:
 	@scripts/install-packages $$(cat scripts/packages.txt)
@@ -41,10 +48,10 @@ $(COMPILATIONS) $(SANITIZERS): packages
 	@cmake --preset $@ --log-level=WARNING >/dev/null
 	cmake --build --preset $@ -j $(JOBS)
 
-test-programs: programs
+test-programs: configure
 	cmake --build --preset default -j $(JOBS)
 
-test-tools: configure
+test-tools: configure lint-tools
 	@scripts/install-packages $$(cat scripts/test-packages.txt)
 	@test -x build/bin/promtool || { mkdir -p build/bin && scripts/fetch-promtool build/bin/promtool; }
 
@@ -55,8 +62,13 @@ package: all
 demo: all
 	build/bin/keelhold demo
 
-test: all test-programs test-tools $(SANITIZERS)
+# The longest builds first.
+test: test-tools
+	@$(MAKE) $(AT_ONCE) address test-programs $(COMPILATIONS) thread
 	@scripts/run-tests $(CORES) $(CLUSTERS)
+
+check: test-programs lint-tools
+	@scripts/check --jobs $(JOBS) $(BASE)
 
 soak: all test-programs test-tools
 	@scripts/install-packages debootstrap iproute2 nftables systemd-container

@@ -60,3 +60,9 @@ The runner made a copy of the tree for each core, and kept them all. Now it make
 - A unit program was one job of ctest, and `unit_client` and `unit_net` took 87 s each without a sanitizer. Each program now has a shard for every three files. A job for each test would balance better, but prints thousands of lines.
 - pytest-xdist hands a worker up to two dozen consecutive tests at once, so one worker could get most of the attacks. It now hands out one at a time, in a mixed order, so that heavy neighbours do not run together.
 - The tests of real processes still run alone, and as many at once as before, because they are sensitive to time.
+
+These four changes of the whole run were not timed one by one. The seven shards of `unit_net`, with those of four other programs, passed in 34 s on four cores.
+
+## Checking a change
+`make check` asks ninja which programs link an object that was compiled from a changed file. A rule by folders would miss that the ledger is in 15 of the 23 programs.
+An edit to a file of the audit and one of the console took 150 s on four busy cores, with the scenarios, 50 seeds and two mutants.

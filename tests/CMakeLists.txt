@@ -1,4 +1,5 @@
 find_package(GTest REQUIRED)
+include(shards.cmake)
 
 # A suite whose name begins with Soak is left to `make soak`.
 set(without_soak --gtest_filter=-Soak*:*/Soak*)
@@ -18,7 +19,7 @@ foreach(folder ${folders})
   target_include_directories(unit_${layer} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(unit_${layer} PRIVATE keelhold_${layer} keelhold_fakes GTest::gmock_main)
   keelhold_use_precompiled(unit_${layer} units)
-  add_test(NAME unit_${layer} COMMAND unit_${layer} ${without_soak})
+  keelhold_shards("" unit_${layer} ${without_soak})
 endforeach()
 
 target_link_libraries(unit_ledger PRIVATE keelhold_test_ledger)
@@ -56,8 +57,14 @@ target_link_libraries(keelhold-flood PRIVATE keelhold_net)
 add_executable(keelhold-delay cluster/harness/delay.cpp)
 
 add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)
+set_tests_properties(model PROPERTIES PROCESSORS 8 COST 1000)
 add_test(NAME domains COMMAND ${CMAKE_SOURCE_DIR}/tests/check-domains)
 add_test(NAME journal_index COMMAND ${CMAKE_SOURCE_DIR}/scripts/index-journal --check)
 add_test(NAME mutants_still_apply COMMAND ${CMAKE_SOURCE_DIR}/tests/mutants/run --check)
+
+set(pytest /usr/bin/python3 -m pytest -p no:cacheprovider)
+add_test(NAME mutant_runner COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/mutants/test_runner.py)
+add_test(NAME cached_compile COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_cached_compile.py)
+add_test(NAME lint_finds_faults COMMAND ${pytest} ${CMAKE_CURRENT_SOURCE_DIR}/test_lint.py)
 
 include(sanitizers.cmake)

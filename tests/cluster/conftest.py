@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+import zlib
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -17,6 +18,12 @@ from storm.network import own_network  # noqa: E402
 
 # Even a light load then seals a segment every few seconds, so that the vaults have work.
 SMALL_SEGMENT_BITS = 8
+
+
+def pytest_collection_modifyitems(config, items):
+    """Workers take the tests in a fixed, mixed order, so that a file of heavy ones does not run all at once."""
+    if hasattr(config, "workerinput"):
+        items.sort(key=lambda item: zlib.crc32(item.nodeid.encode()))
 
 
 @pytest.hookimpl(hookwrapper=True)
