@@ -4,7 +4,9 @@
 
 **Cause.** The server and the client had been tested only against each other and curl.
 
-**Fix.** Boost.URL parses and decodes the target. The rest are single rules of RFC 9110 and 9112. A compressed body gets a 415 that says so: bodies are small, and inflating one would need a limit of its own.
+**Fix.** `parse_target` splits and decodes the URL. The rest are single rules of RFC 9110 and 9112. A compressed body gets a 415 that says so: bodies are small, and inflating one would need a limit of its own.
+
+The first version used Boost.URL 1.81, and passed every test. Fuzzing it found two faults within seconds: `parse_query` reads past the end of its view, and a short URL trips an assertion in a `noexcept` function, which would let any caller end the gateway. So the 60 lines are our own, and the HTTP fuzzer covers them.
 
 **Tests.** `test_ordinary_variations_of_a_request_are_served`, and `clients/typescript/test/gateway.test.js`.
 

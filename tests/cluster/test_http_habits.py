@@ -33,6 +33,9 @@ def test_ordinary_variations_of_a_request_are_served(cluster, new_gateway):
                   b"GET /v1/accounts/%34/balance?", b"GET /v1/accounts/4/statement?limit=%31&"):
         assert b'{"account":"4","balance":"1000"' in ask(start + b" HTTP/1.1\r\n" + END), start
     assert b"wrong-host" in ask(b"GET http://bank.example/v1/health HTTP/1.1\r\n" + END)
+    assert b"not-found" in ask(b"GET /v1/accounts/4%2Fbalance HTTP/1.1\r\n" + END)
+    for target in (b"http:\xb5", b"/%", b"/%4", b"http://", b"http://u@localhost/v1/health", b"/v1/health?%zz"):
+        assert ask(b"GET %s HTTP/1.1\r\n" % target + END).startswith(b"HTTP/1.1 400"), target
     for host in ("localhost.", "[::1]:8470"):
         assert gateway.get("/v1/health", {"Host": host}).code == 200
 

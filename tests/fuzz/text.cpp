@@ -14,6 +14,7 @@
 #include "fuzz/targets.hpp"
 #include "gateway/requests.hpp"
 #include "host/config.hpp"
+#include "http/target.hpp"
 #include "os/cluster_files.hpp"
 #include "warden/shell/config.hpp"
 
@@ -131,6 +132,8 @@ void run_http_api(ByteView input) {
   std::getline(text, request.query);
   std::getline(text, request.headers["idempotency-key"]);
   request.body.assign(std::istreambuf_iterator<char>(text), {});
+  static_cast<void>(parse_target(request.query));
+  static_cast<void>(check_understood(request, {}));
   static_cast<void>(read_statement_page(request));
   static_cast<void>(read_transfer(request));
   if (const auto batch = read_batch(request))
