@@ -68,6 +68,8 @@ bool is_true(const SeenOrder& seen, Journal journal) {
     return static_cast<u64>(std::ranges::count_if(journal.first(size), is_order)) + 1;
   };
   return std::visit(Overloaded{[](const Unknown& /*unknown*/) { return true; },
+                               // The simulated operators give no check, so nothing can refuse.
+                               [](const Refused& /*refused*/) { return false; },
                                [&](const NotDue& early) {
                                  return early.next_serial >= next_serial(seen.size_before) &&
                                         early.next_serial < seen.order.serial;
