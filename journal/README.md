@@ -44,6 +44,7 @@ Entries tell what was true when they were written, and name files by the paths o
 - [Repairing a segment that no seat has whole](repairing-segments.md)
 - [What a segment's file stores besides its entries](segment-file.md)
 - [When all shards restart at once](when-all-shards-restart.md)
+- [History that is written once](write-once-history.md)
 
 ## Operators
 - [Held payments in bulk](held-payments-in-bulk.md)
