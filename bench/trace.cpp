@@ -44,18 +44,27 @@ Expected<Opening> parse_first_line(std::string_view line) {
   return opening;
 }
 
+// Not a row that begins with a spreadsheet's error, such as #REF! or #N/A.
+bool is_comment(std::string_view line) {
+  if (!line.starts_with('#')) return false;
+  const std::string_view first = line.substr(0, line.find(','));
+  return std::ranges::count(line, ',') != 5 ||
+         !(first == "#N/A" || first.ends_with('!') || first.ends_with('?'));
+}
+
 Expected<Row> parse_row(std::string_view line) {
   std::array<std::string_view, 6> fields;
   for (std::string_view& field : fields) {
     const std::size_t comma = line.find(',');
     if ((comma == std::string_view::npos) != (&field == &fields.back())) {
-      return failure("expected six fields: at_us,gateway,op,a,b,amount");
+      return failure("expected six fields, with commas between them: at_us,gateway,op,a,b,amount");
     }
     field = trimmed(line.substr(0, comma));
     line.remove_prefix(comma == std::string_view::npos ? line.size() : comma + 1);
   }
   const auto op = std::ranges::find(op_names, fields[2]);
-  if (op == op_names.end()) return failure("op must be transfer, balance, statement or resend");
+  if (op == op_names.end())
+    return failure("op must be transfer, balance, statement or resend, without quotes");
   Row row{.op = static_cast<Op>(op - op_names.begin())};
   const bool has_amount = row.op == Op::transfer || !fields[5].empty();
   const bool has_b = row.op == Op::transfer || row.op == Op::statement || !fields[4].empty();
@@ -138,7 +147,7 @@ Expected<std::vector<Row>> TraceReader::next_chunk() {
   std::vector<Row> rows;
   while (true) {
     while (const auto line = take_line()) {
-      if (line->find_first_not_of(',') == std::string_view::npos || line->starts_with('#')) continue;
+      if (line->find_first_not_of(',') == std::string_view::npos || is_comment(*line)) continue;
       const auto row = take_row(*line);
       if (!row) return failure("trace line {}: {}", line_number_, row.error().message);
       rows.push_back(*row);

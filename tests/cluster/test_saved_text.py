@@ -48,6 +48,8 @@ def test_files_saved_on_windows_or_mailed_give_the_same_result(cluster, new_gate
                         (motion, ["admin", "submit", *here]), ("t" * 40, ["gateway", *here, "--token-file"])):
         file.write_text(text, "utf-16")
         assert "save it as UTF-8" in keelhold(*words, file, check=False).stderr, words
+    broken = cluster.shape.header() + "\n#REF!,0,transfer,0,1,5\n"
+    assert "trace line 2" in cluster.run("bench", "--trace", "-", input=broken, check=False).stderr, "it is no comment"
     for text, words in ((receipt, verify), (motion, ["admin", "submit", *here])):
         for letter in (f"Dear Ada,\n{text}", f"{text}Regards\n"):
             file.write_text(letter)
