@@ -18,7 +18,7 @@ set(folders
     src/base src/protocol src/ledger src/consensus src/execution src/storage src/sync src/history
     src/os src/net src/client src/http src/gateway
     src/audit src/admin src/vault src/disaster src/door src/door/shell src/replica src/replica/shell
-    src/warden src/host src/cluster src/console
+    src/witness src/warden src/host src/cluster src/console
     attack bench src/cli deploy tests)
 foreach(folder IN LISTS folders)
   add_subdirectory(${folder})

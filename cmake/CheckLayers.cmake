@@ -2,7 +2,7 @@
 # a later folder, or if pure logic includes I/O.
 cmake_minimum_required(VERSION 3.25)
 
-set(pure "^src/(base|protocol|ledger|consensus|execution|storage|sync|history|client/core|audit|admin|vault|disaster|door|replica|warden)/[^/]*$")
+set(pure "^src/(base|protocol|ledger|consensus|execution|storage|sync|history|client/core|audit|admin|vault|disaster|door|replica|witness|warden)/[^/]*$")
 list(TRANSFORM FOLDERS REPLACE "^src/" "" OUTPUT_VARIABLE later)
 foreach(folder IN LISTS FOLDERS)
   list(POP_FRONT later)

@@ -75,6 +75,7 @@ Entries tell what was true when they were written, and name files by the paths o
 - [Grouping batches, syncs and summaries](rounds.md)
 - [The way back of results](the-way-back-of-results.md)
 - [A view change that does not grow with the checkpoint interval](view-change-from-the-pipeline.md)
+- [Votes wait for two witnesses, and the marks are gone](votes-at-witnesses.md)
 - [A prepare vote that waits for no sync](votes-without-syncs.md)
 - [When to give up on a leader](watching-the-leader.md)
 - [What door processes cost](what-door-processes-cost.md)

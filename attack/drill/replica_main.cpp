@@ -9,7 +9,7 @@ int main(int argc, char** argv) {
   attack::Interposer& attacker = back_door.attacker();
   attack::Interposer& textbook = back_door.textbook();
   Replica replica(process.cluster(), process.identity(), process.grant(), process.loop(), process.files(),
-                  textbook, textbook);
+                  textbook, textbook, shell.witnesses());
   textbook.attach({&replica, &replica, [&] { return replica.report(); }});
   attacker.attach({&textbook, &textbook, [&] { return textbook.report(); }});
   shell.run(replica, attacker, attacker, [&] { return attacker.report(); });

@@ -14,7 +14,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md)
 - [S40: Hostile doors that flood the lanes can depose an honest leader](s40-flooded-lanes-depose-an-honest-leader.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
-- [W94: A silent agent hides its replica's votes, so a rollback of that disk goes unseen](w94-a-silent-agent-hides-votes.md)
 
 ## Wrong answers and lost data
 - [W1: A key pays again after `outbox resume`](w1-a-key-pays-again-after-resume.md)
@@ -80,12 +79,14 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W90: Calls that were given up look like a flood](w90-calls-that-were-given-up-look-like-a-flood.md)
 - [W92: A `transfer` that is interrupted, and run again, pays twice](w92-an-interrupted-transfer-is-paid-twice.md)
 - [W93: The end of a batch executes while its start is held](w93-the-end-of-a-batch-passes-its-void-start.md)
+- [W94: A silent agent hides its replica's votes, so a rollback of that disk goes unseen](w94-a-silent-agent-hides-votes.md)
 - [W95: A disk that is named to `recover` silently replaces all of the directory's own](w95-named-disks-replace-the-directorys-own.md)
 - [W96: `recover` says that gateways retry by themselves](w96-recover-says-that-gateways-retry.md)
 - [W97: No guide says how to repeat an order of unknown outcome after a recovery](w97-an-order-of-unknown-outcome-after-a-recovery.md)
 - [W100: A successor's old disk is resumed without its mark](w100-an-old-successor-is-resumed-without-its-mark.md)
 - [W101: An incarnation that has voted is made again, and a confirmed transfer is lost](w101-an-incarnation-that-voted-starts-afresh.md)
 - [W102: A clock at 1970 raises `connection_flood`](w102-a-clock-at-1970-names-a-flooder.md)
+- [W110: A true mark that arrives late does not stop a resumed replica](w110-a-late-mark-stops-nothing.md)
 - [W130: An empty option value swallows the next word, or counts as not given](w130-an-empty-value-swallows-the-next-word.md)
 - [W131: A verdict that was never printed is forgotten, and its repeat pays twice](w131-output-that-was-not-written.md)
 - [W132: `--json` gives amounts as numbers, which JavaScript rounds](w132-json-numbers-lose-digits.md)

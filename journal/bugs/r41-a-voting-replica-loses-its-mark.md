@@ -7,7 +7,7 @@ The second fix of [R8](r8-an-old-warden-never-catches-up.md) caused this.
 
 **Cause.** With too few agents' marks, and the other seats committing, the warden at once gave every disk a mark that it could never reach.
 
-**Fix.** A process that has run on since its grant, and is voting or ready, tells the warden its mark. The warden gives up only on the other disks, and only after 5 s. [The model](../../spec/README.md#a-warden-that-regains-its-marks) shows that a voting replica may be believed, within the limit that no machine is restored with its memory.
+**Fix.** A process that has run on since its grant, and is voting or ready, tells the warden its mark. The warden gives up only on the other disks, and only after 5 s. The model, which [went with the marks](../votes-at-witnesses.md), showed that a voting replica may be believed, within the limit that no machine is restored with its memory.
 
 A tester of that fix found it again for a successor that was still fetching, and was then seated with no alarm. A disk that was never offered the seat has no votes, and is now left alone while its process runs ([W100](w100-an-old-successor-is-resumed-without-its-mark.md)). An incumbent whose mark was given up is always rebuilt.
 

@@ -10,7 +10,7 @@ A balance of 1,020 had been confirmed, and an ordered read then gave 1,010. The 
 **Fix.** While the marks are in doubt, a disk's own host does not count in that majority. The model now has that host come back old, and finds this fault without the rule.
 
 A tester of that fix lost a transfer again, with one spare host old as well. No majority can rule that out, so every host of the seat must now have answered too. A mark is then lost only with every copy of it.
-[A second model](../../spec/README.md#a-warden-that-regains-its-marks) has this further condition. If the warden's own directory is old and nothing shows that, no doubt arises: that is [an accepted limit](../../docs/auditor/threat-model.md), and the tester reproduced it.
+A second model, which [went with the marks](../votes-at-witnesses.md), had this further condition. If the warden's own directory is old and nothing shows that, no doubt arises: that is [an accepted limit](../../docs/auditor/threat-model.md), and the tester reproduced it.
 
 **Tests.** `RecentMarks.AreNotTakenFromAMajorityOfOldHosts*`, `RecentMarks.NorFromThatHost*`, `RecentMarks.AreNotTakenFromTheHostThatIsAsOldAsTheReplica`, `BREAK_own_host` in `spec/states.pml`, `BREAK_every_host` in `spec/marks.pml`. Mutants `marks-before-every-host-has-answered` and `marks-from-the-disks-own-host`.
 

@@ -8,7 +8,7 @@ With the third seat still down, they and the fourth gave the old balance. **A co
 **Cause.** A replica's mark reaches its warden only in its agent's reports. No saved mark covered these votes, so both seats count among the f, and two are more than f. But the threat model said that this reaches back about a second,
 or further if the warden was away, and both wardens were up. It reaches back until the silent host's replica is replaced, or its lease ends.
 
-**Open.** The threat model now says what is true, which is no fix. These cures were weighed, and none was built.
+**At first it stayed open.** The threat model was changed to say what was true, which was no fix. These cures were weighed, and none was built.
 
 | Cure | Why not |
 |---|---|
@@ -19,6 +19,8 @@ or further if the warden was away, and both wardens were up. It reaches back unt
 
 No cure can be whole unless votes wait for their marks. If no mark has left the host, all that survives is the same as if the transfer had never been made, and the third seat had died. In that case the three must serve.
 
-**Tests.** `RecentMarks.ReachTheWardenThoughItHearsNothingFromTheReplicasAgent` is expected to fail. It shows one such disk being taken for whole.
+**Fix.** [Votes wait for two witnesses](../votes-at-witnesses.md), and the marks are gone. The objection to the third cure above held only for the warden: any two of four other hosts will do, and they sync while the replica does.
 
-**Cost.** None, since nothing was changed.
+**Tests.** `test_two_old_disks_lose_no_transfer` on real processes, `Witnessed.TwoDisks*`, `spec/rollback.pml`, and the mutants `witness-*`.
+
+**Cost.** A round trip within the seat for each transfer, and two more syncs in each seat for each block.

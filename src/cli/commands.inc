@@ -20,6 +20,7 @@ KEELHOLD_COMMAND(join, "Make this machine's configuration and first disks from t
 KEELHOLD_COMMAND(provision, "Write a host's first disks in a trial, where `deploy` made every key")
 KEELHOLD_COMMAND(warden, "Run a seat's warden")
 KEELHOLD_COMMAND(agent, "Run a host's agent")
+KEELHOLD_COMMAND(witness, "Keep copies of the votes of a seat's replicas, for a host's agent")
 KEELHOLD_COMMAND(supervise, "Keep a cluster's wardens and agents running on this machine")
 KEELHOLD_COMMAND(audit, "Replay the whole journal, check every hash, verdict and balance, and sum up net positions")
 KEELHOLD_COMMAND(admin, "Make keys, and propose, sign and submit what takes m of the n operators")

@@ -187,6 +187,7 @@ Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
     all.push_back(seat.listen);
     for (const AgentContact& agent : seat.agents) all.push_back(agent.address);
     for (const PoolHost& host : seat.settings.hosts) {
+      if (host.role != Role::door) all.push_back(host.witness);
       for (Bay bay = 0; bay < host.bays; ++bay) {
         all.push_back(host.addresses_of(bay).peers);
         if (host.role != Role::vault) all.push_back(host.addresses_of(bay).door);
@@ -198,7 +199,7 @@ Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
   if (twice == all.end()) return {};
   return failure(
       "{} is used twice: a replica host takes the two ports after its agent's, a vault host one for each "
-      "bay, and a door host two for each bay",
+      "bay, and a door host two for each bay. A replica or vault host also takes the port before its agent's",
       to_string(*twice));
 }
 

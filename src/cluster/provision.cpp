@@ -18,6 +18,8 @@
 #include "storage/checkpoint_file.hpp"
 #include "storage/first_disk.hpp"
 #include "warden/shell/office.hpp"
+#include "witness/shell/run.hpp"
+#include "witness/witness.hpp"
 
 namespace keelhold {
 namespace {
@@ -33,6 +35,7 @@ using OpenDisks = std::vector<std::unique_ptr<Files>>;
 struct FirstDisks {
   std::map<Seat, std::unique_ptr<Files>> replicas;
   std::map<u32, OpenDisks> shards;
+  std::vector<std::pair<Seat, fs::path>> witnesses;  // of the first incarnations, with their hosts' homes
   SegmentNumber shard_segments = 1;
   u64 segment_files = 0;
   std::size_t count = 0;
@@ -222,6 +225,9 @@ Expected<std::size_t> provision(const Cluster& cluster, const std::vector<Warden
       if (!hosts.empty() && std::ranges::count(hosts, name) == 0) continue;
       KEELHOLD_TRY(check_first_hosts(cluster, config));
       KEELHOLD_TRY(add_host(config.settings, host, directory.host_home(name), segments, disks));
+      const Seat seat = config.settings.seat;
+      if (std::ranges::count(founding_witnesses(cluster.genesis().seats.at(seat)), host) > 0)
+        disks.witnesses.emplace_back(seat, directory.host_home(name));
       chosen.push_back(name);
     }
   }
@@ -235,6 +241,11 @@ Expected<std::size_t> provision(const Cluster& cluster, const std::vector<Warden
   }
   KEELHOLD_TRY(cluster.genesis().descent ? write_recovered_disks(cluster, recovered, disks)
                                          : write_disks(cluster, directory, disks));
+  for (const auto& [seat, home] : disks.witnesses) {
+    const auto files = open_disk_files(witness_directory(home));
+    KEELHOLD_TRY(files);
+    KEELHOLD_TRY(format_founding_copy(cluster, seat, **files));
+  }
   for (const std::string& name : chosen) {
     KEELHOLD_TRY(store_file(directory.host_home(name) / done_mark, {}, Readers::everyone));
   }

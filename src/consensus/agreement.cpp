@@ -18,8 +18,7 @@ Agreement::Agreement(const Context& context, Height executed)
       carried_to_(context.terms.start),
       accepted_(context.terms.start),
       decided_(executed),
-      executed_(executed),
-      newest_votes_(context.cluster.seats()) {}
+      executed_(executed) {}
 
 void Agreement::restore(const Reservation& reservation) {
   before_restart_ = reservation_ = std::max(reservation_, reservation);
@@ -27,9 +26,6 @@ void Agreement::restore(const Reservation& reservation) {
 
 void Agreement::restore(const Lock& lock) {
   keep_lock(lock);
-  for (const Endorsement& prepare : lock.prepares) {
-    if (context_.terms.has_member(prepare.lease)) note_newest({ballot_of(lock.view, lock.block), prepare});
-  }
 }
 
 void Agreement::append_records(std::vector<OrderingRecord>& records) const {
@@ -118,7 +114,6 @@ void Agreement::adopt(const Ballot& ballot, const Block& block) {
 }
 
 void Agreement::record_prepare(const SignedBallot& vote) {
-  note_newest(vote);
   if (!in_window(vote.ballot.height)) return;
   auto& known = slot_at(vote.ballot.height).prepares[vote.endorsement.seat()];
   if (known && known->ballot.view > vote.ballot.view) return;
@@ -127,12 +122,6 @@ void Agreement::record_prepare(const SignedBallot& vote) {
     if (known->endorsement.lease == vote.endorsement.lease) return;
   }
   known = vote;
-}
-
-void Agreement::note_newest(const SignedBallot& vote) {
-  auto& newest = newest_votes_[vote.endorsement.seat()];
-  const auto place = [](const Ballot& ballot) { return std::pair(ballot.view, ballot.height); };
-  if (!newest || place(newest->ballot) < place(vote.ballot)) newest = vote;
 }
 
 void Agreement::on_commit(const Lease& from, const Commit& commit) {
@@ -170,8 +159,8 @@ void Agreement::show_leader_if_contradicted(Slot& slot) const {
 }
 
 void Agreement::poll() {
-  if (context_.effects.is_synced(reservation_logged_)) {
-    synced_reservation_ = reservation_;
+  if (context_.effects.is_saved(reservation_logged_)) {
+    saved_reservation_ = reservation_;
     reservation_logged_ = 0;
   }
   // Usually it is renewed along with a lock, which costs no sync of its own.
@@ -198,7 +187,7 @@ void Agreement::reserve() {
 }
 
 void Agreement::try_prepare(Slot& slot, Round& round) {
-  if (round.prepare_sent || !synced_reservation_.covers(round.ballot) || before_restart_.covers(round.ballot))
+  if (round.prepare_sent || !saved_reservation_.covers(round.ballot) || before_restart_.covers(round.ballot))
     return;
   round.prepare_sent = true;
   slot.prepares[context_.seat()] = SignedBallot{round.ballot, context_.endorse(digest_of(round.ballot))};
@@ -262,7 +251,7 @@ void Agreement::try_lock(Slot& slot, Round& round) {
     round.lock_logged = context_.effects.persist(std::move(*lock));
     reserve();
   }
-  if (!round.prepare_sent || !context_.effects.is_synced(round.lock_logged)) return;
+  if (!round.prepare_sent || !context_.effects.is_saved(round.lock_logged)) return;
   round.commit_sent = true;
   on_commit(context_.identity.lease, Commit{round.ballot});
   context_.broadcast(Commit{round.ballot});
@@ -345,12 +334,6 @@ std::vector<Lock> Agreement::locks() const {
   locks.reserve(locks_.size());
   for (const auto& [height, lock] : locks_) locks.push_back(lock);
   return locks;
-}
-
-bool Agreement::has_forgotten(const Ballot& ballot) const {
-  if (ballot.view > view_) return true;
-  if (ballot.height <= executed_) return false;
-  return ballot.view >= reservation_.view && !reservation_.covers(ballot);
 }
 
 }  // namespace keelhold

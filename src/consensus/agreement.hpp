@@ -14,9 +14,10 @@ namespace keelhold {
 // - This replica prepares at most one block for each view and height, and none in a view that it has left.
 // - It prepares a block only on the leader's proposal or new view, or once f + 1 members have prepared it.
 // - It prepares height h only when it has executed h - pipeline_depth, and that is on its disk.
-// - A prepare vote lies within a synced Reservation. After a restart the replica does not know which of those
+// - A prepare vote lies within a saved Reservation. After a restart the replica does not know which of those
 //   votes it cast, so it casts none of them. If that leaves no quorum, the view changes.
-// - The lock behind a commit vote is synced before the vote is sent or counted.
+// - The lock behind a commit vote is saved before the vote is sent or counted. Saved means synced, and at the
+//   replica's witnesses too.
 // - A vote counts only while the lease of the process that cast it is live.
 class Agreement {
  public:
@@ -64,10 +65,6 @@ class Agreement {
   bool has_accepted_any() const { return accepted_ > context_.terms.start; }
   std::vector<Lock> locks() const;
 
-  const std::optional<SignedBallot>& newest_vote_of(Seat seat) const { return newest_votes_[seat]; }
-  // This replica's own vote, as a peer recalls it, is for a height still open, and the log does not cover it.
-  bool has_forgotten(const Ballot& ballot) const;
-
  private:
   struct CommitVote {
     Ballot ballot;
@@ -99,7 +96,6 @@ class Agreement {
   void accept(const Block& block, std::optional<Summaries> certificate);
   void adopt(const Ballot& ballot, const Block& block);
   void record_prepare(const SignedBallot& vote);
-  void note_newest(const SignedBallot& vote);
   void show_leader_if_contradicted(Slot& slot) const;
   void reserve();
   void try_prepare(Slot& slot, Round& round);
@@ -121,12 +117,11 @@ class Agreement {
   Height executed_;
   Tips decided_tips_;
   Reservation before_restart_;
-  Reservation synced_reservation_;
+  Reservation saved_reservation_;
   Reservation reservation_;
-  LogMark reservation_logged_ = 0;  // while it is being synced
+  LogMark reservation_logged_ = 0;  // while it is being saved
   std::map<Height, Slot> slots_;
   std::map<Height, Lock> locks_;  // a lock is dropped only for one that is a pipeline's depth higher
-  std::vector<std::optional<SignedBallot>> newest_votes_;
 };
 
 }  // namespace keelhold

@@ -17,6 +17,7 @@ struct EpochTerms {
   Height start;  // the block that ended the epoch before
   Roster roster;
   Seat first_leader = 0;
+  std::vector<PublicKey> first_keys;  // by seat, as the handovers named them
 
   bool has_member(const Lease& lease) const {
     const LeaseTerms& terms = lease.terms;

@@ -82,6 +82,8 @@ class EffectQueue {
   // For the core.
   LogMark persist(OrderingRecord record);
   bool is_synced(LogMark mark) const { return mark != 0 && mark <= synced_; }
+  // For the record of a vote: it is synced, and at the replica's witnesses too. A batch is only ever synced.
+  bool is_saved(LogMark mark) const { return is_synced(mark) && mark <= witnessed_; }
   void send(Effects::Message message) { next_.send.push_back(std::move(message)); }
   void decide(const Block& block) { next_.decided.push_back(block); }
   void accuse(const Equivocation& proof) { next_.equivocations.push_back(proof); }
@@ -94,12 +96,14 @@ class EffectQueue {
   // Of the last record that has been asked for.
   LogMark last_mark() const { return last_mark_; }
   void on_synced(LogMark mark);
+  void on_witnessed(LogMark mark) { witnessed_ = mark; }
   void on_votes_checked(CheckId id) { vote_checks_.erase(id); }
 
  private:
   Effects next_;
   LogMark last_mark_ = 0;
   LogMark synced_ = 0;
+  LogMark witnessed_ = 0;
   CheckId last_check_ = 0;
   std::set<CheckId> vote_checks_;  // under way
 };

@@ -23,6 +23,7 @@ class Ordering {
 
   // For a member whose log holds every vote that its incarnation has cast.
   void start_voting() { voting_ = true; }
+  void stop_voting() { voting_ = false; }
   // This replica has executed the epoch's last block. It goes on voting, since others may need its votes to
   // get there too, but orders nothing new.
   void close() { closed_ = true; }

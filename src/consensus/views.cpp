@@ -15,7 +15,10 @@ Views::Views(const Context& context, Agreement& agreement)
 
 // The NewView was not logged. The leader sends it again, or else the view changes once more.
 void Views::restore(View view) {
+  // Locks may be restored with it, which a view change that is already signed would lack.
+  own_change_.reset();
   if (view <= view_) return;
+  own_new_view_.reset();
   view_ = view;
   entered_at_ = context_.now();
   wish_ = std::max(wish_, view);
@@ -63,15 +66,13 @@ void Views::follow_wishes() {
 
 void Views::enter(View view) {
   restore(view);
-  own_change_.reset();
-  own_new_view_.reset();
   entry_logged_ = context_.effects.persist(EnteredView{context_.terms.epoch, view});
   context_.runtime.info("epoch {}: view {}, led by seat {}", context_.terms.epoch, view, leader());
 }
 
 void Views::send_view_change() {
   if (!own_change_) {
-    if (entry_logged_ != 0 && !context_.effects.is_synced(entry_logged_)) return;
+    if (entry_logged_ != 0 && !context_.effects.is_saved(entry_logged_)) return;
     ViewChange change{context_.terms.epoch, view_, agreement_.locks()};
     Endorsement endorsement = context_.endorse(digest_of(change));
     own_change_ = SignedViewChange{std::move(change), endorsement};

@@ -137,6 +137,13 @@ class SeatMetrics {
     page_.gauge("keelhold_replica_executed_height", "The last block executed", seat, report.executed.value);
     page_.gauge("keelhold_replica_leader_bound_seconds", "How long it lets the leader take", seat,
                 in_seconds(report.leader_bound));
+    page_.gauge("keelhold_replica_witnesses", "The witnesses that it was given", seat, report.disk.witnesses);
+    page_.gauge("keelhold_replica_unreached_witnesses",
+                "Those of them that have been out of its reach for 5 s", seat,
+                report.disk.unreached_witnesses);
+    page_.gauge("keelhold_replica_missing_block",
+                "Whether it has waited 5 s for a decided block or its batches", seat,
+                report.disk.missing_block.has_value());
     page_.gauge("keelhold_replica_unsafe_segments", "Sealed segments that 2f+1 vaults do not hold yet", seat,
                 report.archive.sealed - std::min(report.archive.safe_below, report.archive.sealed));
   }

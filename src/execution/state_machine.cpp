@@ -33,7 +33,8 @@ constexpr u64 handover_gap_blocks = 128;
 constexpr u64 largest_count = u64{1} << 62;
 
 bool is_sound(const Cluster& cluster, const EpochTerms& terms) {
-  return terms.roster.size() == cluster.seats() && terms.first_leader < cluster.seats();
+  return terms.roster.size() == cluster.seats() && terms.first_keys.size() == cluster.seats() &&
+         terms.first_leader < cluster.seats();
 }
 
 bool is_sound(const Cluster& cluster, const Chain& chain) {
@@ -108,7 +109,7 @@ Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
                  .journal_size = ledger.journal().size(),
                  .journal_root = ledger.journal().root(),
                  .roster = roster},
-      .terms = {.roster = roster},
+      .terms = {.roster = roster, .first_keys = std::vector<PublicKey>(cluster.seats())},
       .handovers = std::vector<LastHandover>(cluster.seats()),
   };
   RecentVerdicts none;
@@ -276,7 +277,7 @@ Outcome StateMachine::hand_over(const HandoverOrder& order) {
   const bool is_soon = block_time_ < last.time + cluster_->genesis().min_handover_gap &&
                        header.height < last.height + handover_gap_blocks;
   if (!begins_term && is_soon) return Outcome::too_early;
-  last = {block_time_, header.height};
+  last = {block_time_, header.height, order.first_key};
   header.roster[order.seat] = order.to;
   return Outcome::ok;
 }
@@ -290,6 +291,7 @@ void StateMachine::begin_epoch(const Block& last) {
   ++header.epoch;
   chain_.previous_terms = std::exchange(
       chain_.terms, EpochTerms{header.epoch, header.height, header.roster, leader_stays ? leader : deputy});
+  for (const LastHandover& one : chain_.handovers) chain_.terms.first_keys.push_back(one.first_key);
   chain_.tips.clear();
 }
 

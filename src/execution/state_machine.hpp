@@ -8,10 +8,11 @@
 
 namespace keelhold {
 
-// The block of a seat's latest handover.
+// A seat's latest handover, and its block.
 struct LastHandover {
   Time time;  // the block's own, which the ledger's may be ahead of
   Height height;
+  PublicKey first_key{};
 };
 
 // The live state that is not the ledger's. It is the first page of every checkpoint.

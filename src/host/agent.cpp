@@ -54,7 +54,6 @@ void Agent::on_warden_message(const ToAgent& message) {
   std::visit(Overloaded{[&](const BayOrder& order) { on_order(order); },
                         [&](const Relay& relay) { on_relay(relay); },
                         [&](const WardenRecord& record) { on_record(record); },
-                        [&](const MarksRecord& marks) { on_marks(marks); },
                         [&](const AskState& /*ask*/) { news_ = is_asked_for_state_ = true; }},
              message);
 }
@@ -105,25 +104,6 @@ void Agent::on_record_saved(const Expected<>& outcome) {
   if (!unsaved_records_.empty()) machine_.save_record(unsaved_records_.front());
   if (!outcome) runtime_.warn("cannot record the warden's state: {}", outcome.error().message);
   news_ = true;
-}
-
-void Agent::on_marks(const MarksRecord& marks) {
-  if (marks.term != machine_.warden_term() || marks.marks.size() > MarksRecord::bays_max) return;
-  const MarksRecord latest = unsaved_marks_.empty() ? machine_.saved_marks() : unsaved_marks_.back();
-  const auto is_covered = [&](const BayMark& held) {
-    return std::ranges::any_of(marks.marks, [&](const BayMark& one) { return one.covers(held); });
-  };
-  if (marks == latest || (marks.term == latest.term && !std::ranges::all_of(latest.marks, is_covered)))
-    return;
-  if (unsaved_marks_.size() > 1) unsaved_marks_.pop_back();
-  unsaved_marks_.push_back(marks);
-  if (unsaved_marks_.size() == 1) machine_.save_marks(marks);
-}
-
-void Agent::on_marks_saved(const Expected<>& outcome) {
-  unsaved_marks_.pop_front();
-  if (!unsaved_marks_.empty()) machine_.save_marks(unsaved_marks_.front());
-  if (!outcome) runtime_.warn("cannot record the warden's marks: {}", outcome.error().message);
 }
 
 void Agent::on_process_message(Bay bay, FromProcess message) {
@@ -257,7 +237,7 @@ void Agent::carry_out(Bay bay, BayState& state) {
 
 AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}, {.clock = now}};
-  report.marks = machine_.saved_marks();
+  report.witness = machine_.witness_report();
   report.record = machine_.saved_record();
   if (!std::exchange(is_asked_for_state_, false)) report.record.contents = {};
   for (const auto& [bay, state] : bays_) {

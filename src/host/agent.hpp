@@ -35,9 +35,8 @@ class Machine {
   virtual WardenRecord saved_record() = 0;
   // One is saved at a time. Agent::on_record_saved follows.
   virtual void save_record(const WardenRecord& record) = 0;
-  // The same for marks. Agent::on_marks_saved follows.
-  virtual MarksRecord saved_marks() = 0;
-  virtual void save_marks(const MarksRecord& marks) = 0;
+
+  virtual WitnessReport witness_report() = 0;
 
   // Lost if the warden is not connected.
   virtual void report_to_warden(const AgentReport& report) = 0;
@@ -59,7 +58,6 @@ class Agent {
   void on_exit(Bay bay, std::string reason);
   void on_wiped(Bay bay, const Expected<>& outcome);
   void on_record_saved(const Expected<>& outcome);
-  void on_marks_saved(const Expected<>& outcome);
 
   // Called after every run of events, and no later than the time that it returns.
   Time poll();
@@ -92,7 +90,6 @@ class Agent {
   void on_order(const BayOrder& order);
   void on_relay(const Relay& relay);
   void on_record(const WardenRecord& record);
-  void on_marks(const MarksRecord& marks);
   Process* process_in(Bay bay);
   void kill(Bay bay, BayState& state, std::string_view why);
   void carry_out(Bay bay, BayState& state);
@@ -103,7 +100,6 @@ class Agent {
   Machine& machine_;
   std::map<Bay, BayState> bays_;
   std::deque<WardenRecord> unsaved_records_;  // the first is being saved
-  std::deque<MarksRecord> unsaved_marks_;     // the same
   bool is_asked_for_state_ = false;
   bool news_ = true;
   Time next_report_;

@@ -38,6 +38,7 @@ Expected<AgentConfig> load_agent_config(const std::filesystem::path& file) {
              .more_doors = addresses("more_doors"),
              .archive = addresses("archive_addresses"),
              .drill = table->flag("drill", network.drill)};
+  if (table->has("witness_listen")) config.witness_listen = table->address("witness_listen");
   KEELHOLD_TRY(table->finish());
   return config;
 }
@@ -49,6 +50,9 @@ std::string to_toml(const AgentConfig& config) {
     for (const Address& address : addresses) all.push_back(to_string(address));
     return all;
   };
+  const std::string witness =
+      config.witness_listen ? fmt::format("witness_listen = \"{}\"\n", to_string(*config.witness_listen))
+                            : "";
   return fmt::format(
       R"(# keelhold agent --config FILE. The agent's key and the host's disks are beside this file.
 name = "{}"
@@ -75,13 +79,13 @@ more_vaults = {}
 more_doors = {}  # one for each bay
 archive_addresses = {}
 drill = {}
-)",
+{})",
       config.name, config.seat, name_of(config.role), config.bays, to_string(config.listen),
       config.genesis.string(), config.images.string(), config.allow_no_sandbox, config.limits.memory,
       config.limits.file_size, config.limits.open_files, config.limits.threads, config.limits.processors,
       config.limits.disk, config.limits.files, network.restricted, network.vault_bays,
       texts(network.more_replicas), texts(network.more_vaults), texts(network.more_doors),
-      texts(network.archive), network.drill);
+      texts(network.archive), network.drill, witness);
 }
 
 }  // namespace keelhold

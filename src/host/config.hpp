@@ -37,6 +37,7 @@ struct AgentConfig {
   bool allow_no_sandbox = false;
   ResourceLimits limits;  // of each process
   NetworkConfig network;
+  std::optional<Address> witness_listen;  // if not the port before `listen`
 };
 
 Expected<AgentConfig> load_agent_config(const std::filesystem::path& file);

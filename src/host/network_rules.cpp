@@ -43,6 +43,12 @@ std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentC
   return allowed;
 }
 
+std::vector<PortRange> allowed_destinations(std::vector<PortRange> by_role, const Grant& grant) {
+  if (grant.lease.terms.role != Role::replica) return by_role;
+  for (const WitnessContact& witness : grant.witness_contacts) by_role.push_back({witness.address});
+  return by_role;
+}
+
 std::vector<PortRange> allowed_listeners(const LeaseTerms& lease, const AgentConfig& config) {
   const auto& [peers, door] = lease.addresses;
   if (config.network.drill) return {{{peers.ip, 1}, std::numeric_limits<u16>::max()}};

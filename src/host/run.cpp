@@ -12,6 +12,7 @@
 #include "host/sandbox.hpp"
 #include "host/warden_record.hpp"
 #include "host/watchdog.hpp"
+#include "host/witness_process.hpp"
 #include "net/floods.hpp"
 #include "net/link.hpp"
 #include "net/pipe_channel.hpp"
@@ -23,6 +24,8 @@
 #include "os/process_lock.hpp"
 #include "os/random.hpp"
 #include "os/usage.hpp"
+#include "witness/shell/run.hpp"
+#include "witness/witness.hpp"
 
 namespace keelhold {
 namespace {
@@ -41,7 +44,7 @@ constexpr FrameLimits warden_limits{.frame_bytes = WardenRecord::contents_bytes_
 class Host final : public Machine {
  public:
   Host(const AgentConfig& config, const std::filesystem::path& home, const Cluster& cluster, Master master,
-       Files& home_files, WardenRecord record, MarksRecord marks, const Sandbox& sandbox,
+       Files& home_files, WardenRecord record, WitnessProcess* witness, const Sandbox& sandbox,
        const Watchdog& watchdog, LogicLoop& loop)
       : config_(config),
         destinations_(allowed_destinations(cluster.genesis(), config)),
@@ -49,7 +52,7 @@ class Host final : public Machine {
         home_files_(home_files),
         cluster_id_(cluster.id()),
         record_(std::move(record)),
-        marks_(std::move(marks)),
+        witness_(witness),
         loop_(loop),
         home_(home),
         disks_(home),
@@ -90,7 +93,7 @@ class Host final : public Machine {
     if (loop_.now() >= next_refresh_) refresh_approval();
     if (loop_.now() >= next_master_save_) save_master();
     if (loop_.now() >= next_measuring_) measure();
-    return agent_.poll();
+    return std::min(witness_ != nullptr ? witness_->poll() : never, agent_.poll());
   }
 
   std::vector<std::string> approved_variants() override {
@@ -177,7 +180,7 @@ class Host final : public Machine {
     Process& process = processes_.at(bay);
     if (const auto* grant = std::get_if<Grant>(&message)) {
       process.log_fields.emplace_back("incarnation", grant->lease.terms.incarnation.value);
-      if (const Expected<> bounded = bound(bay, grant->lease.terms); !bounded) {
+      if (const Expected<> bounded = bound(bay, *grant); !bounded) {
         loop_.warn("killing the process in bay {}: {}", bay, bounded.error().message);
         return process.inmate.kill();
       }
@@ -205,15 +208,8 @@ class Host final : public Machine {
         });
   }
 
-  MarksRecord saved_marks() override { return marks_; }
-
-  void save_marks(const MarksRecord& marks) override {
-    loop_.run(
-        Queue::log, [this, marks] { return save_warden_marks(home_files_, cluster_id_, marks); },
-        [this, marks](const Expected<>& saved) {
-          if (saved) marks_ = marks;
-          agent_.on_marks_saved(saved);
-        });
+  WitnessReport witness_report() override {
+    return witness_ != nullptr ? witness_->report() : WitnessReport{};
   }
 
   void report_to_warden(const AgentReport& report) override {
@@ -256,13 +252,14 @@ class Host final : public Machine {
     std::optional<Expected<Image>> image;  // once the linker has ended
   };
 
-  Expected<> bound(Bay bay, const LeaseTerms& lease) {
+  Expected<> bound(Bay bay, const Grant& grant) {
+    const LeaseTerms& lease = grant.lease.terms;
     Process& process = processes_.at(bay);
     KEELHOLD_TRY(process.inmate.limit(config_.limits));
     auto meter = Meter::start(process.inmate, disks_.path(bay), config_.limits);
     KEELHOLD_TRY(meter);
     process.meter = std::move(*meter);
-    process.network.allow(destinations_, allowed_listeners(lease, config_));
+    process.network.allow(allowed_destinations(destinations_, grant), allowed_listeners(lease, config_));
     // Killing the init kills the process only once the init gets a processor, for which the process competes.
     const auto itself = ProcessHandle::open(process.inmate.pid());
     KEELHOLD_TRY(itself);
@@ -347,7 +344,7 @@ class Host final : public Machine {
   const Digest cluster_id_;
   bool disk_hung_ = false;
   WardenRecord record_;
-  MarksRecord marks_;
+  WitnessProcess* witness_;  // null on a door host
   LogicLoop& loop_;
   const std::filesystem::path home_;
   const HostDisks disks_;
@@ -367,7 +364,7 @@ class Host final : public Machine {
 
 }  // namespace
 
-Expected<> run_agent(const std::filesystem::path& config_file) {
+Expected<> run_agent(const std::filesystem::path& config_file, const std::filesystem::path& program) {
   const auto config = load_agent_config(config_file);
   KEELHOLD_TRY(config);
   const auto watchdog = Watchdog::start();
@@ -390,9 +387,6 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   KEELHOLD_TRY(record);
   // Another seat's may be far ahead, and would keep this host from witnessing anything.
   if (record->seat != config->seat) *record = {};
-  auto marks = load_warden_marks(**files, cluster->id());
-  KEELHOLD_TRY(marks);
-  if (marks->seat != config->seat) *marks = {};
 
   // A cell's first process outlasts bubblewrap by a moment, and is then this agent's to reap.
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -405,8 +399,18 @@ Expected<> run_agent(const std::filesystem::path& config_file) {
   // The processes die with the agent, and the next agent has a watchdog again.
   const Watch watchdog_ending(loop, watchdog->process().descriptor(),
                               [&] { loop.halt(failure("the watchdog has ended").value()); });
+  std::optional<WitnessProcess> witness;
+  if (config->role != Role::door) {
+    // A warden with an old state must hear of these in the first report, before it decides anything.
+    const auto owners = open_disk_files(witness_directory(home)).map([&](const auto& copies) {
+      return find_copy_owners(*cluster, config->seat, *copies);
+    });
+    witness.emplace(loop, program, std::filesystem::canonical(config_file),
+                    owners.value_or(std::vector<CopyOwner>{}));
+  }
   Handshaker handshaker;
-  Host host(*config, home, *cluster, std::move(*master), **files, *record, *marks, sandbox, *watchdog, loop);
+  Host host(*config, home, *cluster, std::move(*master), **files, *record, witness ? &*witness : nullptr,
+            sandbox, *watchdog, loop);
   const Expected<std::unique_ptr<Listener>> listener =
       Listener::open(loop, handshaker, config->listen, {.key = *key, .callee = HolderOf{key->public_key()}},
                      [&](Session session) {

@@ -20,14 +20,6 @@ struct Stored {
   Bytes padding;
 };
 
-constexpr const char* marks_file_name = "warden-marks";
-constexpr std::size_t marks_room = 4 * kib;
-
-struct StoredMarks {
-  Digest cluster{};
-  MarksRecord marks;
-};
-
 // Zero unless the file has one of the sizes that are written here.
 std::size_t room_in(Files& files) {
   const u64 room =
@@ -67,27 +59,6 @@ Expected<WardenRecord> load_warden_record(Files& files, const Digest& cluster) {
   KEELHOLD_TRY(save_warden_record(files, cluster, record));
   KEELHOLD_TRY(files.sync_names());
   return record;
-}
-
-// A copy always fits its room, so the file is written over in place, also on a full disk.
-Expected<> save_warden_marks(Files& files, const Digest& cluster, const MarksRecord& marks) {
-  const Bytes bytes = encode(StoredMarks{cluster, marks});
-  KEELHOLD_ASSERT(bytes.size() + copy_overhead <= marks_room);
-  const auto size = files.open(marks_file_name).and_then([](const auto& file) { return file->size(); });
-  if (size.value_or(0) == 2 * marks_room && overwrite_mirrored(files, marks_file_name, bytes)) return {};
-  return write_mirrored(files, marks_file_name, bytes);
-}
-
-Expected<MarksRecord> load_warden_marks(Files& files, const Digest& cluster) {
-  const auto file = read_mirrored(files, marks_file_name, marks_room);
-  if (is_unreadable(file)) return tl::unexpected(file.error());
-  const auto stored = file.and_then([](const Mirrored& read) { return decode<StoredMarks>(read.contents); });
-  const bool fits =
-      stored && stored->cluster == cluster && stored->marks.marks.size() <= MarksRecord::bays_max;
-  const MarksRecord marks = fits ? stored->marks : MarksRecord{};
-  KEELHOLD_TRY(save_warden_marks(files, cluster, marks));
-  KEELHOLD_TRY(files.sync_names());
-  return marks;
 }
 
 }  // namespace keelhold

@@ -1,6 +1,6 @@
 #pragma once
 
-// The files in which a host keeps its WardenRecord and its MarksRecord.
+// The file in which a host keeps its WardenRecord.
 
 #include "base/files.hpp"
 #include "protocol/agent_messages.hpp"
@@ -11,9 +11,5 @@ Expected<> save_warden_record(Files& files, const Digest& cluster, const WardenR
 
 // An empty record if there is no intact one for this cluster. Fails only if the disk does.
 Expected<WardenRecord> load_warden_record(Files& files, const Digest& cluster);
-
-// The same for marks, of which there are at most MarksRecord::bays_max.
-Expected<> save_warden_marks(Files& files, const Digest& cluster, const MarksRecord& marks);
-Expected<MarksRecord> load_warden_marks(Files& files, const Digest& cluster);
 
 }  // namespace keelhold

@@ -26,7 +26,11 @@ struct PeerAt {
 struct HolderOf {
   PublicKey key{};
 };
-using Callee = std::variant<ListenerAt, PeerAt, HolderOf>;
+// The witness of the host that has this key.
+struct WitnessWith {
+  PublicKey key{};
+};
+using Callee = std::variant<ListenerAt, PeerAt, HolderOf, WitnessWith>;
 
 // What one end of a connection shows the other.
 struct Credentials {

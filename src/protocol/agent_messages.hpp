@@ -3,8 +3,6 @@
 // Between a warden and the host agents of its seat, over an ordered stream that may break at any time.
 // Every order may be repeated, and every report says all there is to say, so neither side replays anything.
 
-#include <tuple>
-
 #include "protocol/control_messages.hpp"
 
 namespace keelhold {
@@ -66,34 +64,7 @@ struct WardenRecord {
 
 struct AskState {};
 
-// The highest mark of the latest replica disk that a bay has held.
-struct BayMark {
-  u16 host = 0;  // by the warden's numbering
-  Bay bay = 0;
-  Incarnation incarnation;
-  VoteMark mark;
-
-  bool operator==(const BayMark&) const = default;
-  bool covers(const BayMark& other) const {
-    return host == other.host && bay == other.bay &&
-           std::tie(incarnation, mark) >= std::tie(other.incarnation, other.mark);
-  }
-};
-
-// All of a warden's marks. Agents keep the highest on their own disks, so that the marks outlive the
-// warden's: see MarkCopies.
-struct MarksRecord {
-  static constexpr std::size_t bays_max = 128;
-
-  Seat seat = 0;
-  Term term = 0;
-  std::vector<BayMark> marks;
-  Signature signature{};  // the warden's, so that no agent can make another host's replica unfit
-
-  bool operator==(const MarksRecord&) const = default;
-};
-
-using ToAgent = std::variant<BayOrder, Relay, WardenRecord, AskState, MarksRecord>;
+using ToAgent = std::variant<BayOrder, Relay, WardenRecord, AskState>;
 
 // What a process has cost, by the kernel's word. Nothing acts on it.
 struct Usage {
@@ -156,8 +127,8 @@ struct AgentReport {
   bool sandboxed = false;
   std::vector<BayReport> bays;  // leaves out empty bays that have had no order
   HostReport host;
-  WardenRecord record;  // the one that is on the host's disk
-  MarksRecord marks;    // the same
+  WardenRecord record;    // the one that is on the host's disk
+  WitnessReport witness;  // a door host has no witness
 };
 
 }  // namespace keelhold

@@ -6,23 +6,13 @@
 #include "base/wait_histogram.hpp"
 #include "protocol/ballot.hpp"
 #include "protocol/history_messages.hpp"
+#include "protocol/witness_messages.hpp"
 
 namespace keelhold {
 
 // The process's first message.
 struct Born {
   PublicKey key{};
-};
-
-// How far a replica's disk has got with its ordering records (batches, reservations, locks and views), across
-// restarts. The warden remembers each disk's highest, and a disk that is behind it has lost votes.
-struct VoteMark {
-  // The log file that took the last record. Every start begins a new file, so records that a power cut
-  // discarded, and a snapshot kept, cannot pass for those that were written in their place.
-  u64 file = 0;
-  u64 records = 0;
-
-  auto operator<=>(const VoteMark&) const = default;
 };
 
 // The answer to Born, once the warden has signed.
@@ -33,14 +23,17 @@ struct Grant {
   // For a vault.
   SegmentRange range;
   u64 copy_bytes_per_second = 0;
-  // For a replica: the highest that was ever reported from this disk.
-  VoteMark mark;
+  // For a replica's first start. It keeps them in its log, and they never change.
+  std::vector<HostId> witnesses;
   // How many a seat's vault has by now. The process makes room for links to them.
   u32 shards = 0;
   // For a replica: see WardenSettings.
   u64 unsafe_history_bytes = 0;
   // Where else to look for replicas. The warden fills this in as it sends the grant, and does not save it.
   std::vector<AddedHost> added_hosts;
+  // For a replica, and filled in likewise: where the witness of each replica or vault host of the seat is
+  // now.
+  std::vector<WitnessContact> witness_contacts;
 };
 
 // A handover is near: send the gateways away, a few at a time. Zero calls that off.
@@ -51,11 +44,11 @@ struct Drain {
 
 enum class ReplicaPhase : u8 {
   fetching,     // a checkpoint
-  catching_up,  // on blocks, or asking peers about its own votes
+  catching_up,  // on blocks, or waiting for its witnesses
   ready,        // follows the blocks with its state on disk, and awaits its handover
   voting,
   retired,  // a later incarnation fills the seat
-  unfit,    // its log was lost, damaged or old: it will never vote, and must be replaced
+  unfit,    // its log was lost or damaged: it will never vote, and must be replaced
 };
 constexpr ReplicaPhase highest(ReplicaPhase /*phase*/) {
   return ReplicaPhase::unfit;
@@ -85,10 +78,14 @@ struct DoorReport {
 };
 
 struct DiskReport {
-  VoteMark mark;      // of the records that are synced
   u32 bad_files = 0;  // logs and checkpoints that are damaged, or were unreadable at the start
   // Members of the roster, this one included, that say that they have lost votes.
   u32 unfit_seats = 0;
+  u8 witnesses = 0;
+  u8 unreached_witnesses = 0;    // for some seconds
+  bool lacks_witnesses = false;  // too few have answered for so long that it asks to be replaced
+  // A decided block that it has long been unable to execute, for want of the block or its batches.
+  std::optional<Height> missing_block;
 };
 
 struct ReplicaReport {

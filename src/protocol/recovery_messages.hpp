@@ -40,7 +40,7 @@ struct Standing {
 
 struct Echo {
   Time sent;
-  Duration sync_time{};  // of the sender's log, lately
+  Duration sync_time{};  // of the sender's log or its witnesses, lately
 };
 
 // Asks which blocks the peer has executed from `first` on. The link vouches for the reply.
@@ -92,15 +92,7 @@ struct Piece {
   Bytes bytes;
 };
 
-// A replica that resumes on its own disk asks each peer for the newest vote of its own that the peer holds.
-struct RecallVote {};
-
-struct RecalledVote {
-  std::optional<SignedBallot> vote;
-};
-
-using RecoveryMessage =
-    std::variant<Attestation, Standing, Echo, FetchBlocks, Blocks, FetchContents, Contents, FetchManifest,
-                 Manifest, FetchPiece, Piece, RecallVote, RecalledVote>;
+using RecoveryMessage = std::variant<Attestation, Standing, Echo, FetchBlocks, Blocks, FetchContents,
+                                     Contents, FetchManifest, Manifest, FetchPiece, Piece>;
 
 }  // namespace keelhold

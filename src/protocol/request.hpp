@@ -171,6 +171,9 @@ struct HandoverOrder {
   Seat seat = 0;
   Incarnation from;
   Incarnation to;
+  // Of the first process of `to`. A disk that another process began never votes, so a warden with an old
+  // state that makes an incarnation twice makes no second voter. See spec/first_key.pml.
+  PublicKey first_key{};
 };
 
 struct HandoverRequest {

@@ -16,6 +16,7 @@ CommitPipeline::CommitPipeline(const Parts& parts)
       process_(parts.process),
       peers_(parts.peers),
       log_(parts.log),
+      witnesses_(parts.witnesses),
       checkpoints_(parts.checkpoints),
       archive_(parts.archive),
       catch_up_(parts.catch_up),
@@ -82,6 +83,7 @@ void CommitPipeline::on_equivocation(const Equivocation& proof) {
 }
 
 void CommitPipeline::notice_syncs() {
+  effects_.on_witnessed(witnesses_.witnessed());
   for (; !unsynced_.empty() && log_.is_synced(unsynced_.front().second); unsynced_.pop_front()) {
     effects_.on_synced(unsynced_.front().first);
     tracer_.on_synced(unsynced_.front().first, process_.now());
@@ -92,7 +94,11 @@ void CommitPipeline::carry_out_effects() {
   Effects effects = effects_.take();
   tracer_.on_effects(effects, effects_.last_mark(), process_.now());
   for (Effects::Message& outgoing : effects.send) send(std::move(outgoing));
-  for (const OrderingRecord& record : effects.persist) log_.append(record);
+  LogMark mark = effects_.last_mark() - effects.persist.size();
+  for (const OrderingRecord& record : effects.persist) {
+    log_.append(record);
+    witnesses_.on_record(record, ++mark);
+  }
   if (!effects.persist.empty()) unsynced_.emplace_back(effects_.last_mark(), log_.last_mark());
   for (const Block& block : effects.decided) catch_up_.on_decided(block);
   for (const Equivocation& proof : effects.equivocations) on_equivocation(proof);

@@ -8,6 +8,7 @@
 #include "replica/batch_tracer.hpp"
 #include "replica/door_feed.hpp"
 #include "replica/epochs.hpp"
+#include "replica/witnesses.hpp"
 #include "storage/checkpoints.hpp"
 #include "sync/catch_up.hpp"
 #include "sync/log_replay.hpp"
@@ -43,6 +44,7 @@ class CommitPipeline {
     const Process& process;
     const ReplicaPeers& peers;
     Log& log;
+    Witnesses& witnesses;
     Checkpoints& checkpoints;
     Archive& archive;
     CatchUp& catch_up;
@@ -72,7 +74,7 @@ class CommitPipeline {
   void on_batch(const Lease& writer, const OrderingMessage& batch);
   void on_equivocation(const Equivocation& proof);
 
-  // Tells the consensus core which of its records have reached the disk.
+  // Tells the consensus core which of its records have reached the disk, and which the witnesses.
   void notice_syncs();
   void carry_out_effects();
   // These two need a state.
@@ -96,6 +98,7 @@ class CommitPipeline {
   const Process& process_;
   const ReplicaPeers& peers_;
   Log& log_;
+  Witnesses& witnesses_;
   Checkpoints& checkpoints_;
   Archive& archive_;
   CatchUp& catch_up_;

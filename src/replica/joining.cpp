@@ -1,7 +1,8 @@
 #include "replica/joining.hpp"
 
+#include <set>
+
 #include "protocol/limits.hpp"
-#include "storage/first_disk.hpp"
 
 namespace keelhold {
 namespace {
@@ -17,12 +18,26 @@ bool reaches(const Chain& chain, const Log::Votes& votes) {
   return chain.header.height >= votes.start.executed && std::ranges::all_of(votes.records, is_reached);
 }
 
+VotePiece piece_of(const Log::Votes& votes) {
+  VotePiece piece{{votes.start.executed, votes.start.chain}};
+  for (const OrderingRecord& record : votes.records) {
+    if (auto vote = vote_record_in(record)) piece.records.push_back(std::move(*vote));
+  }
+  return piece;
+}
+
+bool is_list_of_witnesses(const std::vector<HostId>& hosts) {
+  return hosts.size() >= WitnessLimits::write_quorum && hosts.size() <= WitnessLimits::max_witnesses &&
+         std::set(hosts.begin(), hosts.end()).size() == hosts.size();
+}
+
 }  // namespace
 
 Joining::Joining(const Parts& parts)
     : process_(parts.process),
       peers_(parts.peers),
       log_(parts.log),
+      witnesses_(parts.witnesses),
       checkpoints_(parts.checkpoints),
       catch_up_(parts.catch_up),
       log_replay_(parts.log_replay),
@@ -32,12 +47,12 @@ Joining::Joining(const Parts& parts)
                [this](StateMachine checkpoint) { on_installed(std::move(checkpoint)); }) {}
 
 void Joining::enter(Stage next) {
-  KEELHOLD_ASSERT(next.index() > stage_.index() && !has_joined());
-  KEELHOLD_ASSERT(!epochs_.is_voting());
+  KEELHOLD_ASSERT(!is_unfit() && (next.index() > stage_.index() || std::holds_alternative<Restoring>(next)));
+  epochs_.stop_voting();
   stage_ = std::move(next);
 }
 
-void Joining::read_disk(bool first_start, VoteMark mark) {
+void Joining::read_disk(const Grant& grant) {
   KEELHOLD_ASSERT(std::holds_alternative<Unread>(stage_));
   // Without the list of files, or the votes, nothing can be concluded. The warden starts another process.
   auto newest = checkpoints_.read();
@@ -46,14 +61,17 @@ void Joining::read_disk(bool first_start, VoteMark mark) {
   if (is_unreadable(votes)) return process_.runtime.halt(votes.error());
   if (*newest) pipeline_.resume_from(std::move(**newest));
 
-  const auto loss = why_lost(votes, mark);
-  if (!loss) {
-    enter(Restoring{std::move(*votes), first_start});
-  } else if (first_start) {
-    enter(CatchingUp{.began_without_log = true});
+  auto loss = why_lost(votes);
+  const bool has_log = !loss;
+  if (grant.first_start) loss.reset();
+  if (!loss && !start_witnesses(grant, has_log ? &*votes : nullptr)) loss = "it has no list of witnesses";
+  if (!loss && has_log) {
+    enter(Restoring{std::move(*votes)});
+  } else if (!loss) {
+    enter(CatchingUp{});
   }
   if (state()) on_new_state();
-  if (loss && !first_start) return lose_memory(*loss);
+  if (loss) return lose_memory(*loss);
   if (const auto* restoring = std::get_if<Restoring>(&stage_)) {
     const Height needed = restoring->votes.start.executed;
     process_.runtime.warn("its votes are intact, but it must regain the state of block {} to use them",
@@ -66,8 +84,8 @@ void Joining::read_disk(bool first_start, VoteMark mark) {
   process_.runtime.info("resumes at block {} in epoch {}", state()->height(), state()->chain().terms.epoch);
 }
 
-// Nothing if the log holds this incarnation's votes, as far as the disk and the warden can tell.
-std::optional<std::string> Joining::why_lost(const Expected<Log::Votes>& votes, VoteMark mark) const {
+// Nothing if the log is this incarnation's. It may be an old copy.
+std::optional<std::string> Joining::why_lost(const Expected<Log::Votes>& votes) const {
   if (!votes) return votes.error().message;
   const LogStart& start = votes->start;
   if (start.cluster != process_.cluster.id() || start.seat != process_.seat() ||
@@ -75,8 +93,61 @@ std::optional<std::string> Joining::why_lost(const Expected<Log::Votes>& votes, 
     return "the log is another replica's";
   }
   if (start.unfit) return "it was found so before";
-  if (start.mark < mark) return "the disk is old: it lacks votes that its warden has heard of";
   return std::nullopt;
+}
+
+// `logged` is null only at a first start. No handover names a key for a seat's first incarnation, so it reads
+// its witnesses even then: a warden with an old state may have granted a first start before.
+bool Joining::start_witnesses(const Grant& grant, const Log::Votes* logged) {
+  const Lease& lease = process_.identity.lease;
+  const bool is_founder = lease.terms.incarnation == first_incarnation ||
+                          (logged != nullptr && logged->start.first_key == PublicKey{});
+  const bool is_first_process = grant.first_start && !is_founder;
+  if (is_founder) {
+    witness_hosts_ = founding_witnesses(process_.cluster.genesis().seats.at(process_.seat()));
+  } else if (is_first_process) {
+    first_key_ = lease.terms.key;
+    witness_hosts_ = grant.witnesses;
+  } else {
+    first_key_ = logged->start.first_key;
+    witness_hosts_ = logged->start.witnesses;
+  }
+  if (!is_list_of_witnesses(witness_hosts_)) return false;
+  std::vector<WitnessContact> contacts;
+  for (const HostId host : witness_hosts_) {
+    const auto found = std::ranges::find(grant.witness_contacts, host, &WitnessContact::host);
+    contacts.push_back(found != grant.witness_contacts.end() ? *found : WitnessContact{host});
+  }
+  witnesses_.start({lease, first_key_}, contacts, logged != nullptr ? piece_of(*logged) : VotePiece{},
+                   is_first_process);
+  return true;
+}
+
+// An old disk is from here on like one whose checkpoint is damaged: the votes are whole, and may rest on a
+// state that must be regained.
+void Joining::take_news_from_witnesses() {
+  if (!witnesses_.take_news() || is_unfit()) return;
+  Log::Votes votes = present_votes();
+  VoteCopy joined = witnesses_.copy();
+  joined.join(piece_of(votes));
+  const VotePiece whole = joined.whole();
+  if (whole.basis.executed > votes.start.executed) {
+    process_.runtime.warn("the disk is old: its witnesses have votes that rest on block {}",
+                          whole.basis.executed);
+  } else {
+    process_.runtime.info("takes back votes from its witnesses");
+  }
+  votes.start.executed = whole.basis.executed;
+  votes.start.chain = whole.basis.chain;
+  std::erase_if(votes.records,
+                [](const auto& record) { return !std::holds_alternative<SharedBatch>(record); });
+  for (const VoteRecord& record : whole.records)
+    std::visit([&](const auto& vote) { votes.records.emplace_back(vote); }, record);
+  enter(Restoring{std::move(votes)});
+  if (!state()) return;
+  restore_votes();
+  start_log_file();
+  state_logged_ = log_.last_mark();
 }
 
 // The pipeline has taken up a checkpoint.
@@ -96,6 +167,7 @@ void Joining::on_installed(StateMachine checkpoint) {
 
 void Joining::on_executed(bool is_checkpoint) {
   restore_votes();
+  tell_witnesses_of_state();
   if (is_checkpoint) start_log_file();
 }
 
@@ -114,63 +186,29 @@ void Joining::restore_votes() {
   const auto* restoring = std::get_if<Restoring>(&stage_);
   if (restoring == nullptr || !reaches(state()->chain(), restoring->votes)) return;
   for (const OrderingRecord& record : restoring->votes.records) epochs_.restore(record);
-  enter(restoring->is_first_start ? Stage(CatchingUp{}) : Stage(Recalling{}));
-}
-
-bool Joining::is_in_doubt() const {
-  if (const auto* restoring = std::get_if<Restoring>(&stage_)) return !restoring->is_first_start;
-  return std::holds_alternative<Recalling>(stage_);
-}
-
-void Joining::on_recalled_vote(const Lease& from, const RecalledVote& recalled) {
-  auto* recalling = std::get_if<Recalling>(&stage_);
-  if (recalling == nullptr || from.terms.seat == process_.seat()) return;
-  KEELHOLD_ASSERT(state() != nullptr);
-  if (const auto& vote = recalled.vote) {
-    const LeaseTerms& voter = vote->endorsement.lease.terms;
-    const bool is_own = voter.seat == process_.seat() && voter.incarnation == process_.identity.incarnation();
-    if (is_own && epochs_.has_forgotten(vote->ballot) &&
-        process_.verifier.is_genuine(vote->endorsement, digest_of(vote->ballot))) {
-      return lose_memory("a peer holds a vote that the log lacks");
-    }
-  }
-  recalling->answered.insert(from.terms.seat);
-  // No block can be decided without this many others anyway.
-  if (recalling->answered.size() + 1 >= process_.cluster.quorum()) enter(CatchingUp{});
+  enter(CatchingUp{});
 }
 
 void Joining::consider_voting() {
   KEELHOLD_ASSERT(state() != nullptr);
-  if (auto* stage = std::get_if<CatchingUp>(&stage_)) catch_up(*stage);
+  const EpochTerms& terms = state()->chain().terms;
+  if (!is_unfit() && terms.has_member(process_.identity.lease) &&
+      terms.first_keys[process_.seat()] != first_key_)
+    return lose_memory("its incarnation was seated with another disk");
+  if (std::holds_alternative<CatchingUp>(stage_)) catch_up();
   if (!epochs_.is_voting()) return;
   KEELHOLD_ASSERT(has_joined());
-  auto& first_vote = std::get<Joined>(stage_).first_vote;
-  if (first_vote) return;
-  first_vote = process_.now();
+  if (first_vote_) return;
+  first_vote_ = process_.now();
   process_.runtime.info("votes from block {} on", state()->height() + 1);
 }
 
-void Joining::catch_up(CatchingUp& stage) {
-  // A successor is seated only after it has caught up. So this incarnation has had another disk, which a
-  // warden with an old state has forgotten.
-  if (stage.began_without_log && process_.identity.incarnation() != first_incarnation &&
-      state()->chain().terms.has_member(process_.identity.lease)) {
-    return lose_memory("its incarnation was seated before this disk was made");
-  }
-  if (!log_.is_synced(state_logged_) || fetcher_.is_busy()) return;
+void Joining::catch_up() {
+  if (!log_.is_synced(state_logged_) || fetcher_.is_busy() || !witnesses_.is_ready()) return;
   const bool is_near = peers_.executed() <= state()->height() + caught_up_within_blocks;
-  if (is_near && !stage.must_reach) stage.must_reach = peers_.executed();
-  // Else the check above could miss a handover in the last few blocks.
-  const bool has_seen_roster = !stage.began_without_log || stage.must_reach <= state()->height();
-  if ((is_near && has_seen_roster) || catch_up_.stuck_for() > longest_wait_to_catch_up) {
-    enter(Joined{});
-    epochs_.start_voting();
-  }
-}
-
-std::optional<Time> Joining::first_vote() const {
-  const auto* joined = std::get_if<Joined>(&stage_);
-  return joined != nullptr ? joined->first_vote : std::nullopt;
+  if (!is_near && catch_up_.stuck_for() <= longest_wait_to_catch_up) return;
+  enter(Joined{});
+  epochs_.start_voting(first_key_);
 }
 
 void Joining::lose_memory(std::string_view reason) {
@@ -180,14 +218,38 @@ void Joining::lose_memory(std::string_view reason) {
   if (state()) start_log_file();
 }
 
+Log::Votes Joining::present_votes() const {
+  Log::Votes votes;
+  if (const auto* restoring = std::get_if<Restoring>(&stage_)) {
+    votes = restoring->votes;
+  } else {
+    votes.start = {process_.cluster.id(), process_.seat(), process_.identity.incarnation()};
+    votes.start.unfit = is_unfit();
+    if (state()) {
+      votes.start.executed = state()->height();
+      votes.start.chain = state()->chain().blocks;
+      votes.records = epochs_.records();
+    }
+  }
+  votes.start.first_key = first_key_;
+  votes.start.witnesses = witness_hosts_;
+  return votes;
+}
+
 // Each file of the log begins with every vote that still matters, so that older files can go.
 void Joining::start_log_file() {
-  if (const auto* restoring = std::get_if<Restoring>(&stage_))
-    return log_.start_file(restoring->votes.start, restoring->votes.records);
-  LogStart start{process_.cluster.id(), process_.seat(), process_.identity.incarnation(), state()->height(),
-                 is_unfit()};
-  start.chain = state()->chain().blocks;
-  log_.start_file(start, epochs_.records());
+  const Log::Votes votes = present_votes();
+  log_.start_file(votes.start, votes.records);
+  tell_witnesses_of_state();
+}
+
+// The log's last record says how far the state has come.
+void Joining::tell_witnesses_of_state() {
+  const Chain& chain = state()->chain();
+  const Epoch epoch = chain.terms.epoch;
+  const bool is_at_start = state()->height() == chain.terms.start;
+  witnesses_.on_state({state()->height(), chain.blocks, is_at_start ? epoch - 1 : epoch, epoch},
+                      log_.last_mark());
 }
 
 // Blocks are cheaper than a checkpoint, so a replica that has state turns to this only when they do not come.

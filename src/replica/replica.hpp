@@ -21,7 +21,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
  public:
   // Reads the disk, as untrusted input. Everything passed by reference outlives the replica.
   Replica(const Cluster& cluster, Identity identity, const Grant& grant, Runtime& runtime, Files& files,
-          PeerLinks& peers, CallerLinks& callers);
+          PeerLinks& peers, CallerLinks& callers, WitnessLinks& witnesses);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 
@@ -35,6 +35,9 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
 
   // Who answers for the memory that a caller with that key takes. Nothing for a stranger.
   std::optional<u32> member_of(const PublicKey& key) const;
+
+  // Takes the events of the links to the witnesses.
+  Witnesses& witnesses() { return witnesses_; }
 
   void on_drain(const Drain& drain) { ingress_.drain(drain); }
 
@@ -66,6 +69,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   Standing standing() const;
   DoorState door_state() const;
   DiskReport disk_report() const;
+  std::optional<Height> missing_block() const;
 
   void on_writer_message(PeerId from, const Lease& writer, PeerMessage message);
   void on_message(PeerId from, Peer& peer, const OrderingMessage& message);
@@ -88,6 +92,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
 
   Expected<> disk_claimed_;  // before all that reads the disk
   Log log_;
+  Witnesses witnesses_;
   Checkpoints checkpoints_;
   Archive archive_;
 

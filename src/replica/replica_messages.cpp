@@ -37,7 +37,6 @@ void Replica::on_peer_up(PeerId peer, const Lease& lease) {
   for (const Equivocation& proof : evidence_.all()) peers_.send(peer, proof);
   if (!state()) return;
   peers_.send(peer, attestations_.attestation(state()->height()));
-  if (joining_.is_in_doubt()) peers_.send(peer, RecallVote{});
 }
 
 void Replica::on_peer_down(PeerId peer) {
@@ -116,10 +115,6 @@ void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message
                  [&](const Contents& contents) { catch_up_.on_contents(from, contents); },
                  [&](const Manifest& manifest) { joining_.fetcher().on_manifest(manifest); },
                  [&](const Piece& piece) { joining_.fetcher().on_piece(from, piece); },
-                 [&](const RecallVote& /*recall*/) {
-                   peers_.send(from, RecalledVote{epochs().newest_vote_of(peer.lease)});
-                 },
-                 [&](const RecalledVote& recalled) { joining_.on_recalled_vote(peer.lease, recalled); },
                  [&](const auto& fetch) { supplier_.on_fetch(from, peer.lease, fetch); },
              },
              message);
@@ -138,7 +133,7 @@ void Replica::on_standing(PeerId from, Peer& peer, const Standing& standing) {
   peer.executed = std::max(peer.executed, standing.executed);
   peer.checkpoints = standing.checkpoints;
   peer.unfit = standing.unfit;
-  peers_.send(from, Echo{standing.sent, log_.sync_time()});
+  peers_.send(from, Echo{standing.sent, std::max(log_.sync_time(), witnesses_.save_time())});
 }
 
 void Replica::on_echo(const Peer& peer, const Echo& echo) {

@@ -70,8 +70,7 @@ Expected<> check_has_no_records(Files& files, const std::string& log_name) {
   bool found = false;
   const LogEnd end = read_frames(**file, [&](ByteView bytes) {
     const auto record = decode<LogRecord>(bytes);
-    const auto* start = record ? std::get_if<LogStart>(&*record) : nullptr;
-    found = found || (record && (start == nullptr || start->mark != VoteMark{}));
+    found = found || (record && !std::holds_alternative<LogStart>(*record));
     return record.has_value();
   });
   if (end == LogEnd::other_release) return from_other_release(log_name);

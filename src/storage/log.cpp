@@ -37,16 +37,8 @@ Height height_of(const Log::StoredBlock& stored) {
   return stored.block.height;
 }
 
-VoteMark next_mark(VoteMark mark, u64 file) {
-  return {file, mark.records + 1};
-}
-
-void add_vote(Log::Votes& votes, OrderingRecord record, u64 file) {
-  if (votes.start.carried > 0) {
-    --votes.start.carried;
-  } else {
-    votes.start.mark = next_mark(votes.start.mark, file);
-  }
+void add_vote(Log::Votes& votes, OrderingRecord record) {
+  if (votes.start.carried > 0) --votes.start.carried;
   // Only the last two epochs can be restored. A faulty warden can fill a file with many more.
   std::vector<OrderingRecord>& records = votes.records;
   const Epoch epoch = epoch_of(record);
@@ -152,7 +144,6 @@ Expected<Log::Votes> Log::read() {
   if (!synced) runtime_.halt({"cannot sync the log: " + synced.error().message});
   KEELHOLD_TRY(synced);
   if (!read) return in_context("the log is damaged", read.error());
-  appended_votes_ = synced_votes_ = votes.start.mark;
   return votes;
 }
 
@@ -170,7 +161,7 @@ Expected<> Log::read_file(const std::shared_ptr<Handle>& handle, Votes* votes, G
                      handle->start = start.executed;
                      if (votes != nullptr) votes->start = start;
                    },
-                   [&](OrderingRecord& vote) { add_vote(*votes, std::move(vote), handle->number); },
+                   [&](OrderingRecord& vote) { add_vote(*votes, std::move(vote)); },
                    [&](LoggedBlock& logged) {
                      raise_tips(executed[logged.block.epoch], logged.block.tips);
                      remember({std::move(logged), handle});
@@ -225,7 +216,6 @@ void Log::start_file(LogStart start, const std::vector<OrderingRecord>& records)
   if (open_frame_ && open_frame_->has_records()) close_frame();
   handles_.push_back(std::make_shared<Handle>(Handle{handles_.empty() ? 1 : handles_.back()->number + 1}));
   open_frame_.emplace(runtime_.random() | 1U, 0);
-  start.mark = appended_votes_;
   start.carried = static_cast<u32>(records.size());
   open_frame_->add(start);
   batches_.clear();
@@ -253,7 +243,6 @@ Extent Log::take_extent_of(const SharedBatch& batch) {
 
 LogMark Log::append(const OrderingRecord& record) {
   add(record);
-  appended_votes_ = next_mark(appended_votes_, handles_.back()->number);
   close_frame_at_ = Time{};
   return ++appended_;
 }
@@ -277,8 +266,7 @@ void Log::close_frame() {
   // An empty frame follows the last one soon, so that damage to that one is not taken for a torn write.
   close_frame_at_ = open_frame_->has_records() ? runtime_.now() + lazy_sync_after : never;
   FrameBuilder next = open_frame_->next();
-  writes_.push_back(
-      std::make_shared<Write>(Write{handles_.back(), std::move(*open_frame_), appended_, appended_votes_}));
+  writes_.push_back(std::make_shared<Write>(Write{handles_.back(), std::move(*open_frame_), appended_}));
   open_frame_ = std::move(next);
 }
 
@@ -299,7 +287,6 @@ void Log::write_next() {
         // After a failed sync nobody can say what the disk holds, so there is no second try.
         if (!written) return runtime_.halt({"cannot write the log: " + written.error().message});
         synced_ = writes_.front()->mark;
-        synced_votes_ = writes_.front()->votes;
         writes_.pop_front();
         writing_ = false;
         sync_time_ += (runtime_.now() - started - sync_time_) / 16;

@@ -55,7 +55,7 @@ class Log {
   // damage to a file's last frame looks like a torn write, so no file can be said not to hold it.
   void keep_files_begun_below(Height height);
 
-  // Must come before the first append(). Fills in the mark.
+  // Must come before the first append().
   void start_file(LogStart start, const std::vector<OrderingRecord>& records);
   LogMark append(const OrderingRecord& record);
   // A block is safe without this record, in the locks of f + 1 honest replicas, so it starts no sync itself.
@@ -64,7 +64,6 @@ class Log {
   LogMark last_mark() const { return appended_; }
   LogMark synced() const { return synced_; }
   bool is_synced(LogMark mark) const { return mark != 0 && mark <= synced_; }
-  VoteMark synced_votes() const { return synced_votes_; }
   // The disk is far behind: execute no more for now.
   bool is_congested() const;
   Duration sync_time() const { return sync_time_; }
@@ -90,7 +89,6 @@ class Log {
     std::shared_ptr<Handle> handle;
     FrameBuilder frame;
     LogMark mark = 0;
-    VoteMark votes;
     bool ends_start = false;  // once it is written, the file gets its name
   };
 
@@ -118,8 +116,6 @@ class Log {
   LogMark appended_ = 0;
   LogMark synced_ = 0;
   LogMark newest_file_mark_ = 0;
-  VoteMark appended_votes_;
-  VoteMark synced_votes_;
   Duration sync_time_{};
 };
 

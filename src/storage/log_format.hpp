@@ -9,7 +9,7 @@
 
 #include "base/files.hpp"
 #include "consensus/context.hpp"
-#include "protocol/control_messages.hpp"
+#include "protocol/witness_messages.hpp"
 
 namespace keelhold {
 
@@ -32,10 +32,11 @@ struct LogStart {
   Height executed;  // the votes may be used only with a state that has reached this
   // This incarnation may have cast votes that no log holds.
   bool unfit = false;
-  // Where the file before ended. The first `carried` ordering records are copies, and do not move it.
-  VoteMark mark;
-  u32 carried = 0;
-  Digest chain{};  // of the BlockChain through `executed`
+  u32 carried = 0;  // how many ordering records were written with this start
+  Digest chain{};   // of the BlockChain through `executed`
+  // These never change in an incarnation. A seat's first has no key, and the founding_witnesses().
+  PublicKey first_key{};
+  std::vector<HostId> witnesses;
 };
 
 // Where an encoding lies in its file.

@@ -44,6 +44,15 @@ void allow_for_slow_start(Disk& disk, const ProcessReport& process) {
   if (process.silent_for > length / 2) disk.least_lease = std::max(disk.least_lease, 2 * length);
 }
 
+std::vector<WitnessContact> witness_contacts(const WardenSettings& settings) {
+  std::vector<WitnessContact> contacts;
+  for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host) {
+    const PoolHost& machine = settings.hosts[host];
+    if (machine.role != Role::door) contacts.push_back({host, machine.witness, machine.key});
+  }
+  return contacts;
+}
+
 std::optional<u32> flood_claimed_in(const AgentReport& report) {
   for (const BayReport& bay : report.bays) {
     const auto& process = bay.process;
@@ -57,14 +66,13 @@ std::optional<u32> flood_claimed_in(const AgentReport& report) {
 }  // namespace
 
 Pool::Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
-           const ClockCheck& clocks, WardenState& state, Marks& marks)
+           const ClockCheck& clocks, WardenState& state)
     : cluster_(cluster),
       settings_(settings),
       key_(key),
       runtime_(runtime),
       clocks_(clocks),
       state_(state),
-      marks_(marks),
       schedule_(settings, cluster.seats()),
       hosts_(settings.hosts.size(), Host{{}, runtime.now()}) {}
 
@@ -76,12 +84,9 @@ void Pool::on_report(HostId host, AgentReport report) {
   hosts_[host] = {std::move(report), runtime_.now(), runtime_.now(),
                   has_same_list ? last.list_since : runtime_.now()};
   count_crashes(host);
-  // Whatever runs on a disk may be voting, even if this warden's clock or orders say that it has ended.
   for (ReplicaDisk& replica : state_.replicas) {
     const BayReport* said = replica.disk.leased ? bay(replica.disk.place) : nullptr;
     if (said != nullptr && said->process) allow_for_slow_start(replica.disk, *said->process);
-    if (said == nullptr || !said->process || !said->process->replica) continue;
-    marks_.note(replica.disk, said->process->replica->disk.mark);
   }
 }
 
@@ -213,6 +218,30 @@ std::string Pool::variant_after(HostId host, const std::string& last, const std:
   return choice != shunned ? choice : approved[(next + 1) % approved.size()];
 }
 
+bool Pool::has_witness(HostId host) const {
+  const AgentReport* said = report(host);
+  return settings_.hosts[host].role != Role::door && said != nullptr && said->witness.trouble.empty();
+}
+
+// A replica resumes with at most one of its witnesses down, so it gets a fourth only if that one serves.
+// Spare replica hosts come before vault hosts, whose disks are busy, and the next successor's comes last.
+std::vector<HostId> Pool::choose_witnesses(HostId own) const {
+  const std::size_t count = settings_.hosts.size();
+  std::vector<HostId> chosen;
+  for (HostId host = 0; host < static_cast<HostId>(count); ++host) {
+    if (host != own && settings_.hosts[host].role != Role::door) chosen.push_back(host);
+  }
+  std::ranges::sort(chosen, {}, [&](HostId host) {
+    return std::tuple(!has_witness(host), settings_.hosts[host].role != Role::replica,
+                      (own + count - host) % count);
+  });
+  const auto serving = std::ranges::count_if(chosen, [&](HostId host) { return has_witness(host); });
+  const auto wanted =
+      std::clamp<std::size_t>(serving, WitnessLimits::write_quorum + 1, WitnessLimits::max_witnesses);
+  chosen.resize(std::min(chosen.size(), wanted));
+  return chosen;
+}
+
 void Pool::order(Disk& disk, decltype(BayOrder::action) action) {
   if (condition(disk) == Condition::hung && is_starting(*bay(disk.place)->process))
     disk.slow_starts = std::min(disk.slow_starts + 1, most_doublings);
@@ -271,12 +300,8 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   // The clock may have stepped since the warden began to decide, so the very time that is signed is checked.
   if (!clocks_.confirms(now)) return;
   state_.latest_lease_start = std::max(state_.latest_lease_start, now);
-  // An old state may have forgotten that this incarnation has voted, from this bay or another.
-  const auto has_voted = [&](const BayMark& mark) { return mark.incarnation >= disk.incarnation; };
-  const bool is_repeat =
-      role == Role::replica && !disk.leased && std::ranges::any_of(marks_.all(), has_voted);
-  if (is_repeat && marks_.of(disk) == VoteMark{}) marks_.give_up(disk);
-  duties.first_start = !disk.leased && !is_repeat;
+  duties.first_start = !disk.leased;
+  if (role == Role::replica && duties.first_start) duties.witnesses = choose_witnesses(disk.place.host);
   duties.lease = grant_lease(cluster_, key_,
                              {.seat = settings_.seat,
                               .role = role,
@@ -289,7 +314,6 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
                               .starts = now,
                               .expires = record_lease(disk, role, schedule_, now),
                               .wardens = state_.wardens});
-  if (role == Role::replica) duties.mark = marks_.of(disk);
   if (role == Role::replica) duties.unsafe_history_bytes = settings_.unsafe_history_bytes;
   disk.grant = duties;
   disk.pid = report->process->pid;
@@ -304,6 +328,7 @@ void Pool::send_orders(WardenLinks& links) {
     } else if (disk.grant && report->process && !report->process->granted) {
       Grant grant = *disk.grant;
       grant.added_hosts = clocks_.added_hosts();
+      if (grant.lease.terms.role == Role::replica) grant.witness_contacts = witness_contacts(settings_);
       send(disk, Relay{disk.place.bay, disk.order.serial, std::move(grant)}, links);
     }
   });
@@ -343,6 +368,8 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
     const AgentReport* said = report(host);
     if (said == nullptr) continue;
     const std::string& name = settings_.hosts[host].name;
+    if (const std::string& trouble = said->witness.trouble; !trouble.empty())
+      alarms.push_back({"witness_down", fmt::format("the witness on {} does not serve: {}", name, trouble)});
     if (said->host.flooded_from) {
       add_flood_alarm(alarms, *said->host.flooded_from, name);
     } else if (const auto source = flood_claimed_in(*said)) {

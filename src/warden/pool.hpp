@@ -5,7 +5,6 @@
 #include "base/runtime.hpp"
 #include "warden/clock_check.hpp"
 #include "warden/links.hpp"
-#include "warden/marks.hpp"
 #include "warden/schedule.hpp"
 #include "warden/state.hpp"
 #include "warden/status.hpp"
@@ -36,7 +35,7 @@ class Pool {
   static constexpr Duration stable_run = 10s;
 
   Pool(const Cluster& cluster, const WardenSettings& settings, const SigningKey& key, Runtime& runtime,
-       const ClockCheck& clocks, WardenState& state, Marks& marks);
+       const ClockCheck& clocks, WardenState& state);
 
   void on_report(HostId host, AgentReport report);
   // The warden itself has stood still, so the silence until now says nothing about any host.
@@ -62,6 +61,11 @@ class Pool {
   bool is_out_of_use(HostId host, Duration silence) const;
   // The first that follows `last` in the approved list and is not `shunned`, if there is a choice.
   std::string variant_after(HostId host, const std::string& last, const std::string& shunned) const;
+
+  // Its agent answers, and says that its witness serves.
+  bool has_witness(HostId host) const;
+  // For a new incarnation on that host. Those that it should prefer come first.
+  std::vector<HostId> choose_witnesses(HostId own) const;
 
   // These change only the state.
   void start(Disk& disk, const std::string& variant);
@@ -110,7 +114,6 @@ class Pool {
   Runtime& runtime_;
   const ClockCheck& clocks_;
   WardenState& state_;
-  Marks& marks_;
   Schedule schedule_;
   std::vector<Host> hosts_;
   std::map<Place, Sent> sent_;

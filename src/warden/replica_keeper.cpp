@@ -40,7 +40,55 @@ void ReplicaKeeper::decide() {
       retire(replica);
     }
     pool_.grant(replica.disk, Role::replica, {.shards = shards_of_a_seat()});
+    if (const auto& grant = replica.disk.grant; grant && grant->first_start)
+      replica.first_key = grant->lease.terms.key;
   }
+}
+
+// An old state lacks incarnations, or their first leases, that the witnesses have seen. An agent cannot make
+// one up, since it must show a lease that this warden has signed.
+bool ReplicaKeeper::recall_forgotten_replicas(Duration max_lease) {
+  std::vector<const CopyOwner*> forgotten;
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    const AgentReport* report = pool_.report(host);
+    if (report == nullptr || report->witness.owners.size() > WitnessReport::max_owners) continue;
+    for (const CopyOwner& owner : report->witness.owners) {
+      if (!owner.lease) continue;
+      const LeaseTerms& terms = owner.lease->terms;
+      const ReplicaDisk* known = state_.replica(terms.incarnation);
+      const bool is_news =
+          known != nullptr ? !known->disk.leased : terms.incarnation > state_.last_incarnation;
+      if (is_news && terms.seat == settings_.seat && terms.role == Role::replica &&
+          term_of(terms.incarnation) == state_.term && watch_.verifier().is_genuine(*owner.lease))
+        forgotten.push_back(&owner);
+    }
+  }
+  std::ranges::sort(forgotten, {}, [](const CopyOwner* owner) { return owner->lease->terms.incarnation; });
+  for (const CopyOwner* owner : forgotten) recall(*owner, max_lease);
+  return !forgotten.empty();
+}
+
+// It may fill the seat, so it is not made again, and its disk is kept like one that has. Its leases may have
+// begun at any time since the state.
+void ReplicaKeeper::recall(const CopyOwner& owner, Duration max_lease) {
+  const LeaseTerms& terms = owner.lease->terms;
+  ReplicaDisk* replica = state_.replica(terms.incarnation);
+  if (replica == nullptr) {
+    if (terms.incarnation <= state_.last_incarnation) return;
+    state_.last_incarnation = terms.incarnation;
+    const std::optional<Place> place = settings_.replica_place_at(terms.addresses.peers);
+    if (!place || pool_.is_used(*place)) return;
+    replica = &state_.replicas.emplace_back(ReplicaDisk{{terms.incarnation, *place}});
+  }
+  Disk& disk = replica->disk;
+  if (std::exchange(disk.leased, true)) return;
+  disk.created = disk.first_leased = std::min(state_.latest_lease_start, runtime_.now());
+  disk.leased_until = runtime_.now() + max_lease;
+  disk.leases_span = disk.leased_until - disk.first_leased;
+  replica->offered = replica->seated = true;
+  replica->first_key = owner.voter.first_key;
+  runtime_.warn("a witness has seen incarnation {} on {}, which the state lacks", terms.incarnation,
+                settings_.hosts[disk.place.host].name);
 }
 
 void ReplicaKeeper::begin_rebuild(std::string reason) {
@@ -115,6 +163,7 @@ std::optional<std::string> ReplicaKeeper::fault_of(const Disk& incumbent) const 
   if (is_lost(condition) || condition == Condition::unreachable) return pool_.trouble(incumbent);
   const ReplicaReport* report = pool_.replica_report(incumbent);
   if (report != nullptr && report->phase == ReplicaPhase::unfit) return "it is unfit to vote";
+  if (report != nullptr && report->disk.lacks_witnesses) return "too few of its witnesses answer it";
   if (watch_.has_evidence_against(incumbent.incarnation)) return "it is proved to have voted twice";
   if (lag_ && lag_->incarnation == incumbent.incarnation && lag_->is_stuck())
     return "it is behind the others, and executes nothing";
@@ -196,6 +245,8 @@ void ReplicaKeeper::tend_successor(Rebuild& rebuild, ReplicaDisk& successor) {
     return abandon(rebuild, successor, "it is unfit to vote");
   }
   if (successor.offered) return;
+  if (report != nullptr && report->disk.lacks_witnesses)
+    return abandon(rebuild, successor, "too few of its witnesses answer it");
   if (!must_reach_ && watch_.header()) must_reach_ = watch_.header()->height;
   if (!is_ready(report)) {
     const Time since = std::max({rebuild.last_start, opened_, rebuild.drain_ends.value_or(Time{})});
@@ -327,10 +378,10 @@ std::optional<HandoverOrder> ReplicaKeeper::handover() const {
   const std::optional<Rebuild>& rebuild = state_.rebuild;
   const ReplicaDisk* successor =
       rebuild && rebuild->successor ? state_.replica(*rebuild->successor) : nullptr;
-  const Incarnation next =
-      successor != nullptr && successor->offered ? successor->disk.incarnation : state_.vacancy;
+  const bool is_offered = successor != nullptr && successor->offered;
+  const Incarnation next = is_offered ? successor->disk.incarnation : state_.vacancy;
   if (next <= state_.seated) return {};
-  return HandoverOrder{settings_.seat, state_.seated, next};
+  return HandoverOrder{settings_.seat, state_.seated, next, is_offered ? successor->first_key : PublicKey{}};
 }
 
 bool ReplicaKeeper::awaits_roster() const {
@@ -339,10 +390,21 @@ bool ReplicaKeeper::awaits_roster() const {
          });
 }
 
-u32 ReplicaKeeper::claimed_unfit_seats() const {
+bool ReplicaKeeper::claims_standstill() const {
   const ReplicaDisk* incumbent = state_.replica(state_.seated);
   const ReplicaReport* report = incumbent != nullptr ? pool_.replica_report(incumbent->disk) : nullptr;
-  return report != nullptr ? report->disk.unfit_seats : 0;
+  return report != nullptr && (report->disk.unfit_seats > faults_ || report->disk.missing_block);
+}
+
+bool ReplicaKeeper::has_stood_still() const {
+  return !watch_.has_read(test_read_) && runtime_.now() > test_read_asked_ + test_read_patience;
+}
+
+bool ReplicaKeeper::is_any_witness_down() const {
+  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+    if (settings_.hosts[host].role != Role::door && !pool_.has_witness(host)) return true;
+  }
+  return false;
 }
 
 // The replica may lie. A cluster that has stopped orders no read, and one that is merely idle does.
@@ -355,7 +417,7 @@ bool ReplicaKeeper::has_forgotten_incumbent() const {
 
 void ReplicaKeeper::check_claim_of_standstill() {
   const Time now = runtime_.now();
-  if (claimed_unfit_seats() <= faults_ && !has_forgotten_incumbent()) return;
+  if (!claims_standstill() && !has_forgotten_incumbent()) return;
   if (!watch_.has_read(test_read_) || now < test_read_asked_ + test_read_beat) return;
   test_read_ = watch_.read_ledger();
   test_read_asked_ = now;
@@ -416,8 +478,17 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
       if (disk.bad_files > 0)
         alarm("disk_damaged",
               fmt::format("{} of the replica's files are damaged or unreadable", disk.bad_files));
-      if (disk.unfit_seats > faults_ && !watch_.has_read(test_read_) &&
-          now > test_read_asked_ + test_read_patience) {
+      // A witness or a host that is known to be down has its own alarm.
+      if (disk.unreached_witnesses > 0 && !is_any_witness_down()) {
+        alarm("witness_down", fmt::format("the replica cannot reach {} of its {} witnesses, though they run",
+                                          disk.unreached_witnesses, disk.witnesses));
+      }
+      if (disk.missing_block && has_stood_still()) {
+        alarm("batches_lost",
+              fmt::format("the cluster has stopped: no replica that answers has all of block {}",
+                          *disk.missing_block));
+      }
+      if (disk.unfit_seats > faults_ && has_stood_still()) {
         alarm("votes_lost", fmt::format("the cluster has stopped: {} seats have lost votes, and it bears {}",
                                         disk.unfit_seats, faults_));
       }
@@ -426,7 +497,7 @@ void ReplicaKeeper::describe(WardenStatus& status) const {
   if (has_forgotten_incumbent()) {
     alarm("replica_faulty",
           fmt::format("the warden has no disk of incarnation {}, which fills the seat", state_.seated));
-    if (!watch_.has_read(test_read_) && now > test_read_asked_ + test_read_patience)
+    if (has_stood_still())
       alarm("votes_lost",
             "the cluster has stopped, and this seat's votes are lost with its warden's latest state");
   }

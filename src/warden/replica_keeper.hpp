@@ -13,6 +13,8 @@ class ReplicaKeeper : Keeper {
   using Keeper::Keeper;
 
   void decide();
+  // For when the state is saved, and before anything is decided on it. True if that has changed the state.
+  bool recall_forgotten_replicas(Duration max_lease);
   // Wipes a kept disk if a rebuild waits for a host, and nothing is lost by that.
   void make_room(const VaultKeeper& vault);
   void begin_rebuild(std::string reason);
@@ -27,6 +29,7 @@ class ReplicaKeeper : Keeper {
   void describe(WardenStatus& status) const;
 
  private:
+  void recall(const CopyOwner& owner, Duration max_lease);
   void follow_roster();
   void tend_incumbent(Disk& incumbent);
   void watch_progress(const Disk& incumbent);
@@ -43,7 +46,9 @@ class ReplicaKeeper : Keeper {
   bool is_abandoned(const ReplicaDisk& replica) const;
   void tend_abandoned();
   bool has_drained(Rebuild& rebuild);
-  u32 claimed_unfit_seats() const;
+  bool claims_standstill() const;
+  bool has_stood_still() const;
+  bool is_any_witness_down() const;
   bool has_forgotten_incumbent() const;
   void check_claim_of_standstill();
 

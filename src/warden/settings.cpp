@@ -27,8 +27,8 @@ Expected<> check_pool(const WardenSettings& settings) {
   }
   std::size_t replica_bays = 0;
   for (const HostId host : hosts_of(settings, Role::replica)) replica_bays += settings.hosts[host].bays;
-  if (replica_bays > MarksRecord::bays_max)
-    return failure("a seat has at most {} replica bays", MarksRecord::bays_max);
+  if (replica_bays > WitnessLimits::replica_bays)
+    return failure("a seat has at most {} replica bays", WitnessLimits::replica_bays);
   if (hosts_of(settings, Role::vault).size() == 1) {
     return failure("seat {} needs a second vault host to rebuild its shards on", settings.seat);
   }
@@ -77,6 +77,15 @@ Place WardenSettings::first_shard_place(u32 shard) const {
   const std::vector<HostId> vaults = hosts_of(*this, Role::vault);
   KEELHOLD_ASSERT(!vaults.empty());
   return {vaults[shard % vaults.size()], static_cast<Bay>(shard / vaults.size())};
+}
+
+std::optional<Place> WardenSettings::replica_place_at(const Address& peers) const {
+  for (const HostId host : hosts_of(*this, Role::replica)) {
+    for (Bay bay = 0; bay < hosts[host].bays; ++bay) {
+      if (hosts[host].addresses_of(bay).peers == peers) return Place{host, bay};
+    }
+  }
+  return std::nullopt;
 }
 
 u8 WardenSettings::slot_of(Place place) const {

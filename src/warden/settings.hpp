@@ -4,8 +4,6 @@
 
 namespace keelhold {
 
-using HostId = u16;  // into WardenSettings::hosts
-
 // One machine of a seat's pool.
 struct PoolHost {
   std::string name;
@@ -13,6 +11,7 @@ struct PoolHost {
   HostAddresses addresses;  // of bay 0; bay k's ports are k higher
   Bay bays = 1;
   PublicKey key{};  // its agent's, by which the warden's state knows it under another name
+  Address witness;  // unused on a door host
 
   HostAddresses addresses_of(Bay bay) const;
 };
@@ -54,6 +53,9 @@ struct WardenSettings {
   // the first replica host, and round the vault hosts in turn.
   Place first_replica_place() const;
   Place first_shard_place(u32 shard) const;
+
+  // The replica bay whose process listens for peers there.
+  std::optional<Place> replica_place_at(const Address& peers) const;
 
   // For a door's or a replica's lease. The door hosts' bays are numbered from 1; all others have 0.
   u8 slot_of(Place place) const;

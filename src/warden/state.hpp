@@ -42,10 +42,10 @@ struct Disk {
 
 struct ReplicaDisk {
   Disk disk;
-  bool offered = false;  // a handover to it is signed, and may commit at any later time
-  bool seated = false;   // it has been in the roster
-  bool heir = false;     // an older disk was wiped on the word that this one holds the same
-  VoteMark mark;         // as of this state's writing: see Marks
+  bool offered = false;   // a handover to it is signed, and may commit at any later time
+  bool seated = false;    // it has been in the roster
+  bool heir = false;      // an older disk was wiped on the word that this one holds the same
+  PublicKey first_key{};  // of its first process, for the handover to name
 
   // Once a later incarnation fills the seat:
   std::optional<Epoch> passed_by;  // an epoch that is no older than that handover

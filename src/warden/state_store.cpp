@@ -145,27 +145,21 @@ bool StateStore::has_majority(const std::function<bool(const Witness&)>& holds) 
   return true;
 }
 
-bool StateStore::is_majority(const std::function<bool(HostId)>& applies) const {
-  return has_majority(
-      [&](const Witness& one) { return applies(static_cast<HostId>(&one - witnesses_.data())); });
-}
-
-void StateStore::poll(const std::function<void()>& before_writing) {
+void StateStore::poll() {
   if (is_writing_ || obstacle_) return;
   if (adopted_) return put_on_disk(*std::exchange(adopted_, std::nullopt));
   if (is_witnessed_ && state_.hosts != witnesses_.size()) {
     // An old copy of the disk has the old configuration too, and asks only the hosts of that time. So those
     // must witness a later state before a majority of the new pool is enough.
-    if (!has_written_) return write(before_writing);
+    if (!has_written_) return write();
     state_.hosts = static_cast<HostId>(witnesses_.size());
   }
-  if (is_witnessed_ && encode(state_) != written_) return write(before_writing);
-  if (is_witnessed_ && runtime_.now() >= written_at_ + save_again_after) return write(before_writing);
+  if (is_witnessed_ && encode(state_) != written_) return write();
+  if (is_witnessed_ && runtime_.now() >= written_at_ + save_again_after) return write();
   if (state_.generation > 0) send_record();
 }
 
-void StateStore::write(const std::function<void()>& before_writing) {
-  before_writing();
+void StateStore::write() {
   has_written_ = true;
   ++state_.generation;
   state_.configured = known_hosts(settings_);

@@ -37,9 +37,8 @@ class StateStore {
 
   // True if the state has been replaced by the record's. That happens only before any has been witnessed.
   bool on_report(HostId host, const WardenRecord& record);
-  // Takes the next step towards saving the state as it stands. `before_writing` may add what is not worth a
-  // write.
-  void poll(const std::function<void()>& before_writing = [] {});
+  // Takes the next step towards saving the state as it stands.
+  void poll();
 
   // The state as it stands is saved.
   bool is_saved() const { return is_witnessed_ && encode(state_) == written_; }
@@ -47,9 +46,6 @@ class StateStore {
   const std::optional<WardenState>& saved() const { return saved_; }
   // Why the warden cannot go on in this run, if it cannot.
   const std::optional<Error>& obstacle() const { return obstacle_; }
-
-  // Whether the hosts of which `applies` is true would be enough to witness the state.
-  bool is_majority(const std::function<bool(HostId)>& applies) const;
 
   void add_alarms(std::vector<Alarm>& alarms) const;
 
@@ -64,7 +60,7 @@ class StateStore {
     Time next_ask;
   };
 
-  void write(const std::function<void()>& before_writing);
+  void write();
   void put_on_disk(const WardenState& state);
   void on_written(const WardenState& state);
   bool is_own(const WardenRecord& record) const;

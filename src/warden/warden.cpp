@@ -19,8 +19,6 @@ constexpr Duration submit_beat = 250ms;
 // A longer gap between polls means that the warden itself stood still.
 constexpr Duration own_pause = 1s;
 constexpr Duration cluster_silence_limit = 5s;
-// For the agents to start, before an alarm is raised.
-constexpr Duration marks_patience = 5s;
 // One wrong clock cannot have put a confirmed time further than this ahead of a right clock.
 constexpr Duration future_margin = ClockCheck::error_max + limits::clock_skew;
 
@@ -86,11 +84,9 @@ struct Warden::Parts {
   Files& files;
   WardenLinks& links;
   WardenState state;
-  Marks marks;
 
   Time unconfirmed_until = runtime.now();  // when the clock was last seen not to be confirmed
   Time last_poll = runtime.now();
-  Time sure_of_marks_at = runtime.now();  // when they were last seen not to be in doubt
   Time next_submit{};
   bool owes_rebuild = false;  // an operator has asked for one since this warden started
 
@@ -102,8 +98,7 @@ struct Warden::Parts {
       links,    watch.verifier(),
       state,    [this](const WardenState& saved, Time since) {
         clocks.on_saved(saved.wardens, since); }};
-  MarkCopies mark_copies{cluster, settings, key, runtime, links, marks};
-  Pool pool{cluster, settings, key, runtime, clocks, state, marks};
+  Pool pool{cluster, settings, key, runtime, clocks, state};
   ReplicaKeeper replicas{cluster, settings, runtime, state, pool, watch};
   VaultKeeper vault{cluster, settings, runtime, state, pool, watch};
   DoorKeeper doors{cluster, settings, runtime, state, pool, watch};
@@ -137,86 +132,6 @@ struct Warden::Parts {
     if (newest != state.wardens && warden_of(cluster, newest.list, settings.seat).key == key.public_key() &&
         newest.list.covers(state.wardens.list))
       state.wardens = newest;
-  }
-
-  // For while the marks are in doubt. A process that has run on since its grant knows its own mark. Otherwise
-  // the disk's own host proves nothing, since its copy of the marks may be as old as the disk.
-  bool has_regained_mark(const Disk& disk) {
-    const ReplicaReport* report = pool.replica_report(disk);
-    if (report != nullptr &&
-        (report->phase == ReplicaPhase::voting || report->phase == ReplicaPhase::ready)) {
-      marks.note(disk, report->disk.mark);
-      return true;
-    }
-    // Any other host may be old too, so each must have had its say.
-    return mark_copies.have_all_reported() && store.is_majority([&](HostId host) {
-      return host != disk.place.host && mark_copies.has_shown(host);
-    });
-  }
-
-  // An old state lacks incarnations that the marks name. Any of them may fill the seat, so none is made
-  // again, and its disk is kept like one that has. Its leases may have begun at any time
-  // since that state.
-  void recall_forgotten_replicas(bool were_in_doubt) {
-    std::vector<BayMark> later = marks.all();
-    std::erase_if(later, [&](const BayMark& mark) { return mark.incarnation <= state.last_incarnation; });
-    std::ranges::sort(later, {}, &BayMark::incarnation);
-    for (const BayMark& mark : later) {
-      state.last_incarnation = mark.incarnation;
-      const Place place{mark.host, mark.bay};
-      const auto is_there = [&](const ReplicaDisk& one) { return one.disk.place == place; };
-      if (mark.host >= settings.hosts.size() || mark.bay >= settings.hosts[mark.host].bays) continue;
-      if (std::ranges::any_of(state.replicas, is_there) ||
-          std::ranges::count(state.strays, place, &Disk::place) > 0)
-        continue;
-      Disk disk{.incarnation = mark.incarnation, .place = place, .leased = true};
-      disk.created = disk.first_leased = std::min(state.latest_lease_start, runtime.now());
-      disk.leased_until = runtime.now() + cluster.genesis().max_lease;
-      disk.leases_span = disk.leased_until - disk.first_leased;
-      if (were_in_doubt && !has_regained_mark(disk)) marks.give_up(disk);
-      state.replicas.push_back({.disk = disk, .offered = true, .seated = true});
-      runtime.warn("the marks name incarnation {} on {}, which the state lacks", mark.incarnation,
-                   settings.hosts[mark.host].name);
-    }
-  }
-
-  // For when the state is saved.
-  void settle_marks() {
-    const bool were_in_doubt = marks.is_in_doubt();
-    if (were_in_doubt) {
-      const bool is_patient = runtime.now() < sure_of_marks_at + marks_patience;
-      std::vector<const Disk*> unknown;
-      for (const ReplicaDisk& replica : state.replicas) {
-        const Disk& disk = replica.disk;
-        if (!disk.leased || disk.is_ordered_to<Wipe>() || has_regained_mark(disk)) continue;
-        if (replica.offered || replica.seated) {
-          // A host that has the marks may yet answer, and the cluster may need this vote.
-          if (is_patient || !watch.others_can_commit()) return;
-        } else if (const ReplicaReport* report = pool.replica_report(disk)) {
-          // This is the disk's first process, which knows all that was ever written there.
-          marks.note(disk, report->disk.mark);
-          continue;
-        } else if (is_patient && pool.condition(disk) == Condition::changing) {
-          return;  // that process may yet report
-        }
-        // Even a disk that this state never offered the seat may have voted, if the state is an old one.
-        unknown.push_back(&disk);
-      }
-      for (const Disk* disk : unknown) marks.give_up(*disk);
-      marks.end_doubt();
-    }
-    mark_copies.on_sure();
-    recall_forgotten_replicas(were_in_doubt);
-    const ReplicaDisk* incumbent = state.replica(state.seated);
-    if (incumbent != nullptr && marks.is_given_up(incumbent->disk))
-      replicas.begin_rebuild("its marks are lost");
-  }
-
-  void add_alarms_about_marks(std::vector<Alarm>& alarms) const {
-    if (!marks.is_in_doubt() || !store.saved() || runtime.now() < sure_of_marks_at + marks_patience) return;
-    alarms.push_back({"state_unwitnessed",
-                      "the warden's marks are old or lost, and it does nothing until all of its agents have "
-                      "answered, and most have shown it theirs, or the other seats commit"});
   }
 
   // Those that hold a disk come first, the incumbent's before all, since only a few can be told of.
@@ -312,7 +227,6 @@ Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& file
     }
     state.shards.push_back({{++state.last_shard_incarnation, place}, shard});
   }
-  KEELHOLD_TRY(Marks::format(files));
   return save_state(state, files);
 }
 
@@ -331,7 +245,6 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
       .last_shard_incarnation = start_of_term(term)};
   for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host)
     state.unsurveyed.push_back(host);
-  KEELHOLD_TRY(Marks::format(files));
   return save_state(state, files);
 }
 
@@ -347,13 +260,10 @@ Expected<std::unique_ptr<Warden>> Warden::open(const Cluster& cluster, WardenSet
   const auto repaired = state->generation > 0 ? repair_state(files) : false;
   KEELHOLD_TRY(repaired);
   if (*repaired) runtime.warn("one copy of the warden's state was damaged, and is repaired from the other");
-  auto marks = Marks::load(runtime, files);
-  KEELHOLD_TRY(marks);
-  marks->copy_from(*state);
   // The last warden may have died between naming this state and making that name durable.
   KEELHOLD_TRY(files.sync_names());
-  std::unique_ptr<Parts> parts(new Parts{cluster, std::move(settings), key, runtime, files, links,
-                                         std::move(*state), std::move(*marks)});
+  std::unique_ptr<Parts> parts(
+      new Parts{cluster, std::move(settings), key, runtime, files, links, std::move(*state)});
   parts->watch.verifier().learn(parts->state.wardens);
   parts->clocks.set_added_hosts(parts->added_replica_hosts());
   KEELHOLD_TRY(parts->check_still_appointed());
@@ -365,12 +275,7 @@ Warden::Warden(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Warden::~Warden() = default;
 
 void Warden::on_agent_report(HostId host, AgentReport report) {
-  if (parts_->store.on_report(host, report.record)) {
-    parts_->marks.doubt();
-    parts_->marks.copy_from(parts_->state);
-    if (parts_->owes_rebuild) rebuild_now();
-  }
-  parts_->mark_copies.on_report(host, report.marks);
+  if (parts_->store.on_report(host, report.record) && parts_->owes_rebuild) rebuild_now();
   report.record = {};
   parts_->pool.on_report(host, std::move(report));
 }
@@ -440,11 +345,9 @@ Time Warden::poll() {
   parts.clocks.set_added_hosts(parts.added_replica_hosts());
   const bool is_clock_confirmed = parts.clocks.confirms(now);
   if (!is_clock_confirmed) parts.unconfirmed_until = now;
-  const bool was_in_doubt = parts.marks.is_in_doubt();
-  const bool is_state_saved = is_saved();
-  if (is_state_saved) parts.settle_marks();
-  if (!was_in_doubt) parts.sure_of_marks_at = now;
-  if (is_clock_confirmed && is_state_saved && !was_in_doubt) {
+  // Whatever is recalled must be saved before anything is decided or done.
+  if (is_clock_confirmed && is_saved() &&
+      !parts.replicas.recall_forgotten_replicas(parts.cluster.genesis().max_lease)) {
     parts.act();
     parts.notice_future_times(parts.runtime.now());
     if (!parts.state.announced && parts.clocks.is_announced(now)) parts.state.announced = now;
@@ -456,9 +359,7 @@ Time Warden::poll() {
     if (parts.vault.wants_new_replica()) parts.replicas.begin_rebuild("a shard's wipe needs fresh word");
   }
   parts.doors.observe();
-  if (!parts.marks.has_unsaved_doubt()) parts.store.poll([&] { parts.marks.copy_to(parts.state); });
-  // The agents get a mark no later than the file does.
-  parts.mark_copies.poll(parts.state.term, parts.marks.poll());
+  parts.store.poll();
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;
   parts.watch.set_added_hosts(parts.clocks.added_hosts());
@@ -493,7 +394,6 @@ WardenStatus Warden::status() const {
     status.alarms.push_back({"cluster_silent", "fewer than f+1 seats show an attested header"});
   }
   parts.store.add_alarms(status.alarms);
-  parts.add_alarms_about_marks(status.alarms);
   parts.clocks.describe(status);
   parts.add_alarms_about_future_times(status.alarms);
   parts.replicas.describe(status);

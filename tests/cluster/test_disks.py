@@ -4,7 +4,6 @@ import os
 import resource
 import shutil
 import subprocess
-import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -81,23 +80,15 @@ def started_without_waiting(cluster):
         cluster.kill_everything()
 
 
-def test_two_old_disks_stop_the_cluster_until_the_real_ones_are_back(cluster):
+def test_two_lost_logs_stop_the_cluster_until_the_real_ones_are_back(cluster):
     cluster.transfer(4, 5, 1)
     harmed = [Path(cluster.seat(seat)["data_dir"]) for seat in (0, 1)]
-    marks = [cluster.dir / "wardens" / f"seat{seat}" / "marks" for seat in (0, 1)]
-    with paused([cluster.replica(0), cluster.replica(1)]):
-        for seat, disk in enumerate(harmed):
-            shutil.copytree(disk, cluster.home / f"old{seat}")
     with paused(cluster.seat_processes(2)):
-        # Twice, since the first save of a mark may be of votes that the copies have too.
-        for _ in range(2):
-            before = time.time()
-            assert cluster.transfer(0, 1, cluster.shape.opening_balance // 2)["outcome"] == "ok"
-            wait_until("the marks are saved", lambda: all(file.stat().st_mtime > before for file in marks))
+        assert cluster.transfer(0, 1, cluster.shape.opening_balance)["outcome"] == "ok"
         cluster.kill_everything()
     for seat, disk in enumerate(harmed):
         shutil.copytree(disk, cluster.home / f"real{seat}")
-        restore(cluster.home / f"old{seat}", disk)
+        HARMS["log-missing"](disk, None)
 
     with started_without_waiting(cluster):
         wait_until("every seat says so", lambda: all("votes_lost" in cluster.log(seat) for seat in range(4)))

@@ -192,7 +192,7 @@ def test_a_replaced_warden_that_was_away_is_told_so(new_cluster, scratch):
     """R49. No other warden confirms its clock any more, so it asks no replica."""
     cluster = new_cluster(doors=0)
     home = shutil.copytree(cluster.dir / "wardens" / "seat1", scratch / "old" / "wardens" / "seat1",
-                           ignore=shutil.ignore_patterns("state*", "marks*"))
+                           ignore=shutil.ignore_patterns("state*"))
     shutil.copy(cluster.dir / "genesis", scratch / "old")
     config = home / "warden.toml"
     config.write_text(re.sub(r'listen = "(.*):\d+"', r'listen = "\1:29999"', config.read_text()))

@@ -98,6 +98,7 @@ class FakeOutlet {
     start_checks(process, effects, queue, on_checked);
     if (holds_syncs_ || records.empty() || queue.is_synced(records.size())) return false;
     queue.on_synced(records.size());
+    queue.on_witnessed(records.size());
     return true;
   }
 

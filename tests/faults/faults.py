@@ -796,7 +796,7 @@ class Run:
             shutil.rmtree(source, ignore_errors=True)
 
         save(before := [disk for seat in seats for disk in in_use(seat)], old)
-        time.sleep(3)  # a rollback of the last second is beyond the wardens' marks
+        time.sleep(3)
         with ExitStack() as self.undo:
             self.take_down(self.hosts(self.seats))
             # A seat in the middle of a rebuild is spared: its warden may wipe either bay and use it again.
@@ -824,7 +824,7 @@ class Run:
 
     def damage_warden(self, seats):
         self.take_down(units := self.hosts(seats, "warden"))
-        name = self.draw("warden's file", ["key", "state", "marks"])
+        name = self.draw("warden's file", ["key", "state"])
         for unit in units:
             with suppress(FileNotFoundError), (self.dir / "wardens" / unit.name / name).open("r+b") as file:
                 contents = file.read()
@@ -834,7 +834,7 @@ class Run:
 
     def old_warden(self, seats):
         units = self.hosts(seats, "warden")
-        old = {file: file.read_bytes() for unit in units for name in ("state", "marks") if (file := self.dir / "wardens" / unit.name / name).exists()}
+        old = {file: file.read_bytes() for unit in units for name in ("state",) if (file := self.dir / "wardens" / unit.name / name).exists()}
         self.rebuild(seats)
         time.sleep(6)
         self.take_down(units)

@@ -179,12 +179,13 @@ void run_disk(ByteView input) {
   if (!write_disk(input, files)) return;
   sim::Stage stage(1, plan().shape, Verbosity::quiet);
   const Identity identity = keys().identity(1);
-  Process replica(stage, identity.key, Grant{identity.lease}, files, {});
-  // It votes only once 2f peers have said that they recall no vote of its own.
+  Grant grant{identity.lease};
+  for (const HostId host : founding_witnesses(keys().cluster().genesis().seats[1]))
+    grant.witness_contacts.push_back({host, {1, 1}});
+  Process replica(stage, identity.key, grant, files, {});
   for (const Seat seat : {Seat{2}, Seat{3}}) {
     replica.replica()->on_peer_up(seat, keys().identity(seat).lease);
     replica.replica()->on_peer_message(seat, RecoveryMessage(Standing{start_of_time, Height{}}));
-    replica.replica()->on_peer_message(seat, RecoveryMessage(RecalledVote{}));
   }
   stage.scheduler.run_for(150ms);
 }

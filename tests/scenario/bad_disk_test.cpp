@@ -11,7 +11,6 @@ namespace {
 class BadDisks : public Scenario {
  protected:
   static constexpr std::array<Seat, 4> all_seats{0, 1, 2, 3};
-  static constexpr Duration marks_saved = 1500ms;
 
   // Checkpoints are as rare as in a real cluster, so each seat has only the first.
   void begin_with_accounts(u64 accounts = 4) {
@@ -83,7 +82,11 @@ class BadDisks : public Scenario {
     for (const Seat seat : all_seats) {
       for (const auto& host : machines(seat).hosts()) {
         if (host->role() != Role::replica || host.get() == machines(seat).incumbent()->host) continue;
-        stage().add_cut([site = host->site()](Site from, Site to) { return from == site || to == site; });
+        // It stays a witness.
+        stage().add_cut(
+            [site = host->site(), own = machines(seat).incumbent()->host->site()](Site from, Site to) {
+              return (from == site || to == site) && from != own && to != own;
+            });
       }
     }
   }
@@ -106,20 +109,18 @@ class BadDisks : public Scenario {
 
 // Seats 0, 1 and 3 save a transfer that seat 2 misses. Without it, 0, 1 and 2 would make a quorum for a
 // rival.
-TEST_F(BadDisks, TwoOldDisksStopTheClusterAndItSaysSo) {
+TEST_F(BadDisks, TwoLostLogsStopTheClusterAndItSaysSo) {
   begin_with_accounts();
-  std::array<MemoryFiles, 2> old;
   std::array<MemoryFiles, 2> newest;
-  for (const Seat seat : {0, 1}) old[seat].copy_from(disk(seat));
   drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
   ASSERT_TRUE(settles());
-  stage().run_for(marks_saved);
+  stage().run_for(1500ms);
   const Height saved = stage().watch.newest()->height;
   cut_power();
   heal();
   for (const Seat seat : {0, 1}) {
     newest[seat].copy_from(disk(seat));
-    disk(seat).copy_from(old[seat]);
+    for (const std::string& name : files_of(seat, log_prefix)) ASSERT_TRUE(disk(seat).remove(name));
   }
   for (const Seat seat : {0, 1, 2}) machines(seat).boot();
   pay();
@@ -138,32 +139,8 @@ TEST_F(BadDisks, TwoOldDisksStopTheClusterAndItSaysSo) {
   EXPECT_TRUE(heals());
 }
 
-// By their clocks the replicas' leases have ended, but the replicas go on voting.
-TEST_F(BadDisks, WardensWhoseClocksAreAheadStillKeepMarks) {
-  begin_with_accounts();
-  stage().run_for(marks_saved);
-  std::array<MemoryFiles, 2> old;
-  for (const Seat seat : {0, 1}) {
-    old[seat].copy_from(disk(seat));
-    machines(seat).set_warden_clock(1h);
-  }
-  drop([](Seat from, Seat to, const PeerMessage&) { return from == 2 || to == 2; });
-  ASSERT_TRUE(settles());
-  stage().run_for(10s);
-  cut_power();
-  heal();
-  for (const Seat seat : {0, 1}) {
-    machines(seat).set_warden_clock(0s);
-    disk(seat).copy_from(old[seat]);
-  }
-  for (const Seat seat : {0, 1, 2}) machines(seat).boot();
-  pay();
-  stage().run_for(10s);
-  EXPECT_TRUE(is_unfit(0) && is_unfit(1));
-}
-
-// No height has moved, and its prepare vote is within its reservation, so no peer can tell it either.
-TEST_F(BadDisks, ADiskThatLacksOnlyALockIsOldAndIsReplacedUnaided) {
+// No height has moved, and its prepare vote is within its reservation.
+TEST_F(BadDisks, ADiskThatLacksOnlyALockGetsItBack) {
   begin_with_accounts();
   drop([](Seat, Seat, const PeerMessage& message) { return is<Commit>(message) || is<Progress>(message); });
   bool may_lock = false;
@@ -177,48 +154,33 @@ TEST_F(BadDisks, ADiskThatLacksOnlyALockIsOldAndIsReplacedUnaided) {
   old.copy_from(disk(1));
   may_lock = true;
   heal();
-  // No view may change, or its later votes would give it away.
+  // No view may change before the power fails.
   drop([](Seat, Seat, const PeerMessage& message) { return is<Commit>(message); });
   drop([](Seat, Seat, const PeerMessage& message) {
     const Progress* progress = as<Progress>(message);
     return progress != nullptr && progress->wish > View{};
   });
-  ASSERT_TRUE(next_from<Commit>(1));
-  stage().run_for(marks_saved);
+  const Ballot committed = next_from<Commit>(1).value().ballot;
   cut_power();
   heal();
   disk(1).copy_from(old);
   boot();
-  EXPECT_TRUE(eventually([&] { return is_unfit(1); }, 2s));
+  // It leads the next view, which shows its own view change.
+  const std::vector<SignedViewChange> changes = next_from<NewView>(1).value().changes;
+  const auto own = std::ranges::find(changes, 1, [](const auto& one) { return one.endorsement.seat(); });
+  ASSERT_NE(own, changes.end());
+  EXPECT_EQ(digest_of(own->change.locks.back().block), committed.block);
   EXPECT_FALSE(has_alarm(1, "votes_lost"));
   EXPECT_TRUE(eventually([&] { return seated(1) > Incarnation{1} && machines(1).is_voting(); }));
   EXPECT_TRUE(settles());
 }
 
-TEST_F(BadDisks, AFalseMarkHarmsOnlyItsOwnIncarnation) {
-  begin_with_accounts();
-  Process& liar = take_over(1);
-  liar.hooks.report = [&](FromProcess report) {
-    std::get<ReplicaReport>(report).disk.mark = {~u64{0}, ~u64{0}};
-    liar.report(std::move(report));
-  };
-  stage().run_for(marks_saved);
-  rebuild(1);
-  ASSERT_TRUE(eventually([&] { return seated(1) == Incarnation{2} && machines(1).is_voting(); }));
-  stage().run_for(marks_saved);
-  silence(0);
-  cut_power();
-  keep_rosters();
-  boot();
-  EXPECT_TRUE(settles());
-}
-
-// The mark must not run ahead of the disk, or an ordinary power cut would make every replica unfit.
+// What the votes rest on must not run ahead of the disk, or all would wait for a state that none has.
 TEST_F(BadDisks, APowerCutThatLosesUnsyncedVotesMakesNoDiskOld) {
   begin_with_accounts();
   for (const Seat seat : all_seats) replica(seat).runtime().stall_log(10s);
   pay();
-  stage().run_for(2 * marks_saved);
+  stage().run_for(3s);
   cut_power();
   boot();
   EXPECT_TRUE(settles());
@@ -497,12 +459,14 @@ TEST_F(BadDisks, ASecondDiskForASeatedIncarnationNeverVotes) {
   begin_with_accounts();
   rebuild(1);
   ASSERT_TRUE(eventually([&] { return seated(1) == Incarnation{2} && machines(1).is_voting(); }));
-  const Identity identity = replica(1).identity();
-  const Grant grant = replica(1).grant();
+  const SigningKey key = test_key("another first process");
+  Grant grant = replica(1).grant();
   ASSERT_TRUE(grant.first_start);
+  grant.lease.terms.key = key.public_key();
+  grant.lease = grant_lease(stage().cluster(), TestCluster::warden_key(1), grant.lease.terms);
   machines(1).cut_power();
   MemoryFiles empty;
-  Process twin(stage(), identity.key, grant, empty, {.site = site_of(1, 2)});
+  Process twin(stage(), key, grant, empty, {.site = site_of(1, 2)});
   stage().run_for(2s);
   EXPECT_EQ(twin.replica()->phase(), ReplicaPhase::unfit);
 }

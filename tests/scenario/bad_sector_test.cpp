@@ -27,7 +27,11 @@ class BadSectors : public Scenario {
     for (const Seat seat : all_seats) {
       for (const auto& host : machines(seat).hosts()) {
         if (host->role() != Role::replica || host.get() == machines(seat).incumbent()->host) continue;
-        stage().add_cut([site = host->site()](Site from, Site to) { return from == site || to == site; });
+        // It stays a witness.
+        stage().add_cut(
+            [site = host->site(), own = machines(seat).incumbent()->host->site()](Site from, Site to) {
+              return (from == site || to == site) && from != own && to != own;
+            });
       }
       machines(seat).boot();
     }

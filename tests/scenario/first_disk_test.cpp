@@ -3,7 +3,6 @@
 #include "storage/first_disk.hpp"
 
 #include "scenario/scenario.hpp"
-#include "warden/marks.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -89,15 +88,11 @@ TEST_F(InterruptedFirstStarts, AHalfWrittenClaimCondemnsNoDisk) {
   EXPECT_EQ(balance_read(), std::to_string(balance));
 }
 
-// No warden has saved a mark, so only the disks can tell that their votes were not planted.
+// No warden has heard of a vote, so only the disks can tell that their votes were not planted.
 TEST_F(InterruptedFirstStarts, VotesOfTheFirstSecondAreKept) {
   begin();
   for (Seat seat = 0; seat < 4; ++seat) machines(seat).stop_warden();
   ASSERT_TRUE(settles());
-  for (Seat seat = 0; seat < 4; ++seat) {
-    ASSERT_TRUE(Marks::format(machines(seat).warden_disk()));
-    for (const auto& host : machines(seat).hosts()) host->marks() = {};
-  }
   restart({0, 1, 2, 3});
   EXPECT_TRUE(settles());
 }

@@ -32,7 +32,11 @@ class LoneRecords : public Scenario {
     for (const Seat seat : all_seats) {
       for (const auto& host : machines(seat).hosts()) {
         if (host->role() != Role::replica || host.get() == machines(seat).incumbent()->host) continue;
-        stage().add_cut([site = host->site()](Site from, Site to) { return from == site || to == site; });
+        // It stays a witness.
+        stage().add_cut(
+            [site = host->site(), own = machines(seat).incumbent()->host->site()](Site from, Site to) {
+              return (from == site || to == site) && from != own && to != own;
+            });
       }
     }
     boot();
@@ -106,13 +110,16 @@ TEST_F(LoneRecords, AFileWhoseLastFrameIsDamagedIsKeptUntilItCanBeRepaired) {
   run_again();
 
   for (const Seat seat : all_seats) disk(seat).flip_bit(names[seat], last_bits[seat]);
-  run_again();
-  const std::size_t files = list_numbered(disk(1), log_prefix).value().size();
-  boot();
-  stage().run_for(2s);
-  ASSERT_LT(report(1).executed, last);
-  cut_power();
-  EXPECT_EQ(list_numbered(disk(1), log_prefix).value().size(), files) << "each start must not cost a file";
+  // Counted while it runs, since a power cut may bring back a file that it has removed.
+  std::array<std::size_t, 2> files{};
+  for (std::size_t& count : files) {
+    boot();
+    stage().run_for(2s);
+    ASSERT_LT(report(1).executed, last);
+    count = list_numbered(disk(1), log_prefix).value().size();
+    cut_power();
+  }
+  EXPECT_EQ(files[1], files[0]) << "each start must not cost a file";
 
   for (const Seat seat : all_seats) {
     ASSERT_NE(disk(seat).peek(names[seat]), nullptr) << "seat " << seat << " has removed the block's file";

@@ -220,34 +220,15 @@ TEST_F(OldWardens, TwoServeOnOldDirectoriesAndThenOnTheTrueOnes) {
   }
 }
 
-// In each seat the hosts that have lost their marks come up first, and are a majority with two others.
-TEST_F(OldWardens, WaitForTheHostsThatHaveTheirMarks) {
+TEST_F(OldWardens, BelieveNoIncarnationThatAnAgentHasMadeUp) {
   begin();
-  ASSERT_TRUE(settles());
-  for (Seat seat = 0; seat < 4; ++seat) {
-    machines(seat).cut_power();
-    machines(seat).warden_disk().wipe();
-    const auto& hosts = machines(seat).hosts();
-    hosts[1]->marks() = hosts[2]->marks() = {};
-    for (const HostId host : {0, 1, 2, 3}) hosts[host]->boot();
-    machines(seat).boot_warden();
-  }
-  stage().run_for(20s);
-  EXPECT_TRUE(has_alarm(0, "state_unwitnessed"));
-  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
-  EXPECT_TRUE(settles());
-}
-
-TEST_F(OldWardens, BelieveNoMarkThatAnAgentHasMadeUp) {
-  begin();
-  ASSERT_TRUE(settles());
-  stage().run_for(2s);
-  for (Seat seat = 0; seat < 4; ++seat) {
-    machines(seat).cut_power();
-    machines(seat).hosts()[1]->marks().marks.at(0).mark.file += 100;
-    machines(seat).boot();
-  }
-  EXPECT_TRUE(settles());
+  Lease forged = replica(1).lease();
+  forged.terms.incarnation = {1000};
+  machines(1).warden()->on_agent_report(1,
+                                        {.witness = {.owners = {{{forged.terms.incarnation}, {}, forged}}}});
+  machines(1).warden()->poll();
+  rebuild_fully(1);
+  EXPECT_EQ(seated(1), Incarnation{2});
 }
 
 TEST_F(OldWardens, OneCatchesUpFromALostDiskAfterEveryLeaseHasEnded) {
@@ -262,7 +243,7 @@ TEST_F(OldWardens, OneCatchesUpFromALostDiskAfterEveryLeaseHasEnded) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(OldWardens, AllRegainTheirMarksFromReplicasThatRanOn) {
+TEST_F(OldWardens, AllLoseTheirDisksWhileTheReplicasRunOn) {
   begin();
   ASSERT_TRUE(settles());
   for (Seat seat = 0; seat < 4; ++seat) {
@@ -277,115 +258,6 @@ TEST_F(OldWardens, AllRegainTheirMarksFromReplicasThatRanOn) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(OldWardens, TwoRegainThemFromReplicasThatRanOnThoughTooFewAgentsHaveThem) {
-  begin();
-  ASSERT_TRUE(settles());
-  stage().run_for(2s);
-  for (const Seat seat : {0, 1}) {
-    machines(seat).stop_warden();
-    ASSERT_TRUE(machines(seat).warden_disk().remove("state"));
-    for (const auto& host : machines(seat).hosts()) {
-      if (host->role() == Role::replica && host.get() != machines(seat).incumbent()->host) host->cut_power();
-      if (host->role() != Role::vault) continue;
-      host->cut_power();
-      host->marks() = {};
-      host->boot();
-    }
-    machines(seat).boot_warden();
-  }
-  stage().run_for(20s);
-  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
-  for (Seat seat = 0; seat < 4; ++seat) machines(seat).boot();
-  EXPECT_TRUE(settles());
-}
-
-TEST_F(OldWardens, GiveUpNoMarkOfASuccessorThatHasNeverVoted) {
-  begin();
-  ASSERT_TRUE(settles());
-  const Incarnation before = seated(1);
-  stage().network.lets_through = [=](const FakeNode& /*from*/, const FakeNode& to,
-                                     const PeerMessage& /*message*/) {
-    const LeaseTerms& terms = to.lease().terms;
-    return terms.seat != 1 || terms.role != Role::replica || terms.incarnation <= before;
-  };
-  rebuild(1);
-  stage().run_for(2s);
-  machines(1).stop_warden();
-  ASSERT_TRUE(machines(1).warden_disk().remove("marks"));
-  machines(1).hosts().back()->cut_power();
-  machines(1).boot_warden();
-  stage().run_for(8s);
-  const WardenState state = load_state(machines(1).settings(), machines(1).warden_disk()).value();
-  ASSERT_EQ(state.replicas.size(), 2U);
-  stage().network.lets_through = nullptr;
-  machines(1).boot();
-  ASSERT_TRUE(eventually([&] { return seated(1) > before && machines(1).is_voting(); }));
-  const WardenState later = load_state(machines(1).settings(), machines(1).warden_disk()).value();
-  for (const ReplicaDisk& replica : later.replicas) EXPECT_NE(replica.mark.file, ~u64{0});
-  EXPECT_EQ(seated(1), state.replicas.back().disk.incarnation);
-}
-
-// Its host is the last to answer the warden, or its process is still starting.
-TEST_F(OldWardens, GiveUpNoMarkOfASuccessorThatIsSlowToReport) {
-  begin();
-  ASSERT_TRUE(settles());
-  const auto state = [&] { return load_state(machines(1).settings(), machines(1).warden_disk()).value(); };
-  for (const auto& host : machines(1).hosts()) host->start_time = 3s;
-  rebuild(1);
-  stage().run_for(1s);
-  machines(1).stop_warden();
-  const Disk successor = state().replicas.back().disk;
-  ASSERT_TRUE(successor.leased && successor.incarnation > seated(1));
-  ASSERT_TRUE(machines(1).warden_disk().remove("marks"));
-  machines(1).hosts().back()->cut_power();
-  machines(1).boot_warden();
-  ASSERT_TRUE(eventually([&] { return seated(1) >= successor.incarnation && machines(1).is_voting(); }));
-  EXPECT_EQ(seated(1), successor.incarnation);
-  EXPECT_NE(state().replica(seated(1))->mark.file, ~u64{0});
-}
-
-// Two vault hosts go down before the successor is offered the seat. Later its host comes back as it was then,
-// and only those three answer a warden that has lost its files.
-TEST_F(OldWardens, OneThatTakesAStateFromBeforeTheOfferLetsNoOldDiskVote) {
-  begin();
-  ASSERT_TRUE(settles());
-  const auto state = [&] { return load_state(machines(1).settings(), machines(1).warden_disk()).value(); };
-  const auto& hosts = machines(1).hosts();
-  rebuild(1);
-  ASSERT_TRUE(stage().scheduler.run_until(
-      [&] {
-        const WardenStatus status = machines(1).warden()->status();
-        return status.rebuild_step == "draining" && machines(1).warden()->is_saved();
-      },
-      10s));
-  const ReplicaDisk successor = state().replicas.back();
-  ASSERT_FALSE(successor.offered || successor.seated);
-  Host& host = *hosts[successor.disk.place.host];
-  MemoryFiles old_disk;
-  old_disk.copy_from(host.disk(0).files);
-  const MarksRecord old_marks = host.marks();
-  const std::array away{hosts[hosts.size() - 2].get(), hosts.back().get()};
-  for (Host* one : away) one->cut_power();
-  ASSERT_TRUE(eventually([&] { return seated(1) == successor.disk.incarnation && machines(1).is_voting(); }));
-  pay();
-  ASSERT_TRUE(eventually([&] { return member().is_answered(never); }));
-  stage().run_for(2s);
-  machines(1).cut_power();
-  host.disk(0).files.copy_from(old_disk);
-  host.lose_record();
-  host.marks() = old_marks;
-  machines(1).warden_disk().wipe();
-  for (Host* one : away) one->boot();
-  host.boot();
-  machines(1).boot_warden();
-  ASSERT_TRUE(eventually([&] { return host.process(0) != nullptr; }));
-  // No peer need show the replica a vote of its own.
-  EXPECT_EQ(state().replica(successor.disk.incarnation)->mark.file, ~u64{0})
-      << "it was resumed, and may vote";
-  machines(1).boot();
-  EXPECT_TRUE(eventually([&] { return seated(1) > successor.disk.incarnation && machines(1).is_voting(); }));
-}
-
 TEST_F(OldWardens, OneThatHasNoStateYetBlamesNoReplica) {
   begin();
   ASSERT_TRUE(settles());
@@ -397,7 +269,7 @@ TEST_F(OldWardens, OneThatHasNoStateYetBlamesNoReplica) {
 }
 
 // Seat 1's successor has voted. Then its hosts and its warden's state go back to before its first lease, and
-// only the marks remember it. No other seat is up to say so.
+// only the witnesses remember it. No other seat is up to say so.
 class ForgottenSuccessor : public OldWardens {
  protected:
   void roll_back(bool to_its_start) {
@@ -405,8 +277,7 @@ class ForgottenSuccessor : public OldWardens {
     ASSERT_TRUE(settles());
     SeatMachines& seat = machines(1);
     Bytes old_state = *seat.warden_disk().peek("state");
-    const Bytes old_marks = *seat.warden_disk().peek("marks");
-    if (loses_marks_too) rebuild_fully(1);
+    if (loses_copies_too) rebuild_fully(1);
     const Incarnation before = seated(1);
     rebuild(1);
     if (to_its_start) {
@@ -428,8 +299,10 @@ class ForgottenSuccessor : public OldWardens {
     room.disk().files.wipe();
     room.disk().spoiled = true;
     its_room = room;
-    for (const auto& host : seat.hosts()) host->lose_record();
-    if (loses_marks_too) seat.warden_disk().put("marks", old_marks);
+    for (const auto& host : seat.hosts()) {
+      host->lose_record();
+      if (loses_copies_too) host->witness().files.wipe();
+    }
     seat.warden_disk().put("state", old_state);
     seat.boot();
     for (const Seat one : {0, 2}) machines(one).boot_all_but(*machines(one).incumbent()->host);
@@ -449,7 +322,7 @@ class ForgottenSuccessor : public OldWardens {
     return grant;
   }
 
-  bool loses_marks_too = false;
+  bool loses_copies_too = false;
   Incarnation voter;
   SeatMachines::Room its_room;
   MemoryFiles real_disk;
@@ -459,7 +332,7 @@ TEST_F(ForgottenSuccessor, IsNotMadeAgain) {
   ASSERT_NO_FATAL_FAILURE(roll_back(false));
   const auto grant = next_grant();
   ASSERT_TRUE(grant);
-  EXPECT_FALSE(grant->lease.terms.incarnation == voter && (grant->first_start || grant->mark == VoteMark{}));
+  EXPECT_FALSE(grant->lease.terms.incarnation == voter && grant->first_start);
 }
 
 TEST_F(ForgottenSuccessor, IsUnfitOnAnOldDiskAndVotesOnceTheRealOneIsBack) {
@@ -487,7 +360,7 @@ TEST_F(ForgottenSuccessor, IsKeptLikeOneThatHasFilledTheSeat) {
 }
 
 TEST_F(ForgottenSuccessor, RaisesAnAlarmWhileTheClusterStandsStill) {
-  loses_marks_too = true;
+  loses_copies_too = true;
   ASSERT_NO_FATAL_FAILURE(roll_back(false));
   for (const Seat seat : {0, 2}) machines(seat).boot();
   EXPECT_TRUE(eventually([&] { return has_alarm(1, "replica_faulty") && has_alarm(1, "votes_lost"); }, 25s));
@@ -496,246 +369,13 @@ TEST_F(ForgottenSuccessor, RaisesAnAlarmWhileTheClusterStandsStill) {
       [&] { return seated(1) > voter && !has_alarm(1, "replica_faulty") && !has_alarm(1, "votes_lost"); }));
 }
 
-// Only a first start ignores the mark.
+// A first start would take the empty disk for its own.
 TEST_F(ForgottenSuccessor, GetsNoSecondFirstStart) {
   ASSERT_NO_FATAL_FAILURE(roll_back(true));
   const auto grant = next_grant();
   ASSERT_TRUE(grant);
   EXPECT_EQ(grant->lease.terms.incarnation, voter);
   EXPECT_FALSE(grant->first_start);
-  EXPECT_NE(grant->mark, VoteMark{});
-}
-
-// After a power cut, seat 1's replica has lost votes that its warden's `marks` cover, and its state does not.
-class RecentMarks : public OldWardens {
- protected:
-  void roll_back_the_replica(const std::function<void()>& before_paying = [] {}) {
-    begin();
-    stage().run_for(12s);
-    before_rebuild.copy_from(disk());
-    ASSERT_NO_FATAL_FAILURE(rebuild_fully(1));
-    stage().run_for(10s);
-    a_little_old.copy_from(disk());
-    old_copy = machines(1).hosts()[0]->marks();
-    const u64 earlier = generation();
-    ASSERT_TRUE(eventually([&] { return generation() > earlier; }));
-    stage().run_for(200ms);
-    const u64 latest = generation();
-    MemoryFiles old;
-    old.copy_from(machines(1).incumbent()->disk().files);
-    before_paying();
-    pay();
-    ASSERT_TRUE(settles());
-    stage().run_for(2s);
-    ASSERT_EQ(generation(), latest);
-    for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
-    machines(1).incumbent()->disk().files.copy_from(old);
-  }
-
-  // No peer is there to show the replica a vote of its own.
-  void expect_it_to_be_unfit() {
-    machines(1).boot();
-    for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
-    ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
-    stage().run_for(1s);
-    EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
-  }
-
-  // Nothing is resumed while the other seats do not commit. Once they do, the seat is rebuilt.
-  void expect_it_never_to_vote() {
-    const Incarnation before = seated(1);
-    machines(1).boot();
-    for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
-    ASSERT_FALSE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }, 10s));
-    EXPECT_TRUE(has_alarm(1, "state_unwitnessed"));
-    for (const Seat seat : {0, 2, 3}) machines(seat).boot();
-    const auto state = [&] { return load_state(machines(1).settings(), disk()).value(); };
-    ASSERT_TRUE(eventually([&] { return state().rebuild.has_value(); }));
-    EXPECT_EQ(state().replica(before)->mark.file, ~u64{0}) << "it could be resumed, and vote";
-    EXPECT_TRUE(eventually([&] { return seated(1) > before && machines(1).is_voting(); }));
-  }
-
-  void lose_the_agents_marks() {
-    for (const auto& host : machines(1).hosts()) host->marks() = {};
-  }
-
-  // The warden runs for a while without its agents, and then gets its true state back.
-  void run_alone_on(const Bytes* state) {
-    const Bytes true_state = *disk().peek("state");
-    ASSERT_TRUE(disk().remove("state"));
-    if (state != nullptr) disk().put("state", *state);
-    machines(1).boot_warden();
-    stage().run_for(2s);
-    machines(1).stop_warden();
-    disk().put("state", true_state);
-  }
-
-  MemoryFiles& disk() { return machines(1).warden_disk(); }
-  u64 generation() {
-    return load_state(machines(1).settings(), disk()).map(&WardenState::generation).value_or(0);
-  }
-
-  MemoryFiles before_rebuild;
-  MemoryFiles a_little_old;
-  MarksRecord old_copy;  // of an agent's, as old as that
-};
-
-TEST_F(RecentMarks, OutliveAStateFromBeforeTheirDisk) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  disk().put("state", *before_rebuild.peek("state"));
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, ReachTheWardenThoughItHearsNothingFromTheReplicasAgent) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica([&] {
-    stage().add_cut([host = machines(1).incumbent()->host->site()](Site from, Site to) {
-      return from == host && to == warden_site(1);
-    });
-  }));
-  stage().remove_cuts();
-  const KnownBug known("W94");
-  expect_it_to_be_unfit();
-}
-
-// The last hosts were away when the marks were saved. With the replica's old host they are a majority.
-TEST_F(RecentMarks, AreNotTakenFromTheHostThatIsAsOldAsTheReplica) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  ASSERT_TRUE(disk().remove("marks"));
-  const auto& hosts = machines(1).hosts();
-  std::vector<Host*> old{machines(1).incumbent()->host};
-  for (std::size_t away = 1; away <= (hosts.size() - 1) / 2; ++away)
-    old.push_back(hosts[hosts.size() - away].get());
-  for (Host* host : old) {
-    host->marks() = old_copy;
-    host->boot();
-  }
-  machines(1).boot_warden();
-  for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
-  stage().run_for(5s);
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, NorFromThatHostIfThoseThatHadThemHaveLostThem) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  ASSERT_TRUE(disk().remove("marks"));
-  lose_the_agents_marks();
-  const auto& hosts = machines(1).hosts();
-  machines(1).incumbent()->host->marks() = old_copy;
-  for (std::size_t away = 1; away <= (hosts.size() - 1) / 2; ++away)
-    hosts[hosts.size() - away]->marks() = old_copy;
-  expect_it_never_to_vote();
-}
-
-// Only the first host that is not the replica's has the mark, and it boots last.
-TEST_F(RecentMarks, AreNotTakenFromAMajorityOfOldHostsWhileAnotherIsAway) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  ASSERT_TRUE(disk().remove("marks"));
-  bool is_one_away = false;
-  for (const auto& host : machines(1).hosts()) {
-    if (host.get() != machines(1).incumbent()->host && !std::exchange(is_one_away, true)) continue;
-    host->marks() = old_copy;
-    host->boot();
-  }
-  machines(1).boot_warden();
-  for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
-  stage().run_for(5s);
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, AreNotErasedOnTheWordOfAStateThatIsNotWitnessed) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  run_alone_on(before_rebuild.peek("state"));
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, ThatAreLostWithTheStateAreNotTakenFromItsCopy) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  disk().wipe();
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, ThatAreLostStayInDoubtThoughTheStateIsPutBack) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  ASSERT_TRUE(disk().remove("marks"));
-  run_alone_on(nullptr);
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, ThatAreAsOldAsTheStateStayInDoubtAcrossARestart) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  const u64 latest = generation();
-  disk().copy_from(a_little_old);
-  machines(1).boot();
-  ASSERT_TRUE(stage().scheduler.run_until([&] { return generation() >= latest; }, 5s));
-  machines(1).stop_warden();
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, OutliveTheWardensDiskAndAnOldCopyOfTheReplicasWholeHost) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  disk().wipe();
-  machines(1).incumbent()->host->marks() = old_copy;
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, OutliveAnOldFileBesideTheLatestState) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  disk().put("marks", *a_little_old.peek("marks"));
-  expect_it_to_be_unfit();
-}
-
-TEST_F(RecentMarks, OutliveTheAgentsCopies) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  lose_the_agents_marks();
-  expect_it_to_be_unfit();
-}
-
-using LostMarks = RecentMarks;
-
-TEST_F(LostMarks, AreNotTakenFromAMinorityOfTheAgents) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  ASSERT_TRUE(disk().remove("marks"));
-  lose_the_agents_marks();
-  machines(1).hosts()[0]->marks() = old_copy;
-  expect_it_never_to_vote();
-}
-
-TEST_F(LostMarks, AreNotTakenFromAnOldDirectoryEvenAfterARestart) {
-  ASSERT_NO_FATAL_FAILURE(roll_back_the_replica());
-  const u64 latest = generation();
-  disk().copy_from(a_little_old);
-  lose_the_agents_marks();
-  machines(1).boot();
-  ASSERT_TRUE(stage().scheduler.run_until([&] { return generation() >= latest; }, 5s));
-  machines(1).stop_warden();
-  expect_it_never_to_vote();
-}
-
-// The disk is as old as the marks that came back with the warden's state.
-TEST_F(OldWardens, OneThatCatchesUpDoesNotBelieveItsOldMarksEvenAfterARestart) {
-  begin();
-  stage().run_for(2s);
-  MemoryFiles old_replica;
-  MemoryFiles old_warden;
-  old_replica.copy_from(machines(1).incumbent()->disk().files);
-  old_warden.copy_from(machines(1).warden_disk());
-  const u64 generation = load_state(machines(1).settings(), old_warden)->generation;
-  pay();
-  ASSERT_TRUE(settles());
-  stage().run_for(12s);
-  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
-  machines(1).incumbent()->disk().files.copy_from(old_replica);
-  machines(1).warden_disk().copy_from(old_warden);
-  machines(1).boot();
-  ASSERT_TRUE(stage().scheduler.run_until(
-      [&] { return load_state(machines(1).settings(), machines(1).warden_disk())->generation > generation; },
-      5s));
-  machines(1).stop_warden();
-  machines(1).boot_warden();
-  for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
-  ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
-  stage().run_for(1s);
-  EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
 }
 
 TEST_F(OldWardens, OneIsReplacedAfterEveryLeaseHasEnded) {
@@ -782,25 +422,6 @@ TEST_F(OldWardens, EverySeatComesBackFromAPowerCutWithOneDeadHost) {
   pay();
   EXPECT_TRUE(settles());
   EXPECT_TRUE(eventually([&] { return seated(0) > Incarnation{1} && machines(0).is_voting(); }));
-}
-
-TEST_F(OldWardens, OneThatHasLostItsMarksLetsNoDiskThatMayBeOldVote) {
-  begin();
-  MemoryFiles old;
-  old.copy_from(machines(1).incumbent()->disk().files);
-  pay();
-  ASSERT_TRUE(settles());
-  stage().run_for(2s);
-  for (Seat seat = 0; seat < 4; ++seat) machines(seat).cut_power();
-  machines(1).incumbent()->disk().files.copy_from(old);
-  ASSERT_TRUE(machines(1).warden_disk().remove("marks"));
-  machines(1).boot();
-  for (const Seat seat : {0, 2}) machines(seat).boot_all_but(*machines(seat).incumbent()->host);
-  ASSERT_TRUE(eventually([&] { return machines(1).incumbent()->process() != nullptr; }));
-  stage().run_for(1s);
-  EXPECT_EQ(report(1).phase, ReplicaPhase::unfit);
-  for (const Seat seat : {0, 2, 3}) machines(seat).boot();
-  EXPECT_TRUE(eventually([&] { return seated(1) > Incarnation{1} && machines(1).is_voting(); }));
 }
 
 class StrayDisks : public OldWardens {

@@ -48,7 +48,8 @@ class VoidAndReplaced : public Salvages {
 
   void make_hole() {
     Bytes bytes = *disk().peek(log);
-    ASSERT_LT(hole_ends - hole_begins, 8 * kib) << "two sectors";
+    ASSERT_LT(hole_ends - hole_begins, 12 * kib)
+        << "three sectors, since the new view locks a whole pipeline again";
     std::fill(&bytes[hole_begins], &bytes[hole_ends], 0);
     disk().put(log, bytes);
   }

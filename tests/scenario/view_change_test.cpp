@@ -386,9 +386,7 @@ TEST_F(ViewChanges, AReplicaWhoseReplayStopsShortOfItsEpochPreparesNoRival) {
   const Proposal first = next_from<Proposal>(0).value();
   ASSERT_TRUE(next_from<Prepare>(1));
   Process& leader = take_over(0);
-  leader.hooks.send_to_peer = [&](PeerId peer, const PeerMessage& message) {
-    if (is<RecalledVote>(message)) leader.node().send_to(peer, RecoveryMessage(RecalledVote{}));
-  };
+  leader.hooks.send_to_peer = [](PeerId /*peer*/, const PeerMessage& /*message*/) {};
   drop([](Seat, Seat, const PeerMessage& message) { return is<Progress>(message); });
   MemoryFiles& disk = replica(1).disk();
   machines(1).cut_power();

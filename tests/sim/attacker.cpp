@@ -209,8 +209,6 @@ bool Attacker::overhear(PeerMessage& message) {
       (std::holds_alternative<HandoverRequest>(request) ? handovers_ : requests_).add(request);
     }
   }
-  // The honest logic would stop voting if it learned of its twin.
-  if (is<RecalledVote>(message)) message = RecoveryMessage{RecalledVote{}};
   return true;
 }
 

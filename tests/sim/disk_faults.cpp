@@ -4,12 +4,13 @@
 
 #include "base/mirrored_file.hpp"
 #include "storage/numbered_files.hpp"
-#include "warden/marks.hpp"
 
 namespace keelhold::sim {
 namespace {
 
 constexpr Duration operators_delay = 10s;
+// Between two true disks that they put back, for the replicas to copy what the first has.
+constexpr Duration operators_pause = 4s;
 
 // Reads a copy, which is never unreadable and may be changed.
 std::shared_ptr<MemoryFiles> copy_of(const MemoryFiles& files) {
@@ -114,28 +115,46 @@ void DiskFaults::fail_reads() {
 void DiskFaults::roll_back_later() {
   std::vector<Copy> copies;
   for (const Disk& disk : some_incumbents()) copies.push_back({disk, copy_of(disk.files())});
-  stage_.scheduler.after(random_.between(200ms, 3s), [this, copies] {
+  // Their agents may be silent meanwhile, so that no warden hears of what the disks then lose.
+  std::vector<u64> cuts;
+  for (const Copy& old : copies) {
+    if (!random_.percent(30)) continue;
+    cuts.push_back(
+        stage_.add_cut([host = old.disk.room.host->site(), seat = old.disk.seat](Site from, Site to) {
+          return from == host && to == warden_site(seat);
+        }));
+  }
+  const Duration lost = random_.between(0us, random_.one_of<Duration>({2ms, 30ms, 3s}));
+  stage_.scheduler.after(lost, [this, copies, cuts] {
+    for (const u64 cut : cuts) stage_.remove_cut(cut);
     if (!storming_) return;
     blackout_();
     for (const Copy& old : copies) roll_back(old);
   });
 }
 
-// A rollback that no saved mark covers counts among the f, and is left to Nemesis::spoil().
+// Any number of disks, by any amount. None counts among the f, or is excused from any check.
 void DiskFaults::roll_back(const Copy& old) {
   const Disk& disk = old.disk;
-  if (is_spared(disk)) return;
-  FakeRuntime runtime(stage_.scheduler);
-  const auto warden_disk = copy_of(world_.seats[disk.seat]->warden_disk());
-  const auto marks = Marks::load(runtime, *warden_disk).value().all();
-  const auto found = std::ranges::find(marks, disk.incarnation, &BayMark::incarnation);
-  const VoteMark saved = found != marks.end() ? found->mark : VoteMark{};
-  const LogView view(stage_, *old.files);
-  if (view.start && view.start->mark >= saved) return;
-  if (!may_lose_votes(disk)) return;
-  stage_.note("the disk of replica {}.{} is rolled back behind its mark", disk.seat, disk.incarnation);
-  stage_.count("disks rolled back behind their marks");
+  forget_needless_true_disks();
+  const auto is_same = [&](const TrueDisk& one) { return one.copy.disk.seat == disk.seat; };
+  if (is_spared(disk) || std::ranges::any_of(true_disks_, is_same)) return;
+  if (LogView(stage_, *old.files).start) {
+    const Height newest = stage_.watch.newest() != nullptr ? stage_.watch.newest()->height : Height{};
+    true_disks_.push_back({{disk, copy_of(disk.files())}, newest + 2 * limits::pipeline_depth});
+  } else if (!may_lose_votes(disk)) {
+    return;
+  }
+  stage_.note("the disk of replica {}.{} is rolled back", disk.seat, disk.incarnation);
+  stage_.count("disks rolled back without counting as faults");
   disk.files().copy_from(*old.files);
+}
+
+void DiskFaults::forget_needless_true_disks() {
+  std::erase_if(true_disks_, [&](const TrueDisk& one) {
+    return !one.copy.disk.exists() ||
+           (stage_.watch.newest() != nullptr && stage_.watch.newest()->height > one.needed_through);
+  });
 }
 
 bool DiskFaults::may_lose_votes(const Disk& disk) {
@@ -179,7 +198,7 @@ void DiskFaults::flip_replica_bit(const Disk& disk, bool is_dark) {
   if (name == view.newest) {
     const auto trial = copy_of(disk.files());
     trial->flip_bit(name, bit);
-    // In the last frame it looks like a torn write, which is a rollback that no mark may cover.
+    // In the last frame it looks like a torn write, which is a rollback.
     if (LogView(stage_, *trial).start || !may_lose_votes(disk)) return;
   } else {
     const Height top = view.top_of(name);
@@ -218,6 +237,15 @@ void DiskFaults::flip_warden_bit(SeatMachines& seat) {
 
 void DiskFaults::calm() {
   storming_ = false;
+  forget_needless_true_disks();
+  // Up to f old disks leave f + 1 seats with every batch that a lock names, if all other seats are sound.
+  const bool heals_unaided = true_disks_.size() <= stage_.cluster().f() && flips_.empty() &&
+                             lost_beyond_f_.empty() && !has_faulty_seat();
+  if (heals_unaided) {
+    stage_.count("runs that must heal old disks unaided", true_disks_.empty() ? 0 : 1);
+  } else {
+    stage_.scheduler.after(operators_delay, [this] { put_back_a_true_disk({}); });
+  }
   if (flips_.empty() && lost_beyond_f_.empty()) return;
   if (is_bearable(std::nullopt))
     return stage_.count("runs that must heal damage unaided", flips_.empty() ? 0 : 1);
@@ -233,29 +261,50 @@ bool DiskFaults::is_bearable(std::optional<Seat> also_damaged) {
   std::set<Seat> damaged;
   if (also_damaged) damaged.insert(*also_damaged);
   for (const Flip& flip : flips_) damaged.insert(flip.disk.seat);
-  // An attacker may come back to a seat that is whole now.
-  const bool has_faulty =
-      std::ranges::count(world_.plan.faults, Fault::attack) > 0 ||
-      std::ranges::any_of(world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()); });
-  return damaged.size() <= (has_faulty ? 1U : 2U) * stage_.cluster().f();
+  return damaged.size() <= (has_faulty_seat() ? 1U : 2U) * stage_.cluster().f();
+}
+
+// An attacker may come back to a seat that is whole now.
+bool DiskFaults::has_faulty_seat() {
+  return std::ranges::count(world_.plan.faults, Fault::attack) > 0 ||
+         std::ranges::any_of(world_.seats, [&](const auto& seat) { return world_.is_faulty(seat->seat()); });
+}
+
+// As the runbook says under batches_lost: one at a time, and only while a replica says that it lacks a block.
+void DiskFaults::put_back_a_true_disk(Height stuck_at) {
+  forget_needless_true_disks();
+  if (true_disks_.empty()) return;
+  const Height newest = stage_.watch.newest()->height;
+  const bool lacks_block = std::ranges::any_of(world_.seats, [](const auto& seat) {
+    const std::optional<Room> room = seat->incumbent();
+    return room && room->process() != nullptr && room->process()->replica()->report().disk.missing_block;
+  });
+  if (lacks_block && newest == stuck_at) {
+    const Copy latest = true_disks_.front().copy;
+    true_disks_.erase(true_disks_.begin());
+    if (stop_for_repair(latest.disk)) latest.disk.files().copy_from(*latest.files);
+  }
+  stage_.scheduler.after(operators_pause, [this, newest] { put_back_a_true_disk(newest); });
+}
+
+bool DiskFaults::stop_for_repair(const Disk& disk) {
+  if (!disk.exists() || disk.room.disk().spoiled) return false;
+  stage_.note("the operators repair the disk of replica {}.{}", disk.seat, disk.incarnation);
+  stage_.count("disks repaired by hand");
+  disk.room.host->crash(disk.room.bay, "the operators stopped it");
+  return true;
 }
 
 void DiskFaults::undo() {
-  const auto restart = [&](const Disk& disk) {
-    if (!disk.exists() || disk.room.disk().spoiled) return false;
-    stage_.note("the operators repair the disk of replica {}.{}", disk.seat, disk.incarnation);
-    stage_.count("disks repaired by hand");
-    disk.room.host->crash(disk.room.bay, "the operators stopped it");
-    return true;
-  };
   for (const Copy& lost : lost_beyond_f_) {
-    if (restart(lost.disk)) lost.disk.files().copy_from(*lost.files);
+    if (stop_for_repair(lost.disk)) lost.disk.files().copy_from(*lost.files);
   }
   for (const Flip& flip : flips_ | std::views::reverse) {
     const Bytes* file = flip.disk.files().peek(flip.name);
     const u64 byte = flip.bit / 8;
-    if (flip.disk.files().mend_sector(flip.name, byte)) restart(flip.disk);
-    if (file != nullptr && byte < file->size() && (*file)[byte] == flip.flipped_byte && restart(flip.disk))
+    if (flip.disk.files().mend_sector(flip.name, byte)) stop_for_repair(flip.disk);
+    if (file != nullptr && byte < file->size() && (*file)[byte] == flip.flipped_byte &&
+        stop_for_repair(flip.disk))
       flip.disk.files().flip_bit(flip.name, flip.bit);
   }
 }

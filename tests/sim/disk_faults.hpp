@@ -37,6 +37,12 @@ class DiskFaults {
     std::shared_ptr<MemoryFiles> files;
   };
 
+  // A disk as it was before it was rolled back. It may have the only copy of some batches.
+  struct TrueDisk {
+    Copy copy;
+    Height needed_through;
+  };
+
   struct Flip {
     Disk disk;
     std::string name;
@@ -51,9 +57,13 @@ class DiskFaults {
   // False if this run must stay within the bounds, and that would leave them.
   bool may_lose_votes(const Disk& disk);
   bool is_bearable(std::optional<Seat> also_damaged);
+  bool has_faulty_seat();
   void flip_replica_bit(const Disk& disk, bool is_dark);
   void flip_warden_bit(SeatMachines& seat);
   void undo();
+  void forget_needless_true_disks();
+  void put_back_a_true_disk(Height stuck_at);
+  bool stop_for_repair(const Disk& disk);
 
   World& world_;
   Stage& stage_;
@@ -62,7 +72,8 @@ class DiskFaults {
   bool storming_ = true;
   bool stays_within_bounds_ = false;
   std::vector<Copy> lost_beyond_f_;  // as those disks were before they lost votes
-  std::vector<Flip> flips_;          // that cost no vote
+  std::vector<TrueDisk> true_disks_;
+  std::vector<Flip> flips_;  // that cost no vote
 };
 
 }  // namespace keelhold::sim

@@ -26,8 +26,7 @@ void forge_log(Stage& stage, Forger& forger, const FalseState& state, MemoryFile
   read_frames(**disk.open(numbered_name(log_prefix, *newest)), [&](ByteView bytes) {
     auto record = decode<LogRecord>(bytes);
     if (!record) return false;
-    // Ahead of any mark that the warden has, whichever votes are left out.
-    if (auto* start = std::get_if<LogStart>(&*record)) start->mark = {*newest + 1, 0};
+    if (auto* start = std::get_if<LogStart>(&*record)) start->carried = 0;  // any votes may be left out
     const auto* vote = std::get_if<OrderingRecord>(&*record);
     if (const auto* entered = std::get_if<EnteredView>(vote)) latest = *entered;
     if (std::holds_alternative<LogStart>(*record) || (vote != nullptr && random.percent(kept_percent)))

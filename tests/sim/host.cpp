@@ -6,8 +6,7 @@
 namespace keelhold::sim {
 namespace {
 
-// Fixed, so that this steady background work takes nothing from the random numbers of a seed.
-constexpr Duration marks_delay = 5ms;
+constexpr Duration witness_restart_delay = 50ms;
 constexpr Duration pipe_delay = 50us;
 constexpr Duration longest_start = 50ms;
 constexpr Duration longest_wipe = 50ms;
@@ -22,13 +21,34 @@ Host::Host(Stage& stage, Site site, const PoolHost& description, Duration skew,
       skew_(skew),
       name_(description.name),
       to_warden_(std::move(to_warden)),
-      slots_(description.bays) {}
+      slots_(description.bays),
+      witness_(stage.scheduler, stage.cluster(), seat_of(site)) {}
 
 void Host::boot() {
   if (is_up() || is_kept_down_) return;
   runtime_ = std::make_unique<FakeRuntime>(stage_.scheduler, stage_.runtime_options(name_, skew_));
   agent_ = std::make_unique<Agent>(bays(), *runtime_, static_cast<Machine&>(*this));
   runtime_->drive([this] { return agent_->poll(); });
+  start_witness();
+}
+
+void Host::start_witness() {
+  if (role_ == Role::door) return;
+  witness_.start(stage_.runtime_options("the witness on " + name_, skew_));
+  if (!witness_.is_up()) crash_witness();
+}
+
+void Host::crash_witness() {
+  witness_.stop();
+  if (runtime_) runtime_->post(witness_restart_delay, [this] { start_witness(); });
+}
+
+FakeWitnessLinks::Route Host::route_to(const WitnessContact& contact) {
+  Host* other = find_witness(contact.address);
+  if (other == nullptr) return {};
+  return {&other->witness_, [&stage = stage_, here = site_, there = other->site_](bool to_witness) {
+            return to_witness ? stage.reaches(here, there) : stage.reaches(there, here);
+          }};
 }
 
 void Host::stop() {
@@ -36,11 +56,13 @@ void Host::stop() {
     slot.process.reset();
     slot.key.reset();
   }
+  witness_.stop();
   agent_.reset();
   runtime_.reset();
 }
 
 void Host::cut_power() {
+  witness_.cut_power(stage_.random());
   stop();
   for (Slot& slot : slots_) {
     slot.disk.files.repair();
@@ -55,6 +77,7 @@ void Host::keep_down(bool is_kept) {
 
 void Host::freeze() {
   if (runtime_) runtime_->stop();
+  if (witness_.runtime() != nullptr) witness_.runtime()->stop();
   for (Slot& slot : slots_) {
     if (slot.process) slot.process->runtime().stop();
   }
@@ -67,6 +90,7 @@ void Host::set_clock(Duration skew) {
     stop();
     return boot();
   }
+  if (witness_.is_up() && !witness_.runtime()->set_clock(skew)) crash_witness();
   for (Bay bay = 0; bay < bays(); ++bay) {
     if (process(bay) != nullptr && !process(bay)->runtime().set_clock(skew))
       crash(bay, "the clock was set back");
@@ -133,13 +157,6 @@ void Host::save_record(const WardenRecord& record) {
       [this](bool /*saved*/) { agent_->on_record_saved({}); });
 }
 
-void Host::save_marks(const MarksRecord& marks) {
-  runtime_->post(marks_delay, [this, marks] {
-    marks_ = marks;
-    agent_->on_marks_saved({});
-  });
-}
-
 void Host::wipe(Bay bay) {
   runtime_->post(stage_.random().between(1ms, longest_wipe), [this, bay] {
     BayDisk& wiped = disk(bay);
@@ -177,7 +194,8 @@ void Host::launch(Bay bay, const Grant& grant) {
   };
   slot.process =
       std::make_unique<Process>(stage_, *slot.key, grant, slot.disk.files,
-                                Process::Setting{site_, skew_, on_report, [this, bay] { on_halt(bay); }});
+                                Process::Setting{site_, skew_, on_report, [this, bay] { on_halt(bay); },
+                                                 std::bind_front(&Host::route_to, this)});
   if (const Duration wait = std::max(start_time, slot.disk.reading_time); wait > 0s)
     slot.process->runtime().pause_for(wait);
 }

@@ -38,9 +38,7 @@ class Host final : Machine {
   bool is_kept_down() const { return is_kept_down_; }
   // As stop(), from inside one of its processes.
   void freeze();
-  void lose_record() { record_ = {}, marks_ = {}; }
-  // Its copy of the warden's marks, as on its disk.
-  MarksRecord& marks() { return marks_; }
+  void lose_record() { record_ = {}; }
   // From true time. If the clock is set far back, the agent ends with its processes, and is started again.
   void set_clock(Duration skew);
   bool is_up() const { return agent_ != nullptr; }
@@ -49,6 +47,13 @@ class Host final : Machine {
   bool obeys(Term term);
   void deliver(const ToAgent& message, Duration delay);
   void crash(Bay bay, std::string reason);
+
+  // It runs while the agent does, except on a door host.
+  FakeWitness& witness() { return witness_; }
+  // Its agent starts another.
+  void crash_witness();
+  // Finds the host on which a witness of this seat listens.
+  std::function<Host*(const Address&)> find_witness;
 
   // Each process that starts here stands still for this long.
   Duration start_time{};
@@ -79,12 +84,15 @@ class Host final : Machine {
   Term warden_term() override { return term_; }
   WardenRecord saved_record() override { return record_; }
   void save_record(const WardenRecord& record) override;
-  MarksRecord saved_marks() override { return marks_; }
-  void save_marks(const MarksRecord& marks) override;
+  WitnessReport witness_report() override {
+    return role_ == Role::door ? WitnessReport{} : witness_.report();
+  }
   void report_to_warden(const AgentReport& report) override { to_warden_(report); }
 
   // Runs `event` on the agent's thread, unless the bay's present process is gone by then.
   void while_alive(Bay bay, Duration delay, std::function<void()> event);
+  void start_witness();
+  FakeWitnessLinks::Route route_to(const WitnessContact& contact);
   void launch(Bay bay, const Grant& grant);
   void on_halt(Bay bay);
 
@@ -100,7 +108,7 @@ class Host final : Machine {
   std::unique_ptr<FakeRuntime> runtime_;
   std::unique_ptr<Agent> agent_;
   WardenRecord record_;
-  MarksRecord marks_;
+  FakeWitness witness_;
 };
 
 // As it arrives at the other end of a stream.

@@ -53,6 +53,7 @@ void Nemesis::calm() {
   for (const auto& seat : world_.seats) {
     for (const auto& host : seat->hosts()) {
       for (Bay bay = 0; bay < host->bays(); ++bay) host->disk(bay).files.repair();
+      host->witness().files.repair();
     }
     seat->warden_disk().repair();
     seat->boot();
@@ -81,6 +82,10 @@ void Nemesis::strike(Fault fault) {
     if (!doors.empty() && random_.percent(30)) room = random_.pick(doors);
   }
   if (!room) return;
+  const bool suits_witness = fault == Fault::pause || fault == Fault::crash_process ||
+                             fault == Fault::crash_while_writing || fault == Fault::failing_disk ||
+                             fault == Fault::spoil_disk;
+  if (suits_witness && random_.percent(40)) strike_witness(fault, any_seat());
   switch (fault) {
     case Fault::bad_weather:
       return bad_weather();
@@ -236,6 +241,45 @@ void Nemesis::crash_while_writing(const Room& room) {
   });
 }
 
+void Nemesis::strike_witness(Fault fault, SeatMachines& seat) {
+  if (!seat.incumbent()) return;
+  const std::vector<Host*> hosts = seat.witnesses();
+  Host& host = *random_.pick(hosts);
+  FakeWitness& witness = host.witness();
+  if (!witness.is_up()) return;
+  const auto note = [&](std::string_view what) {
+    stage_.note("the witness on host {}/{} {}", seat.seat(), host.site() % sites_per_seat, what);
+    stage_.count(fmt::format("a witness {}", what));
+  };
+  if (fault == Fault::pause) {
+    note("pauses");
+    witness.runtime()->pause_for(any_duration());
+  } else if (fault == Fault::crash_process) {
+    note("crashes");
+    host.crash_witness();
+  } else if (fault == Fault::failing_disk) {
+    note("cannot write");
+    witness.files.fail_after(random_.below(20));
+    in_storm(any_duration(), [&witness] { witness.files.repair(); });
+  } else if (fault == Fault::crash_while_writing) {
+    witness.files.fail_after(random_.below(30), [this, &host] {
+      host.freeze();
+      stage_.scheduler.after(0us, [this, &host] {
+        stage_.count("a witness crashes while writing");
+        host.witness().files.repair();
+        crash_host(host);
+        if (random_.percent(30)) crash_seats(100, any_duration());
+      });
+    });
+  } else if (!lost_copies_.contains(seat.seat()) && world_.admit_fault(seat.seat(), stage_.now())) {
+    // Its replica may then find too few copies to resume. It stays under every check of its votes.
+    note("loses its files");
+    lost_copies_.insert(seat.seat());
+    host.crash_witness();
+    witness.files.wipe();
+  }
+}
+
 void Nemesis::crash_seats(u64 percent, Duration down_for) {
   const bool outlasts_leases = down_for >= world_.plan.shape.max_lease;
   stage_.count(outlasts_leases ? "blackouts longer than a lease" : "blackouts");
@@ -352,7 +396,7 @@ void Nemesis::force_handover(SeatMachines& seat) {
 // The moments that matter last a millisecond, and a fault at a random time seldom finds one.
 void Nemesis::lay_ambush() {
   ambush_ = random_.one_of<Trigger>({is<Proposal>, is<Prepare>, is<Commit>, is<Commit>, is<SignedViewChange>,
-                                     is<NewView>, is<FetchPiece>, is<RecallVote>, attests_handover,
+                                     is<NewView>, is<FetchPiece>, is<FetchBlocks>, attests_handover,
                                      attests_handover, attests_handover, carries_handover});
   ambush_countdown_ = random_.below(3);
 }

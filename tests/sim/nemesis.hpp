@@ -31,6 +31,7 @@ class Nemesis {
   void crash_process(const Room& room);
   void crash_host(Host& host);
   void crash_while_writing(const Room& room);
+  void strike_witness(Fault fault, SeatMachines& seat);
   void crash_seats(u64 percent, Duration down_for);
   void fail_disk(const Room& room);
   void spoil(const Room& room);
@@ -62,6 +63,7 @@ class Nemesis {
   bool storming_ = true;
   bool attacking_ = true;
   Time dark_until_;
+  std::set<Seat> lost_copies_;  // a witness of these has lost its files
   std::map<u64, std::function<bool(Seat from, Seat to, std::size_t kind)>> losses_;
   Trigger ambush_ = nullptr;
   u64 ambush_countdown_ = 0;

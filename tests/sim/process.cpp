@@ -11,12 +11,15 @@ Process::Process(Stage& stage, const SigningKey& key, const Grant& grant, Memory
       disk_(disk),
       on_report_(std::move(setting.on_report)),
       runtime_(stage.scheduler, stage.runtime_options(name_of(grant.lease), setting.skew)),
-      node_(stage.network, runtime_, setting.site) {
+      node_(stage.network, runtime_, setting.site),
+      witness_links_(runtime_, std::move(setting.witnesses)) {
   runtime_.options().on_halt = std::move(setting.on_halt);
   PeerLinks& peers = *this;
   CallerLinks& callers = *this;
   if (lease().terms.role == Role::replica) {
-    replica_ = std::make_unique<Replica>(stage.cluster(), identity_, grant, runtime_, disk, peers, callers);
+    replica_ = std::make_unique<Replica>(stage.cluster(), identity_, grant, runtime_, disk, peers, callers,
+                                         witness_links_);
+    witness_links_.start(replica_->witnesses());
     logic_ = replica_.get();
     caller_logic_ = replica_.get();
     node_.open_door(*this);

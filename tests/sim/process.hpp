@@ -1,6 +1,7 @@
 #pragma once
 
 #include "door/door.hpp"
+#include "fakes/fake_witness.hpp"
 #include "replica/replica.hpp"
 #include "sim/stage.hpp"
 #include "vault/vault.hpp"
@@ -15,6 +16,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
     Duration skew{};
     std::function<void(FromProcess)> on_report;
     std::function<void()> on_halt;
+    FakeWitnessLinks::Router witnesses;  // without it, a replica's witnesses keep nothing
   };
 
   // Where an attacker sits: between the honest logic and the sockets. An unset hook changes nothing.
@@ -79,6 +81,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   std::function<void(FromProcess)> on_report_;
   FakeRuntime runtime_;
   FakeNode node_;
+  FakeWitnessLinks witness_links_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Vault> vault_;
   std::unique_ptr<Door> door_;

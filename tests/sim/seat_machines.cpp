@@ -16,6 +16,7 @@ std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat, Bay vault_bays)
   for (const HostAddresses& host : charter.replica_hosts) pool.push_back({name(), Role::replica, host, 1});
   for (const Address& host : charter.vault_hosts) pool.push_back({name(), Role::vault, {host}, vault_bays});
   for (const HostAddresses& host : charter.door_hosts) pool.push_back({name(), Role::door, host, 1});
+  for (PoolHost& host : pool) host.witness = witness_address_beside(host.addresses.peers);
   return pool;
 }
 
@@ -31,6 +32,10 @@ SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew,
     hosts_.push_back(
         std::make_unique<Host>(stage, site_of(seat(), host), settings_.hosts[host], stage.draw_skew(skew),
                                [this, host](const AgentReport& report) { on_agent_report(host, report); }));
+    hosts_.back()->find_witness = [this](const Address& address) -> Host* {
+      const auto found = std::ranges::find(settings_.hosts, address, &PoolHost::witness);
+      return found != settings_.hosts.end() ? hosts_[found - settings_.hosts.begin()].get() : nullptr;
+    };
   }
   stage.wardens[seat()] = [this](Seat from, const PublicKey& key, const ClockMessage& message) {
     if (!running_) return;
@@ -43,6 +48,8 @@ SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew,
   };
   const Place first = settings_.first_replica_place();
   format_first_disk(stage, seat(), hosts_[first.host]->disk(first.bay).files);
+  for (const HostId host : founding_witnesses(stage.cluster().genesis().seats[seat()]))
+    KEELHOLD_ASSERT(format_founding_copy(stage.cluster(), seat(), hosts_[host]->witness().files).has_value());
   KEELHOLD_ASSERT(format_warden(settings_, 1, warden_disk_).has_value());
 }
 
@@ -140,14 +147,28 @@ std::optional<SeatMachines::Room> SeatMachines::incumbent() const {
   return {};
 }
 
+std::vector<Host*> SeatMachines::witnesses() const {
+  const Room room = incumbent().value();
+  std::vector<HostId> chosen = founding_witnesses(stage_.cluster().genesis().seats[seat()]);
+  if (const auto named = chosen_witnesses_.find(room.disk().last_lease->terms.incarnation);
+      named != chosen_witnesses_.end())
+    chosen = named->second;
+  std::vector<Host*> found;
+  for (const HostId host : chosen) found.push_back(hosts_[host].get());
+  return found;
+}
+
 bool SeatMachines::is_voting() const {
   const std::optional<Room> room = incumbent();
   return room && room->process() != nullptr && room->process()->is_voting();
 }
 
 void SeatMachines::send_to_agent(HostId host, const ToAgent& message) {
-  if (const auto* relay = std::get_if<Relay>(&message); relay != nullptr && on_lease) {
-    if (const auto* grant = std::get_if<Grant>(&relay->message)) on_lease(grant->lease);
+  if (const auto* relay = std::get_if<Relay>(&message); relay != nullptr) {
+    const auto* grant = std::get_if<Grant>(&relay->message);
+    if (grant != nullptr && on_lease) on_lease(grant->lease);
+    if (grant != nullptr && !grant->witnesses.empty() && grant->lease.terms.incarnation != first_incarnation)
+      chosen_witnesses_[grant->lease.terms.incarnation] = grant->witnesses;
   }
   if (!running_->runtime.running() || !stage_.reaches(warden_site(seat()), hosts_[host]->site())) return;
   hosts_[host]->deliver(message, stream_delay);

@@ -54,6 +54,8 @@ class SeatMachines final : WardenLinks {
   std::vector<Room> doors() const { return leased_bays(true); }
   // That of the incarnation in the newest roster.
   std::optional<Room> incumbent() const;
+  // The hosts of that incarnation's witnesses, in the order of its list.
+  std::vector<Host*> witnesses() const;
   bool is_voting() const;
 
  private:
@@ -82,6 +84,7 @@ class SeatMachines final : WardenLinks {
   Duration warden_skew_;
   MemoryFiles warden_disk_;
   std::vector<std::unique_ptr<Host>> hosts_;
+  std::map<Incarnation, std::vector<HostId>> chosen_witnesses_;
   std::unique_ptr<Running> running_;
 };
 

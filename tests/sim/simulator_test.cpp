@@ -51,7 +51,7 @@ bool may_outlive_its_lease(Seat sender) {
   }
   stage.run_for(replica.lease().terms.expires + 2 * limits::clock_skew - stage.now());
   EXPECT_EQ(stage.failure(), std::nullopt);
-  stage.network.on_peer_send(replica.node(), RecoveryMessage(RecallVote{}));
+  stage.network.on_peer_send(replica.node(), RecoveryMessage(Echo{}));
   return stage.failure().value_or("").find("outlived its lease") == std::string::npos;
 }
 

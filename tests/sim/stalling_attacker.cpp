@@ -125,8 +125,7 @@ void StallingAttacker::take(const SeatMachines::Room& room) {
     if (const FakeNode* from = process.node().peer(peer)) held_->overhear(from->lease().terms.seat, message);
     if (is<Proposal>(message)) show_bait();
     if (is<Reminder>(message) && leader_) leader_->on_reminder();
-    // The captured replica would report itself to its warden, or stop voting.
-    if (is<RecalledVote>(message)) message = RecoveryMessage{RecalledVote{}};
+    // The captured replica would report itself to its warden.
     return !is<SignedBallot>(message) && !is<Equivocation>(message);
   };
   if (world_.plan.stalling->has_wardens && held_->random.percent(70))

@@ -136,7 +136,7 @@ void WardenThief::give_orders(Seat seat) {
     if (!host->obeys(0)) continue;
     const u64 generation = random_.one_of<u64>({far_ahead, std::numeric_limits<u64>::max()});
     host->deliver(WardenRecord{random_.one_of<Term>({0, 1, 2}), generation}, 0s);
-    host->deliver(MarksRecord{seat, 0, {{0, 0, {generation}, {generation, generation}}}}, 0s);
+    if (random_.percent(percent_wiped)) host->witness().files.wipe();
     for (Bay bay = 0; bay < host->bays(); ++bay) {
       if (random_.percent(30)) host->deliver(BayOrder{bay, far_ahead, Kill{}}, 0s);
       // The simulator would hold an order to wipe against the warden, so the disk just vanishes.

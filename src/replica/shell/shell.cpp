@@ -30,6 +30,7 @@ ReplicaShell::ReplicaShell(int argc, char** argv, std::size_t cores_per_door_thr
 void ReplicaShell::run(Replica& replica, PeerLogic& peer_logic, CallerLogic& caller_logic,
                        const std::function<ReplicaReport()>& report) {
   process_->mesh().start(peer_logic);
+  witnesses_.start(replica.witnesses());
   door_->start(caller_logic, [&](const PublicKey& key) { return replica.member_of(key); });
   ReplicaPhase reported = replica.phase();
   const auto poll = [&] {

@@ -3,6 +3,7 @@
 #include "net/door_server.hpp"
 #include "net/leased_process.hpp"
 #include "replica/replica.hpp"
+#include "replica/shell/witness_dialler.hpp"
 
 namespace keelhold {
 
@@ -14,6 +15,7 @@ class ReplicaShell {
 
   LeasedProcess& process() { return *process_; }
   CallerLinks& callers() { return *door_; }
+  WitnessLinks& witnesses() { return witnesses_; }
 
   // Events go to `peer_logic` and `caller_logic`. Drains are the business of `replica`. The warden is told
   // what `report` returns.
@@ -22,6 +24,7 @@ class ReplicaShell {
 
  private:
   std::unique_ptr<LeasedProcess> process_;
+  WitnessDialler witnesses_{process_->loop(), process_->identity().key};
   std::unique_ptr<DoorServer> door_;
 };
 

@@ -10,7 +10,12 @@ namespace keelhold {
 PoolHost pool_host(std::string name, Role role, const Address& agent, Bay bays) {
   const Address peers{agent.ip, static_cast<u16>(agent.port + 1)};
   const Address door{agent.ip, static_cast<u16>(peers.port + bays)};
-  return {std::move(name), role, {peers, role == Role::vault ? Address{} : door}, bays};
+  return {std::move(name),
+          role,
+          {peers, role == Role::vault ? Address{} : door},
+          bays,
+          {},
+          witness_address_beside(agent)};
 }
 
 Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
@@ -36,6 +41,7 @@ Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
     settings.hosts.push_back(pool_host(host.text("name"), role.value_or(Role{}), config.agents.back().address,
                                        host.number<Bay>("bays", 1)));
     settings.hosts.back().key = config.agents.back().key;
+    if (host.has("witness")) settings.hosts.back().witness = host.address("witness");
   }
   KEELHOLD_TRY(table->finish());
   return config;
@@ -80,6 +86,8 @@ max_unsafe_history = {}  # bytes on a replica, beyond which transfers are refuse
     text += fmt::format("\n[[host]]\nname = \"{}\"\nrole = \"{}\"\nagent = \"{}\"\nkey = \"{}\"\nbays = {}\n",
                         host.name, name_of(host.role), to_string(config.agents[index].address),
                         to_hex(config.agents[index].key), host.bays);
+    if (host.witness != witness_address_beside(config.agents[index].address))
+      text += fmt::format("witness = \"{}\"\n", to_string(host.witness));
   }
   return text;
 }

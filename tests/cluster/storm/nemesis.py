@@ -94,7 +94,7 @@ class Nemesis:
         everything = roots + [process for root in roots for process in root.descendants()]
         if part == "seat":
             return everything
-        mark = {"warden": "warden.toml", "agent": "agent.toml", "vault": "keelhold-vault",
+        mark = {"warden": "warden.toml", "agent": "\0agent\0", "vault": "keelhold-vault",
                 "door": "keelhold-door"}.get(part, "keelhold-replica")
         found = sorted((process for process in everything
                         if mark in process.command() and process.program() != "bwrap" and not process.is_watchdog()),

@@ -106,33 +106,6 @@ TEST(Restarts, NeverReturnToAViewThatWasLeft) {
   }
 }
 
-TEST(Restarts, AVoteThatTheLogDoesNotCoverWasForgotten) {
-  Voter voter;
-  voter.deliver(voter.member(2), voter.new_view(next_view));
-  voter.restart(Voter::Log::appended);
-  const auto is_forgotten = [&](View view, Height height) {
-    return voter.ordering->agreement().has_forgotten({Voter::epoch, view, height});
-  };
-  const Height reserved = Voter::start + limits::pipeline_depth;
-  EXPECT_FALSE(is_forgotten(next_view, reserved));
-  EXPECT_TRUE(is_forgotten(next_view, reserved + 1));
-  EXPECT_TRUE(is_forgotten(next_view + 1, first));
-  EXPECT_TRUE(is_forgotten(next_view + 1, Voter::start));
-  EXPECT_FALSE(is_forgotten(next_view - 1, first));
-}
-
-TEST_F(ViewChanges, APeersNewestVoteIsKeptForWhenItRestarts) {
-  const auto newest_after = [&](View view, Height height) {
-    prepare(member(2), {epoch, view, height});
-    const Ballot& newest = ordering->agreement().newest_vote_of(2).value().ballot;
-    return std::pair(newest.view, newest.height);
-  };
-  EXPECT_EQ(newest_after({}, first), std::pair(View{}, first));
-  EXPECT_EQ(newest_after({}, first + 1000), std::pair(View{}, first + 1000));
-  EXPECT_EQ(newest_after({}, first + 1), std::pair(View{}, first + 1000));
-  EXPECT_EQ(newest_after(next_view, first), std::pair(next_view, first));
-}
-
 struct NewViews : testing::Test, Voter {
   bool starts(const NewView& sent) {
     deliver(member(terms.leader_of(sent.view)), sent);

@@ -94,7 +94,7 @@ struct Member final : PeerLogic {
 
   void on_peer_up(PeerId peer, const Lease& /*lease*/) override {
     ++links;
-    node.send_to(peer, RecoveryMessage{RecallVote{}});
+    node.send_to(peer, RecoveryMessage{Echo{}});
   }
   void on_peer_down(PeerId /*peer*/) override { --links; }
   void on_peer_message(PeerId /*peer*/, PeerMessage /*message*/) override { ++messages; }

@@ -28,14 +28,11 @@ struct Agents : testing::Test, Machine {
   Term warden_term() override { return 0; }
   WardenRecord saved_record() override { return {.generation = saved_generation}; }
   void save_record(const WardenRecord& record) override { records.push_back(record.generation); }
-  MarksRecord saved_marks() override { return marks; }
-  void save_marks(const MarksRecord& saved) override { marks = saved; }
+  WitnessReport witness_report() override { return {}; }
   void report_to_warden(const AgentReport& report) override {
     if (!report.bays.empty()) bay = report.bays.front();
     ++reports;
   }
-
-  MarksRecord marks;
 
   Agents() {
     runtime.drive([this] { return agent.poll(); });
@@ -226,28 +223,6 @@ TEST_F(Agents, SaveOnlyLaterRecordsThanThoseThatAreStillBeingSaved) {
   finish_saving();
   finish_saving();
   EXPECT_EQ(records, (std::vector<u64>{2, 3, 5}));
-}
-
-TEST_F(Agents, SaveOnlyMarksThatCoverThoseThatTheyHave) {
-  const auto takes = [&](const MarksRecord& offered) {
-    after(offered);
-    if (marks == offered) agent.on_marks_saved({});
-    return marks == offered;
-  };
-  const BayMark other{1, 0, {3}, {1, 1}};
-  ASSERT_TRUE(takes({.marks = {{0, 0, {2}, {1, 5}}, other}}));
-  EXPECT_FALSE(takes({.marks = {{0, 0, {2}, {1, 4}}, other}}));
-  EXPECT_FALSE(takes({.marks = {{0, 0, {1}, {9, 9}}, other}}));
-  EXPECT_FALSE(takes({.marks = {{0, 0, {2}, {1, 6}}}}));
-  EXPECT_FALSE(takes({.term = 1}));
-  EXPECT_FALSE(takes({.marks = [&] {
-    std::vector<BayMark> many(MarksRecord::bays_max, other);
-    many.push_back({0, 0, {9}, {}});
-    return many;
-  }()}));
-  EXPECT_TRUE(takes({.marks = {{0, 0, {4}, {1, 1}}, other}}));
-  marks.term = 7;  // another warden's
-  EXPECT_TRUE(takes({}));
 }
 
 TEST_F(Agents, KeepOnlyTheLatestRecordWaitingBehindASlowDisk) {

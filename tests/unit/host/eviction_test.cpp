@@ -61,7 +61,7 @@ class Eviction : public testing::Test {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       std::signal(SIGPIPE, SIG_IGN);
       if (!can_run_bubblewrap && !seal_code()) std::_Exit(2);
-      const Expected<> ran = run_agent(home / "agent.toml");
+      const Expected<> ran = run_agent(home / "agent.toml", "/bin/false");
       std::_Exit(ran.error().message.find("no sandbox") != std::string::npos ? refused_for_no_sandbox : 1);
     }
     agent = ProcessHandle::open(child).value();
@@ -145,7 +145,11 @@ TEST_F(Eviction, AReplicaDiesWithItsLeaseWhileItsAgentIsStopped) {
 TEST_F(Eviction, AReplicaDiesWithItsLeaseWhileItsInitCannotRun) {
   ASSERT_NO_FATAL_FAILURE(start_intruder(3s));
   if (!report->sandboxed) GTEST_SKIP() << "THIS SYSTEM OFFERS NO SANDBOX";
-  const pid_t init = children_of(children_of(agent->pid()).at(1)).at(0);
+  // Of the agent's children, only bubblewrap has one of its own.
+  pid_t init = 0;
+  for (const pid_t child : children_of(agent->pid())) {
+    for (const pid_t grandchild : children_of(child)) init = grandchild;
+  }
   ASSERT_EQ(children_of(init), std::vector{replica->pid()});
   if (ptrace(PTRACE_SEIZE, init, nullptr, PTRACE_O_TRACEEXIT) != 0) GTEST_SKIP() << "cannot hold the init";
   agent->signal(SIGSTOP);

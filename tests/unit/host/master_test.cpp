@@ -82,17 +82,6 @@ TEST_F(Masters, AFullDiskDoesNotKeepAHostFromWitnessingItsWardensState) {
   EXPECT_EQ(load_warden_record(full, cluster).value(), record);
 }
 
-TEST_F(Masters, AFullDiskDoesNotKeepAHostFromRecordingTheMostMarks) {
-  const Digest cluster = keys.cluster().id();
-  ASSERT_EQ(load_warden_marks(files, cluster).value(), MarksRecord{});
-  FullDisk full(files);
-  const MarksRecord marks{.term = 1,
-                          .marks = std::vector<BayMark>(MarksRecord::bays_max, {1, 2, {3}, {4, 5}})};
-  ASSERT_TRUE(save_warden_marks(full, cluster, marks));
-  EXPECT_EQ(load_warden_marks(full, cluster).value(), marks);
-  EXPECT_EQ(load_warden_marks(files, Digest{}).value(), MarksRecord{}) << "of another cluster";
-}
-
 TEST_F(Masters, AStateOfAnySizeIsKeptAndOnAFullDiskAtLeastItsRecord) {
   const Digest cluster = keys.cluster().id();
   WardenRecord record{.generation = 1, .contents = Bytes(300 * kib, 1)};

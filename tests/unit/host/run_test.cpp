@@ -31,7 +31,7 @@ struct RunningAgents : testing::Test {
     child = fork();
     if (child != 0) return;
     prctl(PR_SET_PDEATHSIG, SIGKILL);
-    std::_Exit(run_agent(home / "agent.toml") ? 0 : 1);
+    std::_Exit(run_agent(home / "agent.toml", "/bin/false") ? 0 : 1);
   }
 
   void TearDown() override {

@@ -69,7 +69,7 @@ struct EpochChanges : testing::Test, fakes::FakeProcess {
 
   EpochChanges() {
     chain.header.height = {10};
-    chain.terms = {old_epoch, Height{10}, Roster(seats, incarnation)};
+    chain.terms = {old_epoch, Height{10}, Roster(seats, incarnation), 0, std::vector<PublicKey>(seats)};
     epochs.follow(chain, chain.tips);
   }
 
@@ -84,8 +84,11 @@ struct EpochChanges : testing::Test, fakes::FakeProcess {
   void prepare(const Identity& from, Epoch epoch) {
     epochs.on_message(from.lease, Prepare{{epoch, {}, Height{12}}});
   }
-  bool has_vote(Seat seat, Epoch epoch) const {
-    return epochs.find(epoch)->agreement().newest_vote_of(seat).has_value();
+  // A vote for another block is an equivocation only if the first has been recorded.
+  bool has_vote(Seat seat, Epoch epoch) {
+    Agreement probe = epochs.find(epoch)->agreement();
+    probe.on_prepare(member(seat).lease, Prepare{{epoch, {}, Height{12}, Digest{1}}});
+    return !outlet.queue.take().equivocations.empty();
   }
   bool speaks_in(Epoch epoch) {
     outlet.take_effects(process);
@@ -103,7 +106,7 @@ struct EpochChanges : testing::Test, fakes::FakeProcess {
 };
 
 TEST_F(EpochChanges, AMessageCountsOnlyInItsOwnEpochAndFromThatEpochsRoster) {
-  epochs.start_voting();
+  epochs.start_voting({});
   prepare(member(0), old_epoch - 1);
   prepare(member(0), new_epoch + 1);
   EXPECT_FALSE(has_vote(0, old_epoch));
@@ -119,7 +122,7 @@ TEST_F(EpochChanges, AMessageCountsOnlyInItsOwnEpochAndFromThatEpochsRoster) {
 }
 
 TEST_F(EpochChanges, AnEarlyMessageWaitsForItsEpochButNotBeyondItsLease) {
-  epochs.start_voting();
+  epochs.start_voting({});
   prepare(member(0), new_epoch);
   prepare(expiring(3), new_epoch);
   EXPECT_FALSE(has_vote(0, old_epoch));
@@ -130,11 +133,11 @@ TEST_F(EpochChanges, AnEarlyMessageWaitsForItsEpochButNotBeyondItsLease) {
 }
 
 TEST_F(EpochChanges, AReplacedReplicaVotesOnlyInTheOldEpoch) {
-  epochs.start_voting();
+  epochs.start_voting({});
   hand_over(own_seat);
   EXPECT_TRUE(speaks_in(old_epoch));
   EXPECT_FALSE(speaks_in(new_epoch));
-  epochs.start_voting();
+  epochs.start_voting({});
   EXPECT_FALSE(speaks_in(new_epoch));
   EXPECT_FALSE(epochs.is_voting());
 }
@@ -142,7 +145,7 @@ TEST_F(EpochChanges, AReplacedReplicaVotesOnlyInTheOldEpoch) {
 TEST_F(EpochChanges, ANewEpochDoesNotLetAReplicaVoteThatMayNot) {
   hand_over(2);
   EXPECT_FALSE(speaks_in(new_epoch));
-  epochs.start_voting();
+  epochs.start_voting({});
   EXPECT_TRUE(speaks_in(new_epoch));
 }
 
@@ -156,9 +159,14 @@ TEST_F(EpochChanges, TheOldEpochsVotesAreKeptWhileTheReplicaMayStillVoteInIt) {
   EXPECT_TRUE(restarted.find(new_epoch)->agreement().locks().empty());
 }
 
-TEST_F(EpochChanges, AnOwnVoteInALaterEpochWasForgotten) {
-  EXPECT_TRUE(epochs.has_forgotten({new_epoch}));
-  EXPECT_FALSE(epochs.has_forgotten({old_epoch - 1}));
+TEST_F(EpochChanges, OnlyTheDiskThatTheHandoverNamedVotesInEitherEpoch) {
+  epochs.start_voting({1});
+  hand_over(2);
+  EXPECT_FALSE(speaks_in(old_epoch) || speaks_in(new_epoch));
+  epochs.start_voting({});
+  EXPECT_TRUE(speaks_in(new_epoch));
+  epochs.stop_voting();
+  EXPECT_FALSE(speaks_in(old_epoch) || speaks_in(new_epoch));
 }
 
 }  // namespace

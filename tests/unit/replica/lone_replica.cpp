@@ -7,25 +7,24 @@ namespace keelhold {
 LoneReplica::LoneReplica() : SevenSeats(first_incarnation) {
   Ledger ledger = Ledger::open(cluster, keys.gateway_keys());
   KEELHOLD_ASSERT(format_first_disk(cluster, own_seat, ledger, files).has_value());
-  restart(std::nullopt, /*first_start=*/true);
+  resume(std::nullopt, /*first_start=*/true);
 }
 
-void LoneReplica::restart(const std::optional<Identity>& as, bool first_start) {
+void LoneReplica::resume(const std::optional<Identity>& as, bool first_start) {
   runtime.reset();
   replica.reset();
   files.cut_power();
   links.clear();
   peers.messages.clear();
   runtime.emplace(scheduler);
-  replica.emplace(cluster, as.value_or(member(own_seat)), Grant{.first_start = first_start}, *runtime, files,
-                  peers, *this);
+  witnesses.emplace(*runtime, nullptr);
+  Grant grant{.first_start = first_start};
+  for (const HostId host : founding_witnesses(cluster.genesis().seats[own_seat]))
+    grant.witness_contacts.push_back({host, {1, 1}});
+  replica.emplace(cluster, as.value_or(member(own_seat)), grant, *runtime, files, peers, *this, *witnesses);
+  witnesses->start(replica->witnesses());
   runtime->drive([this] { return replica->poll(); });
   settle();
-}
-
-void LoneReplica::resume(const std::optional<Identity>& as) {
-  restart(as);
-  for (const Seat seat : others) deliver(member(seat), RecalledVote{});
 }
 
 void LoneReplica::settle(Duration duration) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "fakes/fake_process.hpp"
+#include "fakes/fake_witness.hpp"
 #include "fakes/memory_files.hpp"
 #include "replica/replica.hpp"
 
 namespace keelhold {
 
 // One real Replica, in seat 1, on a disk that can lose power. The test plays its peers and its callers.
+// Its witnesses keep nothing, so it knows only what its disk does.
 struct LoneReplica : fakes::SevenSeats, CallerLinks {
   static constexpr Seat own_seat = 1;
   static constexpr std::array<Seat, quorum> others{0, 2, 3, 4, 5};
@@ -14,9 +16,7 @@ struct LoneReplica : fakes::SevenSeats, CallerLinks {
   LoneReplica();
 
   // Cuts the power, and starts another process on what is left.
-  void restart(const std::optional<Identity>& as = std::nullopt, bool first_start = false);
-  // The same, and its peers then recall no vote of it.
-  void resume(const std::optional<Identity>& as = std::nullopt);
+  void resume(const std::optional<Identity>& as = std::nullopt, bool first_start = false);
   void settle(Duration duration = 20ms);
 
   // Each process gets a link the first time that it speaks.
@@ -49,6 +49,7 @@ struct LoneReplica : fakes::SevenSeats, CallerLinks {
   fakes::FakePeerLinks peers;
   std::vector<FromDoor> told;
   std::optional<fakes::FakeRuntime> runtime;
+  std::optional<fakes::FakeWitnessLinks> witnesses;
   std::optional<Replica> replica;
   std::map<PublicKey, PeerId> links;
   CallerId last_caller = 0;

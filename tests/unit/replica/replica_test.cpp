@@ -22,11 +22,6 @@ struct OneReplica : testing::Test, LoneReplica {
     return ballot;
   }
 
-  RecalledVote recalled(const Identity& voter, Height height) const {
-    const Ballot ballot{{}, {}, height};
-    return {SignedBallot{ballot, endorse(voter, ballot)}};
-  }
-
   Request payment(TransferId id = 1) { return keys.request(0, {Transfer{id, 0, 1, 5}}); }
 
   bool is_in_own_lane(const Request& request) const {
@@ -80,41 +75,15 @@ TEST_F(OneReplica, KeepsItsVotesThroughCheckpointsAndPowerCuts) {
   EXPECT_EQ(ballot_of(shown.view, shown.block), locked);
 }
 
-TEST_F(OneReplica, VotesAfterARestartOnlyOnceTwoFOtherSeatsHaveRecalledItsVotes) {
-  restart();
-  for (const Identity& peer : {member(0), member(2), member(3), successor(3), successor(own_seat), vault(4)})
-    deliver(peer, RecalledVote{});
-  EXPECT_TRUE(is_silent());
-  deliver(member(4), RecalledVote{});
-  EXPECT_FALSE(is_silent());
-}
-
-TEST_F(OneReplica, NeverVotesAgainOnceAPeerShowsAVoteThatItsLogLacks) {
-  const Height beyond{100};
-  RecalledVote forged = recalled(member(own_seat), beyond);
-  forged.vote->endorsement.signature[0] ^= 1;
-  restart();
-  for (const RecalledVote& harmless :
-       {forged, recalled(member(2), beyond), recalled(successor(own_seat), beyond),
-        recalled(member(own_seat), Height{1})}) {
-    deliver(member(0), harmless);
+TEST_F(OneReplica, NeverVotesAgainOnceItHasLostItsLog) {
+  for (const std::string& name : files.names())
+    ASSERT_TRUE(!name.starts_with(log_prefix) || (files.remove(name) && files.sync_names()));
+  for (int start = 0; start < 2; ++start) {
+    resume();
+    for (const Seat seat : others) deliver(member(seat), Standing{});
+    EXPECT_EQ(replica->phase(), ReplicaPhase::unfit);
+    EXPECT_TRUE(is_silent());
   }
-  EXPECT_NE(replica->phase(), ReplicaPhase::unfit);
-  deliver(member(0), recalled(member(own_seat), beyond));
-  for (const Seat seat : others) deliver(member(seat), RecalledVote{});
-  EXPECT_EQ(replica->phase(), ReplicaPhase::unfit);
-  EXPECT_TRUE(is_silent());
-  resume();
-  EXPECT_EQ(replica->phase(), ReplicaPhase::unfit);
-  EXPECT_TRUE(is_silent());
-}
-
-TEST_F(OneReplica, RecallsAPeersNewestVote) {
-  const Ballot ballot = lock(Height{1});
-  deliver(member(2), RecallVote{});
-  const SignedBallot vote = peers.sent<RecoveryMessage, RecalledVote>().at(0).vote.value();
-  EXPECT_EQ(vote.ballot, ballot);
-  EXPECT_EQ(vote.endorsement.seat(), 2);
 }
 
 TEST(OneReplicaOnAWrongDisk, NeverVotes) {
@@ -167,6 +136,27 @@ TEST_F(OneReplica, DoesNotVoteFromAStateBeforeTheOneThatItsVotesReferTo) {
   EXPECT_TRUE(is_silent());
 }
 
+TEST_F(OneReplica, KeepsInItsLogTheVotesThatWaitForTheirState) {
+  execute({payment()});
+  const Ballot locked = lock(Height{2});
+  settle(1s);
+  resume();
+  std::map<std::string, Bytes> older;
+  const std::vector<std::string> names = files.names();
+  for (const std::string& name : std::span(names).first(names.size() - 1)) {
+    if (!name.starts_with(log_prefix)) continue;
+    older[name] = *files.peek(name);
+    ASSERT_TRUE(files.remove(name) && files.sync_names());
+  }
+  resume();
+  ASSERT_EQ(replica->report().executed, Height{0});
+  for (const auto& [name, bytes] : older) files.put(name, bytes);
+  resume();
+  for (const Seat seat : others) deliver(member(seat), Progress{{}, {}, true, View{2}});
+  const Lock shown = peers.sent<OrderingMessage, SignedViewChange>().at(0).change.locks.at(0);
+  EXPECT_EQ(ballot_of(shown.view, shown.block), locked);
+}
+
 TEST_F(OneReplica, ReplaysNoBatchThatHasChangedInAnOlderLogFile) {
   const Request request = payment();
   execute({request});
@@ -206,10 +196,10 @@ TEST_F(OneReplica, ExecutesAnAttestedBlockOnlyOnTheWordOfFPlusOneSeats) {
 }
 
 TEST_F(OneReplica, AnswersNothingOnALinkThatOutlivesItsLease) {
-  deliver(expiring(4), RecallVote{});
+  deliver(expiring(4), Standing{});
   settle(short_lease);
-  deliver(expiring(4), RecallVote{});
-  EXPECT_EQ((peers.sent<RecoveryMessage, RecalledVote>().size()), 1U);
+  deliver(expiring(4), Standing{});
+  EXPECT_EQ((peers.sent<RecoveryMessage, Echo>().size()), 1U);
 }
 
 TEST_F(OneReplica, HaltsOnceFPlusOneSeatsAttestAnotherState) {

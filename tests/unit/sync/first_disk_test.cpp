@@ -129,7 +129,8 @@ TEST_F(FirstDisks, DoNotPassUnread) {
 TEST_F(FirstDisks, ClaimNoVotes) {
   format(opened());
   FrameBuilder frame(1, 0);
-  frame.add(LogStart{cluster().id(), 0, first_incarnation, Height{}, false, VoteMark{9, 9}});
+  frame.add(LogStart{cluster().id(), 0, first_incarnation});
+  frame.add(OrderingRecord(Reservation{.through = {9}}));
   ASSERT_TRUE(write_atomically(files, numbered_name(log_prefix, 1), frame.finish()));
   EXPECT_FALSE(passes());
 }

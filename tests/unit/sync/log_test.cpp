@@ -174,36 +174,6 @@ TEST_F(LogTest, AFailedWriteHaltsAndIsNeverReportedAsSynced) {
   EXPECT_TRUE(runtime.halted());
 }
 
-TEST_F(LogTest, TheMarkCountsSyncedVotesAcrossFilesAndRestarts) {
-  vote_and_sync(1);
-  const VoteMark first = log.synced_votes();
-  vote(2);
-  EXPECT_EQ(log.synced_votes(), first);
-  log.start_file({}, {Reservation{}, Reservation{}});
-  scheduler.run_for(100ms);
-  EXPECT_EQ(log.synced_votes().records, 2U) << "copies are not new votes";
-  EXPECT_EQ(read_again().value().start.mark, log.synced_votes());
-  vote_and_sync(3);
-  EXPECT_EQ(read_again().value().start.mark, log.synced_votes());
-}
-
-// A snapshot can hold writes that the real disk then lost in a power cut, and replaced by others.
-TEST_F(LogTest, VotesThatAPowerCutDiscardedDoNotPassForLaterOnes) {
-  vote_and_sync(1);
-  fakes::MemoryFiles real;
-  real.copy_from(files);
-  for (u64 height = 2; height < 9; ++height) vote_and_sync(height);
-
-  fakes::FakeRuntime later_runtime(scheduler);
-  Log later(later_runtime, real);
-  ASSERT_TRUE(later.read());
-  later.start_file({}, {});
-  later.append(Reservation{.through = {99}});
-  later_runtime.drive([&] { return later.poll(); });
-  scheduler.run_for(100ms);
-  EXPECT_LT(read_again().value().start.mark, later.synced_votes());
-}
-
 TEST_F(LogTest, NoFailedReadIsTakenForDamageOrForATornWrite) {
   vote_and_sync(1);
   vote_and_sync(2);

@@ -77,13 +77,6 @@ void RigHost::save_record(const WardenRecord& record) {
   });
 }
 
-void RigHost::save_marks(const MarksRecord& marks) {
-  runtime_->post(latency, [this, marks] {
-    marks_ = marks;
-    agent_->on_marks_saved({});
-  });
-}
-
 void RigHost::report_to_warden(const AgentReport& report) {
   AgentReport sent = report;
   sent.host.image_list_version = image_list_version;

@@ -68,8 +68,7 @@ class RigHost final : public Machine {
   Term warden_term() override { return term_; }
   WardenRecord saved_record() override { return record_; }
   void save_record(const WardenRecord& record) override;
-  MarksRecord saved_marks() override { return marks_; }
-  void save_marks(const MarksRecord& marks) override;
+  WitnessReport witness_report() override { return witness; }
   void report_to_warden(const AgentReport& report) override;
 
   bool doors_serve = true;
@@ -80,6 +79,8 @@ class RigHost final : public Machine {
   std::map<Bay, Disk> disks;
   std::map<Bay, Process> processes;
 
+  WitnessReport witness;
+
  private:
   ReplicaReport replica_report(const Process& process) const;
 
@@ -89,7 +90,6 @@ class RigHost final : public Machine {
   std::unique_ptr<Agent> agent_;
   Term term_ = 0;
   WardenRecord record_;
-  MarksRecord marks_;
 };
 
 class SeatRig final : public WardenLinks {

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "net/pipe_channel.hpp"
+#include "os/logic_loop.hpp"
+#include "os/spawn.hpp"
+#include "protocol/witness_messages.hpp"
+
+namespace keelhold {
+
+// The host's witness, as its agent runs it. It is started again whenever it ends or hangs, and dies with the
+// agent. It needs nothing from the agent meanwhile, so an agent that stands still delays no vote.
+class WitnessProcess {
+ public:
+  // `config` is the agent's own file. `owners` are of the copies on the disk, for until the witness reports.
+  WitnessProcess(LogicLoop& loop, std::filesystem::path program, std::filesystem::path config,
+                 std::vector<CopyOwner> owners)
+      : loop_(loop),
+        program_(std::move(program)),
+        config_(std::move(config)),
+        report_{.owners = std::move(owners)} {}
+
+  Time poll();
+  WitnessReport report() const;
+
+ private:
+  struct Running {
+    explicit Running(ProcessHandle started) : handle(std::move(started)) {}
+
+    ProcessHandle handle;
+    std::optional<Watch> ending;
+    std::optional<ControlChannel<WitnessReport, std::monostate>> channel;
+  };
+
+  Expected<> start();
+  void on_ended(std::string reason);
+
+  LogicLoop& loop_;
+  const std::filesystem::path program_;
+  const std::filesystem::path config_;
+  std::unique_ptr<Running> running_;
+  WitnessReport report_;
+  std::string last_end_;
+  u32 failures_ = 0;  // processes in a row that never reported
+  Time heard_ = loop_.now();
+  Time kill_at_ = never;
+  Time next_start_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,218 @@
+#include "replica/witnesses.hpp"
+
+#include "base/overloaded.hpp"
+#include "base/rank.hpp"
+
+namespace keelhold {
+namespace {
+
+// For the witnesses that are not preferred. It bounds how old a third copy can be.
+constexpr Duration refresh_beat = 100ms;
+// The sandbox allows ten connections a second to one address.
+constexpr Duration redial_delay = 200ms;
+// A machine that lost power closes no connection. It doubles, so that a disk that is merely slow gets
+// through.
+constexpr Duration answer_timeout = 2s;
+constexpr u32 max_doublings = 4;
+constexpr Duration stuck_after = 5s;
+constexpr Duration unreached_after = 5s;
+// A preferred witness is slow once it has taken this many times the usual, within these bounds. On a busy
+// disk a shorter wait would only double the syncs.
+constexpr int hedge_factor = 3;
+constexpr Duration min_hedge = 2ms;
+constexpr Duration max_hedge = 50ms;
+// A witness that is further behind gets a whole, which is about as long.
+constexpr std::size_t max_delta_records = 16;
+
+}  // namespace
+
+void Witnesses::start(WitnessHello hello, const std::vector<WitnessContact>& contacts,
+                      const VotePiece& logged, bool is_first_process) {
+  KEELHOLD_ASSERT(links_by_index_.empty() && contacts.size() >= WitnessLimits::write_quorum);
+  hello_ = std::move(hello);
+  for (const WitnessContact& contact : contacts) links_by_index_.push_back({.contact = contact});
+  copy_.join(logged);
+  has_read_ = is_first_process;
+  if (has_read_) write_back();
+}
+
+void Witnesses::enter(Link& link, Link::State state) {
+  if (link.state == Link::State::idle) link.last_idle = runtime_.now();
+  link.state = state;
+  link.since = runtime_.now();
+  if (link.is_up()) return;
+  link.is_preferred = false;
+  link.sent = link.stored = 0;
+  link.sent_at = {};
+}
+
+void Witnesses::on_down(std::size_t index) {
+  enter(links_by_index_.at(index), Link::State::down);
+}
+
+void Witnesses::on_message(std::size_t index, const FromWitness& message) {
+  Link& link = links_by_index_.at(index);
+  std::visit(Overloaded{[&](const ShownCopy& shown) { on_shown(link, shown); },
+                        [&](const PieceStored& stored) { on_stored(link, stored.serial); }},
+             message);
+}
+
+void Witnesses::on_shown(Link& link, const ShownCopy& shown) {
+  if (link.state != Link::State::dialling) return;
+  enter(link, Link::State::idle);
+  link.has_answered = true;
+  // One that has no copy may have lost it, and so proves nothing.
+  bool is_copy = !shown.pieces.empty();
+  bool has_news = false;
+  for (const Bytes& bytes : shown.pieces) {
+    // The copy that `join` writes is empty.
+    const auto piece = bytes.empty() ? VotePiece{} : decode<VotePiece>(bytes);
+    is_copy = is_copy && piece;
+    if (piece && copy_.join(*piece)) has_news = true;
+  }
+  link.had_copy = link.had_copy || is_copy;
+  has_news_ = has_news_ || has_news;
+  if (has_read_) {
+    if (has_news) write_back();
+    return;
+  }
+  const auto copies = static_cast<std::size_t>(std::ranges::count(links_by_index_, true, &Link::had_copy));
+  // Two of four may never have been reached, and would otherwise be waited for for ever.
+  has_read_ = copies + 1 >= count() || (copies >= WitnessLimits::write_quorum &&
+                                        std::ranges::all_of(links_by_index_, &Link::has_answered));
+  if (has_read_) write_back();
+}
+
+// What a process finds may have reached only its own disk, or only one witness.
+void Witnesses::write_back() {
+  recent_.clear();
+  written_back_at_ = ++serial_;
+  unwitnessed_.push_back({serial_, witnessed_mark_, runtime_.now()});
+}
+
+void Witnesses::on_stored(Link& link, Serial serial) {
+  if (link.state != Link::State::writing || serial != link.sent) return;
+  const Time now = runtime_.now();
+  enter(link, Link::State::idle);
+  link.timeouts = 0;
+  link.stored = serial;
+  std::vector<Serial> stored;
+  stored.reserve(count());
+  for (const Link& one : links_by_index_) stored.push_back(one.stored);
+  const Serial reached = nth_highest(std::move(stored), WitnessLimits::write_quorum);
+  if (reached <= witnessed_serial_) return;
+  if (now >= hedge_at()) {
+    for (Link& one : links_by_index_) one.is_preferred = one.stored >= reached;
+  }
+  witnessed_serial_ = reached;
+  save_time_ += (now - unwitnessed_.front().since - save_time_) / 16;
+  for (; !unwitnessed_.empty() && unwitnessed_.front().serial <= reached; unwitnessed_.pop_front())
+    witnessed_mark_ = std::max(witnessed_mark_, unwitnessed_.front().mark);
+}
+
+void Witnesses::on_record(const OrderingRecord& record, LogMark mark) {
+  if (auto vote = vote_record_in(record)) held_back_.emplace_back(mark, std::move(*vote));
+}
+
+void Witnesses::on_state(const VoteBasis& basis, LogMark logged) {
+  unsynced_states_.emplace_back(logged, basis);
+}
+
+// A copy that named an epoch whose first block a power cut could take from every disk would never be usable.
+void Witnesses::admit_records() {
+  for (; !held_back_.empty(); held_back_.pop_front()) {
+    auto& [mark, record] = held_back_.front();
+    if (epoch_of_vote(record) > copy_.basis().newest) return;
+    copy_.join(record);
+    recent_.push_back(std::move(record));
+    if (recent_.size() > max_delta_records) recent_.pop_front();
+    unwitnessed_.push_back({++serial_, mark, runtime_.now()});
+  }
+}
+
+// The warden lists first the hosts whose disks are least busy.
+void Witnesses::choose_preferred() {
+  auto preferred = static_cast<std::size_t>(std::ranges::count(links_by_index_, true, &Link::is_preferred));
+  for (Link& link : links_by_index_) {
+    if (preferred >= WitnessLimits::write_quorum) return;
+    if (link.is_preferred || !link.is_up()) continue;
+    link.is_preferred = true;
+    ++preferred;
+  }
+}
+
+Time Witnesses::hedge_at() const {
+  if (unwitnessed_.empty()) return never;
+  return unwitnessed_.front().since + std::clamp(hedge_factor * save_time_, min_hedge, max_hedge);
+}
+
+Time Witnesses::poll(LogMark log_synced) {
+  for (; !unsynced_states_.empty() && unsynced_states_.front().first <= log_synced;
+       unsynced_states_.pop_front())
+    copy_.join(unsynced_states_.front().second);
+  if (!began_) {
+    began_ = runtime_.now();
+    for (Link& link : links_by_index_) link.last_idle = *began_;
+    for (Unwitnessed& one : unwitnessed_) one.since = *began_;
+  }
+  admit_records();
+  choose_preferred();
+  Time wake = never;
+  for (std::size_t index = 0; index < count(); ++index) wake = std::min(wake, tend(index));
+  return wake;
+}
+
+Time Witnesses::tend(std::size_t index) {
+  Link& link = links_by_index_[index];
+  const Time now = runtime_.now();
+  if (link.state == Link::State::idle) {
+    if (!has_read_ || link.stored == serial_) return never;
+    const Time due = link.is_preferred ? now : std::min(link.sent_at + refresh_beat, hedge_at());
+    if (now < due) return due;
+    send(index);
+  }
+  if (link.contact.address == Address{}) return never;  // the warden's configuration lacks that host
+  const auto timeout = [&] { return answer_timeout * (1 << link.timeouts); };
+  const Time redial_at = link.since + (link.state == Link::State::down ? redial_delay : timeout());
+  if (now < redial_at) return redial_at;
+  if (link.state == Link::State::writing) link.timeouts = std::min(link.timeouts + 1, max_doublings);
+  enter(link, Link::State::dialling);
+  links_.dial(index, link.contact, hello_);
+  return now + timeout();
+}
+
+void Witnesses::send(std::size_t index) {
+  Link& link = links_by_index_[index];
+  StorePiece message{.serial = serial_};
+  const Serial behind = serial_ - link.stored;
+  if (link.stored != 0 && behind <= recent_.size() && link.pieces < WitnessLimits::copy_pieces) {
+    const auto first = recent_.end() - static_cast<std::ptrdiff_t>(behind);
+    message.piece = encode(VotePiece{copy_.basis(), {first, recent_.end()}});
+    if (link.bytes + message.piece.size() <= WitnessLimits::copy_bytes) message.base = link.stored;
+  }
+  if (!message.base) {
+    message.piece = encode(copy_.whole());
+    link.pieces = link.bytes = 0;
+  }
+  ++link.pieces;
+  link.bytes += message.piece.size();
+  enter(link, Link::State::writing);
+  link.sent = serial_;
+  link.sent_at = runtime_.now();
+  links_.send(index, message);
+}
+
+bool Witnesses::is_stuck() const {
+  if (!began_ || count() == 0) return false;
+  const Time since = !has_read_ ? *began_ : unwitnessed_.empty() ? never : unwitnessed_.front().since;
+  return since < runtime_.now() - stuck_after;
+}
+
+std::size_t Witnesses::unreached() const {
+  if (!began_) return 0;
+  const Time long_ago = runtime_.now() - unreached_after;
+  return std::ranges::count_if(links_by_index_,
+                               [&](const Link& link) { return !link.is_up() && link.last_idle < long_ago; });
+}
+
+}  // namespace keelhold

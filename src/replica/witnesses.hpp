@@ -1,0 +1,120 @@
+#pragma once
+
+#include <deque>
+
+#include "base/runtime.hpp"
+#include "protocol/witness_messages.hpp"
+#include "replica/vote_copy.hpp"
+
+namespace keelhold {
+
+// The replica's side of its witnesses. It saves each vote's record at two of them while the log syncs it, and
+// after a restart it takes back what they hold. See spec/witnesses.pml.
+//
+// Invariants:
+// - A record counts as witnessed once two witnesses have synced a copy that covers it.
+// - A resumed process writes nothing until it has read copies from all its witnesses but one, or from two
+// once
+//   every witness has answered. Any two that were written meet those, so it then knows every vote that left.
+// - Every copy that is shown is joined, however late, and the result is written back before the next vote.
+//
+// Each record goes at once to two preferred witnesses, as a delta. The others are brought up to date ten
+// times a second, and at once if a preferred one is slow, whose place they then take.
+class Witnesses {
+ public:
+  Witnesses(Runtime& runtime, WitnessLinks& links) : runtime_(runtime), links_(links) {}
+
+  // Until this is called, it does nothing. `logged` is what the log holds. Nothing is known to have been
+  // written before only if `is_first_process`, whose key is new.
+  void start(WitnessHello hello, const std::vector<WitnessContact>& contacts, const VotePiece& logged,
+             bool is_first_process);
+
+  void on_message(std::size_t index, const FromWitness& message);
+  void on_down(std::size_t index);
+
+  // `mark` is the consensus core's.
+  void on_record(const OrderingRecord& record, LogMark mark);
+  // The state has come this far, which is on disk once the log has synced `logged`.
+  void on_state(const VoteBasis& basis, LogMark logged);
+  Time poll(LogMark log_synced);
+
+  // True once after the witnesses have shown something that this process did not know. It is in copy().
+  bool take_news() { return has_read_ && std::exchange(has_news_, false); }
+  const VoteCopy& copy() const { return copy_; }
+  // Enough copies have been read, and all that they held is written back.
+  bool is_ready() const { return has_read_ && !has_news_ && witnessed_serial_ >= written_back_at_; }
+  // Every vote's record up to this mark of the core's is witnessed.
+  LogMark witnessed() const { return witnessed_mark_; }
+
+  // It has waited for its witnesses for so long that it should be replaced.
+  bool is_stuck() const;
+  // How long it has lately taken to have a record witnessed.
+  Duration save_time() const { return save_time_; }
+  std::size_t count() const { return links_by_index_.size(); }
+  // Those that have been out of reach for some seconds.
+  std::size_t unreached() const;
+
+ private:
+  // A serial names one state of the copy. It rises with each record.
+  using Serial = u64;
+
+  struct Link {
+    enum class State : u8 { down, dialling, idle, writing };
+
+    WitnessContact contact;
+    State state = State::down;
+    Time since;        // in that state
+    Time last_idle;    // or when this process began to dial
+    u32 timeouts = 0;  // in a row
+    bool is_preferred = false;
+    bool has_answered = false;
+    bool had_copy = false;
+    // Of this connection.
+    Serial sent = 0;
+    Serial stored = 0;
+    Time sent_at;
+    std::size_t pieces = 0;
+    std::size_t bytes = 0;
+
+    bool is_up() const { return state == State::idle || state == State::writing; }
+  };
+
+  struct Unwitnessed {
+    Serial serial = 0;
+    LogMark mark = 0;
+    Time since;
+  };
+
+  void enter(Link& link, Link::State state);
+  void on_shown(Link& link, const ShownCopy& shown);
+  void on_stored(Link& link, Serial serial);
+  void write_back();
+  void admit_records();
+  void choose_preferred();
+  Time hedge_at() const;
+  Time tend(std::size_t index);
+  void send(std::size_t index);
+
+  Runtime& runtime_;
+  WitnessLinks& links_;
+  WitnessHello hello_;
+  std::vector<Link> links_by_index_;
+  std::optional<Time> began_;  // at the first poll
+
+  VoteCopy copy_;
+  bool has_read_ = false;
+  bool has_news_ = false;
+  std::deque<std::pair<LogMark, VoteBasis>> unsynced_states_;
+  // These wait for the block that began their epoch to be synced.
+  std::deque<std::pair<LogMark, VoteRecord>> held_back_;
+
+  Serial serial_ = 0;
+  std::deque<VoteRecord> recent_;  // the records of the last serials, for deltas
+  std::deque<Unwitnessed> unwitnessed_;
+  Serial written_back_at_ = 0;
+  Serial witnessed_serial_ = 0;
+  LogMark witnessed_mark_ = 0;
+  Duration save_time_{};
+};
+
+}  // namespace keelhold

@@ -1,0 +1,2 @@
+keelhold_layer(witness USES keelhold_protocol)
+add_subdirectory(shell)

@@ -1,0 +1,1 @@
+keelhold_layer(witness_shell USES keelhold_witness keelhold_net)

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "protocol/genesis.hpp"
+
+namespace keelhold {
+
+struct WitnessConfig {
+  std::string host;  // its name, for the log
+  Seat seat = 0;
+  Address listen;
+  std::filesystem::path genesis;
+  std::filesystem::path home;  // the host's, with its key
+};
+
+// Where a host's witness keeps its copies.
+inline std::filesystem::path witness_directory(const std::filesystem::path& home) {
+  return home / "witness";
+}
+
+// Writes its reports to standard output, and serves until standard input closes.
+Expected<> run_witness(const WitnessConfig& config);
+
+}  // namespace keelhold

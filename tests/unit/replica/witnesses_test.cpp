@@ -1,0 +1,242 @@
+#include "replica/witnesses.hpp"
+
+#include <gtest/gtest.h>
+
+#include "fakes/fake_runtime.hpp"
+
+namespace keelhold {
+namespace {
+
+Lock lock_at(u64 height, u64 view = 0, u64 epoch = 0) {
+  return {{view}, {.epoch = {epoch}, .height = {height}}};
+}
+
+// The views of the locks, by height.
+std::map<u64, u64> locks_in(const VotePiece& piece) {
+  std::map<u64, u64> locks;
+  for (const VoteRecord& record : piece.records) {
+    if (const auto* lock = std::get_if<Lock>(&record)) locks[lock->block.height.value] = lock->view.value;
+  }
+  return locks;
+}
+
+// The test plays four witnesses.
+struct ReplicasWitnesses : testing::Test, WitnessLinks {
+  void dial(std::size_t index, const WitnessContact& /*contact*/, const WitnessHello& /*hello*/) override {
+    ++dials.at(index);
+  }
+  void send(std::size_t index, const StorePiece& message) override { sent.at(index).push_back(message); }
+
+  void start(bool is_first_process, const VotePiece& logged = {}) {
+    witnesses.start({}, std::vector<WitnessContact>(4, {0, {1, 1}}), logged, is_first_process);
+    runtime.drive([this] { return witnesses.poll(log_synced); });
+    settle();
+  }
+
+  void start_and_write_to_all() {
+    start(true);
+    for (const std::size_t index : {0, 1, 2, 3}) show(index, {});
+    for (const std::size_t index : {0, 1, 2, 3}) answer(index);
+    sent = {};
+  }
+
+  void settle(Duration duration = 100us) {
+    runtime.wake();
+    scheduler.run_for(duration);
+  }
+
+  void show(std::size_t index, const std::vector<VotePiece>& pieces) {
+    ShownCopy shown;
+    for (const VotePiece& piece : pieces) shown.pieces.push_back(encode(piece));
+    witnesses.on_message(index, shown);
+    settle();
+  }
+
+  void answer(std::size_t index) {
+    witnesses.on_message(index, PieceStored{sent.at(index).at(sent.at(index).size() - 1).serial});
+    settle();
+  }
+
+  LogMark vote(const OrderingRecord& record) {
+    witnesses.on_record(record, ++last_mark);
+    settle();
+    return last_mark;
+  }
+
+  std::array<std::size_t, 4> writes() const {
+    return {sent[0].size(), sent[1].size(), sent[2].size(), sent[3].size()};
+  }
+  bool has_written() const { return writes() != std::array<std::size_t, 4>{}; }
+  VotePiece last_piece(std::size_t index) { return decode<VotePiece>(sent.at(index).back().piece).value(); }
+
+  fakes::Scheduler scheduler;
+  fakes::FakeRuntime runtime{scheduler};
+  Witnesses witnesses{runtime, *this};
+  std::array<int, 4> dials{};
+  std::array<std::vector<StorePiece>, 4> sent;
+  LogMark last_mark = 0;
+  LogMark log_synced = 0;
+};
+
+TEST_F(ReplicasWitnesses, ARecordGoesAsADeltaToTwoAndCountsOnceBothHaveIt) {
+  start_and_write_to_all();
+  const LogMark mark = vote(lock_at(1));
+  ASSERT_EQ(writes(), (std::array<std::size_t, 4>{1, 1, 0, 0}));
+  EXPECT_TRUE(sent[0].back().base);
+  EXPECT_EQ(last_piece(0).records.size(), 1U);
+  answer(0);
+  witnesses.on_message(1, PieceStored{99});
+  EXPECT_LT(witnesses.witnessed(), mark);
+  answer(1);
+  EXPECT_EQ(witnesses.witnessed(), mark);
+  settle(90ms);
+  EXPECT_TRUE(sent[2].empty());
+  settle(20ms);
+  EXPECT_EQ(writes(), (std::array<std::size_t, 4>{1, 1, 1, 1}));
+}
+
+TEST_F(ReplicasWitnesses, ASlowOneCostsOneShortWaitAndLosesItsPlace) {
+  start_and_write_to_all();
+  const LogMark first = vote(lock_at(1));
+  answer(0);
+  settle(3ms);
+  answer(3);
+  ASSERT_EQ(witnesses.witnessed(), first);
+  const LogMark second = vote(lock_at(2));
+  answer(0);
+  answer(3);
+  EXPECT_EQ(witnesses.witnessed(), second);
+}
+
+TEST_F(ReplicasWitnesses, ADeltaHoldsAllThatItsWitnessLacksAndACopyStaysWithinItsLimits) {
+  start_and_write_to_all();
+  std::array<VoteCopy, 2> copies;
+  std::array<std::size_t, 2> pieces{1, 1};
+  for (u64 height = 1; height < 200;) {
+    for (u64 burst = height % 23; burst > 0; --burst) witnesses.on_record(lock_at(height++), ++last_mark);
+    vote(lock_at(height++));
+    for (const std::size_t index : {0, 1}) {
+      if (!sent[index].back().base) copies[index] = {}, pieces[index] = 0;
+      copies[index].join(last_piece(index));
+      ASSERT_EQ(encode(copies[index].whole()), encode(witnesses.copy().whole()));
+      answer(index);
+    }
+  }
+  for (u64 height = 300; height < 400; ++height) {
+    vote(lock_at(height));
+    pieces[0] = sent[0].back().base ? pieces[0] + 1 : 1;
+    ASSERT_LE(pieces[0], WitnessLimits::copy_pieces);
+    answer(0);
+    answer(1);
+  }
+}
+
+TEST_F(ReplicasWitnesses, ANewConnectionBeginsWithAWhole) {
+  start_and_write_to_all();
+  vote(lock_at(1));
+  settle(3s);
+  ASSERT_EQ(dials[0], 2);
+  show(0, {});
+  EXPECT_FALSE(sent[0].back().base);
+  EXPECT_EQ(locks_in(last_piece(0)).size(), 1U);
+}
+
+TEST_F(ReplicasWitnesses, AResumedProcessReadsAllButOneBeforeItWritesAndJoinsThem) {
+  start(false, {.records = {lock_at(1, 2), lock_at(2)}});
+  show(0, {{.records = {lock_at(1, 1)}}, {.records = {lock_at(3)}}});
+  show(1, {{.records = {lock_at(2, 4)}}});
+  EXPECT_FALSE(has_written() || witnesses.take_news());
+  show(2, {{}});
+  EXPECT_TRUE(witnesses.take_news());
+  EXPECT_EQ(locks_in(last_piece(0)), (std::map<u64, u64>{{1, 2}, {2, 4}, {3, 0}}));
+}
+
+TEST_F(ReplicasWitnesses, AResumedProcessIsReadyOnlyOnceTwoHaveWhatItFound) {
+  start(false, {.records = {lock_at(1)}});
+  for (const std::size_t index : {0, 1, 2}) show(index, {{}});
+  EXPECT_FALSE(witnesses.is_ready());
+  answer(0);
+  EXPECT_FALSE(witnesses.is_ready());
+  answer(2);
+  EXPECT_TRUE(witnesses.is_ready());
+}
+
+TEST_F(ReplicasWitnesses, OneWithoutACopyProvesNothingUntilAllHaveAnswered) {
+  start(false);
+  show(0, {{}});
+  show(1, {{}});
+  show(2, {});
+  EXPECT_FALSE(has_written());
+  show(3, {});
+  EXPECT_TRUE(has_written());
+}
+
+TEST_F(ReplicasWitnesses, OneCopyIsNeverEnoughAndJunkIsNoCopy) {
+  start(false);
+  show(0, {{}});
+  witnesses.on_message(1, ShownCopy{{{1, 2, 3}}});
+  show(2, {});
+  show(3, {});
+  settle(4s);
+  EXPECT_FALSE(has_written() || witnesses.is_stuck());
+  settle(2s);
+  EXPECT_TRUE(witnesses.is_stuck());
+}
+
+TEST_F(ReplicasWitnesses, ACopyThatComesLateIsNewsOnlyIfItAddsSomething) {
+  start(false, {.records = {lock_at(20)}});
+  for (const std::size_t index : {0, 1, 2}) show(index, {{}});
+  for (const std::size_t index : {0, 1, 2}) answer(index);
+  show(3, {{.records = {lock_at(1), lock_at(20), EnteredView{}}}});
+  EXPECT_TRUE(witnesses.is_ready());
+  witnesses.on_down(3);
+  settle(300ms);
+  show(3, {{.records = {lock_at(21)}}});
+  EXPECT_TRUE(witnesses.take_news());
+  EXPECT_FALSE(witnesses.is_ready());
+  answer(0);
+  answer(1);
+  EXPECT_TRUE(witnesses.is_ready());
+  EXPECT_EQ(locks_in(last_piece(0)).size(), 2U);
+}
+
+TEST_F(ReplicasWitnesses, ACopyNamesNoBlockOrEpochThatTheDiskLacks) {
+  start_and_write_to_all();
+  witnesses.on_state({.executed = {5}, .newest = {1}}, 7);
+  vote(lock_at(5));
+  EXPECT_EQ(last_piece(0).basis.executed, Height{0});
+  answer(0);
+  answer(1);
+  const LogMark of_next_epoch = vote(lock_at(6, 0, 1));
+  EXPECT_EQ(sent[0].size(), 1U);
+  log_synced = 7;
+  settle();
+  answer(0);
+  answer(1);
+  EXPECT_EQ(witnesses.witnessed(), of_next_epoch);
+  EXPECT_EQ(last_piece(0).basis.executed, Height{5});
+  EXPECT_EQ(locks_in(witnesses.copy().whole()).size(), 2U) << "it may still vote in the epoch before";
+  witnesses.on_state({.executed = {6}, .oldest = {1}, .newest = {1}}, 7);
+  settle();
+  EXPECT_EQ(locks_in(witnesses.copy().whole()).size(), 1U);
+}
+
+TEST(VoteCopies, KeepTheLaterOfEachWhateverTheOrder) {
+  std::vector<VoteRecord> records{EnteredView{{}, {3}},       EnteredView{{}, {1}}, Reservation{{}, {2}, {9}},
+                                  Reservation{{}, {1}, {50}}, lock_at(4, 1),        lock_at(4, 2)};
+  for (int turn = 0; turn < 2; ++turn, std::ranges::reverse(records)) {
+    VoteCopy copy;
+    copy.join(VotePiece{.records = records});
+    EXPECT_EQ(encode(copy.whole()),
+              encode(VotePiece{.records = {EnteredView{{}, {3}}, Reservation{{}, {2}, {9}}, lock_at(4, 2)}}));
+  }
+}
+
+TEST(VoteCopies, HoldTwoEpochsAndOnePipelineWhateverAWitnessShows) {
+  VoteCopy copy;
+  for (u64 number = 0; number < 2000; ++number) copy.join(lock_at(number, 0, number / 100));
+  EXPECT_EQ(locks_in(copy.whole()).size(), 16U);
+}
+
+}  // namespace
+}  // namespace keelhold
