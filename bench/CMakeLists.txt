@@ -1,2 +1,5 @@
 keelhold_layer(bench USES keelhold_client)
 target_include_directories(keelhold_bench PUBLIC ${CMAKE_SOURCE_DIR})
+
+add_executable(keelhold-ledger-bench ledger/main.cpp)
+target_link_libraries(keelhold-ledger-bench PRIVATE keelhold_ledger)

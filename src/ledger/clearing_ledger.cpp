@@ -2,6 +2,7 @@
 
 #include "base/overloaded.hpp"
 #include "ledger/ledger_reads.hpp"
+#include "ledger/prefetch.hpp"
 
 namespace keelhold {
 
@@ -37,16 +38,6 @@ void ClearingLedger::begin_block(Time time, Time agreed, const std::vector<Diges
   writer_.expire_holds();
 }
 
-void ClearingLedger::prefetch(const GatewayCommand& command, const CommandBody& body) const {
-  state().books().prefetch(command.gateway);
-  if (body.calls.empty()) return;
-  const Call& call = body.calls.front();
-  state().ring().prefetch(call.book, call.key);
-  for (std::size_t index = 0; index < std::min(prefetch_distance, call.operations.size()); ++index) {
-    prefetch_accounts(state(), call.operations[index]);
-  }
-}
-
 void ClearingLedger::execute(const GatewayCommand& command, const CommandBody* body, const Digest& digest,
                              GatewayResult& result) {
   const auto refuse = [&](Disposition reason, u64 admissions) {
@@ -64,7 +55,7 @@ void ClearingLedger::execute(const GatewayCommand& command, const CommandBody* b
   result.admissions = signer.admissions;
   result.calls.resize(body->calls.size());
   for (std::size_t index = 0; index < body->calls.size(); ++index) {
-    if (index + 1 < body->calls.size()) prefetch_accounts(state(), body->calls[index + 1].operations.front());
+    prefetch_beyond(state(), *body, index);
     const Call& call = body->calls[index];
     if (command.admissions == signer.admissions && may_use_book(state(), signer.member, call.book)) {
       execute(call, command.gateway, {halves_of(digest).first, static_cast<u16>(index)}, result.calls[index]);
@@ -100,6 +91,8 @@ void ClearingLedger::execute(const Call& call, GatewayId signer, Reply reply, Ca
   }
   if (ring.capacity() == 0) return writer_.write_call(signer, call, result);
   const u64 slot = ring.next_slot();
+  if (const auto soon = ring.prefetch_drop()) state().books().prefetch(*soon);
+  replies_.prefetch(slot + 4);
   writer_.write_call(signer, call, result);
   reply.time = result.time;
   reply.verdict = result.verdict;

@@ -22,10 +22,8 @@ class ClearingLedger {
   // For the block's header, once its commands have run.
   Time time() const { return writer_.time(); }
 
-  // Starts to fetch from memory what the command will need first.
-  void prefetch(const GatewayCommand& command, const CommandBody& body) const;
   // `body` is what read_body() made of it, or null if that failed, and `digest` is its digest_of(). Reuses
-  // the memory of `result`.
+  // the memory of `result`. To be quick, first do as prefetch.hpp says.
   void execute(const GatewayCommand& command, const CommandBody* body, const Digest& digest,
                GatewayResult& result);
   OperatorResult execute(const NumberedCommand& command);
@@ -37,7 +35,7 @@ class ClearingLedger {
   bool is_runnable() const { return state().counters().version <= newest_ledger_version; }
 
   // For `recover`, which may have lost ids that callers were told. Each book's next id becomes the time in
-  // microseconds, or rises by that much if it is beyond.
+  // microseconds, or rises by that much if it is beyond. The time is no earlier than the last entry's.
   void skip_lost_ids(Time time);
 
   // See EntryWriter.

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "ledger/judge.hpp"
+#include "ledger/prefetch.hpp"
 
 namespace keelhold {
 namespace {
@@ -28,14 +29,6 @@ void report(const Entry& entry, CallResult& result) {
 }
 
 }  // namespace
-
-void prefetch_accounts(const LedgerState& state, const CallOperation& operation) {
-  const auto* hold = std::get_if<PlaceHold>(&operation);
-  const auto* transfer = hold != nullptr ? &hold->transfer : std::get_if<MakeTransfer>(&operation);
-  if (transfer == nullptr) return;
-  state.accounts().prefetch(transfer->debit);
-  state.accounts().prefetch(transfer->credit);
-}
 
 void EntryWriter::stamp(Time time, const BlockSeed& seed) {
   KEELHOLD_ASSERT(is_date(time));
@@ -78,8 +71,7 @@ void EntryWriter::write_call(GatewayId signer, const Call& call, CallResult& res
 
   undo_.clear();
   for (u16 index = 0; index < count; ++index) {
-    if (index + prefetch_distance < count)
-      prefetch_accounts(state_, call.operations[index + prefetch_distance]);
+    prefetch_beyond(state_, call, index);
     Entry entry = described(index);
     judge(state_, book.member, call.operations[index], entry);
     if (call.atomic && entry.verdict != Verdict::ok) return decline_all(index, entry.verdict);
@@ -148,7 +140,7 @@ Disposition EntryWriter::close_window(WindowNumber window) {
 
 void EntryWriter::expire_holds() {
   for (std::size_t count = 0; count < limits::expiries_per_block; ++count) {
-    const auto hold = state_.holds().ranked_from({0, Time::min()});
+    const auto hold = state_.holds().lowest(HoldRow::queue());
     if (!hold || !hold->is_due(state_.counters().era, time_)) return;
     Entry entry = blank();
     name_parties(state_, *hold, std::nullopt, entry);

@@ -51,9 +51,4 @@ class EntryWriter {
   std::vector<Entry> undo_;  // of the atomic call that is being written
 };
 
-// Starts to fetch the operation's accounts from memory.
-void prefetch_accounts(const LedgerState& state, const CallOperation& operation);
-// How many operations ahead that is worth doing.
-inline constexpr std::size_t prefetch_distance = 8;
-
 }  // namespace keelhold

@@ -25,6 +25,8 @@ Expected<LedgerState> LedgerState::from(const Format1State& old, const CallRing:
   KEELHOLD_ASSERT(ring.capacity <= limits::remembered_calls);
   LedgerState state;
   state.ring_ = CallRing(ring);
+  state.holds_ = IndexedTable<HoldRow>(ring.seed);
+  state.returns_ = IndexedTable<ReturnRow>(ring.seed);
   state.counters_ = {.journal_size = old.journal_size,
                      .next_serial = old.next_serial,
                      .era = old.era,
@@ -71,8 +73,8 @@ std::optional<AdmittedGateway> LedgerState::gateway(GatewayId gateway) const {
 }
 
 std::optional<ReturnRow> LedgerState::lapsed_return(MemberIndex member, Time now, std::size_t skip) const {
-  const auto row = returns_.ranked_from({member, Time::min()}, skip);
-  return row && row->member == member && row->has_lapsed(now) ? row : std::nullopt;
+  const auto row = returns_.lowest(member, skip);
+  return row && row->has_lapsed(now) ? row : std::nullopt;
 }
 
 void LedgerState::add_member(MemberId member) {

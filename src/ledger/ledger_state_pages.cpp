@@ -63,8 +63,8 @@ Expected<LedgerState> LedgerState::restore(UnreadPages& unread, const IndexSeed&
   }
   KEELHOLD_TRY(restore_into(state.nets_, members.size() * limits::unsettled_windows, unread));
   KEELHOLD_TRY(restore_into(state.books_, contents->books, unread));
-  KEELHOLD_TRY(restore_into(state.holds_, contents->holds, unread));
-  KEELHOLD_TRY(restore_into(state.returns_, contents->returns, unread));
+  KEELHOLD_TRY(restore_into(state.holds_, contents->holds, unread, seed));
+  KEELHOLD_TRY(restore_into(state.returns_, contents->returns, unread, seed));
   KEELHOLD_TRY(restore_into(state.windows_, contents->closed_windows, unread));
   KEELHOLD_TRY(
       restore_into(state.ring_, contents->calls, unread, CallRing::Shape{contents->ring_capacity, seed}));

@@ -12,8 +12,9 @@ using UnreadPages = std::span<const SharedBytes>;
 // list of pointers. Every Row encodes to exactly `row_bytes`.
 //
 // Random writes would copy nearly every page within moments of a snapshot. So pages can be copied at leisure
-// beforehand: a page's twin takes every write too, and goes to the next snapshot in its place.
-template <class Row, std::size_t row_bytes = sizeof(Row)>
+// beforehand: a page's twin takes every write too, and goes to the next snapshot in its place. By default
+// that is done for the first 64 MiB.
+template <class Row, std::size_t row_bytes = sizeof(Row), u64 most_copied_ahead = 16'384>
 class PagedTable {
  public:
   PagedTable() = default;
@@ -60,6 +61,14 @@ class PagedTable {
       boost::pfr::for_each_field(row, take);
     }
     return row;
+  }
+
+  // In a large table, even finding a row misses the cache. Call this some time before prefetch().
+  void prefetch_address(u64 index) const {
+    if (index >= size_) return;
+    __builtin_prefetch(&starts_[index / rows_per_page]);
+    if (index / rows_per_page < twin_starts_.size()) __builtin_prefetch(&twin_starts_[index / rows_per_page]);
+    __asm__ volatile("");
   }
 
   void prefetch(u64 index) const {
@@ -140,7 +149,6 @@ class PagedTable {
 
  private:
   static constexpr u64 rows_per_page = 4 * kib / row_bytes;
-  static constexpr u64 most_copied_ahead = 16'384;  // pages: 64 MiB
 
   const u8* address_of(u64 index) const {
     return starts_[index / rows_per_page] + index % rows_per_page * row_bytes;

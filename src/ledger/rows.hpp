@@ -10,8 +10,10 @@
 
 namespace keelhold {
 
+// All of a table may be copied ahead, so allow memory for the state twice. With only 64 MiB of 100 million
+// accounts copied, a transfer after a snapshot is several times slower: see journal/executing-format-2.md.
 template <class Row>
-using TableOf = PagedTable<Row, Row::encoded_bytes>;
+using TableOf = PagedTable<Row, Row::encoded_bytes, ~u64{0}>;
 
 // Takes the pages of `rows` rows from the front of `unread`. Both are untrusted.
 template <class Table, class... More>
@@ -88,7 +90,8 @@ struct HoldRow {
   Time expires_at;
 
   Position key() const { return position; }
-  std::tuple<u64, Time> rank() const { return {era, expires_at}; }
+  static u32 queue() { return 0; }
+  std::tuple<u64, Time, Position> rank() const { return {era, expires_at, position}; }
   bool is_due(u64 present_era, Time now) const { return era < present_era || expires_at <= now; }
 };
 
@@ -96,13 +99,21 @@ struct HoldRow {
 struct ReturnRow {
   static constexpr std::size_t encoded_bytes = 28;
 
+  struct Key {
+    MemberIndex member = 0;
+    Position original = 0;
+
+    bool operator==(const Key&) const = default;
+  };
+
   MemberIndex member = 0;
   Position original = 0;
   Amount returned = 0;
   Time deadline;  // the last moment at which more can be
 
-  std::tuple<MemberIndex, Position> key() const { return {member, original}; }
-  std::tuple<MemberIndex, Time> rank() const { return {member, deadline}; }
+  Key key() const { return {member, original}; }
+  u32 queue() const { return member; }
+  std::tuple<Time, Position> rank() const { return {deadline, original}; }
   bool has_lapsed(Time now) const { return deadline < now; }
 };
 

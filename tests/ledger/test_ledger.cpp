@@ -1,6 +1,7 @@
 #include "ledger/test_ledger.hpp"
 
 #include "base/overloaded.hpp"
+#include "ledger/prefetch.hpp"
 
 namespace keelhold::fakes {
 
@@ -19,7 +20,9 @@ LedgerOutput run_input(ClearingLedger& ledger, const LedgerInput& input) {
                           static thread_local CommandBody body;
                           static thread_local GatewayResult result;
                           const bool is_readable = read_body(command, body);
-                          if (is_readable) ledger.prefetch(command, body);
+                          for (const Prefetch stage : {Prefetch::addresses, Prefetch::rows}) {
+                            if (is_readable) prefetch(ledger.state(), command, body, stage);
+                          }
                           ledger.execute(command, is_readable ? &body : nullptr, digest_of(command), result);
                           return result;
                         },

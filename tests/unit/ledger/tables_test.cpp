@@ -62,7 +62,10 @@ TEST(IndexedTables, GrowAndShrinkAcrossPagesWithoutChangingASnapshot) {
       ASSERT_EQ(table.erase(gone.second).expires_at, gone.first);
       ASSERT_FALSE(table.find(gone.second));
     }
-    const auto first = table.ranked_from({0, Time::min()});
+    if (expected.size() > 1) {
+      ASSERT_EQ(table.lowest(0, 1)->position, std::next(expected.begin())->second);
+    }
+    const auto first = table.lowest(0);
     ASSERT_EQ(first ? first->position : no_position,
               expected.empty() ? no_position : expected.begin()->second);
     if (position % 37 != 0) continue;
@@ -71,7 +74,7 @@ TEST(IndexedTables, GrowAndShrinkAcrossPagesWithoutChangingASnapshot) {
     table.share_into(kept);
     kept_contents = encode(kept);
     UnreadPages unread = kept;
-    ASSERT_TRUE(IndexedTable<HoldRow>::restore(expected.size(), unread) && unread.empty());
+    ASSERT_TRUE(IndexedTable<HoldRow>::restore(expected.size(), unread, {}) && unread.empty());
   }
 }
 
