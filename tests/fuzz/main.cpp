@@ -14,7 +14,8 @@ namespace {
 
 std::vector<Target> all_targets() {
   std::vector<Target> all;
-  for (const auto& family : {wire_targets(), file_targets(), text_targets(), cluster_targets()}) {
+  for (const auto& family :
+       {wire_targets(), file_targets(), text_targets(), cluster_targets(), ledger_targets()}) {
     all.insert(all.end(), family.begin(), family.end());
   }
   return all;
