@@ -58,6 +58,7 @@ add_executable(keelhold-delay cluster/harness/delay.cpp)
 
 add_test(NAME model COMMAND ${CMAKE_SOURCE_DIR}/spec/check)
 set_tests_properties(model PROPERTIES PROCESSORS 8 COST 1000)
+add_test(NAME books_model COMMAND ${CMAKE_SOURCE_DIR}/spec/books.py)
 add_test(NAME domains COMMAND ${CMAKE_SOURCE_DIR}/tests/check-domains)
 add_test(NAME journal_index COMMAND ${CMAKE_SOURCE_DIR}/scripts/index-journal --check)
 add_test(NAME mutants_still_apply COMMAND ${CMAKE_SOURCE_DIR}/tests/mutants/run --check)
