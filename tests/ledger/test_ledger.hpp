@@ -2,6 +2,8 @@
 
 // A format 2 ledger with its journal and all that it was asked, for tests of the ledger and of its readers.
 
+#include <map>
+
 #include "ledger/clearing_ledger.hpp"
 #include "protocol/feed.hpp"
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "ledger/invariants.hpp"
 #include "ledger/random_commands.hpp"
 

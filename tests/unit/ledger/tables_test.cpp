@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "fakes/random.hpp"
 #include "ledger/call_ring.hpp"
 #include "ledger/indexed_table.hpp"
