@@ -169,8 +169,10 @@ class Bench {
     cost.allocations += allocations - allocated;
     entries_ = ledger_.take_entries(std::move(entries_));
     const auto each_entry = [&](const auto& use) {
-      for (ByteView rest = entries_; const auto length = entry_length(rest); rest = rest.subspan(*length)) {
+      ByteView rest = entries_;
+      while (const auto length = entry_length(rest)) {
         use(rest.first(*length));
+        rest = rest.subspan(*length);
       }
     };
     MerkleTree tree;

@@ -63,8 +63,9 @@ Bytes commands_of(TestLedger& test) {
 void run_entries(ByteView input) {
   LedgerReplay replay(TestLedger(shape).first_state());
   bool is_replaying = true;
-  for (; const auto length = entry_length(input); input = input.subspan(*length)) {
+  while (const auto length = entry_length(input)) {
     const ByteView bytes = input.first(*length);
+    input = input.subspan(*length);
     const Digest leaf = entry_leaf(bytes);
     const auto entry = decode_entry(bytes);
     KEELHOLD_ASSERT(!entry || std::ranges::equal(encode_entry(*entry), bytes));
