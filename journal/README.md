@@ -108,10 +108,14 @@ Entries tell what was true when they were written, and name files by the paths o
 - [An unknown id is never dropped](an-unknown-id-is-never-dropped.md)
 - [An audit that cannot be misled, and does not stop the cluster](auditing.md)
 - [Choosing a door: a score, a hedge, canaries and ejection](choosing-a-door.md)
+- [Holds, returns, caps and windows](clearing-rules.md)
+- [An entry that hides each side from the other](entry-format.md)
+- [Executing format 2 on one thread](executing-format-2.md)
 - [Finding a door again after a blackout](finding-a-door-again.md)
 - [A door that answers for others](free-rides.md) (superseded)
 - [Hedging a late request](hedging.md) (superseded)
 - [A key stands for ids, not for an answer](idempotency-keys.md)
+- [Idempotency keys in the journal](keys-in-the-journal.md)
 - [The live state is its own snapshot](ledger-pages.md)
 - [One door, or f+1 at once?](one-door-or-several.md)
 - [A gateway pays only from the outbox that the ledger knows](one-gateway-one-outbox.md)
