@@ -93,6 +93,7 @@ Entries tell what was true when they were written, and name files by the paths o
 
 ## Rebuilds
 - [A successor that was seated unheard](a-successor-seated-unheard.md)
+- [Keeping the proof of a fork](keeping-the-proof-of-a-fork.md)
 - [Limiting network, disk and processors without privileges](limits-without-privileges.md)
 - [A replica that outlived its lease](outliving-a-lease.md)
 - [Running exactly the approved bytes, and leaving nothing behind](sandbox.md)

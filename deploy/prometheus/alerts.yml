@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "A replica of seat {{ $labels.seat }} is proved to have voted twice"
 
+      # One replica's word is enough: if it lies, it has been broken into.
+      - alert: KeelholdFork
+        expr: keelhold_alarm{name="fork_detected"} == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Seat {{ $labels.seat }} keeps a disk whose state differs from what other seats attest"
+
       - alert: KeelholdUrgentAlarm
         expr: |
           keelhold_alarm{name=~"batches_lost|clock_unconfirmed|clock_wrong|cluster_silent|lease_ended|ledger_time_ahead|no_free_host|no_sandbox|postdated_lease|rebuild_late|repeated_crashes|replica_faulty|state_unwitnessed|warden_silent"}

@@ -136,6 +136,17 @@ tests:
         eval_time: 66m
         exp_samples: []
 
+  - name: a fork pages at once
+    interval: 1m
+    input_series:
+      - *up
+      - {series: 'keelhold_alarm{seat="2",name="fork_detected"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0m
+        exp_samples:
+          - {labels: '{alertname="KeelholdFork"}', value: 1}
+
   - name: what can wait for the morning
     interval: 1m
     input_series:

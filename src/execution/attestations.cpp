@@ -14,16 +14,19 @@ void Attestations::on_executed(const BlockHeader& header, const Block& block, Lo
   check_divergence(header.height);
 }
 
-void Attestations::on_attestation(const Lease& from, const Attestation& attestation) {
+bool Attestations::on_attestation(const Lease& from, const Attestation& attestation) {
   const Height height = attestation.header.height;
-  if (own_.empty() || height < oldest() || height > newest() + headers_kept) return;
-  if (from.terms.seat == process_.seat()) return;
+  if (own_.empty() || height < oldest() || height > newest() + headers_kept) return false;
+  if (from.terms.seat == process_.seat()) return false;
   auto& by_seat = seen_[height];
   by_seat.resize(process_.cluster.seats());
   auto& known = by_seat[from.terms.seat];
-  if (known && is_older(from, known->endorsement.lease)) return;
+  if (known && is_older(from, known->endorsement.lease)) return false;
+  const bool is_first = !known;
   known = Seen{digest_of(attestation.header), {from, attestation.signature}};
   check_divergence(height);
+  const Own* own = find(height);
+  return is_first && own != nullptr && own->digest != known->digest;
 }
 
 void Attestations::check_divergence(Height height) {

@@ -20,7 +20,8 @@ class Attestations {
   void restart_at(const BlockHeader& header);
   // `mark` is that of the block's record in the log, or 0 if it was read from there.
   void on_executed(const BlockHeader& header, const Block& block, LogMark mark);
-  void on_attestation(const Lease& from, const Attestation& attestation);
+  // True if it is that seat's first for a height, and differs from this replica's header there.
+  bool on_attestation(const Lease& from, const Attestation& attestation);
 
   Height oldest() const { return own_.front().header.height; }
   Height newest() const { return own_.back().header.height; }

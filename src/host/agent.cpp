@@ -41,6 +41,11 @@ void Agent::look_into(Bay bay) {
   const auto segment = machine_.any_segment(bay);
   bays_[bay].segment = segment.value_or(std::nullopt);
   bays_[bay].unreadable = !segment;
+  std::ignore = look_for_fork(bay);  // it is asked again before the disk is used
+}
+
+Expected<> Agent::look_for_fork(Bay bay) {
+  return machine_.has_fork_notice(bay).map([&](bool is_there) { bays_[bay].forked = is_there; });
 }
 
 void Agent::on_new_warden() {
@@ -148,6 +153,7 @@ void Agent::on_exit(Bay bay, std::string reason) {
       state.crashed_serial = state.process->serial;
   }
   state.process.reset();
+  std::ignore = look_for_fork(bay);
   news_ = true;
 }
 
@@ -155,6 +161,8 @@ void Agent::on_wiped(Bay bay, const Expected<>& outcome) {
   BayState& state = bays_[bay];
   state.wiping = false;
   state.empty = outcome.has_value();
+  if (state.forked) has_set_aside_ = machine_.has_set_aside();
+  state.forked = state.forked && !outcome;
   if (!outcome) state.trouble = outcome.error().message;
   runtime_.info("bay {}: {}", bay, outcome ? "wiped" : state.trouble);
   news_ = true;
@@ -188,6 +196,7 @@ Time Agent::poll() {
       if (state.serial == 0 && !state.empty && !state.segment && !state.process && !state.wiping)
         look_into(bay);
     }
+    has_set_aside_ = has_set_aside_ && machine_.has_set_aside();
     machine_.report_to_warden(report(now));
     next_report_ = now + (running ? busy_beat : idle_beat);
   }
@@ -217,7 +226,15 @@ void Agent::carry_out(Bay bay, BayState& state) {
   const BayOrder order = *std::exchange(state.pending, std::nullopt);
   state.trouble.clear();
   news_ = true;
+  if (const Expected<> looked = look_for_fork(bay); !looked && !std::holds_alternative<Kill>(order.action)) {
+    state.trouble = looked.error().message;
+    return runtime_.warn("leaving bay {} as it is: {}", bay, state.trouble);
+  }
   if (const auto* start = std::get_if<Start>(&order.action)) {
+    if (state.forked) {
+      state.trouble = "its replica has found a fork, so the disk is never used again";
+      return;
+    }
     const auto image = machine_.start(bay, *start);
     if (!image) {
       state.trouble = image.error().message;
@@ -228,22 +245,35 @@ void Agent::carry_out(Bay bay, BayState& state) {
     state.empty = false;
     state.process = Process{order.serial, {.image = *image}, now, now + longest_wait_for_lease, now};
   } else if (std::holds_alternative<Wipe>(order.action)) {
-    state.wiping = true;
-    machine_.wipe(bay);
+    wipe_or_set_aside(bay, state);
   } else if (order.serial == 0) {
     look_into(bay);
   }
+}
+
+// An intruder can leave a notice on every disk. So a host keeps one, and no later disk displaces it.
+void Agent::wipe_or_set_aside(Bay bay, BayState& state) {
+  state.wiping = true;
+  if (!state.forked) return machine_.wipe(bay);
+  if (machine_.has_set_aside()) {
+    runtime_.warn("bay {} has a fork notice, and is wiped, since this host keeps another such disk", bay);
+    return machine_.wipe(bay);
+  }
+  runtime_.warn("bay {} has a fork notice, so its disk is set aside", bay);
+  machine_.set_aside(bay);
 }
 
 AgentReport Agent::report(Time now) {
   AgentReport report{machine_.approved_variants(), machine_.has_sandbox(), {}, {.clock = now}};
   report.witness = machine_.witness_report();
   report.record = machine_.saved_record();
+  report.has_set_aside = has_set_aside_;
   if (!std::exchange(is_asked_for_state_, false)) report.record.contents = {};
   for (const auto& [bay, state] : bays_) {
     BayReport& entry = report.bays.emplace_back(BayReport{
         bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});
     entry.unreadable = state.unreadable;
+    entry.forked = state.forked;
     entry.crashed = state.serial != 0 && state.crashed_serial == state.serial;
     if (state.process && state.process->serial == state.serial) {
       entry.process = state.process->report;

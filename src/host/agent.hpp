@@ -29,6 +29,12 @@ class Machine {
   // Nothing runs in the bay. Agent::on_wiped follows.
   virtual void wipe(Bay bay) = 0;
 
+  // Whether a replica has left a fork notice on the disk. See storage/fork_notice.hpp.
+  virtual Expected<bool> has_fork_notice(Bay bay) = 0;
+  // As wipe(), but the disk's files are kept outside the bays, in a bounded share of the host's room.
+  virtual void set_aside(Bay bay) = 0;
+  virtual bool has_set_aside() = 0;
+
   // Of the warden that the host obeys.
   virtual Term warden_term() = 0;
   // The one on the host's disk, which may be an earlier warden's.
@@ -82,6 +88,7 @@ class Agent {
     bool empty = true;
     std::optional<SegmentNumber> segment;
     bool unreadable = false;
+    bool forked = false;
     std::string trouble;
     u64 crashed_serial = 0;
   };
@@ -93,6 +100,8 @@ class Agent {
   Process* process_in(Bay bay);
   void kill(Bay bay, BayState& state, std::string_view why);
   void carry_out(Bay bay, BayState& state);
+  Expected<> look_for_fork(Bay bay);
+  void wipe_or_set_aside(Bay bay, BayState& state);
   AgentReport report(Time now);
 
   Bay bay_count_;
@@ -104,6 +113,7 @@ class Agent {
   bool news_ = true;
   Time next_report_;
   bool is_stuck_ = false;
+  bool has_set_aside_ = machine_.has_set_aside();
   Time last_poll_;
 };
 

@@ -5,10 +5,16 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
 #include <thread>
 
 #include "history/segment_file.hpp"
 #include "os/disk_call.hpp"
+#include "storage/checkpoint_file.hpp"
+#include "storage/disk_claim.hpp"
+#include "storage/fork_notice.hpp"
+#include "storage/log_format.hpp"
+#include "storage/numbered_files.hpp"
 
 namespace keelhold {
 namespace {
@@ -21,6 +27,11 @@ constexpr int most_names_searched = 1000;
 // A file system frees a file's blocks in one transaction, and every sync waits for that.
 constexpr off_t bytes_freed_at_once = 8 * mib;
 constexpr Duration pause_between_frees = 4ms;
+constexpr off_t block_bytes = 512;
+// Three quarters stay free for the bays, whatever an intruder has put on the disk that is set aside.
+constexpr u64 room_per_byte_set_aside = 4;
+// Far more than a replica keeps, and few enough that the host does not run out of inodes.
+constexpr std::size_t max_files_set_aside = 4096;
 
 Expected<> sync_directory(const fs::path& path) {
   const Descriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -33,7 +44,6 @@ void shrink_gradually(const fs::path& path, DiskCall& call) {
   struct stat about{};
   if (!file || ::fstat(file.get(), &about) != 0 || !S_ISREG(about.st_mode) || about.st_nlink != 1) return;
   // Counted from the blocks in use, so that a vast sparse file takes no longer.
-  constexpr off_t block_bytes = 512;
   const off_t used_bytes = about.st_blocks * block_bytes;
   const off_t steps = used_bytes / bytes_freed_at_once + 1;
   for (off_t step = steps - 1; step >= 0 && ::ftruncate(file.get(), about.st_size / steps * step) == 0;
@@ -43,7 +53,116 @@ void shrink_gradually(const fs::path& path, DiskCall& call) {
   }
 }
 
+struct KeptFile {
+  int worth = 0;
+  std::string name;
+  u64 used_bytes = 0;
+  u64 length = 0;
+
+  auto operator<=>(const KeptFile&) const = default;
+};
+
+// Zero for a file that no replica makes. The logs hold the disputed blocks, and a checkpoint is their start.
+int worth_of(const std::string& name) {
+  if (name == fork_notice_name || name == disk_claim_name) return 4;
+  if (number_in(name, log_prefix)) return 3;
+  if (number_in(name, checkpoint_prefix)) return 2;
+  return segment_number(name) ? 1 : 0;
+}
+
+// By kind, and then newest first, as far as they fit. If `frees_room`, the disk shares the room that it is to
+// be kept in.
+Expected<std::set<std::string>> files_to_keep(const fs::path& disk, u64 free_bytes, bool frees_room) {
+  std::set<KeptFile, std::greater<>> files;
+  for (const fs::path& file : fs::directory_iterator(disk)) {
+    struct stat about{};
+    if (::lstat(file.c_str(), &about) != 0) return system_failure("cannot measure", file.string());
+    const auto used_bytes = static_cast<u64>(about.st_blocks * block_bytes);
+    if (frees_room && about.st_nlink == 1) free_bytes += used_bytes;
+    const int worth = S_ISREG(about.st_mode) ? worth_of(file.filename()) : 0;
+    if (worth > 0) files.insert({worth, file.filename(), used_bytes, static_cast<u64>(about.st_size)});
+  }
+  std::set<std::string> kept;
+  u64 room = free_bytes / room_per_byte_set_aside;
+  for (const KeptFile& file : files) {
+    // Holes count too, since a copy fills them.
+    const u64 bytes = std::max(file.used_bytes, file.length);
+    if (bytes > room || kept.size() == max_files_set_aside) continue;
+    room -= bytes;
+    kept.insert(file.name);
+  }
+  return kept;
+}
+
+// Not if the bay is a mount point, or a link to somewhere else.
+bool can_be_renamed(const fs::path& disk) {
+  struct statx about{};
+  return ::statx(AT_FDCWD, disk.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &about) == 0 &&
+         S_ISDIR(about.stx_mode) && (about.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0;
+}
+
+Expected<> copy_atomically(const fs::path& disk, const fs::path& target, DiskCall& call) {
+  const fs::path partial = target.native() + std::string(partial_suffix);
+  fs::remove_all(partial);
+  fs::create_directory(partial);
+  for (const fs::path& file : fs::directory_iterator(disk)) {
+    fs::copy_file(file, partial / file.filename());
+    const Descriptor copy(::open((partial / file.filename()).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!copy || ::fsync(copy.get()) != 0) return system_failure("cannot copy", file.string());
+    call.on_progress();
+  }
+  KEELHOLD_TRY(sync_directory(partial));
+  fs::rename(partial, target);
+  return {};
+}
+
 }  // namespace
+
+Expected<bool> HostDisks::has_fork_notice(Bay bay) const {
+  struct stat about{};
+  if (::lstat((path(bay) / fork_notice_name).c_str(), &about) == 0) return true;
+  // Only an intruder shuts the agent out of a disk, and that must not keep it from being wiped.
+  if (errno == ENOENT || errno == ENOTDIR || errno == EACCES) return false;
+  return system_failure("cannot look for a fork notice in", path(bay).string());
+}
+
+bool HostDisks::has_set_aside() const {
+  std::error_code error;
+  return fs::exists(aside_path(), error);
+}
+
+// It may be repeated, wherever it was cut short: the notice stays in the bay until the rest is in its place.
+Expected<std::size_t> HostDisks::set_aside(Bay bay) const {
+  std::size_t dropped = 0;
+  try {
+    DiskCall call;
+    const auto lock = claim(bay);
+    KEELHOLD_TRY(lock);
+    const fs::path disk = path(bay);
+    fs::permissions(disk, fs::perms::owner_all);
+    const bool is_renamed = can_be_renamed(disk);
+    const auto kept = files_to_keep(disk, fs::space(disk.parent_path()).available, is_renamed);
+    KEELHOLD_TRY(kept);
+    for (const fs::path& file : fs::directory_iterator(disk)) {
+      call.on_progress();
+      if (kept->contains(file.filename())) {
+        fs::permissions(file, fs::perms::owner_read | fs::perms::owner_write);
+        continue;
+      }
+      shrink_gradually(file, call);
+      dropped += fs::remove_all(file);
+    }
+    if (is_renamed) {
+      fs::rename(disk, aside_path());
+    } else {
+      KEELHOLD_TRY(copy_atomically(disk, aside_path(), call));
+    }
+    KEELHOLD_TRY(sync_directory(disk.parent_path()));
+  } catch (const fs::filesystem_error& error) {
+    return failure("cannot set {} aside: {}", path(bay).string(), error.code().message());
+  }
+  return wipe(bay).map([&] { return dropped; });
+}
 
 bool HostDisks::is_empty(Bay bay) const {
   std::error_code error;

@@ -23,7 +23,16 @@ class HostDisks {
   // Takes its time, so as not to hold up other syncs on the same device. What the disk holds is hostile.
   Expected<> wipe(Bay bay) const;
 
+  Expected<bool> has_fork_notice(Bay bay) const;
+  // Moves the disk to `disks/set-aside`, and leaves the bay empty. It keeps only a replica's own kinds of
+  // files, in at most a quarter of the room that the host would have without them. Returns how many it
+  // dropped.
+  Expected<std::size_t> set_aside(Bay bay) const;
+  bool has_set_aside() const;
+
  private:
+  std::filesystem::path aside_path() const { return home_ / "disks" / "set-aside"; }
+
   std::filesystem::path home_;
 };
 

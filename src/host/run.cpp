@@ -196,6 +196,22 @@ class Host final : public Machine {
         [this, bay](const Expected<>& outcome) { agent_.on_wiped(bay, outcome); });
   }
 
+  Expected<bool> has_fork_notice(Bay bay) override {
+    return config_.role == Role::replica ? disks_.has_fork_notice(bay) : false;
+  }
+
+  void set_aside(Bay bay) override {
+    loop_.run(
+        Queue::bulk_write, [this, bay] { return disks_.set_aside(bay); },
+        [this, bay](const Expected<std::size_t>& dropped) {
+          if (dropped.value_or(0) > 0)
+            loop_.warn("{} files of bay {} were not kept: they are junk, or do not fit", *dropped, bay);
+          agent_.on_wiped(bay, dropped.map([](std::size_t /*files*/) {}));
+        });
+  }
+
+  bool has_set_aside() override { return disks_.has_set_aside(); }
+
   Term warden_term() override { return master_.warden().term; }
   WardenRecord saved_record() override { return record_; }
 

@@ -119,6 +119,7 @@ struct BayReport {
   std::string trouble;   // why the last process ended, or the last order failed
   bool crashed = false;  // the process that this order started has ended early, and the agent did not kill it
   bool unreadable = false;  // so it may hold segments, although `segment` names none
+  bool forked = false;      // the disk has a fork notice, so nothing is started on it
 };
 
 // Sent on a beat, and at once when anything but a process's routine report changes.
@@ -129,6 +130,8 @@ struct AgentReport {
   HostReport host;
   WardenRecord record;    // the one that is on the host's disk
   WitnessReport witness;  // a door host has no witness
+  // The host keeps a disk that had a fork notice, until an operator takes it away.
+  bool has_set_aside = false;
 };
 
 }  // namespace keelhold

@@ -74,7 +74,7 @@ class Replica final : public PeerLogic, public CallerLogic, private CommitPipeli
   void on_writer_message(PeerId from, const Lease& writer, PeerMessage message);
   void on_message(PeerId from, Peer& peer, const OrderingMessage& message);
   void on_message(PeerId from, Peer& peer, const RecoveryMessage& message);
-  void on_attestation(Peer& peer, const Attestation& attestation);
+  void on_attestation(PeerId from, Peer& peer, const Attestation& attestation);
   void on_standing(PeerId from, Peer& peer, const Standing& standing);
   void on_echo(const Peer& peer, const Echo& echo);
   void on_lane_query(PeerId from, const Lease& writer, const LaneQuery& query);

@@ -104,7 +104,7 @@ void Replica::on_message(PeerId from, Peer& peer, const OrderingMessage& message
 
 void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message) {
   std::visit(Overloaded{
-                 [&](const Attestation& attestation) { on_attestation(peer, attestation); },
+                 [&](const Attestation& attestation) { on_attestation(from, peer, attestation); },
                  [&](const Standing& standing) { on_standing(from, peer, standing); },
                  [&](const Echo& echo) { on_echo(peer, echo); },
                  [&](const Blocks& reply) {
@@ -120,10 +120,12 @@ void Replica::on_message(PeerId from, Peer& peer, const RecoveryMessage& message
              message);
 }
 
-void Replica::on_attestation(Peer& peer, const Attestation& attestation) {
+void Replica::on_attestation(PeerId from, Peer& peer, const Attestation& attestation) {
   peer.executed = std::max(peer.executed.value_or(Height{}), attestation.header.height);
   if (!state()) return;
-  attestations_.on_attestation(peer.lease, attestation);
+  // A peer on the other side of a fork may be unable to execute this side's blocks, and would never compare.
+  if (attestations_.on_attestation(peer.lease, attestation))
+    peers_.send(from, attestations_.attestation(attestation.header.height));
   // The header of a checkpoint comes with an empty block, of height 0.
   catch_up_.on_claim(peer.lease, attestation.block);
 }

@@ -394,6 +394,11 @@ void Pool::add_alarms(std::vector<Alarm>& alarms) const {
         {"repeated_crashes", fmt::format("the seat's processes crashed {} times within {:.0f} s",
                                          crashes.size(), in_seconds(crashes.back() - crashes.front()))});
   }
+  raise_for_reports("fork_detected",
+                    "a replica's state differed from what other seats attest, and its disk is kept",
+                    [](HostId /*host*/, const AgentReport& report) {
+                      return report.has_set_aside || std::ranges::any_of(report.bays, &BayReport::forked);
+                    });
   raise_for_reports("no_sandbox", "images run WITHOUT A SANDBOX",
                     [](HostId /*host*/, const AgentReport& report) { return !report.sandboxed; });
   raise_for_reports("open_network", "nothing limits what a process can connect to",

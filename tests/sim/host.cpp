@@ -2,6 +2,7 @@
 
 #include "history/segment_file.hpp"
 #include "storage/first_disk.hpp"
+#include "storage/fork_notice.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -132,6 +133,7 @@ void Host::crash(Bay bay, std::string reason) {
 Expected<Digest> Host::start(Bay bay, const Start& order) {
   Slot& slot = slots_[bay];
   KEELHOLD_ASSERT(!slot.key);
+  if (has_fork_notice(bay) == true) stage_.fail("{} uses a disk with a fork notice again", name_);
   slot.key.emplace(stage_.random().bytes<32>());
   while_alive(bay, stage_.random().between(1ms, longest_start),
               [this, bay, screens = order.is_unused && role_ == Role::replica] {
@@ -157,9 +159,19 @@ void Host::save_record(const WardenRecord& record) {
       [this](bool /*saved*/) { agent_->on_record_saved({}); });
 }
 
-void Host::wipe(Bay bay) {
-  runtime_->post(stage_.random().between(1ms, longest_wipe), [this, bay] {
+Expected<bool> Host::has_fork_notice(Bay bay) {
+  return role_ == Role::replica && disk(bay).files.peek(fork_notice_name) != nullptr;
+}
+
+void Host::empty(Bay bay, bool sets_aside) {
+  if (sets_aside != (has_fork_notice(bay) == true && !aside_))
+    stage_.fail("{} does not keep exactly the first disk with a fork notice", name_);
+  runtime_->post(stage_.random().between(1ms, longest_wipe), [this, bay, sets_aside] {
     BayDisk& wiped = disk(bay);
+    if (sets_aside) {
+      aside_.emplace().copy_from(wiped.files);
+      stage_.count("disks set aside");
+    }
     if (wiped.last_lease && role_ == Role::replica) {
       stage_.watch.note_wiped(wiped.last_lease->terms.seat, wiped.last_lease->terms.incarnation);
     }

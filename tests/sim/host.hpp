@@ -63,6 +63,8 @@ class Host final : Machine {
   Duration skew() const { return skew_; }
   Bay bays() const { return static_cast<Bay>(slots_.size()); }
   BayDisk& disk(Bay bay) { return slots_[bay].disk; }
+  // The disk with a fork notice that the host keeps. An operator may take it away.
+  std::optional<MemoryFiles>& aside() { return aside_; }
   Process* process(Bay bay) { return slots_[bay].process.get(); }
 
  private:
@@ -80,7 +82,10 @@ class Host final : Machine {
   u32 pid(Bay bay) override { return bay + 1U; }
   void tell(Bay bay, const ToProcess& message) override;
   void kill(Bay bay) override { crash(bay, "killed"); }
-  void wipe(Bay bay) override;
+  void wipe(Bay bay) override { empty(bay, false); }
+  Expected<bool> has_fork_notice(Bay bay) override;
+  void set_aside(Bay bay) override { empty(bay, true); }
+  bool has_set_aside() override { return aside_.has_value(); }
   Term warden_term() override { return term_; }
   WardenRecord saved_record() override { return record_; }
   void save_record(const WardenRecord& record) override;
@@ -93,6 +98,7 @@ class Host final : Machine {
   void while_alive(Bay bay, Duration delay, std::function<void()> event);
   void start_witness();
   FakeWitnessLinks::Route route_to(const WitnessContact& contact);
+  void empty(Bay bay, bool sets_aside);
   void launch(Bay bay, const Grant& grant);
   void on_halt(Bay bay);
 
@@ -105,6 +111,7 @@ class Host final : Machine {
   bool is_kept_down_ = false;
   std::function<void(const AgentReport&)> to_warden_;
   std::vector<Slot> slots_;
+  std::optional<MemoryFiles> aside_;
   std::unique_ptr<FakeRuntime> runtime_;
   std::unique_ptr<Agent> agent_;
   WardenRecord record_;

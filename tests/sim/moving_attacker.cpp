@@ -1,6 +1,7 @@
 #include "sim/moving_attacker.hpp"
 
 #include "client/core/trust.hpp"
+#include "storage/fork_notice.hpp"
 #include "warden/schedule.hpp"
 
 namespace keelhold::sim {
@@ -210,6 +211,7 @@ void MovingAttacker::forge_disk_and_crash(Seat seat, const PublicKey& key) {
     const auto recent =
         random_.percent(50) ? invent_state(stage_, conspiracy_->forger, room.disk().files) : std::nullopt;
     forge_disk(stage_, conspiracy_->forger, recent.value_or(*conspiracy_->false_state), room.disk().files);
+    if (random_.percent(10)) room.disk().files.put(fork_notice_name, {});
     spring(seat, Moment::disk_forged, stage_.watch.newest()->epoch);
   }
 }

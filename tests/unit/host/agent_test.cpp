@@ -24,6 +24,9 @@ struct Agents : testing::Test, Machine {
   u32 pid(Bay /*bay*/) override { return 1; }
   void tell(Bay /*bay*/, const ToProcess& /*message*/) override { acts.emplace_back("tell"); }
   void kill(Bay /*bay*/) override { acts.emplace_back("kill"); }
+  Expected<bool> has_fork_notice(Bay /*bay*/) override { return false; }
+  void set_aside(Bay /*bay*/) override {}
+  bool has_set_aside() override { return false; }
   void wipe(Bay /*bay*/) override { acts.emplace_back("wipe"); }
   Term warden_term() override { return 0; }
   WardenRecord saved_record() override { return {.generation = saved_generation}; }

@@ -211,6 +211,19 @@ TEST_F(OneReplica, HaltsOnceFPlusOneSeatsAttestAnotherState) {
   EXPECT_TRUE(runtime->halted());
 }
 
+TEST_F(OneReplica, AnswersARivalOfAnEarlierHeaderWithItsOwnOnce) {
+  execute({payment()});
+  const BlockHeader rival{.journal_size = 99};
+  const auto sent = [&] {
+    return std::ranges::count(peers.sent<RecoveryMessage, Attestation>(), Height{},
+                              [](const Attestation& one) { return one.header.height; });
+  };
+  const auto before = sent();
+  for (int again = 0; again < 2; ++again)
+    deliver(member(0), Attestation{rival, {}, endorse(member(0), rival).signature});
+  EXPECT_EQ(sent(), before + 1);
+}
+
 TEST_F(OneReplica, LeavesADurableForkNoticeWithWhatEachSideSigned) {
   const BlockHeader other{.journal_size = 99};
   for (const Seat seat : std::span(others).first(f + 1)) {

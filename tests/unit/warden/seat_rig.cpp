@@ -37,6 +37,7 @@ std::vector<std::string> RigHost::approved_variants() {
 
 Expected<Digest> RigHost::start(Bay bay, const Start& order) {
   EXPECT_FALSE(processes.contains(bay)) << "two processes on one disk";
+  EXPECT_FALSE(disks[bay].has_fork_notice) << "a disk with a fork notice is used again";
   const PublicKey key = fakes::test_key("process", runtime_->random()).public_key();
   processes[bay] = {key, order.variant};
   // A lease may have been signed and never delivered, so the converse does not hold.
@@ -68,6 +69,16 @@ void RigHost::wipe(Bay bay) {
     return runtime_->post(latency, [this, bay] { agent_->on_wiped(bay, failure("read-only")); });
   disks.erase(bay);
   runtime_->post(latency, [this, bay] { agent_->on_wiped(bay, {}); });
+}
+
+Expected<bool> RigHost::has_fork_notice(Bay bay) {
+  if (looks_fail) return failure("input/output error");
+  return disks.contains(bay) && disks.at(bay).has_fork_notice;
+}
+
+void RigHost::set_aside(Bay bay) {
+  aside = disks.at(bay);
+  wipe(bay);
 }
 
 void RigHost::save_record(const WardenRecord& record) {

@@ -27,6 +27,7 @@ class RigHost final : public Machine {
     bool hangs = false;
     bool crashes = false;
     bool fills = true;
+    bool has_fork_notice = false;
     u64 junk = 0;  // in segments
   };
 
@@ -65,6 +66,9 @@ class RigHost final : public Machine {
   void tell(Bay bay, const ToProcess& message) override;
   void kill(Bay bay) override;
   void wipe(Bay bay) override;
+  Expected<bool> has_fork_notice(Bay bay) override;
+  void set_aside(Bay bay) override;
+  bool has_set_aside() override { return aside.has_value(); }
   Term warden_term() override { return term_; }
   WardenRecord saved_record() override { return record_; }
   void save_record(const WardenRecord& record) override;
@@ -74,6 +78,8 @@ class RigHost final : public Machine {
   bool doors_serve = true;
   u64 image_list_version = 0;
   bool wipes_fail = false;
+  bool looks_fail = false;
+  std::optional<Disk> aside;
   // How many segments fit on its file system. While that is full, no process runs there.
   std::optional<u64> capacity;
   std::map<Bay, Disk> disks;

@@ -1,0 +1,36 @@
+# Keeping the proof of a fork
+
+Topic: Rebuilds
+
+**The problem.** When more than f seats forget their votes, the ledger can fork. A seat that still has the true block notices, since f+1 others attest another header, and its replica stops.
+Its warden took that for a crash, and wiped the disk 2.6 s later ([W152](bugs/w152-the-proof-of-a-fork-is-wiped.md)). That disk was the only place where a confirmed transfer still existed, and nobody was told.
+
+**What makes it hard.** Only the replica can see a fork, and a replica may be an intruder. Nothing on its disk proves the claim: an attacker that moves has the keys of past rosters, and can forge locks.
+So the claim must be believed, and must be worth nothing to a liar. It may not keep a disk in service, stop rebuilds or fill a host.
+
+| Option | Verdict |
+|---|---|
+| The replica reports the fork, and the warden keeps the disk in its bay | A liar takes one host after another, until none is free. If the warden then wipes the oldest, one dead host destroys a true proof. The report is also lost if the agent or the warden is down |
+| The same, for one disk in each seat | A seat with three hosts is left with no spare, and the warden's state gains a field that an old or new warden lacks |
+| Believe only a signed proof | There is none to be had. Headers' signatures are not kept on disk, and count only under live leases |
+| Keep a copy of every disk for some time | It doubles every host's room and writes, and still pages nobody |
+| **A notice on the disk, which the agent obeys** | Chosen. It survives any crash, needs no state at the warden, and covers strays and abandoned successors alike. The rules for *when* a disk is wiped do not change |
+
+The agent starts nothing on a disk with a notice. When the warden orders that disk wiped, the agent renames it to `disks/set-aside`, which frees the bay and needs no room. A bay that is a mount point is copied.
+
+**Bounds.** A host keeps one such disk. The first stays: if the latest did, an intruder could destroy a true proof at will. Only a replica's own kinds of files are kept, at most 4,096, in at most a quarter of the room
+that the host would have without them: logs first, then checkpoints, then segments, each newest first. No program of the cluster reads them again.
+
+**A wrong guess.** We expected the warden to need a rule for abandoned successors that fill the pool with notices, since it restarts the newest in order to seat it. It does not: the handover is submitted with the order to start,
+and commits although the start is refused. `ForkNotices.SuccessorsThatFillThePool*` holds that in place.
+
+**Finding the fork sooner.** Replicas attest only their newest block, so a seat that came back had to execute the other side's blocks on its own state before it could compare a header, and those may not even apply.
+Now a replica that is shown a header which differs from one of its last 1,024 answers with its own, once for each seat and height.
+
+**What is left.**
+- A false notice pages. That is right, since only a break-in or a fault in execution leaves one.
+- A true proof is wiped if its host still keeps an earlier disk. That alarm has been paging since then.
+- A fork is found only by a replica that runs on the disk, and that is within 1,024 blocks of the others or catches up by blocks. One that is replaced without a restart, or that fetches a checkpoint, sees nothing.
+  To close that, a disk would have to be compared with the journal before every wipe.
+
+**Checks.** `spec/forks.pml` (65 states, and six broken rules that each fail), `ForkNotices.*`, `SetAside.*`, and `test_a_fork_keeps_its_proof.py`. In the simulator every host checks the rules, and the moving attacker leaves notices.
