@@ -19,7 +19,7 @@ set(folders
     src/os src/net src/client src/http src/gateway
     src/audit src/admin src/vault src/disaster src/door src/door/shell src/replica src/replica/shell
     src/witness src/warden src/host src/cluster src/console
-    attack bench src/cli deploy tests)
+    src/format1 src/upgrade attack bench src/cli deploy tests)
 foreach(folder IN LISTS folders)
   add_subdirectory(${folder})
 endforeach()

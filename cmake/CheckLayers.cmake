@@ -2,13 +2,19 @@
 # a later folder, or if pure logic includes I/O.
 cmake_minimum_required(VERSION 3.25)
 
-set(pure "^src/(base|protocol|ledger|consensus|execution|storage|sync|history|client/core|audit|admin|vault|disaster|door|replica|witness|warden)/[^/]*$")
+set(pure "^src/(base|protocol|ledger|consensus|execution|storage|sync|history|client/core|audit|admin|vault|disaster|door|replica|witness|warden|format1)/[^/]*$")
 list(TRANSFORM FOLDERS REPLACE "^src/" "" OUTPUT_VARIABLE later)
 foreach(folder IN LISTS FOLDERS)
   list(POP_FRONT later)
   file(GLOB_RECURSE files RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} ${folder}/*.[ch]pp)
   foreach(file IN LISTS files)
     file(STRINGS ${file} includes REGEX "^#include \"")
+    # The frozen copy uses only what can never change.
+    foreach(line IN LISTS includes)
+      if(folder STREQUAL "src/format1" AND NOT line MATCHES "\"(base/|format1/|protocol/(result|verifier)\\.hpp)")
+        message(SEND_ERROR "${file} is frozen, and has ${line}")
+      endif()
+    endforeach()
     list(TRANSFORM includes REPLACE "^#include \"([^/]*)/.*" "\\1")
     foreach(used IN LISTS includes)
       if(used IN_LIST later)

@@ -58,6 +58,7 @@ Entries tell what was true when they were written, and name files by the paths o
 - [Requests outside blocks are listed, not executed](requests-outside-blocks.md)
 - [Signing all that matters, and seeing all that is signed](signed-unseen.md)
 - [Keeping a thief out of the operators' way](the-operators-way.md)
+- [Upgrading in place, from a stopped cluster](upgrading-in-place.md)
 - [What `recover` promises, and testing it at random](what-recover-promises.md)
 - [Withdrawing a motion](withdrawing-a-motion.md)
 - [Witnessing a warden's state, and an unbounded window](witnessing-a-wardens-state.md)
@@ -118,6 +119,7 @@ Entries tell what was true when they were written, and name files by the paths o
 - [A key stands for ids, not for an answer](idempotency-keys.md)
 - [Idempotency keys in the journal](keys-in-the-journal.md)
 - [The live state is its own snapshot](ledger-pages.md)
+- [Old idempotency keys need no import](old-keys.md)
 - [One door, or f+1 at once?](one-door-or-several.md)
 - [A gateway pays only from the outbox that the ledger knows](one-gateway-one-outbox.md)
 - [One quota for each member](one-quota.md)

@@ -31,6 +31,8 @@ target_link_libraries(unit_audit PRIVATE keelhold_ledger)
 # The gateway's tests put fake doors in front of a real ledger.
 target_link_libraries(unit_client PRIVATE keelhold_ledger keelhold_disaster keelhold_gateway)
 target_compile_definitions(unit_client PRIVATE RECEIPT_VECTORS="${CMAKE_SOURCE_DIR}/clients/receipt-vectors.json")
+target_link_libraries(unit_format1 PRIVATE keelhold_audit keelhold_gateway keelhold_upgrade nlohmann_json::nlohmann_json)
+target_compile_definitions(unit_format1 PRIVATE FORMAT1_FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures/format-1")
 
 # The warden is tested with real agents, and the sandbox with a program that tries to get out of it.
 target_link_libraries(unit_warden PRIVATE keelhold_admin keelhold_host keelhold_warden_shell)

@@ -141,7 +141,11 @@ Expected<> Replay::follow_transfer(const JournalEntry& entry) {
 }
 
 Expected<> Replay::follow_void(const JournalEntry& entry) {
-  if (!is_admitted(entry.gateway)) return failure("gateway {} is not admitted", entry.gateway);
+  // An upgrade voids the ids that a gateway has skipped, even if it is revoked.
+  const bool has_skipped =
+      entry.gateway < gateways_.size() && !gateways_[entry.gateway].decided_above.empty();
+  if (!is_admitted(entry.gateway) && !has_skipped)
+    return failure("gateway {} is not admitted", entry.gateway);
   Gateway& gateway = gateways_[entry.gateway];
   if (entry.id != gateway.lowest_undecided) {
     return failure("it voids from id {}, but the lowest undecided is {}", entry.id, gateway.lowest_undecided);

@@ -24,3 +24,4 @@ function(keelhold_command_program name)
 endfunction()
 
 add_subdirectory(lab)
+add_subdirectory(upgrade)

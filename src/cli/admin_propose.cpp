@@ -299,6 +299,9 @@ Expected<Motion> draft_withdrawal(const Cluster& cluster, const Options& options
       Overloaded{[](const OperatorOrder& order) -> Expected<Matter> { return order_to_spend(order.serial); },
                  [&](const ImageList& list) { return outbid(cluster, options, list); },
                  [&](const WardenList& list) { return outbid(cluster, options, list, named); },
+                 [](const Upgrade& /*upgrade*/) -> Expected<Matter> {
+                   return failure("an upgrade cannot be withdrawn: until it is signed, just delete it");
+                 },
                  [](const auto& /*withdrawal*/) -> Expected<Matter> {
                    return failure("the withdrawal of a founding is final: found another cluster");
                  }};

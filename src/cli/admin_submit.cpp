@@ -289,6 +289,10 @@ Expected<> submit(const Motion& motion, const AdminOptions& options, std::string
                  [&](const WardenList& list) {
                    return submit_wardens(*cluster, {list, motion.signatures}, options, output);
                  },
+                 [](const Upgrade& /*upgrade*/) -> Expected<> {
+                   return failure(
+                       "an upgrade is not submitted: run `keelhold upgrade --from` on each machine");
+                 },
                  [&](const FoundingWithdrawal& /*withdrawal*/) {
                    return submit_withdrawal(motion, directory, output);
                  }},

@@ -25,3 +25,4 @@ KEELHOLD_COMMAND(supervise, "Keep a cluster's wardens and agents running on this
 KEELHOLD_COMMAND(audit, "Replay the whole journal, check every hash, verdict and balance, and sum up net positions")
 KEELHOLD_COMMAND(admin, "Make keys, and propose, sign and submit what takes m of the n operators")
 KEELHOLD_COMMAND(recover, "Found a new cluster on the surviving disks, when more than f seats' are lost")
+KEELHOLD_COMMAND_IN(upgrade, upgrade, "Convert a stopped cluster of an earlier release, in place")

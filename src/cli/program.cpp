@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "cli/arguments.hpp"
+#include "os/config_file.hpp"
 #include "os/descriptor.hpp"
 #include "os/spawn.hpp"
 
@@ -23,6 +24,26 @@ void add_json_flag(CLI::App& command) {
   // No gain was measured, and no journal entry is about it.
   command.add_flag("--json")->description("Print one JSON object, and nothing else, on standard output");
   for (CLI::App* nested : command.get_subcommands({})) add_json_flag(*nested);
+}
+
+// No command may work in a directory that another release wrote, but these: they stop or upgrade its cluster,
+// or read nothing there but the genesis file.
+Expected<> check_format_of_directory(const CLI::App& command) {
+  if (const auto nested = command.get_subcommands(); !nested.empty())
+    return check_format_of_directory(*nested.front());
+  const auto has = [&](const char* name) {
+    const CLI::Option* option = command.get_option_no_throw(name);
+    return option != nullptr && !option->empty();
+  };
+  constexpr std::array<std::string_view, 4> exempt{"down", "upgrade", "show", "sign"};
+  if (!has("--dir") || std::ranges::count(exempt, command.get_name()) > 0 ||
+      (has("--gateway") && has("--key")))
+    return {};
+  const auto plan = std::filesystem::path(command.get_option("--dir")->as<std::string>()) / "cluster.toml";
+  // What `deploy` is given may lie there under that name. Any other fault is for the command to report.
+  std::error_code none;
+  if (!std::filesystem::exists(plan.parent_path() / "genesis", none) || !ConfigTable::load(plan)) return {};
+  return ConfigTable::load_current(plan).map([](const ConfigTable& /*table*/) {});
 }
 
 // The other program takes this process's place, so its id, its signals and its exit status are the command's.
@@ -58,9 +79,10 @@ int run(const Program& program, int argc, char** argv, Output& output) {
   } catch (const CLI::ParseError& error) {
     return output.finish(exit_misused, fmt::format("{} (see --help)", error.what()));
   }
-  for (const auto& [options, action] : commands) {
-    if (!options->parsed()) continue;
-    const Expected<> done = action(output);
+  for (const Described& command : commands) {
+    if (!command.options->parsed()) continue;
+    const Expected<> done =
+        check_format_of_directory(*command.options).and_then([&] { return command.action(output); });
     return done ? output.finish(0) : output.finish(exit_failed, done.error().message);
   }
   return output.finish(exit_misused, "name a command (see --help)");

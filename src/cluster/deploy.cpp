@@ -297,6 +297,7 @@ Expected<Motion> deploy(ClusterPlan plan, const std::optional<fs::path>& images,
                         const ClusterDirectory& directory, const Ancestor* ancestor) {
   KEELHOLD_TRY(check_plan(plan));
   plan.created = whole_seconds_now();
+  plan.format = stored_format;
   Secrets secrets;
   const auto keys = plan.keys ? *plan.keys : make_keys(plan, ancestor, directory, secrets);
   KEELHOLD_TRY(keys);

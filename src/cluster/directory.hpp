@@ -7,6 +7,9 @@
 
 namespace keelhold {
 
+// Where an upgrade leaves the old files, in a cluster's directory and in each home. Nothing reads them again.
+inline constexpr const char* before_upgrade_name = "before-upgrade";
+
 // Where everything is in a cluster's directory. On many machines each has its own part of one, under the
 // same names.
 class ClusterDirectory {
@@ -25,6 +28,7 @@ class ClusterDirectory {
   Path images() const { return root_ / "images"; }
   Path warden_list() const { return root_ / warden_list_name; }
   Path founding_motion() const { return root_ / "founding.motion"; }
+  Path upgrade_motion() const { return root_ / "upgrade.motion"; }
   // The ledger and the segments that a recovered cluster starts from.
   Path recovered() const { return root_ / "recovered"; }
   // The requests that a recovery found outside any block, and did not execute.
@@ -62,6 +66,7 @@ class ClusterDirectory {
             images(),
             warden_list(),
             founding_motion(),
+            upgrade_motion(),
             recovered(),
             left_out(),
             keys(),

@@ -67,6 +67,22 @@ Expected<ClusterPlan> store_signed_plan(const std::string& text, const ClusterDi
   return plan;
 }
 
+// The handout has the upgrade's images only if it has been upgraded itself. It may then have later ones.
+Expected<> join_upgraded(const Cluster& cluster, ClusterPlan plan, const std::set<Role>& roles,
+                         const ClusterDirectory& handout, const ClusterDirectory& upgrade,
+                         const ClusterDirectory& directory) {
+  const auto motion = load_signed_upgrade(cluster.id(), upgrade.upgrade_motion());
+  KEELHOLD_TRY(motion);
+  const Approval approval = motion->approval();
+  const bool is_current =
+      list_in_force(cluster, handout.images()).value_or(ImageList{}).version >= approval.list.version;
+  KEELHOLD_TRY(
+      import_images(cluster, approval, roles, (is_current ? handout : upgrade).images(), directory.images()));
+  KEELHOLD_TRY(store_motion(*motion, directory.upgrade_motion()));
+  plan.format = stored_format;
+  return store_plan(plan, directory.plan());
+}
+
 // What this machine's keys make it.
 struct Duties {
   std::vector<fs::path> homes;
@@ -107,6 +123,7 @@ Expected<Duties> duties_of(const std::set<fs::path>& key_files, const Cluster& c
 
 Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<fs::path>& key_files,
                                           const ClusterDirectory& handout,
+                                          const std::optional<ClusterDirectory>& upgrade,
                                           const ClusterDirectory& directory) {
   auto wardens = load_warden_list(handout.root());
   KEELHOLD_TRY(wardens);
@@ -115,6 +132,12 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   const FoundingSettings& settings = std::get<Founding>(motion.matter).settings;
   const auto plan = store_signed_plan(settings.plan, directory);
   KEELHOLD_TRY(plan);
+  if (plan->format > stored_format) return failure("a later release founded this cluster: install that");
+  if (plan->format < stored_format && !upgrade) {
+    return failure(
+        "an earlier release founded this cluster: add --upgrade, with the directory that `keelhold upgrade "
+        "--into` wrote");
+  }
   const auto seats = configure_seats(*cluster, *plan, settings.console);
   KEELHOLD_TRY(seats);
   const auto duties = duties_of(key_files, *cluster, *seats, directory);
@@ -123,13 +146,14 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
   const auto gateway_keys = load_gateway_keys(*cluster, handout);
   KEELHOLD_TRY(gateway_keys);
   KEELHOLD_TRY(store_file(directory.gateway_public_keys(), encode(*gateway_keys), Readers::everyone));
-  KEELHOLD_TRY(
-      import_images(*cluster, motion.approval(), duties->roles, handout.images(), directory.images()));
+  KEELHOLD_TRY(upgrade ? join_upgraded(*cluster, *plan, duties->roles, handout, *upgrade, directory)
+                       : import_images(*cluster, motion.approval(), duties->roles, handout.images(),
+                                       directory.images()));
   KEELHOLD_TRY(store_motion(motion, directory.founding_motion()));
   if (!wardens->list.appointments.empty())
     KEELHOLD_TRY(store_file(directory.warden_list(), encode(*wardens), Readers::everyone));
   for (const WardenConfig& seat : *seats) KEELHOLD_TRY(write_seat(*plan, seat, directory));
-  if (!duties->hosts.empty())
+  if (!duties->hosts.empty() && !upgrade)
     KEELHOLD_TRY(provision(*cluster, *seats, directory, duties->hosts, handout.recovered()));
   // Last, since nothing starts without it.
   KEELHOLD_TRY(store_file(directory.genesis(), encode(cluster->genesis()), Readers::everyone));
@@ -139,14 +163,15 @@ Expected<std::vector<fs::path>> write_all(const Motion& motion, const std::set<f
 }  // namespace
 
 Expected<std::vector<fs::path>> join(const Digest& cluster, const ClusterDirectory& handout,
-                                     const ClusterDirectory& directory) {
+                                     const ClusterDirectory& directory,
+                                     const std::optional<ClusterDirectory>& upgrade) {
   const auto motion = load_founding(cluster, handout);
   KEELHOLD_TRY(motion);
   KEELHOLD_TRY(open_disk_files(directory.root()));  // makes it, and syncs its name
   const std::set<fs::path> before = contents_of(directory);
   const auto key_files = only_keys_among(before, directory);
   KEELHOLD_TRY(key_files);
-  auto homes = write_all(*motion, *key_files, handout, directory);
+  auto homes = write_all(*motion, *key_files, handout, upgrade, directory);
   if (homes) return homes;
   for (const fs::path& path : contents_of(directory)) {
     if (!before.contains(path)) fs::remove_all(path);

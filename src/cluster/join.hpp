@@ -11,7 +11,11 @@ namespace keelhold {
 // Makes `directory` part of the cluster whose id the operators have named. It must hold nothing but the keys
 // that were made there, which decide what the machine is: a warden, hosts, or, with neither, a place to run
 // tools. Returns those wardens' and hosts' homes. After a failure it again holds only its keys.
+//
+// A cluster that 607c68a6 founded also needs the directory with its signed `upgrade` motion. Such a machine
+// gets no first disks, and its seat is rebuilt from the others.
 Expected<std::vector<std::filesystem::path>> join(const Digest& cluster, const ClusterDirectory& handout,
-                                                  const ClusterDirectory& directory);
+                                                  const ClusterDirectory& directory,
+                                                  const std::optional<ClusterDirectory>& upgrade = {});
 
 }  // namespace keelhold

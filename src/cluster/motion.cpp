@@ -15,6 +15,7 @@ constexpr std::size_t max_motion_bytes = 4 * mib;
 
 Digest subject_of(const Motion& motion) {
   return std::visit(Overloaded{[&](const Founding& /*founding*/) { return motion.approval().subject(); },
+                               [&](const Upgrade& /*upgrade*/) { return motion.approval().subject(); },
                                [](const auto& kind) { return digest_of(kind); }},
                     motion.matter);
 }
@@ -75,6 +76,8 @@ void Motion::sign(const OperatorKeys& keys) {
 Approval Motion::approval() const {
   if (const auto* founding = std::get_if<Founding>(&matter))
     return {founding->images, signatures, digest_of(founding->settings)};
+  if (const auto* upgrade = std::get_if<Upgrade>(&matter))
+    return {upgrade->images, signatures, digest_of(upgrade->terms)};
   return {std::get<ImageList>(matter), signatures};
 }
 
@@ -119,6 +122,18 @@ Expected<Motion> load_motion(const fs::path& file) {
     return failure("{} has a genesis file that was made for another plan or other images: do not act on it",
                    file.string());
   }
+  return motion;
+}
+
+Expected<Motion> load_signed_upgrade(const Digest& cluster, const fs::path& file) {
+  auto motion = load_motion(file);
+  KEELHOLD_TRY(motion);
+  const auto* upgrade = std::get_if<Upgrade>(&motion->matter);
+  if (upgrade == nullptr || digest_of(motion->genesis) != cluster ||
+      upgrade->terms.last.roster.size() != motion->genesis.seats.size())
+    return failure("{} is not an upgrade of this cluster", file.string());
+  if (motion->missing() > 0)
+    return failure("{} more of the operators must sign {}", motion->missing(), file.string());
   return motion;
 }
 

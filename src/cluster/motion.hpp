@@ -6,6 +6,7 @@
 
 #include "cluster/operator_keys.hpp"
 #include "host/images.hpp"
+#include "protocol/upgrade.hpp"
 
 namespace keelhold {
 
@@ -34,7 +35,13 @@ struct FoundingWithdrawal {
   static constexpr std::string_view domain = "keelhold/founding-withdrawal";
 };
 
-using Matter = std::variant<OperatorOrder, ImageList, WardenList, FoundingWithdrawal, Founding>;
+// Carries a stopped cluster of format 1 over to this release, and approves this release's images.
+struct Upgrade {
+  UpgradeTerms terms;
+  ImageList images;
+};
+
+using Matter = std::variant<OperatorOrder, ImageList, WardenList, FoundingWithdrawal, Founding, Upgrade>;
 
 // An order that changes nothing, and so only keeps every other order from having its serial. The ledger
 // journals it as an invalid opening of no accounts.
@@ -53,7 +60,7 @@ struct Motion {
   }
 
   bool is_founding() const { return std::holds_alternative<Founding>(matter); }
-  // Only of a founding, or a list of images.
+  // Only of a founding, an upgrade, or a list of images.
   Approval approval() const;
   void sign(const OperatorKeys& keys);
 };
@@ -68,6 +75,8 @@ Expected<Motion> decode_motion(ByteView bytes);
 bool looks_like_motion(const std::filesystem::path& file);
 // Also refuses a founding whose genesis file was made for another.
 Expected<Motion> load_motion(const std::filesystem::path& file);
+// Fails unless the file is an upgrade of this cluster that enough operators have signed.
+Expected<Motion> load_signed_upgrade(const Digest& cluster, const std::filesystem::path& file);
 Expected<> store_motion(const Motion& motion, const std::filesystem::path& file,
                         IfExists if_exists = IfExists::replace);
 

@@ -129,6 +129,30 @@ Lines describe(const Founding& founding) {
   return lines;
 }
 
+Lines describe(const Upgrade& upgrade) {
+  const auto& [terms, images] = upgrade;
+  const auto& [last, logs, time, journal_size, journal_root, checkpoint] = terms;
+  const auto& [height, parent, block, era, last_time, result_count, results_root, last_size, last_root, epoch,
+               roster] = last;
+  Lines lines{"UPGRADE the stopped cluster. Once this is signed, the old release must never run it again."};
+  add(lines, "It ended at block {}, of {} in era {}, with {} entries and root {}.", height,
+      words_for(last_time), era, last_size, to_hex(last_root));
+  add(lines, "  That block has digest {}, and follows the header {}.", to_hex(block), to_hex(parent));
+  add(lines, "  Its {} results have root {}. It leaves epoch {} with the incarnations {}.", result_count,
+      to_hex(results_root), epoch, roster);
+  for (const auto& [seat, incarnation, file, records] : logs) {
+    add(lines, "  Seat {}'s log is intact: incarnation {}, with {} records up to file {}.", seat, incarnation,
+        records, file);
+  }
+  add(lines, "The new journal also voids the ids that gateways skipped, and has {} entries with root {}.",
+      journal_size, to_hex(journal_root));
+  add(lines, "The new state has digest {}: check that with your own `upgrade --examine --motion`.",
+      to_hex(checkpoint));
+  add(lines, "The upgrade is dated {}.", words_for(time));
+  append(lines, describe(images));
+  return lines;
+}
+
 Lines describe(const WardenList& list) {
   const auto& [appointments] = list;
   Lines lines{

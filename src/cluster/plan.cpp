@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "os/cluster_files.hpp"
-#include "os/config_file.hpp"
 #include "os/random.hpp"
 #include "os/units.hpp"
 #include "protocol/limits.hpp"
@@ -56,7 +55,7 @@ SeatKeys read_keys(ConfigTable& table, const SeatPlan& seat) {
 Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   auto table = ConfigTable::load(file);
   KEELHOLD_TRY(table);
-  ClusterPlan plan;
+  ClusterPlan plan{.format = table->format()};
   const auto read = [&]<class Number>(std::string_view key, Number& value) {
     value = table->number<Number>(key, value);
   };
@@ -98,6 +97,7 @@ std::string to_toml(const ClusterPlan& plan) {
   const auto write = [&](std::string_view key, const auto& value) {
     text += fmt::format("{} = {}\n", key, value);
   };
+  if (plan.format > 1) write("format", plan.format);
   write("accounts", plan.opening.accounts);
   write("gateways", plan.opening.gateways);
   write("institutions", plan.opening.institutions);

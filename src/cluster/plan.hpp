@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "os/config_file.hpp"
 #include "protocol/agent_messages.hpp"
 
 namespace keelhold {
@@ -43,7 +44,8 @@ struct ClusterPlan {
   u16 doors = 0;         // of each seat that has door hosts; in any other the replica serves gateways itself
   Bay door_bays = 1;     // of each door host
   u64 history_bytes = 0;
-  Time created;  // whole seconds
+  Time created;                // whole seconds
+  u32 format = stored_format;  // 1 in a file that names none, such as the plan of a founding by 607c68a6
 
   // Lets `up` run the whole cluster, and makes its shards share one machine's copy rate. The gain was not
   // measured. It is off because seats on one machine fail together. `up` and `demo` turn it on; do not set it

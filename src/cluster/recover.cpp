@@ -462,6 +462,7 @@ Expected<> check_is_repeat(const ClusterDirectory& lost, const Survivors& surviv
     if (encode(*compilations) != encode(founding.images.compilations))
       return failure("{} holds a cluster with other images: change --into", directory.root().string());
     plan->created = made->created;
+    plan->format = made->format;
     if (to_toml(*plan) == founding.settings.plan && (!plan->keys || has_keys(*motion, founding, *plan->keys)))
       return {};
   }
@@ -511,6 +512,7 @@ Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Sur
     all->directories.emplace(seat, given);
   }
   const auto is_left_out = [&](const fs::path& folder) {
+    if (folder.filename() == before_upgrade_name) return true;
     return std::ranges::any_of(left_out, [&](const fs::path& outer) { return lies_within(folder, outer); });
   };
   for (const fs::path& root : roots) {

@@ -33,7 +33,10 @@ void Reenactment::execute(const JournalEntry& entry) {
       return execute_as_gateway(entry, entry.id - std::min(entry.id, limits::id_window - 1),
                                 {entry.transfer()});
     case EntryKind::void_ids:
-      return execute_as_gateway(entry, entry.id + entry.amount, {});
+      // An upgrade voids a revoked gateway's ids too.
+      if (entry.gateway < ledger_.gateway_count())
+        ledger_.raise_floor(entry.gateway, entry.id + entry.amount, entry.time);
+      return;
     case EntryKind::funding:
       return order(FundAccount{entry.credit, entry.amount, entry.reference});
     case EntryKind::opening:

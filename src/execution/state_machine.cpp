@@ -116,6 +116,28 @@ Snapshot StateMachine::first_snapshot(const Cluster& cluster, Ledger& ledger) {
   return snapshot_of(chain, none, ledger);
 }
 
+Snapshot StateMachine::snapshot_after(const BlockHeader& last, const Roster& roster, Ledger& ledger) {
+  const BlockHeader header{.height = last.height + 1,
+                           .parent = digest_of(last),
+                           .era = ledger.era(),
+                           .time = last.time,
+                           .journal_size = ledger.journal().size(),
+                           .journal_root = ledger.journal().root(),
+                           .epoch = last.epoch + 1,
+                           .roster = roster};
+  const Chain chain{
+      .header = header,
+      .terms = {.epoch = header.epoch,
+                .start = header.height,
+                .roster = roster,
+                .first_keys = std::vector<PublicKey>(roster.size())},
+      .handovers = std::vector<LastHandover>(roster.size()),
+      .last_checkpoint = header.height,
+  };
+  RecentVerdicts none;
+  return snapshot_of(chain, none, ledger);
+}
+
 Expected<StateMachine> StateMachine::restore(const Cluster& cluster, const Snapshot& pages) {
   if (pages.empty()) return failure("the checkpoint has no pages");
   auto chain = decode<Chain>(*pages.front());

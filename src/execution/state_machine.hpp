@@ -51,6 +51,8 @@ class StateMachine {
  public:
   // The checkpoint of height 0.
   static Snapshot first_snapshot(const Cluster& cluster, Ledger& ledger);
+  // The checkpoint that follows the last block of an earlier format, and begins an epoch with this roster.
+  static Snapshot snapshot_after(const BlockHeader& last, const Roster& roster, Ledger& ledger);
   // The pages are untrusted input.
   static Expected<StateMachine> restore(const Cluster& cluster, const Snapshot& pages);
 

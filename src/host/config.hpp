@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "host/sandbox.hpp"
+#include "os/config_file.hpp"
 #include "protocol/agent_messages.hpp"
 
 namespace keelhold {
@@ -41,6 +42,8 @@ struct AgentConfig {
 };
 
 Expected<AgentConfig> load_agent_config(const std::filesystem::path& file);
+// Of any format.
+Expected<AgentConfig> read_agent_config(ConfigTable table);
 std::string to_toml(const AgentConfig& config);
 
 }  // namespace keelhold

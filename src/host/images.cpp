@@ -12,6 +12,7 @@
 #include "host/linker.hpp"
 #include "os/cluster_files.hpp"
 #include "os/disk_files.hpp"
+#include "protocol/upgrade.hpp"
 
 namespace keelhold {
 namespace {
@@ -22,14 +23,6 @@ constexpr const char* approval_name = "approved";
 constexpr std::size_t max_approval_bytes = 64 * kib;
 constexpr std::size_t max_program_bytes = 512 * mib;
 constexpr std::size_t shelf_name_length = 16;
-
-// A domain of its own, so that no signature on an ordinary list can found a cluster.
-struct FoundingSubject {
-  static constexpr std::string_view domain = "keelhold/founding";
-
-  Digest settings{};
-  ImageList images;
-};
 
 std::string object_name(Role role) {
   return fmt::format("keelhold-{}.o", name_of(role));
@@ -167,7 +160,7 @@ void remove_unlisted(const ImageList& list, const fs::path& store) {
 }  // namespace
 
 Digest Approval::subject() const {
-  return founding_settings ? digest_of(FoundingSubject{*founding_settings, list}) : digest_of(list);
+  return founding_settings ? founding_subject(*founding_settings, encode(list)) : digest_of(list);
 }
 
 u64 approved_by(const ImageList& list) {

@@ -13,10 +13,14 @@
 
 namespace keelhold {
 
+// Where an agent keeps the newest approval that it has seen, in its home.
+inline constexpr const char* approval_memory = "approved";
+
 struct Approval {
   ImageList list;
   std::vector<OperatorSignature> signatures;
   // A cluster's first list is signed as part of its founding, together with settings that have this digest.
+  // So is an upgrade's, with its terms.
   std::optional<Digest> founding_settings;
 
   // What the operators sign.

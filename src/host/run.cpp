@@ -30,7 +30,6 @@
 namespace keelhold {
 namespace {
 
-constexpr const char* approval_memory = "approved";
 constexpr Duration approval_beat = 1s;
 constexpr Duration master_retry_beat = 5s;
 constexpr Duration measuring_beat = 1s;

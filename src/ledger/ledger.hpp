@@ -22,6 +22,8 @@ class Ledger {
   // The next serial gets a verdict, `ok` or `invalid`, and an entry. A lower one, such as 0, gets
   // decided_earlier and a higher one too_early, each with the next serial as its value.
   OperationResult execute(const OperatorOrder& order, Time time);
+  // Voids the ids below `floor` that have no verdict. For a gateway below gateway_count(), revoked or not.
+  void raise_floor(GatewayId gateway, TransferId floor, Time time);
   // Starts to fetch from memory what executing the order will need first.
   void prefetch(const GatewayOrder& order) const;
 
@@ -56,7 +58,6 @@ class Ledger {
   };
 
   void prefetch(const Operation& operation) const;
-  void raise_floor(GatewayId gateway, TransferId floor, Time time);
 
   OperationResult perform(const Transfer& transfer, Sender sender, Time time);
   OperationResult perform(const ReadAccount& read, Sender sender, Time time) const;

@@ -58,6 +58,15 @@ Expected<ConfigTable> ConfigTable::load(const std::filesystem::path& file) {
   return ConfigTable(document, document->tables.emplace_back(Table{document->root, {}}));
 }
 
+Expected<ConfigTable> ConfigTable::load_current(const std::filesystem::path& file) {
+  auto table = load(file);
+  if (!table || table->format() == stored_format) return table;
+  if (table->format() > stored_format)
+    return failure("{} is of format {}: install the release that wrote it", file.string(), table->format());
+  return failure("{} is from an earlier release: stop the cluster, and run `keelhold upgrade`",
+                 file.string());
+}
+
 void ConfigTable::reject(std::string_view key, std::string_view why) {
   if (document_->problem) return;
   const toml::node* node = table_->values.get(key);

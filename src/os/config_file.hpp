@@ -7,12 +7,20 @@
 
 namespace keelhold {
 
+// Of all that a machine stores. Its TOML files name it, and those of format 1 name none. So the programs of
+// that release find a setting that they do not know, and exit.
+inline constexpr u32 stored_format = 2;
+
 // One table of a TOML file. Reading never fails on the spot: the first problem is kept for finish(), which
 // also refuses keys that nobody read, since those are misspelt. A key without a default must be there.
 class ConfigTable {
  public:
   static Expected<ConfigTable> load(const std::filesystem::path& file);
 
+  // For a file that belongs to a cluster's directory. Fails unless it is of stored_format.
+  static Expected<ConfigTable> load_current(const std::filesystem::path& file);
+
+  u32 format() { return number<u32>("format", 1); }
   bool has(std::string_view key) const;
 
   std::string text(std::string_view key);

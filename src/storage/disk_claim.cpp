@@ -62,8 +62,10 @@ Expected<> claim_disk(Verifier& verifier, const Identity& own, bool first_start,
     const Expected<> unused = screen_unused_disk(verifier.cluster(), files);
     if (is_unreadable(unused)) return unused;
     if (!unused) runtime.warn("the disk holds no lease of this incarnation, so its files are set aside");
+    const auto owner = first_owner_of(verifier.cluster(), own.seat(), files);
+    if (is_unreadable(owner)) return tl::unexpected(owner.error());
     // Only the first incarnation starts on a disk with a state, and screening cannot check all of a trial's.
-    if (!unused || own.incarnation() != first_incarnation) KEELHOLD_TRY(set_all_aside(files));
+    if (!unused || owner != own.incarnation()) KEELHOLD_TRY(set_all_aside(files));
   }
   const Endorsement claim = own.endorse(verifier.cluster(), digest_of(DiskClaim{own.incarnation()}));
   return write_mirrored(files, file_name, encode(claim));

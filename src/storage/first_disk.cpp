@@ -1,5 +1,6 @@
 #include "storage/first_disk.hpp"
 
+#include "base/record.hpp"
 #include "execution/state_machine.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/log_format.hpp"
@@ -7,6 +8,9 @@
 
 namespace keelhold {
 namespace {
+
+constexpr const char* proof_name = "upgrade";
+constexpr std::size_t max_proof_bytes = 1 * mib;
 
 Expected<> planted(const std::string& name) {
   return failure("{} is not what the genesis file gives a new disk", name);
@@ -46,9 +50,20 @@ bool is_first_ledger(const Cluster& cluster, Ledger& ledger) {
   return have_same_pages(ledger.snapshot(), Ledger::open(cluster, *keys).snapshot());
 }
 
-Expected<> check_first_state(const Cluster& cluster, Files& files) {
-  const std::string name = numbered_name(checkpoint_prefix, 0);
-  const auto pages = CheckpointFile::open(files, Height{}).and_then(&CheckpointFile::read_pages);
+// Nothing unless the disk has an upgrade that the operators have signed.
+Expected<std::optional<UpgradeTerms>> upgrade_on(const Cluster& cluster, Files& files) {
+  const auto proof = load_record<UpgradeProof>(files, proof_name, max_proof_bytes);
+  KEELHOLD_TRY(proof);
+  if (!proof->value || !is_authentic(cluster, *proof->value)) return std::nullopt;
+  return proof->value->terms;
+}
+
+Expected<> check_first_state(const Cluster& cluster, const std::optional<UpgradeTerms>& upgrade,
+                             Files& files) {
+  const Height height = upgrade ? upgrade->first_height() : Height{};
+  const std::string name = numbered_name(checkpoint_prefix, height.value);
+  const auto file = CheckpointFile::open(files, height);
+  const auto pages = file.and_then(&CheckpointFile::read_pages);
   if (is_unreadable(pages)) return tl::unexpected(pages.error());
   if (!pages) {
     // Copies that are damaged in different places could be pieced together later, into a state that nobody
@@ -56,6 +71,7 @@ Expected<> check_first_state(const Cluster& cluster, Files& files) {
     KEELHOLD_TRY(files.rename(name, std::string(set_aside_prefix) + name));
     return files.sync_names();
   }
+  if (upgrade) return file->name().manifest == upgrade->checkpoint ? Expected<>{} : planted(name);
   auto state = StateMachine::restore(cluster, *pages);
   if (!state) return from_other_release(name);
   if (is_first_ledger(cluster, state->ledger()) &&
@@ -78,25 +94,49 @@ Expected<> check_has_no_records(Files& files, const std::string& log_name) {
   return found ? planted(log_name) : Expected<>{};
 }
 
+Expected<> write_empty_log(const LogStart& start, Files& files) {
+  // A replica begins a file of its own at every start, so nothing is ever appended under this salt.
+  FrameBuilder frame(1, 0);
+  frame.add(start);
+  return write_atomically(files, numbered_name(log_prefix, 1), frame.finish());
+}
+
 }  // namespace
 
 Expected<> format_first_disk(const Cluster& cluster, Seat seat, Ledger& ledger, Files& files) {
   KEELHOLD_TRY(CheckpointFile::write(files, Height{}, StateMachine::first_snapshot(cluster, ledger)));
-  // A replica begins a file of its own at every start, so nothing is ever appended under this salt.
-  FrameBuilder frame(1, 0);
-  frame.add(LogStart{cluster.id(), seat, first_incarnation});
-  return write_atomically(files, numbered_name(log_prefix, 1), frame.finish());
+  return write_empty_log({cluster.id(), seat, first_incarnation}, files);
+}
+
+Expected<> format_upgraded_disk(const Cluster& cluster, Seat seat, const UpgradeProof& proof,
+                                const Snapshot& pages, Files& files) {
+  const Height height = proof.terms.first_height();
+  KEELHOLD_TRY(write_mirrored(files, proof_name, encode(proof)));
+  KEELHOLD_TRY(CheckpointFile::write(files, height, pages));
+  return write_empty_log({cluster.id(), seat, proof.terms.first_incarnation_of(seat), height}, files);
+}
+
+Expected<Incarnation> first_owner_of(const Cluster& cluster, Seat seat, Files& files) {
+  return upgrade_on(cluster, files).map([&](const std::optional<UpgradeTerms>& upgrade) {
+    return upgrade ? upgrade->first_incarnation_of(seat) : first_incarnation;
+  });
 }
 
 Expected<> screen_unused_disk(const Cluster& cluster, Files& files) {
   const auto names = files.list();
   KEELHOLD_TRY(names);
+  const auto upgrade = upgrade_on(cluster, files);
+  KEELHOLD_TRY(upgrade);
+  const std::string checkpoint =
+      numbered_name(checkpoint_prefix, *upgrade ? (*upgrade)->first_height().value : 0);
   for (const std::string& name : *names) {
-    if (name == numbered_name(checkpoint_prefix, 0)) {
-      KEELHOLD_TRY(check_first_state(cluster, files));
+    // An upgrade brings the segments that no vault had yet. A replica checks those against their roots.
+    if (*upgrade && (name == proof_name || name.starts_with("segment-"))) continue;
+    if (name == checkpoint) {
+      KEELHOLD_TRY(check_first_state(cluster, *upgrade, files));
     } else if (name == numbered_name(log_prefix, 1)) {
       KEELHOLD_TRY(check_has_no_records(files, name));
-    } else if (name != std::string(set_aside_prefix) + numbered_name(checkpoint_prefix, 0)) {
+    } else if (name != std::string(set_aside_prefix) + checkpoint) {
       // Even an empty file can mean something, such as that vaults hold segments which they do not.
       return planted(name);
     }

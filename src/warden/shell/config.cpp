@@ -2,7 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "os/config_file.hpp"
 #include "os/units.hpp"
 
 namespace keelhold {
@@ -19,22 +18,25 @@ PoolHost pool_host(std::string name, Role role, const Address& agent, Bay bays) 
 }
 
 Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
-  auto table = ConfigTable::load(file);
-  KEELHOLD_TRY(table);
-  WardenConfig config{table->path("genesis"), table->address("listen"), table->public_key("console_key")};
-  if (table->has("watcher_key")) config.watcher = table->public_key("watcher_key");
-  config.wardens = table->addresses("wardens");
+  return ConfigTable::load_current(file).and_then(read_warden_config);
+}
+
+Expected<WardenConfig> read_warden_config(ConfigTable table) {
+  std::ignore = table.format();
+  WardenConfig config{table.path("genesis"), table.address("listen"), table.public_key("console_key")};
+  if (table.has("watcher_key")) config.watcher = table.public_key("watcher_key");
+  config.wardens = table.addresses("wardens");
   WardenSettings& settings = config.settings;
-  settings.seat = table->number<Seat>("seat");
-  settings.period = table->duration("rebuild_period", settings.period);
-  settings.origin = Time(std::chrono::seconds(table->number<u32>("schedule_origin")));
-  settings.doors = table->number<u16>("doors", 0);
-  settings.kill_first = table->flag("kill_first", false);
-  settings.shard_segments = table->number<u32>("shard_segments");
-  config.first_shards = table->number<u32>("first_shards", 1);
-  settings.copy_bytes_per_second = table->size("copy_rate", 0);
-  settings.unsafe_history_bytes = table->size("max_unsafe_history", settings.unsafe_history_bytes);
-  for (ConfigTable& host : table->tables("host")) {
+  settings.seat = table.number<Seat>("seat");
+  settings.period = table.duration("rebuild_period", settings.period);
+  settings.origin = Time(std::chrono::seconds(table.number<u32>("schedule_origin")));
+  settings.doors = table.number<u16>("doors", 0);
+  settings.kill_first = table.flag("kill_first", false);
+  settings.shard_segments = table.number<u32>("shard_segments");
+  config.first_shards = table.number<u32>("first_shards", 1);
+  settings.copy_bytes_per_second = table.size("copy_rate", 0);
+  settings.unsafe_history_bytes = table.size("max_unsafe_history", settings.unsafe_history_bytes);
+  for (ConfigTable& host : table.tables("host")) {
     const std::optional<Role> role = role_named(host.text("role"));
     if (!role) host.reject("role", R"(must be "replica", "vault" or "door")");
     config.agents.push_back({host.address("agent"), host.public_key("key")});
@@ -43,7 +45,7 @@ Expected<WardenConfig> load_warden_config(const std::filesystem::path& file) {
     settings.hosts.back().key = config.agents.back().key;
     if (host.has("witness")) settings.hosts.back().witness = host.address("witness");
   }
-  KEELHOLD_TRY(table->finish());
+  KEELHOLD_TRY(table.finish());
   return config;
 }
 
@@ -55,6 +57,7 @@ std::string to_toml(const WardenConfig& config) {
   for (const Address& address : config.wardens) wardens.push_back(to_string(address));
   std::string text = fmt::format(
       R"(# keelhold warden --config FILE. The warden's key and its state are beside this file.
+format = {}
 seat = {}
 genesis = "{}"
 listen = "{}"
@@ -77,10 +80,10 @@ max_unsafe_history = {}  # bytes on a replica, beyond which transfers are refuse
 
 # Add hosts at the end. The warden does not start if one is removed, renamed or moved.
 )",
-      settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console), watcher,
-      wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s, settings.doors,
-      settings.kill_first, settings.shard_segments, config.first_shards, settings.copy_bytes_per_second,
-      settings.unsafe_history_bytes);
+      stored_format, settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console),
+      watcher, wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s,
+      settings.doors, settings.kill_first, settings.shard_segments, config.first_shards,
+      settings.copy_bytes_per_second, settings.unsafe_history_bytes);
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];
     text += fmt::format("\n[[host]]\nname = \"{}\"\nrole = \"{}\"\nagent = \"{}\"\nkey = \"{}\"\nbays = {}\n",

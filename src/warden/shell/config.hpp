@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "os/config_file.hpp"
 #include "warden/settings.hpp"
 
 namespace keelhold {
@@ -24,6 +25,8 @@ struct WardenConfig {
 };
 
 Expected<WardenConfig> load_warden_config(const std::filesystem::path& file);
+// Of any format.
+Expected<WardenConfig> read_warden_config(ConfigTable table);
 std::string to_toml(const WardenConfig& config);
 
 // A host is named by its agent's address. What the agent starts listens on the ports after it.

@@ -8,9 +8,9 @@ import tarfile
 from pathlib import Path
 
 from .cluster import Cluster
-from .programs import KEELHOLD, ROOT, run
+from .programs import KEELHOLD, ROOT, keelhold, run
 from .trace import Shape
-from .waiting import wait_until
+from .waiting import PATIENCE_S, wait_until
 
 FOLDER = ROOT / "tests" / "fixtures" / "format-1"
 NAMES = ["stopped", "killed", "recovered", "recovered-never-started", "never-started", "seven-seats", "many-machines"]
@@ -32,7 +32,7 @@ class Fixture:
         self.cluster = Cluster(home, SHAPE, replicas=7 if name == "seven-seats" else 4)
         self.dir = self.cluster.dir
         self.machines = sorted(path for path in home.glob("machines/*") if path.is_dir())
-        self._running = []
+        self._running = {}
 
     def restore_images(self):
         """Puts back the release's programs, which the archive leaves out. Only the release needs them."""
@@ -49,20 +49,56 @@ class Fixture:
             path.write_bytes(content)
             written[source, suffix] = path
 
-    def start(self, program=KEELHOLD):
-        """Returns once every seat votes."""
+    def survivors(self, seats=range(4)):
+        """The flags that name the replicas' disks of `many-machines`."""
+        return [word for seat in seats for disks in sorted(self.home.glob(f"machines/seat{seat}-replica*/hosts/*/disks"))
+                for word in ("--survivor", f"{seat}={disks}")]
+
+    def propose(self, *flags, seats=range(4)):
+        """For `many-machines`: returns the handout, once two operators have checked and signed its motion."""
+        handout, office = self.home / "handout", ["upgrade", "--dir", self.dir, *self.survivors(seats), *flags]
+        assert json.loads(keelhold(*office, "--into", handout, "--json").stdout)["outcome"] == "proposed"
+        for operator in 0, 2:
+            keelhold(*office, "--examine", "--motion", handout / "upgrade.motion")
+            keelhold("admin", "sign", handout / "upgrade.motion", "--key", self.home / f"operator{operator}" / "key",
+                     "--dir", self.dir)
+        return handout
+
+    def upgrade(self, *flags):
+        """As docs/operator/upgrading.md says. Returns what the command said in the office."""
+        if self.machines:
+            flags = "--from", self.propose(*flags)
+        for machine in self.machines:
+            keelhold("upgrade", "--dir", machine, *flags)
+        return self.cluster.json("upgrade", *flags)
+
+    def start(self, program=KEELHOLD, without=()):
+        """Returns once every seat votes, but for those of `many-machines` that it is to go `without`."""
         if not self.machines:
             run(program, ["up", "--dir", self.dir, "--detach"], check=True)
         for machine in self.machines:
-            kind, config = self.service_of(machine)
-            with machine.with_suffix(".log").open("a") as log:
-                self._running.append(subprocess.Popen([program, kind, "--config", config], stderr=log))
+            if int(machine.name[4]) not in without:
+                self.start_machine(machine, program)
 
         def is_whole():
             status = json.loads(run(program, ["status", "--dir", self.dir, "--json"], check=False).stdout)
-            return all(seat["voting"] and seat["history_complete"] for seat in status.get("seats", [{"voting": False}]))
+            return all(seat["voting"] and seat["history_complete"]
+                       for seat in status.get("seats", [{"seat": None, "voting": False}])
+                       if seat["seat"] not in without)
 
         wait_until("every seat is whole", is_whole)
+
+    def start_machine(self, machine, program=KEELHOLD):
+        kind, config = self.service_of(machine)
+        with machine.with_suffix(".log").open("a") as log:
+            self._running[machine.name] = subprocess.Popen([program, kind, "--config", config], stderr=log)
+
+    def replace_machine(self, name, directory):
+        self._running[name].kill()
+        self._running[name].wait()
+        machine = self.home / "machines" / name
+        machine.rename(self.home / f"replaced-{name}")
+        self.start_machine(directory.rename(machine))
 
     @staticmethod
     def service_of(machine):
@@ -73,11 +109,27 @@ class Fixture:
 
     def stop(self):
         """As a crash does."""
-        for process in self._running:
+        for process in self._running.values():
             process.kill()
         while self._running:
-            self._running.pop().wait()
+            self._running.popitem()[1].wait()
         self.cluster.destroy()
+
+    def check_serves_as_before(self):
+        """After an upgrade and a start, and before any payment. Returns the rows of the export."""
+        export = self.home / "export"
+        audit = self.cluster.json("audit", "--export", export)
+        end = self.answers["examine"]["entries"]
+        rows = export.read_text().splitlines()
+        assert rows == [row for row in self.journal if int(row.split(",")[0]) < end]
+        assert int(audit["money"]) == self.answers["audit"]["money"]
+        # The release went on to execute more of `killed`, so its balances are worked out from its journal.
+        later = [row.split(",") for row in self.journal[len(rows):] if row.endswith(",ok")]
+        for account, was in self.answers["balances"].items():
+            moved = sum(int(row[5]) * ((row[4] == account) - (row[3] == account)) for row in later)
+            said = self.cluster.json("balance", account, "--gateway", was["gateway"], "--timeout", PATIENCE_S)
+            assert int(said["balance"]) == int(was["balance"]) - moved, account
+        return rows
 
     def contents(self):
         """Every name, with its mode and the digest of its bytes, to show that nothing has changed."""

@@ -50,6 +50,12 @@ TEST(Replays, RefuseWhatARevokedGatewayDid) {
   EXPECT_FALSE(passes({revoked, voided(1, 1)}));
 }
 
+TEST(Replays, LetAnUpgradeVoidOnlyWhatARevokedGatewayHadSkipped) {
+  const JournalEntry revoked{.kind = EntryKind::revocation, .id = 1};
+  EXPECT_TRUE(passes({paid(3, 0), revoked, voided(1, 2)}));
+  EXPECT_FALSE(passes({paid(3, 0), revoked, voided(1, 2), voided(4, 1)}));
+}
+
 TEST(Replays, RefuseAnOperatorsOrderTwiceOrBeyondItsLimits) {
   EXPECT_TRUE(passes({funded(1, 0), funded(2, 1, limits::money - 801)}));
   EXPECT_FALSE(passes({funded(1, 0), funded(1, 1)}));

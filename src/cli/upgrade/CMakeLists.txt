@@ -1,0 +1,1 @@
+keelhold_command_program(upgrade USES keelhold_upgrade)

@@ -1,0 +1,1 @@
+keelhold_layer(format1 USES keelhold_protocol)

@@ -1,0 +1,1 @@
+keelhold_layer(upgrade USES keelhold_cluster keelhold_format1)

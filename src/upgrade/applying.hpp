@@ -1,0 +1,23 @@
+#pragma once
+
+// A machine's half of an upgrade. It may be killed at any write, and is then run again.
+//
+//   1. Check the handout, and that nothing here is later than the motion. Until then nothing has changed.
+//   2. Fence every TOML file, so that neither release's programs run.
+//   3. Replace the images. In each home, move the old files to before-upgrade/, write the new, and mark it.
+//   4. Give every TOML file the new format.
+//
+// A home that is marked is never written again, since a second first disk would forget votes.
+
+#include "cluster/motion.hpp"
+#include "upgrade/machine.hpp"
+
+namespace keelhold {
+
+// The motion is a signed upgrade of this cluster, and the caller holds lock_stopped(). Whoever wrote the
+// handout is not trusted. Whatever the `ignored` seats have here is not held against the motion.
+Expected<> apply_upgrade(const Cluster& cluster, const Motion& motion, const ClusterDirectory& handout,
+                         const ClusterDirectory& directory, const std::vector<Home>& homes,
+                         const std::set<Seat>& ignored);
+
+}  // namespace keelhold

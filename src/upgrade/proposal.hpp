@@ -1,0 +1,48 @@
+#pragma once
+
+// The operators' half of an upgrade: from the old disks to a handout, which is a directory with the motion
+// and the files that it names by their digests.
+
+#include "cluster/motion.hpp"
+#include "upgrade/conversion.hpp"
+#include "upgrade/machine.hpp"
+
+namespace keelhold {
+
+struct OldDisks {
+  std::multimap<Seat, std::filesystem::path> named;  // of replicas. If there are none, the directory's own
+  std::set<Seat> ignored;
+};
+
+class UpgradeProposal {
+ public:
+  // Changes nothing. With a directory's own disks, it also checks that every segment is intact on one.
+  static Expected<UpgradeProposal> examine(const Cluster& cluster, const ClusterDirectory& directory,
+                                           const std::vector<Home>& homes, const OldDisks& disks, Time time);
+
+  const UpgradeTerms& terms() const { return first_.terms; }
+  // Why other seats' logs are not intact.
+  const std::vector<std::string>& flaws() const { return flaws_; }
+
+  // Writes all but the motion, and returns that, unsigned.
+  Expected<Motion> hand_out(const std::filesystem::path& images, const ClusterDirectory& handout) const;
+
+ private:
+  UpgradeProposal(const Cluster& cluster, ClusterDirectory directory)
+      : cluster_(&cluster), directory_(std::move(directory)) {}
+
+  Expected<> add_disks(Seat seat, Role role, const std::filesystem::path& root);
+  // From the first of the disks that has it intact.
+  Expected<Bytes> read_segment(SegmentNumber number) const;
+
+  const Cluster* cluster_;
+  ClusterDirectory directory_;
+  OpenFolders folders_;
+  std::vector<format1::ReplicaDisk> replicas_;
+  std::multimap<SegmentNumber, Files*> segment_holders_;
+  std::set<SegmentNumber> replicas_segments_;
+  FirstState first_;
+  std::vector<std::string> flaws_;
+};
+
+}  // namespace keelhold
