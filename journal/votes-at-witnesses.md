@@ -46,7 +46,8 @@ The preference changes only when a hedge has fired. Giving it to whichever two a
 - **Every page of a witness's file has a header.** Frames with a header in front were the first idea. But files are used again by later incarnations, and a hostile replica could have left something that looks like a later frame inside its own copy.
   A salt would have done, at the price of losing the whole file with its first sector.
 - **The witness listens on the port before its agent's.** The genesis and old foundings cannot name a port, and the ports after an agent's depend on the number of bays. A setting overrides it.
-- **The witness is a process of its own,** so that a paused agent delays no vote. It is not sandboxed: it reads no piece, and parses less of a replica's output than the agent does.
+- **The witness is a process of its own,** so that a paused agent delays no vote. It gives up starting programs and loading code, but is not sandboxed: it reads no piece, and parses less of a replica's output than the agent does. A key of its own would gain nothing while it can read the agent's.
+- **An agent first started its witness as `/proc/self/exe`.** In the agent's unit tests that is the test program, which then ran itself. The caller now names the program.
 
 ## What was deleted
 The marks, with doubting, regaining and giving up, in the warden, the agents and the log. Also the question by which a resumed replica asked 2f peers for its own newest vote, two models, and 38 mutants.

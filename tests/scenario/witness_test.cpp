@@ -142,9 +142,6 @@ TEST_F(Witnessed, ACopyThatComesLateStopsAResumedReplica) {
 TEST_F(Witnessed, AFirstIncarnationReadsItsWitnessesAtASecondFirstStart) {
   begin();
   ASSERT_NO_FATAL_FAILURE(isolate_seat_three());
-  cut_off_witnesses(1, 2);
-  pay();
-  ASSERT_TRUE(is_answered_within(3s));
   pay();
   ASSERT_TRUE(is_answered_within(3s));
   const Grant grant = replica(1).grant();
@@ -159,7 +156,12 @@ TEST_F(Witnessed, AFirstIncarnationReadsItsWitnessesAtASecondFirstStart) {
   Grant again = grant;
   again.lease.terms.key = key.public_key();
   again.lease = grant_lease(stage().cluster(), TestCluster::warden_key(1), again.lease.terms);
-  // The two witnesses that have the votes are slow to show them.
+  // Two witnesses are as if they had never been reached, and the two that have the votes are slow to show
+  // them.
+  for (const std::size_t index : {2, 3}) {
+    witnesses(1)[index]->crash_witness();
+    ASSERT_TRUE(format_founding_copy(stage().cluster(), 1, witnesses(1)[index]->witness().files));
+  }
   for (const std::size_t index : {0, 1}) witnesses(1)[index]->witness().runtime()->pause_for(1s);
   Process second(stage(), key, again, unused,
                  {.site = host.site(), .witnesses = [&](const WitnessContact& one) {

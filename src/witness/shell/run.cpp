@@ -11,6 +11,7 @@
 #include "os/disk_files.hpp"
 #include "os/logic_loop.hpp"
 #include "os/process_lock.hpp"
+#include "os/seal.hpp"
 #include "witness/witness.hpp"
 
 namespace keelhold {
@@ -86,6 +87,8 @@ Expected<> run_witness(const WitnessConfig& config) {
   ::prctl(PR_SET_NAME, "keelhold");
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // a write that is too large then fails like any other
+  // A replica that is broken into can reach this process, which no rebuild replaces.
+  if (!seal_code()) return system_failure("cannot give up loading code");
   const auto cluster = load_cluster(config.genesis);
   KEELHOLD_TRY(cluster);
   const auto key = load_key(config.home / "key");
