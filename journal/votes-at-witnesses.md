@@ -53,6 +53,9 @@ The preference changes only when a hedge has fired. Giving it to whichever two a
 The marks, with doubting, regaining and giving up, in the warden, the agents and the log. Also the question by which a resumed replica asked 2f peers for its own newest vote, two models, and 38 mutants.
 
 ## What is left
+A seat used to resume with two of five hosts dead, and now with one of its four witnesses. One of some 800 random seeds met that: two witnesses' hosts were lost for good, another seat was faulty, and the power failed.
+A warden could rebuild as soon as two are out of reach, which would shrink the exposure from a period to seconds. It does not, since a firewall that hides two witnesses would then keep it rebuilding.
+
 A replica that is old waits for the block that its copy names. If only its true disk had executed that block, and one more seat is down, the cluster waits for one of them, although the batches may exist.
 Within one epoch that wait does not seem to be needed for safety. Nobody has modelled dropping it.
 

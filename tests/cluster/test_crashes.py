@@ -66,11 +66,12 @@ def test_follower_paused_for_long_catches_up(cluster, epochs):
     replica = cluster.replica(seat)
     others = [other for other in range(4) if other != seat]
     # Its warden stays paused throughout, so that it cannot be replaced instead of catching up.
-    with paused(cluster.seat_processes(seat)):
+    with paused(processes := cluster.seat_processes(seat)):
         cluster.wait_for_progress(1000)
         for n in range(epochs):
             cluster.rebuild(others[n % 3])
-        replica.resume()
+        for process in [replica, *(one for one in processes if "\0witness\0" in one.command())]:
+            process.resume()
         with paused(cluster.seat_processes(others[0])):
             cluster.wait_for_progress()
     cluster.prove_that_it_votes(seat)
