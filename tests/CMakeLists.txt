@@ -22,6 +22,7 @@ foreach(folder ${folders})
   keelhold_shards("" unit_${layer} ${without_soak})
 endforeach()
 
+target_link_libraries(unit_client_core PRIVATE keelhold_test_ledger)
 target_link_libraries(unit_ledger PRIVATE keelhold_test_ledger)
 set_source_files_properties(unit/ledger/case_file.cpp PROPERTIES
   COMPILE_DEFINITIONS LEDGER_CASES="${CMAKE_SOURCE_DIR}/clients/ledger-cases.jsonl")

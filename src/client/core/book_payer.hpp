@@ -1,0 +1,184 @@
+#pragma once
+
+#include "client/core/book_reader.hpp"
+#include "client/core/call_fetcher.hpp"
+#include "client/core/deadlines.hpp"
+#include "client/core/key_file_keeper.hpp"
+
+namespace keelhold {
+
+// Keys are promised for 30 days. One more covers any clock that is nearly right.
+inline constexpr Duration key_retention = std::chrono::days{31};
+
+struct PayRequest {
+  // With none, it gets a fresh random key, which needs no cache. Nobody can repeat such a call.
+  std::optional<std::string> key;
+  bool atomic = false;
+  std::vector<CallOperation> operations;  // a lone CancelKey cancels the key
+  // For a key that an outbox of format 1 holds: it never expires. Needs PayerOptions::keeps_whole_book.
+  bool is_old_key = false;
+};
+
+enum class PayStatus : u8 {
+  // These are final, and the same at every gateway.
+  decided,
+  discarded,        // the key was cancelled, by this request or an earlier one
+  other_contents,   // the key stands for another call
+  already_decided,  // the same, for a cancellation
+  malformed,        // it fails is_well_formed(), or is too long for one command
+
+  // None of these says that the key is unused. The caller repeats the request, here or at another gateway.
+  unknown,       // the deadline passed, or the gateway was admitted anew
+  not_ready,     // the cluster has not answered yet, or the cache did not reach back far enough in time
+  busy,          // too much is waiting
+  dated_ahead,   // a UUIDv7 whose date is over max_key_lead ahead, by this clock or the ledger's
+  not_admitted,  // this gateway is revoked, or has another signing key
+  wrong_book,    // the book is unknown, closed, or another member's
+};
+
+struct PayAnswer {
+  PayStatus status = PayStatus::unknown;
+  CallResult result;       // with `decided` and `discarded`
+  bool is_replay = false;  // it came from the journal, or from another request's result
+};
+
+struct PayerOptions {
+  Digest ledger{};  // Cluster::ledger_id()
+  BookId book = 0;
+  // Answers for old keys, at the cost of a cache that never shrinks. Off, because only an upgraded book has
+  // them; turn it on while its old outbox is in use. See journal/key-cache-and-payer.md.
+  bool keeps_whole_book = false;
+  // Of waiting requests; about 40 MB. It also bounds the keys that are being worked on.
+  std::size_t max_operations = 262'144;
+  KeyFileRules files;
+};
+
+// Pays each key of one book once, beside any number of other payers, with many calls in flight. It keeps
+// nothing that it cannot read again from the journal. spec/books.py is its model, and docs/auditor/entries.md
+// has the ledger's half of the rules.
+//
+// A key is looked up in the cache. If it is there, its call is fetched, and compared with the request. If
+// not, the call goes out with `read_to`, the cache's end at that moment, and the ledger checks the ids after
+// that. On `behind` the payer reads on, and looks again.
+class BookPayer {
+ public:
+  using OnAnswer = std::function<void(PayAnswer answer)>;
+
+  // With no `files` it keeps no cache, and no request may have a key. All three outlive the payer and its
+  // jobs.
+  BookPayer(Runtime& runtime, LedgerLink& link, Files* files, const PayerOptions& options);
+  BookPayer(const BookPayer&) = delete;
+  BookPayer& operator=(const BookPayer&) = delete;
+
+  // `done` runs once, perhaps before this returns. Call poll() afterwards.
+  void pay(PayRequest request, Time deadline, OnAnswer done);
+  // Why every request would be refused now. Until the cluster has first answered, it is `not_ready`: a
+  // request that waited for that might have come during a revocation.
+  std::optional<PayStatus> refusal() const { return refusal_; }
+  // The cache reaches back far enough for any key.
+  bool is_warm() const { return cached_ && cached_->cache.reaches(cache_horizon()); }
+  // Null until the book has been read.
+  const BookReading* book() const { return book_ ? &*book_ : nullptr; }
+  const KeyCache* cache() const { return cached_ ? &cached_->cache : nullptr; }
+
+  // Call it after every event, and at the time that it returns.
+  Time poll();
+
+ private:
+  struct Attempt {
+    u64 number = 0;
+    bool atomic = false;
+    std::vector<CallOperation> operations;
+    OnAnswer done;
+    Deadlines::Handle deadline;
+  };
+
+  // One key, with all the requests that wait for it. It is in one queue, job, command or fetch at a time.
+  struct PendingKey {
+    KeyDigest digest{};
+    bool is_fresh = false;
+    bool is_old = false;
+    Time not_before;  // a dated key is never paid earlier
+    std::vector<Attempt> attempts;
+    std::optional<TransferId> read_to;
+    TransferId needs_id = 0;  // the book must be read up to this before it is sent again
+    u64 needs_answer = 0;     // this command's or a later one's, for the ledger's time
+    bool is_cold = false;
+    bool is_finished = false;
+  };
+  using Key = std::shared_ptr<PendingKey>;
+
+  struct SentCall {
+    Key key;
+    u64 attempt = 0;
+  };
+
+  struct DiskLookUp {
+    Key key;
+    KeyLookUp look_up;
+    KeyFile::Shared failed;
+    Error error;
+  };
+
+  struct CachedBook {
+    CachedBook(Runtime& runtime, LedgerLink& link, Files& files, const PayerOptions& options,
+               const BookReading& book, Time time);
+
+    KeyCache cache;
+    BookReader reader;
+    KeyFileKeeper keeper;
+  };
+
+  Time horizon() const;
+  Time cache_horizon() const { return options_.keeps_whole_book ? Time{} : horizon(); }
+
+  bool is_wanted(const Key& key);
+  void look_up(const Key& key);
+  void search_files();
+  void on_looked_up(const Key& key, const KeyLookUp& look_up);
+  void scan_for_fresh_keys();
+  void fetch(const Key& key, TransferId id);
+
+  void send_commands();
+  void send(CommandBody body, std::vector<SentCall> sent);
+  void learn(const GatewayResult& result, Time time);
+  void on_call_result(const SentCall& sent, Call call, const CallResult& result);
+
+  void expire(const Key& key, u64 attempt);
+  std::vector<Attempt> finish(const Key& key);
+  void answer(const Key& key, const RecordedCall& call, u64 paying_attempt);
+  void refuse(const Key& key, PayStatus status);
+
+  Runtime& runtime_;
+  LedgerLink& link_;
+  Files* files_;
+  PayerOptions options_;
+  CallFetcher fetcher_;
+  Deadlines deadlines_;
+
+  // From the result that saw the longest journal.
+  Position position_ = 0;
+  Time ledger_time_;
+  u64 admissions_ = 0;
+  std::optional<PayStatus> refusal_ = PayStatus::not_ready;
+  std::optional<BookReading> book_;
+  std::optional<CachedBook> cached_;
+
+  std::map<KeyDigest, Key> keys_;
+  std::size_t operations_ = 0;
+  u64 attempts_ = 0;
+  std::vector<Key> blocked_;         // until the cache grows, or an answer comes
+  std::array<u64, 3> blocked_at_{};  // the cache's two ends and `last_answered_`, when they last looked
+  std::vector<DiskLookUp> disk_look_ups_;
+  std::deque<Key> to_send_;
+  std::vector<Key> to_scan_for_;  // fresh keys that are behind
+  bool is_scanning_ = false;
+
+  u64 last_sent_ = 0;
+  u64 last_answered_ = 0;
+  bool is_probing_ = false;  // a command with no call is in flight
+  bool needs_probe_ = false;
+  Time next_probe_;
+};
+
+}  // namespace keelhold

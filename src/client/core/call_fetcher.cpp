@@ -1,0 +1,85 @@
+#include "client/core/call_fetcher.hpp"
+
+namespace keelhold {
+namespace {
+
+// Beyond this, calls gather into fuller pages.
+constexpr std::size_t max_pages_in_flight = 32;
+// A page's header and proof are about as long as this many entries.
+constexpr u64 max_ids_between = 8;
+
+void record(const PageEntry& proved, RecordedCall& call) {
+  const FirstSide& side = *proved.view.first_side();
+  CallResult& result = call.result;
+  if (side.index == 0) {
+    call.key = side.key;
+    call.atomic = side.atomic;
+    result = {Disposition::executed, side.id, proved.position, side.count, proved.view.head.time};
+  }
+  const auto entry = decode_view(proved.view);
+  const auto operation = entry ? operation_of(*entry) : std::nullopt;
+  if (!operation) return;
+  call.operations.push_back(*operation);
+  result.verdicts.push_back(entry->verdict);
+  result.verdict = result.verdicts.front();
+  const bool leaves_fields_open = std::holds_alternative<CaptureHold>(*operation) ||
+                                  std::holds_alternative<VoidHold>(*operation) ||
+                                  std::holds_alternative<OpenOwnAccounts>(*operation);
+  if (leaves_fields_open && entry->verdict == Verdict::ok) {
+    result.filled_in.push_back({side.index, entry->debit, entry->credit, entry->amount});
+  }
+  if (side.ends_call() && std::ranges::count(result.verdicts, result.verdict) == side.count) {
+    result.verdicts.clear();
+  }
+}
+
+}  // namespace
+
+void CallFetcher::fetch(TransferId id, std::size_t count, OnCall done) {
+  waiting_.emplace(id, Wanted{.next = id, .last = id + count - 1, .done = std::move(done)});
+}
+
+void CallFetcher::poll() {
+  while (!waiting_.empty() && pages_in_flight_ < max_pages_in_flight) fetch_page();
+}
+
+void CallFetcher::fetch_page() {
+  auto next = waiting_.lower_bound(sweep_);
+  if (next == waiting_.end()) next = waiting_.begin();
+  const TransferId after = next->first - 1;
+  TransferId last = next->second.last;
+  std::vector<Wanted> sharing;
+  do {
+    last = std::max(last, next->second.last);
+    sharing.push_back(std::move(next->second));
+    next = waiting_.erase(next);
+  } while (next != waiting_.end() && next->first <= last + max_ids_between &&
+           next->second.last - after <= PageQuery::max_entries);
+  sweep_ = last + 1;
+  ++pages_in_flight_;
+  link_.fetch({book_, after}, static_cast<u16>(last - after),
+              [this, sharing = std::move(sharing)](const EntryPage& page) mutable {
+                --pages_in_flight_;
+                for (Wanted& wanted : sharing) take_from(page, std::move(wanted));
+              });
+}
+
+void CallFetcher::take_from(const EntryPage& page, Wanted wanted) {
+  const auto last_id_of = [](const PageEntry& entry) {
+    const BookIds ids = *ids_used_by(entry.view.head, *entry.view.first_side());
+    return ids.first + ids.count - 1;
+  };
+  auto entry = std::ranges::lower_bound(page.entries, wanted.next, {}, last_id_of);
+  for (; entry != page.entries.end(); ++entry, ++wanted.next) {
+    const FirstSide& side = *entry->view.first_side();
+    const bool is_first = wanted.call.result.count == 0;
+    if (!side.is_of_call() || is_first != (side.index == 0)) return wanted.done(std::nullopt);
+    record(*entry, wanted.call);
+    if (side.ends_call()) return wanted.done(std::move(wanted.call));
+    wanted.last = wanted.call.result.id + side.count - 1;
+  }
+  const TransferId next = wanted.next;
+  waiting_.emplace(next, std::move(wanted));
+}
+
+}  // namespace keelhold

@@ -1,0 +1,132 @@
+#include "client/core/key_cache.hpp"
+
+namespace keelhold {
+namespace {
+
+// About 6 MB. Any more are read from the journal, with the gap.
+constexpr std::size_t max_runs_ahead = 65'536;
+
+void add_key(KeyPart& part, const BookRun& run) {
+  part.span.newest = std::max(part.span.newest, run.time);
+  if (run.key) part.table->add(CachedKey::of(*run.key, run.first, run.time));
+}
+
+KeyPart part_of(const KeyFile::Shared& file) {
+  return {.span = file->header().span, .file = file, .is_sealed = true};
+}
+
+}  // namespace
+
+std::size_t KeyTable::SeededHash::operator()(const KeyDigest& key) const {
+  const auto words = std::bit_cast<std::array<u64, 2>>(key);
+  const auto product = static_cast<unsigned __int128>(words[0] ^ low) * (words[1] ^ high);
+  return static_cast<u64>(product) ^ static_cast<u64>(product >> 64);
+}
+
+void KeyTable::add(const CachedKey& record) {
+  if (!first_of_.try_emplace(record.key, records_.size()).second) repeats_.push_back(record);
+  records_.push_back(record);
+}
+
+void KeyTable::find(KeySearch& search) const {
+  const auto first = first_of_.find(search.key);
+  if (first == first_of_.end()) return;
+  search.offer(records_[first->second]);
+  for (const CachedKey& record : repeats_) search.offer(record);
+}
+
+KeyCache::KeyCache(Runtime& runtime, TransferId floor, TransferId last_id, Time time)
+    : runtime_(runtime), floor_(floor) {
+  parts_.push_back(new_table(last_id, time));
+}
+
+KeyLookUp KeyCache::look_up(const KeyDigest& key, Time since) const {
+  KeyLookUp result{.search = {key, since}, .read_to = end()};
+  for (const KeyPart& part : parts_) {
+    if (part.span.newest < since) continue;
+    if (part.table) {
+      part.table->find(result.search);
+    } else if (part.file->may_hold(key)) {
+      result.files.push_back(part.file);
+    }
+  }
+  return result;
+}
+
+void KeyCache::append(const BookRun& run) {
+  if (run.first > end() + 1) {
+    if (ahead_.size() < max_runs_ahead) ahead_.try_emplace(run.first, run);
+    return;
+  }
+  const auto extend = [&](const BookRun& next) {
+    if (next.last <= end()) return;
+    add_key(parts_.back(), next);
+    parts_.back().span.last = next.last;
+  };
+  extend(run);
+  while (!ahead_.empty() && ahead_.begin()->first <= end() + 1) {
+    extend(ahead_.extract(ahead_.begin()).mapped());
+  }
+}
+
+void KeyCache::prepend(std::span<const BookRun> runs) {
+  if (runs.empty() || !extends_back(runs.front().first - 1, runs.back().last)) return;
+  if (parts_.size() == 1 || parts_.front().is_sealed) push_front(new_table(begin(), {}));
+  KeyPart& part = parts_.front();
+  for (const BookRun& run : runs) {
+    if (run.first <= part.span.after) add_key(part, run);
+  }
+  part.span.after = runs.front().first - 1;
+  part.span.before = runs.front().time;
+}
+
+void KeyCache::prepend(const KeyFile::Shared& file) {
+  if (extends_back(file->header().span.after, file->header().span.last)) push_front(part_of(file));
+}
+
+void KeyCache::expire(Time horizon) {
+  while (parts_.size() > 1 && parts_[1].span.before < horizon) parts_.pop_front();
+}
+
+void KeyCache::drop(const KeyFile::Shared& file) {
+  const auto part = std::ranges::find(parts_, file, &KeyPart::file);
+  if (part != parts_.end()) parts_.erase(parts_.begin(), part + 1);
+}
+
+Time KeyCache::seal(std::size_t max_keys, Duration max_age) {
+  Time next = never;
+  for (KeyPart* part : {&parts_.front(), &parts_.back()}) {
+    if (part->is_sealed || part->span.after == part->span.last) continue;
+    const Time due = part->opened + max_age;
+    part->is_sealed = part->table->records().size() >= max_keys || runtime_.now() >= due;
+    if (!part->is_sealed) next = std::min(next, due);
+  }
+  if (parts_.back().is_sealed) parts_.push_back(new_table(end(), parts_.back().span.newest));
+  return next;
+}
+
+void KeyCache::replace(const std::shared_ptr<KeyTable>& table, const KeyFile::Shared& file) {
+  const auto part = std::ranges::find(parts_, table, &KeyPart::table);
+  if (part != parts_.end()) *part = part_of(file);
+}
+
+void KeyCache::replace(const KeyFile::Shared& older, const KeyFile::Shared& newer,
+                       const KeyFile::Shared& merged) {
+  const auto part = std::ranges::find(parts_, older, &KeyPart::file);
+  if (part == parts_.end() || (part + 1)->file != newer) return;
+  *part = part_of(merged);
+  parts_.erase(part + 1);
+}
+
+KeyPart KeyCache::new_table(TransferId at, Time before) const {
+  return {.span = {.after = at, .last = at, .before = before},
+          .table = std::make_shared<KeyTable>(runtime_),
+          .opened = runtime_.now()};
+}
+
+void KeyCache::push_front(KeyPart part) {
+  if (parts_.size() > 1) parts_.front().is_sealed = true;
+  parts_.push_front(std::move(part));
+}
+
+}  // namespace keelhold

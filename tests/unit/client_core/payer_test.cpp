@@ -1,0 +1,248 @@
+#include <gtest/gtest.h>
+
+#include "unit/client_core/payer_world.hpp"
+
+namespace keelhold::fakes {
+namespace {
+
+constexpr u64 large_ring = limits::remembered_calls;
+
+// One warm payer.
+struct Rig {
+  explicit Rig(u64 ring, const ProcessOptions& options = {}) : world(ring), process(world, &files, options) {
+    process.warm_up();
+  }
+
+  PayerWorld world;
+  MemoryFiles files;
+  PayerProcess process;
+};
+
+PayRequest cancellation_of(std::string key) {
+  return {.key = std::move(key), .operations = {CancelKey{}}};
+}
+
+TEST(Paying, ARetryGetsTheFirstResultForEveryKindOfCall) {
+  for (const u64 ring : {u64{0}, large_ring}) {
+    Rig rig(ring);
+    const CallOperation hold = PlaceHold{{.debit = 0, .credit = 3, .amount = 9}, 3600};
+    const Position holds = rig.world.pay_directly("holds", {hold, hold}).position;
+    MemoryFiles other_files;
+    PayerProcess other(rig.world, &other_files);
+    other.warm_up();
+    const std::vector<PayRequest> requests{
+        request_of("single"),
+        request_of("declined", 2'000'000),
+        {"texts", false, {MakeTransfer{0, 1, 5, {7}, {1, "end-to-end", "rent"}}}},
+        {"atomic", true, {transfer_of(1), transfer_of(0), hold}},
+        {"mixed",
+         false,
+         {transfer_of(0), CaptureHold{holds}, VoidHold{holds + 1}, OpenOwnAccounts{2}, VoidHold{holds},
+          SetAccountState{6, AccountState::frozen}}},
+        {"longest", false, std::vector(1000, transfer_of(1))}};
+    for (const PayRequest& request : requests) {
+      SCOPED_TRACE(*request.key);
+      const PayAnswer first = rig.process.pay(request);
+      ASSERT_EQ(first.status, PayStatus::decided);
+      EXPECT_FALSE(first.is_replay);
+      for (PayerProcess* process : {&other, &rig.process}) {
+        const PayAnswer again = process->pay(request);
+        EXPECT_EQ(again.status, PayStatus::decided);
+        EXPECT_EQ(again.result, first.result);
+        EXPECT_TRUE(again.is_replay);
+      }
+      EXPECT_EQ(rig.world.calls_with(*request.key), std::vector{first.result.position});
+    }
+  }
+}
+
+TEST(Paying, OtherContentsUnderOneKeyAreRefused) {
+  Rig rig(0);
+  const CallOperation one = transfer_of(1);
+  ASSERT_EQ(rig.process.pay({"key", false, {one, one}}).status, PayStatus::decided);
+  for (const PayRequest& other : std::vector<PayRequest>{{"key", false, {one}},
+                                                         {"key", false, {one, one, one}},
+                                                         {"key", false, {one, transfer_of(2)}},
+                                                         {"key", true, {one, one}}}) {
+    EXPECT_EQ(rig.process.pay(other).status, PayStatus::other_contents);
+  }
+  EXPECT_EQ(rig.world.last_id(), 2U);
+}
+
+TEST(Paying, OneKeySeveralTimesAtOnceIsOneCall) {
+  Rig rig(0);
+  const Reply first = rig.process.begin(request_of("key"));
+  const Reply same = rig.process.begin(request_of("key"));
+  const Reply other = rig.process.begin(request_of("key", 2));
+  EXPECT_FALSE(rig.process.wait_for(first).is_replay);
+  EXPECT_EQ(rig.process.wait_for(same).result, (*first)->result);
+  EXPECT_TRUE((*same)->is_replay);
+  EXPECT_EQ(rig.process.wait_for(other).status, PayStatus::other_contents);
+  EXPECT_EQ(rig.process.commands, 1U);
+  EXPECT_EQ(rig.process.pages, 0U);
+}
+
+TEST(Paying, ACancellationSpendsOnlyAKeyWithNoVerdict) {
+  Rig rig(0);
+  EXPECT_EQ(rig.process.pay(cancellation_of("unused")).status, PayStatus::discarded);
+  EXPECT_EQ(rig.process.pay(request_of("unused")).status, PayStatus::discarded);
+  EXPECT_EQ(rig.process.pay(request_of("paid")).status, PayStatus::decided);
+  EXPECT_EQ(rig.process.pay(cancellation_of("paid")).status, PayStatus::already_decided);
+  EXPECT_EQ(rig.world.last_id(), 2U);
+}
+
+TEST(Paying, AKeyThatIsReadWhileItsCallWaitsIsNotPaidAgain) {
+  Rig rig(0);
+  rig.process.max_in_flight = 0;
+  const Reply reply = rig.process.begin(request_of("key"), 5min);
+  const CallResult elsewhere = rig.world.pay_directly("key", {transfer_of(1)});
+  rig.process.run_for(1min);
+  ASSERT_EQ(rig.process.payer.cache()->end(), 1U);
+  rig.process.max_in_flight = 8;
+  rig.process.run_for(1s);
+  EXPECT_EQ(rig.process.wait_for(reply).result, elsewhere);
+}
+
+TEST(Paying, ACopyThatIsBehindStillTellsOfThePayment) {
+  Rig rig(0);
+  PayerProcess cacheless(rig.world, nullptr);
+  cacheless.meet_cluster();
+  rig.world.fill(2500);
+  rig.world.doors.loses_first_result = true;
+  const PayAnswer fresh = cacheless.pay({.operations = {transfer_of(1)}});
+  EXPECT_EQ(fresh.status, PayStatus::decided);
+  EXPECT_EQ(fresh.result.id, 2501U);
+  const PayAnswer keyed = rig.process.pay(request_of("key"));
+  EXPECT_EQ(keyed.status, PayStatus::decided);
+  EXPECT_EQ(keyed.result.id, 2502U);
+  EXPECT_EQ(rig.world.last_id(), 2502U);
+}
+
+TEST(Paying, ResultsBeyondAGapDoNotCoverIt) {
+  Rig rig(2);
+  rig.world.pay_directly("missed", {transfer_of(1)});
+  rig.process.withholds_pages = true;
+  ASSERT_EQ(rig.process.pay(request_of("own")).status, PayStatus::decided);
+  rig.world.fill(1);
+  EXPECT_EQ(rig.process.pay(request_of("missed")).status, PayStatus::unknown);
+  rig.process.withholds_pages = false;
+  EXPECT_EQ(rig.process.pay(request_of("missed")).result.id, 1U);
+}
+
+TEST(Paying, AnOnlyWriterReadsNothingAndRetriesShareTheirPages) {
+  Rig rig(large_ring);
+  const auto pay_all = [&] {
+    std::vector<Reply> replies(5000);
+    for (std::size_t key = 0; key < replies.size(); ++key) {
+      replies[key] = rig.process.begin(request_of(fmt::format("key-{}", key)));
+    }
+    for (const Reply& reply : replies) ASSERT_EQ(rig.process.wait_for(reply).status, PayStatus::decided);
+    rig.process.run_for(1s);
+  };
+  pay_all();
+  const u64 commands = rig.process.commands;
+  EXPECT_LE(commands, 8U);
+  EXPECT_EQ(rig.process.pages, 0U);
+  pay_all();
+  EXPECT_EQ(rig.process.commands, commands);
+  EXPECT_LE(rig.process.pages, commands);
+  EXPECT_EQ(rig.process.entries, 5000U);
+}
+
+TEST(Paying, WhatWaitedDuringARevocationIsNeverPaid) {
+  Rig rig(large_ring);
+  rig.world.revoke(0);
+  rig.process.max_in_flight = 0;
+  rig.process.cut_off_until = rig.world.scheduler.now() + 1s;
+  const Reply stolen = rig.process.begin(request_of("stolen"), 5min);
+  rig.world.admit(0);
+  rig.process.run_for(1min);
+  rig.process.max_in_flight = 8;
+  rig.process.run_for(1s);
+  EXPECT_EQ(rig.process.wait_for(stolen).status, PayStatus::unknown);
+  EXPECT_EQ(rig.process.pay(request_of("honest")).result.id, 1U);
+}
+
+TEST(Paying, NothingWaitsForTheFirstAnswerOrForARevocationToEnd) {
+  PayerWorld world(large_ring);
+  world.revoke(0);
+  MemoryFiles files;
+  PayerProcess process(world, &files);
+  EXPECT_EQ(process.pay({.operations = {transfer_of(1)}}).status, PayStatus::not_ready);
+  process.meet_cluster();
+  EXPECT_EQ(process.pay(request_of("key")).status, PayStatus::not_admitted);
+  world.admit(0);
+  process.run_for(2s);
+  EXPECT_EQ(process.pay(request_of("key")).result.id, 1U);
+}
+
+TEST(Paying, AnotherMembersBookIsRefusedAndASiblingsIsNot) {
+  PayerWorld world(large_ring);
+  MemoryFiles files;
+  for (const auto& [signer, status] : {std::pair{1U, PayStatus::wrong_book}, {3U, PayStatus::decided}}) {
+    PayerProcess process(world, &files, {.signer = signer});
+    process.meet_cluster();
+    EXPECT_EQ(process.pay(request_of("key")).status, status);
+  }
+}
+
+TEST(Paying, BadAndExcessRequestsAreRefusedAtOnceAndUseNoKey) {
+  ProcessOptions options;
+  options.payer.max_operations = 3;
+  Rig rig(large_ring, options);
+  const CallOperation wordy = MakeTransfer{0, 1, 1, {}, {.remittance = std::string(140, 'x')}};
+  const CallOperation bad_text = MakeTransfer{0, 1, 1, {}, {.end_to_end_id = "\n"}};
+  for (const auto& operations : {std::vector<CallOperation>{}, std::vector(1001, transfer_of(1)),
+                                 std::vector(400, wordy), std::vector(1, bad_text)}) {
+    EXPECT_EQ(rig.process.pay({"key", false, operations}).status, PayStatus::malformed);
+  }
+  const Reply batch = rig.process.begin({"batch", false, std::vector(3, transfer_of(1))});
+  EXPECT_EQ(rig.process.pay(request_of("key")).status, PayStatus::busy);
+  rig.process.wait_for(batch);
+  EXPECT_EQ(rig.process.pay(request_of("key")).result.id, 4U);
+}
+
+TEST(DatedKeys, ANewPayerPaysThemLongBeforeItHasReadTheBook) {
+  PayerWorld world(0);
+  world.fill(5000);
+  world.scheduler.run_for(1h);
+  const std::string paid = uuid_v7(world.scheduler.now() + 59s, 1);
+  const CallResult first = world.pay_directly(paid, {transfer_of(1)});
+  world.scheduler.run_for(10s);
+  MemoryFiles files;
+  PayerProcess process(world, &files);
+  process.meet_cluster();
+  const Reply retry = process.begin(request_of(paid));
+  const Reply text = process.begin(request_of("filler-1"), 8ms);
+  EXPECT_EQ(process.wait_for(retry).result, first);
+  EXPECT_FALSE(process.payer.is_warm());
+  EXPECT_EQ(process.wait_for(text).status, PayStatus::not_ready);
+  process.withholds_pages = true;
+  EXPECT_EQ(process.pay(request_of(uuid_v7(world.scheduler.now(), 2))).result.id, 5002U);
+}
+
+TEST(DatedKeys, APayerThatHasReadNothingLooksAMinuteBeforeTheDate) {
+  PayerWorld world(0);
+  const std::string key = uuid_v7(world.scheduler.now() + 59s, 1);
+  const CallResult first = world.pay_directly(key, {transfer_of(1)});
+  world.scheduler.run_for(10s);
+  MemoryFiles files;
+  PayerProcess process(world, &files);
+  process.meet_cluster();
+  EXPECT_EQ(process.pay(request_of(key)).result, first);
+}
+
+TEST(DatedKeys, NoneIsPaidOverAMinuteEarlyByEitherClock) {
+  for (const bool is_ledger_ahead : {false, true}) {
+    Rig rig(0, {.skew = is_ledger_ahead ? 0h : 1h});
+    rig.world.ledger_skew = is_ledger_ahead ? 1h : 0h;
+    rig.process.run_for(1min);
+    const PayRequest request = request_of(uuid_v7(rig.world.scheduler.now() + 62s, 1));
+    EXPECT_EQ(rig.process.pay(request).status, PayStatus::dated_ahead);
+    rig.process.run_for(3s);
+    EXPECT_EQ(rig.process.pay(request).status, PayStatus::decided);
+  }
+}
+
+}  // namespace
+}  // namespace keelhold::fakes
