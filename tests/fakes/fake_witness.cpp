@@ -79,8 +79,10 @@ void FakeWitnessLinks::dial(std::size_t index, const WitnessContact& contact, co
   Scheduler& scheduler = runtime_.scheduler();
   link->wire->to_replica = [this, &scheduler, held = std::weak_ptr(link),
                             route = link->route](const std::optional<FromWitness>& message) {
-    carry(scheduler, one_way, std::bind_front(route.is_open, false), held,
-          [=, this] { receive(held, message); });
+    carry(scheduler, one_way, std::bind_front(route.is_open, false), held, [=, this] {
+      // Only this object holds a link, so it is alive if the link is.
+      if (!held.expired()) receive(held, message);
+    });
   };
   // The handshake needs both ways.
   const auto is_open = [route = link->route] { return route.is_open(true) && route.is_open(false); };
@@ -97,9 +99,7 @@ void FakeWitnessLinks::send(std::size_t index, const StorePiece& message) {
         [witness = link->route.witness, wire = link->wire, message] { witness->deliver(wire, message); });
 }
 
-// Only this object holds a link, so it is alive if the link is.
 void FakeWitnessLinks::receive(const std::weak_ptr<Link>& held, std::optional<FromWitness> message) {
-  if (held.expired()) return;
   runtime_.post(0us, [this, held, message = std::move(message)] {
     const auto link = held.lock();
     if (!link || std::exchange(link->has_ended, link->has_ended || !message)) return;
