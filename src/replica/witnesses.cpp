@@ -93,8 +93,9 @@ void Witnesses::write_back() {
 void Witnesses::on_stored(Link& link, Serial serial) {
   if (link.state != Link::State::writing || serial != link.sent) return;
   const Time now = runtime_.now();
+  // A disk that stays slow keeps its longer timeout, or each write would be given up once and made again.
+  if (now < link.since + answer_timeout / 2) link.timeouts = 0;
   enter(link, Link::State::idle);
-  link.timeouts = 0;
   link.stored = serial;
   std::vector<Serial> stored;
   stored.reserve(count());

@@ -88,6 +88,12 @@ List list_in(ByteView file) {
   return list;
 }
 
+// No record is ever written to a file's last page.
+bool is_cut_short(ByteView file) {
+  const std::size_t pages = file.size() / page_bytes;
+  return file.size() < growth_bytes || header_of(file.subspan((pages - 1) * page_bytes, page_bytes));
+}
+
 std::string file_name(std::size_t slot, std::size_t half) {
   return fmt::format("copy-{}{}", slot, half == 0 ? 'a' : 'b');
 }
@@ -119,6 +125,10 @@ Expected<CopyFiles> CopyFiles::read(Files& files, std::size_t slot) {
     const auto bytes = (*file)->size().and_then(
         [&](u64 size) { return (*file)->read(0, std::min<u64>(size, max_file_bytes)); });
     KEELHOLD_TRY(bytes);
+    if (is_cut_short(*bytes)) {
+      copy.in_use_ = half;
+      return copy;
+    }
     lists.at(half) = list_in(*bytes);
   }
   copy.in_use_ = lists[1].generation > lists[0].generation ? 1 : 0;
@@ -176,22 +186,24 @@ Expected<> CopyFiles::append(ByteView record) {
 }
 
 Expected<> CopyFiles::write(std::size_t half, u64 offset, ByteView pages) {
-  const u64 end = offset + pages.size();
+  const u64 end = offset + pages.size() + page_bytes;
   if (end > max_file_bytes) return failure("the copy is too long");
   // A file that has failed once refuses every later sync, so it is kept open only after a success.
   Half open = std::exchange(halves_.at(half), {});
   if (!open.file) {
     auto file = files_->open(file_name(slot_, half));
     KEELHOLD_TRY(file);
-    const auto size = (*file)->size();
+    open = {std::move(*file), growth_bytes};
+  }
+  // The room is synced first, or a power cut could leave a record in the last page.
+  if (end > open.size) {
+    const auto size = open.file->size();
     KEELHOLD_TRY(size);
-    open = {std::move(*file), *size};
+    open.size = std::max<u64>(*size, (end + growth_bytes - 1) / growth_bytes * growth_bytes);
+    if (*size < open.size) KEELHOLD_TRY(open.file->write(*size, Bytes(open.size - *size)));
+    KEELHOLD_TRY(open.file->sync());
   }
   KEELHOLD_TRY(open.file->write(offset, pages));
-  if (end > open.size) {
-    open.size = (end + growth_bytes - 1) / growth_bytes * growth_bytes;
-    KEELHOLD_TRY(open.file->write(end, Bytes(open.size - end)));
-  }
   KEELHOLD_TRY(open.file->sync());
   halves_.at(half) = std::move(open);
   return {};

@@ -6,7 +6,8 @@
 //
 // A record takes whole pages, and every page has its own header and checksum. So a torn write harms no
 // earlier record, and no record's contents can pass for a header. A bad record with a later one behind it is
-// damage, and the list is then lost. A bad last record cannot be told from a torn write.
+// damage, and the list is then lost. A bad last record cannot be told from a torn write. A file's last page
+// stays empty, so one that has been cut short can.
 
 #include <array>
 
@@ -16,8 +17,8 @@ namespace keelhold {
 
 class CopyFiles {
  public:
-  // Finds no list if either file is missing or the list is damaged. Fails only if a file is unreadable.
-  // Changes nothing.
+  // Finds no list if either file is missing or cut short, or the list is damaged. Fails only if a file is
+  // unreadable. Changes nothing.
   static Expected<CopyFiles> read(Files& files, std::size_t slot);
   // The slots that have a file, in increasing order.
   static Expected<std::vector<std::size_t>> slots(Files& files);
@@ -38,7 +39,7 @@ class CopyFiles {
  private:
   struct Half {
     std::shared_ptr<File> file;
-    u64 size = 0;
+    u64 size = 0;  // that is known to be on disk
   };
 
   Expected<> create_both();

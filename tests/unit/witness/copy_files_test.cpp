@@ -101,6 +101,35 @@ TEST_F(CopiesOnDisk, DamageBeforeTheLastRecordLeavesNoCopyAndNotAnOldOne) {
   }
 }
 
+TEST_F(CopiesOnDisk, AFileThatIsCutShortLeavesNoCopyAndNotAnOldOne) {
+  // The second list is longer than the room that was written ahead.
+  const Records later{record(2), record(3, 150 * kib), record(4)};
+  CopyFiles copy(files, 0);
+  ASSERT_TRUE(copy.begin_list(record(1)) && copy.begin_list(later[0]));
+  ASSERT_TRUE(copy.append(later[1]) && copy.append(later[2]));
+  const Bytes whole = *files.peek("copy-0a");
+  for (std::size_t size = 0; size < whole.size(); size += page_bytes / 2) {
+    files.put("copy-0a", Bytes(whole.begin(), whole.begin() + static_cast<std::ptrdiff_t>(size)));
+    EXPECT_EQ(found(), size < 41 * page_bytes ? Records{} : later) << size;
+  }
+}
+
+TEST_F(CopiesOnDisk, AFileThatGrowsIsNeverTakenForOneThatWasCutShort) {
+  for (u64 seed = 0; seed < 200; ++seed) {
+    fakes::Random random(seed);
+    files.wipe();
+    const Records before{record(1, 30 * page_bytes)};  // all but one page of the room
+    ASSERT_TRUE(CopyFiles(files, 0).begin_list(record(9)));
+    CopyFiles copy = CopyFiles::read(files, 0).value();
+    ASSERT_TRUE(copy.begin_list(before[0]));
+    files.fail_after(random.below(5));
+    std::ignore = copy.append(record(2));
+    files.repair();
+    files.cut_power(random);
+    EXPECT_TRUE(found() == before || found() == (Records{before[0], record(2)})) << seed;
+  }
+}
+
 TEST_F(CopiesOnDisk, AMissingFileLeavesNoCopyAtAnyMomentOfTheNextWrite) {
   for (u64 changes = 0; changes < 10; ++changes) {
     files.wipe();
