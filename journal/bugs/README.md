@@ -97,6 +97,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W137: After a proxy's retry, the TypeScript client says that nothing was paid](w137-a-refusal-after-a-proxys-retry.md)
 - [W150: A damaged copy that is named to `recover` hides the intact disk](w150-a-damaged-copy-hides-the-intact-disk.md)
 - [W152: The disk that proves a fork is wiped, and nobody is told](w152-the-proof-of-a-fork-is-wiped.md)
+- [W190: A witness's file that was cut short passes for an older copy](w190-a-witness-file-cut-short.md)
 
 ## Crashes and security holes
 - [C1: Half a TLS message ends any listener](c1-half-a-tls-message-ends-any-listener.md)
@@ -151,6 +152,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S29: While an honest lease ends, a follower deposes honest leaders](s29-a-follower-deposes-beside-an-ending-lease.md)
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
 - [S31: History queries fill the links that carry votes](s31-history-crowds-out-votes.md)
+- [S191: Witnesses whose syncs take over 2 s are given up at every write](s191-slow-witnesses-are-redialled-at-every-write.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)

@@ -5,7 +5,7 @@ Run as root, with keelhold, keelhold-check, nft, node, openssl and cc on the PAT
 It runs in a network namespace of its own, and starts each warden and agent itself, as systemd would. A preloaded
 shim makes every host dial from its own address, so partitions are tight. Beside `keelhold bench`, threads pay and read
 through HTTP gateways that are killed, paused and cut off too, and a careless member (careless.py) misuses further ones.
-Only f seats at a time lose data or lie; any number may stop.
+Only f seats at a time lose data or lie; any number may stop, or get old replica disks.
 DIR keeps the logs, faults.log and result.json. The exit status is 1 if any promise was broken. A seed fixes the draws, not the timing.
 
     faults.py --out r1                                       # 4 seats, 500 requests a second, 5 minutes
@@ -16,6 +16,7 @@ DIR keeps the logs, faults.log and result.json. The exit status is 1 if any prom
     faults.py --out r6 --rate 30000 --gateways 6000 --accounts 2000000 --period 40 --segment-bits 16 --long 0    # 12 cores, 8 GB of disk
     faults.py --out r7 --faults strangers,headers,relay,payroll --hold 12 --long 0     # none of these excuses a long wait
     faults.py --out r8 --hostile persist --leaders --kinds censor,equivocate --faults rebuild --hold 15 --long 0
+    faults.py --out r9 --hostile persist --power-cuts --faults roll_back,roll_back,blackout,one_witness,witnesses --long 0
 
 tests/cluster/test_faults.py has the runs of `make soak`, and docs/promise-list.md the promises.
 """
@@ -38,7 +39,7 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from careless import CarelessMember
@@ -68,9 +69,9 @@ HANDOVER_STEPS = ["starting incarnation \\d+:", "fetches checkpoint", "installed
                   "handing over", "begins after block", "fills the seat", "wiping incarnation", "starting a copy",
                   "wiping the old copy", "of door \\d+: ", "has replaced"]
 # Each needs a whole cluster. All but the first are played only if --faults names them.
-LOSSES = ["spoil", "swap", "replace_warden", "damage_warden", "old_warden"]
+LOSSES = ["spoil", "swap", "roll_back", "blackout", "replace_warden", "damage_warden", "old_warden"]
 ON_SUSPECTS = [*LOSSES, "relay", "leased_strangers"]
-HITS_NO_SEAT = ["gateway", "rebuild", "strangers", "headers", "payroll"]
+HITS_NO_SEAT = ["gateway", "rebuild", "strangers", "headers", "payroll", "one_witness"]
 MOST_MEGABYTES = {"replica": 1500, "gateway": 1024, "console": 1024}  # as the runbook and the systemd units have it
 HERE = Path(__file__).resolve().parent
 CLOCK_SLACK_US = 100_000  # between bench's clock and ours, for a judge that takes one record
@@ -777,40 +778,147 @@ class Run:
             unit.may_exit_until = time.monotonic() + 60
         return part
 
+    def replica_disks(self, seats):
+        return [disk for disk in self.disks(self.hosts(seats, "replica hosts")) if any(disk.iterdir())]
+
+    def save(self, disks, name):
+        for disk in disks:
+            shutil.rmtree(copy := self.out / name / disk.relative_to(self.dir), ignore_errors=True)
+            with suppress(OSError):
+                shutil.copytree(disk, copy)
+
+    def restore(self, disks, name):
+        for disk in disks:
+            for file in list(disk.iterdir()):
+                file.unlink()
+            shutil.copytree(self.out / name / disk.relative_to(self.dir), disk, dirs_exist_ok=True)
+            subprocess.run(["sync", disk, *disk.iterdir()], check=True)
+
+    def owners(self, disks):
+        return [u for u in self.units if any(disk.parent.parent.name == u.name for disk in disks)]
+
+    @contextmanager
+    def briefly(self):
+        """The faults in it are undone when it ends, before the round's others."""
+        outer = self.undo
+        try:
+            with ExitStack() as self.undo:
+                yield
+        finally:
+            self.undo = outer
+
     def swap(self, _):
-        """More than f seats come back on old replica disks, and later get the real ones back, as the runbook says under votes_lost."""
+        """More than f seats come back without their logs, and later get the real disks back, as the runbook says under votes_lost."""
         seats = self.chance.sample(self.seats, self.chance.randint(self.f + 1, args.replicas))
-        old, real, outer = self.out / "old", self.out / "real", self.undo
-        in_use = lambda seat: [disk for disk in self.disks(self.hosts([seat], "replica hosts")) if any(disk.iterdir())]
-
-        def save(disks, into):
-            for disk in disks:
-                with suppress(OSError):
-                    shutil.copytree(disk, into / disk.relative_to(self.dir))
-
-        def restore(disks, source):
-            for disk in disks:
-                for file in list(disk.iterdir()):
-                    file.unlink()
-                shutil.copytree(source / disk.relative_to(self.dir), disk, dirs_exist_ok=True)
-            shutil.rmtree(source, ignore_errors=True)
-
-        save(before := [disk for seat in seats for disk in in_use(seat)], old)
-        time.sleep(3)
-        with ExitStack() as self.undo:
+        with self.briefly():
             self.take_down(self.hosts(self.seats))
             # A seat in the middle of a rebuild is spared: its warden may wipe either bay and use it again.
-            disks = [found[0] for seat in seats if len(found := in_use(seat)) == 1 and found[0] in before]
+            disks = [found[0] for seat in seats if len(found := self.replica_disks([seat])) == 1]
             disks = disks if len(disks) > self.f else []
-            save(disks, real)
-            restore(disks, old)
+            self.save(disks, "real")
+            for log in [log for disk in disks for log in disk.glob("log-*")]:
+                log.unlink()
             began = self.now_us()
         time.sleep(self.chance.choice([4, 8, 15, 40]))
-        self.undo = outer
-        self.take_down([u for u in self.units if any(disk.parent.parent.name == u.name for disk in disks)])
+        self.take_down(self.owners(disks))
         self.silences += [(began, self.now_us())] * bool(disks)
-        restore(disks, real)
-        return f"old disks on {[disk.parent.parent.name for disk in disks]}, while all seats are down"
+        self.restore(disks, "real")
+        return f"no logs on {[u.name for u in self.owners(disks)]}, while all seats are down"
+
+    def alarms(self):
+        return {alarm["name"] for seat in self.status().get("seats", []) for alarm in seat.get("alarms", [])}
+
+    def serves_again(self, unless=None):
+        """Waits for the answer to an HTTP request that is sent from now on. False if that alarm is raised first."""
+        began, deadline = self.now_us(), time.monotonic() + args.patience
+        while not any(member.rows and member.rows[-1][0] > began for member in self.members):
+            if unless and unless in self.alarms():
+                return False
+            if time.monotonic() > deadline:
+                (self.out / "stuck.json").write_text(json.dumps(self.status(), indent=1))
+                self.broke("stopped", f"nothing is answered for {args.patience} s; the alarms are {sorted(self.alarms())}")
+                break
+            time.sleep(0.5)
+        self.say(f"serves after {(self.now_us() - began) / 1e6:.1f} s")
+        return True
+
+    def roll_back(self, _):
+        """Any number of replicas' disks come back old, each from a moment of its own. The cluster must go on unaided, or
+        raise batches_lost and go on once true disks are put back, one seat at a time, as the runbook says."""
+        c = self.chance
+        seats = c.sample(self.seats, self.draw("old disks", list(range(1, args.replicas + 1))))
+        with self.briefly():
+            if agents_paused := self.draw("agents paused", [True, False]):
+                self.stop([u.process for u in self.hosts(seats, "agents") if u.process])
+            # So that fewer true disks have the last blocks.
+            self.take_down(self.hosts([] if self.hostile else c.sample(self.seats, c.randint(0, self.f))))
+            before = []
+            for group in [seats] if c.random() < 0.5 else [[seat] for seat in seats]:
+                with self.briefly():
+                    self.stop([p for u in self.hosts(group, "replica hosts") for p in u.family() if p.role() == "replica"])
+                    time.sleep(0.05)
+                    self.save(found := self.replica_disks(group), "old")
+                    before += found
+            time.sleep(age := self.draw("age", [0.005, 0.03, 0.2, 1, 4]))
+            self.take_down(self.hosts(self.seats))
+            # A disk from before its first log, or of an earlier incarnation, counts as lost.
+            disks = [disk for disk in before if any((old := self.out / "old" / disk.relative_to(self.dir)).glob("log-*[0-9]"))
+                     and read(old / "lease") == read(disk / "lease") != ""]
+            self.save(disks, "real")
+            self.restore(disks, "old")
+        self.counts["disks rolled back"] += len(disks)
+        self.say(detail := f"disks {age} s old on {[u.name for u in self.owners(disks)]}{', agents paused' * agents_paused}")
+        for seat in sorted(seats, key=lambda seat: seat in self.hostile):
+            if self.serves_again(unless="batches_lost"):
+                break
+            if len(seats) <= self.f and not self.hostile:
+                self.broke("stopped", f"batches_lost with only {detail}")
+            own = [disk for disk in disks if self.owners([disk])[0].seat == seat and disk in self.replica_disks([seat])]
+            with self.briefly():
+                self.take_down(self.owners(own))
+                self.restore(own, "real")
+            self.counts["true disks put back"] += len(own)
+            self.say("batches_lost: seat", seat, "has its true disk back")
+            time.sleep(8)
+        else:
+            self.serves_again()
+        return f"{detail}, while all seats are down"
+
+    def blackout(self, seats):
+        """Everything loses power. The f seats stay down, and so does one witness's host in each other seat."""
+        with self.briefly():
+            self.take_down(self.hosts(self.seats))
+            dead = [self.chance.choice([u for u in self.hosts([seat]) if u.kind in ("replica", "vault") and u not in self.owners(self.replica_disks([seat]))])
+                    for seat in self.seats if seat not in seats]
+            back = self.undo.pop_all()
+        self.take_down(self.hosts(seats) + dead)
+        back.close()
+        self.serves_again()
+        return f"and {[u.name for u in dead]} stay down after a time while all seats are down"
+
+    def harm_witnesses(self, units, deck):
+        how = self.draw(deck, ["kill", "pause", "pause", "cut off", "deaf"])
+        found = [p for u in units for p in u.family() if "\0witness\0" in read(f"/proc/{p.pid}/cmdline")]
+        if how == "kill":
+            for process in found:
+                process.signal(signal.SIGKILL)
+        elif how == "pause":
+            self.stop(found)
+        else:
+            ports = {u.address: int(re.search(r'^listen = ".*:(\d+)', read(u.command[-1]), re.M)[1]) - 1 for u in units}
+            way = "ip daddr {} tcp dport {} drop" if how == "cut off" else "ip saddr {} tcp sport {} drop"
+            self.filter(*(way.format(*address) for address in ports.items()))
+        self.counts["witnesses harmed"] += len(found)
+        return f"{how}: {[u.name for u in units]}"
+
+    def one_witness(self, _):
+        """One in every seat, and the same one all through a round. That excuses no wait."""
+        hosts = [[u for u in self.hosts([seat]) if u.kind in ("replica", "vault")] for seat in self.seats]
+        return self.harm_witnesses([units[(self.counts["rounds"] + seat) % len(units)] for seat, units in enumerate(hosts)], "one witness")
+
+    def witnesses(self, seats):
+        share = self.chance.choice([0.4, 0.7, 1])
+        return self.harm_witnesses([u for u in self.hosts(seats) if u.kind in ("replica", "vault") and self.chance.random() < share], "witnesses")
 
     def replace_warden(self, seats):
         units = self.hosts(seats[:1], "warden")
