@@ -60,7 +60,7 @@ foreach(images ${KEELHOLD_IMAGES} ${KEELHOLD_IMAGES}-drill)
     list(APPEND allocators ${copy})
   endforeach()
 endforeach()
-add_custom_target(image DEPENDS ${allocators})
+add_custom_target(image ALL DEPENDS ${allocators})
 
 # keelhold_image_program(name [DRILL main] USES targets...): the program keelhold-<name> of this compilation's
 # image, made of this folder's main.cpp; or of its drill image, made of the given file.
