@@ -117,6 +117,7 @@ Entries tell what was true when they were written, and name files by the paths o
 - [A door that answers for others](free-rides.md) (superseded)
 - [Hedging a late request](hedging.md) (superseded)
 - [A key stands for ids, not for an answer](idempotency-keys.md)
+- [The key cache and the payer](key-cache-and-payer.md)
 - [Idempotency keys in the journal](keys-in-the-journal.md)
 - [The live state is its own snapshot](ledger-pages.md)
 - [Old idempotency keys need no import](old-keys.md)

@@ -55,7 +55,7 @@ class FaultRun {
   void fail(std::size_t machine) {
     MemoryFiles& files = disk(machine);
     const std::vector<std::string> names = files.names();
-    switch (random_.below(9)) {
+    switch (random_.below(11)) {
       case 0:
         processes_[machine]->cut_off_until = world_.scheduler.now() + random_.between(10ms, 3s);
         return;
@@ -82,10 +82,19 @@ class FaultRun {
         std::ignore = files.sync_names();
         files.cut_power(random_);
         break;
+      case 8:
+      case 9:
+        return back_up(*processes_[machine]);
       default:
         break;
     }
     start(machine);
+  }
+
+  // Calls wait between their look-up and their signing, while the cache grows.
+  void back_up(PayerProcess& process) {
+    process.max_in_flight = 0;
+    process.runtime.post(random_.between(100ms, 3s), [&process] { process.max_in_flight = 4; });
   }
 
   void toggle_admission() {
@@ -126,6 +135,7 @@ class FaultRun {
         random_.below(random_.percent(70) ? std::min<u64>(3, requests_.size()) : requests_.size());
     PayRequest request = requests_[requests_.size() - 1 - age];
     if (random_.percent(10)) request = {request.key, false, random_operations()};
+    if (request.operations.size() > 1 && random_.percent(10)) request.atomic = !request.atomic;
     send(machine, request);
   }
 

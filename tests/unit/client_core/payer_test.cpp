@@ -118,6 +118,25 @@ TEST(Paying, ACopyThatIsBehindStillTellsOfThePayment) {
   EXPECT_EQ(rig.world.last_id(), 2502U);
 }
 
+TEST(Paying, AFreshKeyGainsNothingFromAScanThatBeganAfterIt) {
+  PayerWorld world(0);
+  PayerProcess process(world, nullptr);
+  process.meet_cluster();
+  const PayRequest fresh{.operations = {transfer_of(1)}};
+  world.doors.loses_first_result = true;
+  const Reply first = process.begin(fresh);
+  process.run_for(10ms);
+  world.doors.loses_first_result = false;
+  ASSERT_EQ(process.pay(fresh).result.id, 2U);
+  world.fill(1);
+  process.withholds_pages = true;
+  const Reply last = process.begin(fresh);
+  process.run_for(100ms);
+  process.withholds_pages = false;
+  EXPECT_EQ(process.wait_for(first).result.id, 1U);
+  EXPECT_EQ(process.wait_for(last).result.id, 4U);
+}
+
 TEST(Paying, ResultsBeyondAGapDoNotCoverIt) {
   Rig rig(2);
   rig.world.pay_directly("missed", {transfer_of(1)});
@@ -174,6 +193,26 @@ TEST(Paying, NothingWaitsForTheFirstAnswerOrForARevocationToEnd) {
   world.admit(0);
   process.run_for(2s);
   EXPECT_EQ(process.pay(request_of("key")).result.id, 1U);
+  world.revoke(0);
+  EXPECT_EQ(process.pay(request_of("next")).status, PayStatus::not_admitted);
+  const Reply at_once = process.begin(request_of("next"));
+  EXPECT_EQ(at_once->value_or(PayAnswer{}).status, PayStatus::not_admitted);
+}
+
+TEST(Paying, AWithheldResultDoesNotUndoANewAdmission) {
+  Rig rig(large_ring);
+  const Reply early = rig.process.begin(request_of("early"), 5min);
+  rig.process.run_for(500us);
+  rig.process.cut_off_until = rig.world.scheduler.now() + 5s;
+  rig.process.run_for(10ms);
+  ASSERT_EQ(rig.world.last_id(), 1U);
+  rig.process.cut_off_until = {};
+  rig.world.revoke(0);
+  rig.world.admit(0);
+  EXPECT_EQ(rig.process.pay(request_of("key")).status, PayStatus::unknown);
+  rig.process.run_for(6s);
+  EXPECT_EQ(rig.process.pay(request_of("key")).result.id, 2U);
+  EXPECT_EQ(rig.process.pay(request_of("early")).result.id, 1U);
 }
 
 TEST(Paying, AnotherMembersBookIsRefusedAndASiblingsIsNot) {
