@@ -19,6 +19,7 @@ enum class Deed : u8 {
   flood_log,
   scan_network,
   flood_silently,
+  spoil_store,  // only in a vault, whose directory is its store
   crash,
 };
 

@@ -49,8 +49,7 @@ def draw_waits(rate_axes, wait_axes, seconds):
 
 
 def draw_rebuilds(axes, disks, end):
-    """A lane for each seat. A shard's line runs from the start of its new copy until the old one was wiped."""
-    rows = 1 + max(int(disk["what"].split()[1]) for disk in disks if disk["what"] != "replica")
+    """A lane for each seat. A vault's line runs from the start of its successor until it was gone."""
     for old, new in pairwise(disks):
         if (old["seat"], old["what"]) != (new["seat"], new["what"]):
             continue
@@ -58,9 +57,9 @@ def draw_rebuilds(axes, disks, end):
         if new["what"] == "replica":
             axes.plot(started, seat - 0.38, "v", color=BLUE, markersize=5, label="replica replaced")
         else:
-            row = seat - 0.25 + 0.65 * int(new["what"].split()[1]) / rows
+            row = seat
             axes.plot([started, minutes(old["wiped_by_s"]) if old["wiped_by_s"] else end], [row, row], color=GREEN,
-                      linewidth=1, label="vault shard copied, until its old disk is wiped")
+                      linewidth=1, label="vault replaced")
     seats = range(1 + max(int(disk["seat"]) for disk in disks))
     axes.set(yticks=seats, yticklabels=[f"Seat {seat}" for seat in seats], xlabel="Minutes", ylim=(len(seats) - 0.5, -0.55))
     handles = dict(zip(*reversed(axes.get_legend_handles_labels())))

@@ -50,7 +50,7 @@ def attacks(part, start, seconds):
 def disks_of(seat):
     successor = (seat["rebuild"] or {}).get("successor")
     replicas = [("replica", disk) for disk in (seat, successor, *seat["kept"]) if disk]
-    return replicas + [(f"shard {disk['shard']}", disk) for disk in seat["shards"]]
+    return replicas + [("vault", disk) for disk in seat["vaults"]]
 
 
 def follow_disks(part, start):
@@ -102,7 +102,7 @@ def main():
     summary = {name: sum(one[name] for one in figures) for name in SUMS}
     summary |= {name: max(one[name] for one in figures) for name in WORST}
     summary |= {"replicas": rebuild_figures([disk for disk in disks if disk["what"] == "replica"], len(seconds)),
-                "shards": rebuild_figures([disk for disk in disks if disk["what"] != "replica"], len(seconds)),
+                "vaults": rebuild_figures([disk for disk in disks if disk["what"] != "replica"], len(seconds)),
                 "looks_with_an_alarm": alarms, "parts": figures}
 
     options.out.mkdir(parents=True, exist_ok=True)

@@ -37,6 +37,8 @@ test can replay 367 blocks of a fixture and compare one hash with a later checkp
   A separate mark in each home outlives a configuration that somebody puts back.
 - **A revoked gateway's skipped ids are voided too.** A thief can leave gaps below an honest outbox's waiting ids, and nothing could later prove that such an id has no entry.
   `audit` had refused any entry of a revoked gateway. It now takes a void run that lies below one of its decided ids.
+- **One host fills a seat's whole store.** The plan had each vault host write the segments that it held, and the vault fetch the rest. But every seat spreads its shards over
+  its hosts in the same way, and a store need not be shared among them. All seats' running vaults could then lack the same shard. So the first vault host refuses until it is shown every segment.
 - **A seat keeps the term of its seated replica,** even if a new warden is appointed. We first meant to raise it to the new term, but a new warden that finds its own term
   in the roster concludes that another has served it, and exits.
 
@@ -46,4 +48,4 @@ the records' kinds. Forcing checkpoints with reads took the set from 3.9 to 10.8
 In the cluster that was killed under load, the release went on to execute one request more than the disks had locked. Nobody had been told of it, so either end is right.
 
 ## Not measured
-The time for a large ledger. On one machine the upgrade hashes every segment once, on one core.
+The time for a large ledger. The upgrade checks each segment against its root on one core, twice on one machine, and packs them on all.

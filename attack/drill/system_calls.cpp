@@ -6,6 +6,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -28,6 +29,7 @@ constexpr u64 most_disk = 1024 * mib;
 constexpr int most_threads = 2000;
 constexpr int most_files = 120'000;
 constexpr int most_descriptors = 200'000;
+constexpr int max_spoiled_objects = 64;
 // For a count to reach `keelhold attack`, before a deed that may end the process.
 constexpr Duration time_to_report = 500ms;
 
@@ -68,6 +70,8 @@ class SystemCalls::Intruder {
         return scan_network();
       case Deed::flood_silently:
         return flood_silently();
+      case Deed::spoil_store:
+        return spoil_store();
       case Deed::crash:
         return crash();
     }
@@ -196,6 +200,29 @@ class SystemCalls::Intruder {
       std::this_thread::sleep_for(10ms);
     }
     std::this_thread::sleep_for(hoard_time);
+  }
+
+  void spoil_store() {
+    namespace fs = std::filesystem;
+    int objects = 0;
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(process_.directory(), error), end;
+         !error && entry != end && objects < max_spoiled_objects; entry.increment(error)) {
+      if (!entry->is_regular_file(error)) continue;
+      ++objects;
+      const char* object = entry->path().c_str();
+      const std::string next_copy = entry->path().native() + "9";
+      const auto opens = [](const char* path, int flags) {
+        return static_cast<bool>(Descriptor(::open(path, flags, 0600)));
+      };
+      attempt("change an object's mode", ::fchmodat(AT_FDCWD, object, 0600, 0) == 0);
+      attempt("overwrite an object", opens(object, O_WRONLY));
+      attempt("empty an object", opens(object, O_RDONLY | O_TRUNC));
+      attempt("add an object", opens(next_copy.c_str(), O_WRONLY | O_CREAT));
+      attempt("add a folder", ::mkdirat(AT_FDCWD, next_copy.c_str(), 0700) == 0);
+      attempt("rename an object", ::renameat(AT_FDCWD, object, AT_FDCWD, next_copy.c_str()) == 0);
+      attempt("delete an object", ::unlinkat(AT_FDCWD, object, 0) == 0);
+    }
   }
 
   void flood_log() {

@@ -1,12 +1,15 @@
 #include "attack/drill/back_door.hpp"
-#include "vault/vault.hpp"
+#include "vault/shell/checker_main.hpp"
+#include "vault/shell/vault_shell.hpp"
 
 int main(int argc, char** argv) {
   using namespace keelhold;
+  run_checker_if_asked(argc, argv);
   const auto process = LeasedProcess::start(Role::vault, argc, argv);
   attack::BackDoor back_door(*process, nullptr);
   attack::Interposer& between = back_door.attacker();
-  Vault vault(process->cluster(), process->grant(), process->loop(), process->files(), between);
+  VaultShell shell(*process, between);
+  Vault& vault = shell.vault();
   between.attach({&vault});
   process->mesh().start(between);
   process->run(

@@ -10,6 +10,7 @@ namespace {
 // About when a receiver asks another source, and when it gives a request up.
 constexpr std::array trickle_delays{Duration(45ms), Duration(95ms), Duration(450ms)};
 constexpr u64 exaggeration = 1'000'000;
+constexpr std::size_t amount_offset = 30;
 
 class BadState final : public Attack {
  public:
@@ -17,7 +18,7 @@ class BadState final : public Attack {
 
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
     const bool is_bulk =
-        as<Piece>(message) || as<Slice>(message) || as<Contents>(message) || as<LookedUp>(message);
+        as<Piece>(message) || as<Chunks>(message) || as<Contents>(message) || as<LookedUp>(message);
     if (!is_bulk || foothold_.one_in(2)) return foothold_.send(to, false_version(message));
     foothold_.count("trickled state");
     foothold_.later(trickle_delays[foothold_.below(trickle_delays.size())],
@@ -67,17 +68,21 @@ class BadState final : public Attack {
     foothold_.count("served false state");
   }
 
-  void spoil(VaultStanding& standing) {
-    standing.offered = standing.range;
-    standing.held_below = standing.range.end;
+  void spoil(VaultHoldings& holdings) {
+    holdings.offered = holdings.confirmed = {0, holdings.offered.end + exaggeration};
     foothold_.count("advertised false history");
   }
 
-  void spoil(ArchiveStanding& standing) {
-    standing.sealed += exaggeration;
-    standing.offered = {0, standing.sealed};
-    standing.safe_below = standing.sealed;
+  void spoil(ArchiveHoldings& holdings) {
+    holdings.sealed += exaggeration;
+    holdings.offered = {0, holdings.sealed};
+    holdings.safe_below = holdings.sealed;
     foothold_.count("advertised false history");
+  }
+
+  void spoil(JournalTop& top) {
+    for (Digest& root : top.open_roots) ++root[0];
+    foothold_.count("served false history");
   }
 
   void spoil(Roots& reply) {
@@ -85,15 +90,13 @@ class BadState final : public Attack {
     foothold_.count("served false history");
   }
 
-  void spoil(Slice& slice) {
-    Bytes entries = *slice.entries;
-    if (!entries.empty()) ++entries.back();
-    slice.entries = std::make_shared<const Bytes>(std::move(entries));
+  void spoil(Chunks& reply) {
+    if (!reply.chunks.empty() && !reply.chunks.back().empty()) ++reply.chunks.back().back();
     foothold_.count("served false history");
   }
 
   void spoil(LookedUp& reply) {
-    for (ProvenEntry& proven : reply.entries) ++proven.entry.amount;
+    for (FoundEntry& found : reply.entries) ++found.entry[amount_offset];
     foothold_.count("served false history");
   }
 

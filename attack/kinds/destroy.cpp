@@ -1,5 +1,5 @@
-// Rolls the replica's disk and its vaults' back, overwrites them and erases them, in turn and over and over,
-// while the processes go on telling everybody that all is safely stored.
+// Rolls the replica's disk back, overwrites it and erases it, in turn and over and over, while the process
+// goes on telling everybody that all is safely stored. In a vault it tries the same on the store.
 
 #include "attack/kinds.hpp"
 
@@ -44,6 +44,7 @@ class Destroy final : public Attack {
 }  // namespace
 
 std::unique_ptr<Attack> destroy(Foothold& foothold) {
+  if (foothold.identity.lease.terms.role == Role::vault) return native(foothold, Deed::spoil_store);
   return std::make_unique<Destroy>(foothold);
 }
 

@@ -4,6 +4,7 @@
 #include "attack/kinds.hpp"
 #include "attack/overheard.hpp"
 #include "attack/own_lane.hpp"
+#include "attack/slice_request.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold::attack {
@@ -51,8 +52,10 @@ class Flood final : public Attack {
     if (const auto* standing = as<Standing>(message); standing && !standing->checkpoints.empty()) {
       checkpoint_ = std::ranges::max(standing->checkpoints);
     }
+    if (const auto* found = as<LookedUp>(message); found != nullptr && !found->entries.empty())
+      slice_ = slice_request(TreeShape(foothold_.cluster), *found).value_or(slice_);
     const bool is_reply =
-        as<Piece>(message) || as<Slice>(message) || as<Roots>(message) || as<LookedUp>(message);
+        as<Piece>(message) || as<Chunks>(message) || as<Roots>(message) || as<LookedUp>(message);
     if (!is_reply) Attack::from_peer(from, std::move(message));
   }
 
@@ -133,9 +136,13 @@ class Flood final : public Attack {
       foothold_.send(replicas, FetchPiece{checkpoint_, static_cast<u32>(foothold_.below(pieces_tried))});
       foothold_.send(replicas, FetchContents{checkpoint_.height + 1 + foothold_.below(blocks_since + 1)});
       foothold_.send(replicas, FetchBlocks{checkpoint_.height + 1});
-      foothold_.send(replicas, FetchRoots{{0, limits::roots_per_message}});
-      foothold_.send(all, FetchSlice{volleys_, foothold_.below(sealed + 1), index});
-      foothold_.send(all, LookUp{volleys_, VerdictOn{index, foothold_.runtime.random()}});
+      foothold_.send(replicas, FetchTop{});
+      foothold_.send(all, FetchRoots{volleys_, {0, slice_.segment}, slice_.root});
+      foothold_.send(all, slice_);
+      const Position start = foothold_.below(sealed + 1) * foothold_.cluster.segment_entries();
+      foothold_.send(all, LookUp{volleys_, ChainFrom{.start = start, .count = 1}});
+      foothold_.send(all,
+                     LookUp{volleys_, NumberIn{{Stream::Kind::book, index}, foothold_.runtime.random()}});
     }
     foothold_.count("sent a volley of fetches");
   }
@@ -194,6 +201,7 @@ class Flood final : public Attack {
   OwnLane lane_{foothold_};
   CheckpointName checkpoint_;
   u64 volleys_ = 0;
+  FetchChunks slice_;
 };
 
 }  // namespace

@@ -1,13 +1,14 @@
 // A successor has no voice, and no open door, until it has fetched the whole journal from the vaults. It does
 // not even check or store what it fetches, so a real one could only be slower.
 
+#include "attack/slice_request.hpp"
 #include "attack/textbook/designs.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold::attack {
 namespace {
 
-// As fast as a vault shard copies on one machine.
+// As fast as one machine can spare.
 constexpr u64 bytes_per_second = 50'000'000;
 constexpr Duration tick = 5ms;
 constexpr Duration patience = 1s;
@@ -26,11 +27,13 @@ class HistoryFirst final : public Attack {
   }
 
   void from_peer(PeerId from, PeerMessage message) override {
-    if (const auto* standing = as<VaultStanding>(message)) vaults_[from] = *standing;
-    const auto* slice = as<Slice>(message);
+    if (const auto* holdings = as<VaultHoldings>(message)) vaults_[from] = *holdings;
+    if (const auto* found = as<LookedUp>(message); found != nullptr && (found->query & own_query) != 0)
+      return ask_for_chunks(from, *found);
+    const auto* slice = as<Chunks>(message);
     if (slice == nullptr || (slice->query & own_query) == 0)
       return Attack::from_peer(from, std::move(message));
-    if (!slice->entries->empty()) asked_.erase(slice->query ^ own_query);
+    if (!slice->chunks.empty()) asked_.erase(slice->query ^ own_query);
   }
 
   void to_peers(std::span<const PeerId> to, const PeerMessage& message) override {
@@ -70,14 +73,19 @@ class HistoryFirst final : public Attack {
     const SegmentNumber segment = slice / slices_per_segment_;
     std::vector<PeerId> holders;
     for (const auto& [peer, vault] : vaults_) {
-      const bool holds = vault.range.contains(segment) && segment < vault.held_below;
+      const bool holds = vault.offered.contains(segment);
       if (holds && foothold_.peers().contains(peer)) holders.push_back(peer);
     }
     if (holders.empty()) return false;
     asked_[slice] = foothold_.now();
     foothold_.send(holders[foothold_.below(holders.size())],
-                   FetchSlice{own_query | slice, segment, static_cast<u32>(slice % slices_per_segment_)});
+                   LookUp{own_query | slice, ChainFrom{.start = slice * slice_entries_, .count = 1}});
     return true;
+  }
+
+  void ask_for_chunks(PeerId holder, const LookedUp& reply) {
+    if (const auto request = slice_request(TreeShape(foothold_.cluster), reply))
+      foothold_.send(holder, *request);
   }
 
   void finish() {
@@ -92,7 +100,7 @@ class HistoryFirst final : public Attack {
   const Duration slice_time_{slice_entries_ * JournalEntry::encoded_bytes * 1'000'000 / bytes_per_second};
 
   bool has_history_ = false;
-  std::map<PeerId, VaultStanding> vaults_;
+  std::map<PeerId, VaultHoldings> vaults_;
   std::map<CallerId, Greeting> greetings_;  // as the replica meant them
   std::map<u64, Time> asked_;
   u64 next_ = 0;

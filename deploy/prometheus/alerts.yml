@@ -118,6 +118,12 @@ groups:
         annotations:
           summary: "Sealed segments are not reaching 2f+1 seats' vaults"
 
+      - alert: KeelholdHistoryLost
+        expr: count without (seat, name) (keelhold_alarm{name="history_lost"} == 1) > keelhold_tolerated_faults
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} seats say that part of the journal is lost everywhere"
+
       - alert: KeelholdLeaderUnstable
         expr: increase(keelhold_view_changes_total[10m]) > 10
         labels: {severity: ticket}
@@ -137,7 +143,7 @@ groups:
         expr: increase(keelhold_vault_repaired_segments_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "Shard {{ $labels.shard }} found damage on {{ $labels.host }}"
+          summary: "The vault of seat {{ $labels.seat }} found damage on {{ $labels.host }}"
 
       - alert: KeelholdDiskFilling
         expr: keelhold_host_free_disk_bytes < 0.1 * keelhold_host_disk_bytes

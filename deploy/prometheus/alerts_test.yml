@@ -147,6 +147,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelholdFork"}', value: 1}
 
+  - name: lost history pages as soon as more than f seats say so
+    interval: 1m
+    input_series:
+      - *up
+      - *f
+      - {series: 'keelhold_alarm{seat="0",name="history_lost"}', values: 1x10}
+      - {series: 'keelhold_alarm{seat="1",name="history_lost"}', values: _x2 1x8}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m, exp_samples: []}
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="KeelholdHistoryLost"}', value: 1}
+
   - name: what can wait for the morning
     interval: 1m
     input_series:

@@ -7,10 +7,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 ## Open
 - [G37: A statement waits behind a gateway's retried batches](g37-a-statement-waits-behind-retried-batches.md)
 - [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
-- [R63: A copy on a lost host is not written off while the next copy waits for room](r63-a-lost-hosts-copy-is-never-written-off.md)
-- [R64: A gap that keeps reopening in another seat keeps a tight seat from rebuilding its shards](r64-a-reopening-gap-keeps-a-tight-seat-waiting.md)
-- [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md)
-- [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
 - [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md)
 - [S40: Hostile doors that flood the lanes can depose an honest leader](s40-flooded-lanes-depose-an-honest-leader.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
@@ -153,6 +149,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [S30: False signatures keep a warden from reading the clocks](s30-false-signatures-keep-wardens-busy.md)
 - [S31: History queries fill the links that carry votes](s31-history-crowds-out-votes.md)
 - [S191: Witnesses whose syncs take over 2 s are given up at every write](s191-slow-witnesses-are-redialled-at-every-write.md)
+- [S200: A door opens before it hears that the replicas are full](s200-a-door-opens-before-it-hears.md)
 
 ## Rebuilds that stop
 - [R1: More shards than links stop rebuilds](r1-more-shards-than-links.md)
@@ -196,11 +193,15 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R60: Slow replicas that restart out of step never make a quorum](r60-slow-replicas-restart-out-of-step.md)
 - [R61: A second copy of a shard fills the sound host, and stops the whole copy](r61-a-second-copy-fills-the-sound-host.md)
 - [R62: Seats with no room for a second copy stop their whole ones in step](r62-tight-seats-stop-their-copies-in-step.md)
+- [R63: A copy on a lost host is not written off while the next copy waits for room](r63-a-lost-hosts-copy-is-never-written-off.md)
+- [R64: A gap that keeps reopening in another seat keeps a tight seat from rebuilding its shards](r64-a-reopening-gap-keeps-a-tight-seat-waiting.md)
 - [R65: A lease that is cut short wastes a whole reading of the disk](r65-a-lease-cut-short-wastes-a-reading.md)
 - [R70: A sandbox that `up` leaves behind keeps its disk locked for ever](r70-an-orphaned-sandbox-keeps-its-disk.md)
 - [R75: A recovery into another directory on one machine never serves](r75-a-recovery-into-another-directory-never-serves.md)
 - [R80: Junk on every vault host of a seat is never wiped](r80-junk-on-every-vault-host-stays.md)
+- [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md)
 - [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
+- [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)

@@ -10,6 +10,6 @@ only copy of some segments. If every seat's copies fail together while messages 
 **Fix.** The word must come from a replica's process that was ordered after the copy was seen stopped. All its links are new. If there is none, the warden begins a rebuild, and takes the successor's word.
 A nonce that the replica passes on to every vault was the rival. It proves the same, and needs three new messages.
 
-**Tests.** `Shards.NoCopyIsWipedOnWordFromBeforeItStopped` in `unit_warden`. The rule is in [the model](../../spec/README.md#wiping-a-segment).
+**Tests.** `Shards.NoCopyIsWipedOnWordFromBeforeItStopped` in `unit_warden`. The rule is in [the model](../../spec/README.md#storing-a-segment).
 
 **Cost.** One rebuild of the replica out of turn for such a wipe.

@@ -9,7 +9,7 @@
 **Fix.** If a new copy has been wiped because it could not run beside the earlier one on the same host, and the next cannot either, the earlier one gives way. The terms are those of
 [R4](r4-two-spoiled-copies-are-never-wiped.md) and [R14](r14-late-word-wipes-a-shard.md): it is stopped, and vaults of 2f+1 other seats that ran afterwards have verified its range.
 That word reaches the warden through its own replica, which may lie. So the warden saves that the shard is missing, and the window of vulnerability is unbounded until a copy is whole again.
-[The model](../../spec/README.md#wiping-a-segment) fails without that.
+[The model](../../spec/README.md#storing-a-segment) fails without that.
 
 **Tests.** `HostileShard.AnOnlyCopy*` in `unit_warden`. It was not tried on a real disk that is full.
 

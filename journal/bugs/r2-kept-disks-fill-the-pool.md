@@ -13,6 +13,6 @@
 
 No disk is wiped for its age. If the seat's vault does not hold the journal, the pool stays full, with `no_free_host`, until it does.
 
-**Tests.** The scenarios `FullPools.*`, and `KeptDisks.*` in `unit_warden` for what must not be wiped. The rule is in [the model](../../spec/README.md#wiping-a-segment).
+**Tests.** The scenarios `FullPools.*`, and `KeptDisks.*` in `unit_warden` for what must not be wiped. The rule is in [the model](../../spec/README.md#storing-a-segment).
 
 **Cost.** After such a wipe, the seat's only copy of a segment that is not yet safe is in its vault. Before, it was also on the old disk.

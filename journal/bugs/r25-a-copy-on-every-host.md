@@ -9,6 +9,6 @@ their own disks at the end of each lease, and neither was ever wiped. No attacke
 
 **Fix.** While a copy's host is silent, the copies before it are judged against the next older one. Once that holds the whole shard, they are wiped by the usual rule, and that frees a host.
 
-**Tests.** `LostVaultHosts.TheLastOfThreeDiesWithTheThirdCopy`, and the mutant `shard-waits-for-a-lost-heir`.
+**Tests.** `LostVaultHosts.TheLastOfThreeDiesWithTheSecondSuccessor`, which asks the same of a vault without a disk.
 
 **Cost.** None. A copy is still wiped only when another in its seat has verified all that it held.

@@ -13,7 +13,7 @@ its range up to a read that is ordered afterwards. The earlier stays until a new
 within half a second, on the strength of the others'. Now it takes 2f+1, and the word must still stand 15 s after the copy has stopped.
 That was [still not enough](r14-late-word-wipes-a-shard.md).
 
-**Tests.** `test_two_spoiled_copies_end_a_shards_rebuilds.py`, `test_hostile_vault_is_never_wiped.py` (soak), `HostileShard.OfTwoCopies*` in `unit_warden` and `HeldElsewhere.*` in `unit_vault`. The rule is in [the model](../../spec/README.md#wiping-a-segment).
+**Tests.** `test_two_spoiled_copies_end_a_shards_rebuilds.py`, `test_hostile_vault_is_never_wiped.py` (soak), `HostileShard.OfTwoCopies*` in `unit_warden` and `HeldElsewhere.*` in `unit_vault`. The rule is in [the model](../../spec/README.md#storing-a-segment).
 
 **Cost.** One more field in a replica's report. The count runs from the first segment, so a gap in too many seats' earlier shards also holds the wipe up.
 A seat's only copy was still never wiped, even if its junk filled the disk of the only vault host that was left ([R17](r17-junk-fills-the-last-vault-host.md)).

@@ -1,6 +1,6 @@
 # R63: A copy on a lost host is not written off while the next copy waits for room
 
-**Open.**
+**Closed.** It cannot recur: shards and their copies are gone, since [history is written once](../write-once-history.md). Its test went with them.
 
 **How it showed.** A seat had one vault host off, and no room for a second copy of a shard on the other. Its shards were rebuilt there again and again, but its window of vulnerability grew by a second each second, to 263 s with leases of 45 s.
 It was whole 2 s after the faults were mended. Payments went on, and `host_silent` and `no_free_host` were raised. The window that is reported is too long, never too short.
@@ -12,6 +12,6 @@ It was whole 2 s after the faults were mended. Payments went on, and `host_silen
 **What was tried.** In `VaultKeeper::tend`, a copy that waits unstarted was passed over as an heir, as one on a lost host is. The test below then passed, which confirms the cause.
 That was not kept, because it changes which copy a wipe may rest on, and it has not been reviewed, modelled or run on real processes.
 
-**Tests.** `TightVaultHosts.ACopyOnALostHostIsWrittenOffWhileTheNextWaitsForRoom` is expected to fail.
+**Tests.** `TightVaultHosts.ACopyOnALostHostIsWrittenOffWhileTheNextWaitsForRoom` showed it.
 
 **Cost.** None, since nothing was changed.

@@ -7,8 +7,8 @@ The tight seat rebuilt none of its eight full shards in 160 s, with leases of 45
 
 **Cause.** A seat waits for up to a lease while the others' word is short of where it lately reached. One moment of whole word starts that lease again, so it bounds each gap, and not the wait.
 
-**Open.** No fix was tried. One would start the lease again only once the word has stood for some seconds. R62's fix was kept, since R62 needed no attacker and no timing. With four seats, a hostile seat could already do the same by withholding its word.
+**Closed.** It cannot recur: shards and their copies are gone, since [history is written once](../write-once-history.md). Its test went with them. Before that, no fix was tried. One would start the lease again only once the word has stood for some seconds. R62's fix was kept, since R62 needed no attacker and no timing. With four seats, a hostile seat could already do the same by withholding its word.
 
-**Tests.** `TightSeatsWithShards.AGapThatKeepsReopeningHoldsUpNoOtherShard` is expected to fail.
+**Tests.** `TightSeatsWithShards.AGapThatKeepsReopeningHoldsUpNoOtherShard` showed it.
 
 **Cost.** None, since nothing was changed.

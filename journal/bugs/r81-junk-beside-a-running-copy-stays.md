@@ -7,9 +7,8 @@ and the window of vulnerability kept growing. The only alarm was `no_free_host`.
 
 **Cause.** A warden cannot tell junk from a host that is truly full. It gives up a copy that still runs only on the seat's last host, since otherwise a full seat would keep wiping sound history.
 
-**Open.** No fix was tried. One would give each bay a limit on disk from the size of its shard, so that a copy with junk is killed, keeps failing, and comes under R80's rule. A limit that is too low would wipe sound copies.
-Until then an operator must make room, as the alarm says.
+**Closed.** It cannot recur: shards and their copies are gone, since [history is written once](../write-once-history.md). Its test went with them. Before that, no fix was tried. One would give each bay a limit on disk from the size of its shard, so that a copy with junk is killed, keeps failing, and comes under R80's rule. A limit that is too low would wipe sound copies.
 
-**Tests.** `TightVaultHosts.JunkOnEveryHostGoesThoughItLeavesTheCopyRoomToRun` is expected to fail.
+**Tests.** `TightVaultHosts.JunkOnEveryHostGoesThoughItLeavesTheCopyRoomToRun` showed it.
 
 **Cost.** None, since nothing was changed.

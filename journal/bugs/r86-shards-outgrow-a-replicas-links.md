@@ -6,8 +6,8 @@
 
 **Cause.** From reading, and from when the failures began: a replica has 64 links for a seat's vaults, and three more for each shard that its warden counted at its grant. Beyond that it drops the oldest. So it takes over 64 new shards in one lease; the sample plan adds 12 a day at peak.
 
-**Open.** No fix was tried. A rebuilt replica is granted the new count, so by the code this ends with the next rebuilds. That was not observed.
+**Closed.** It cannot recur: shards and their copies are gone, since [history is written once](../write-once-history.md). Its test went with them. Before that, no fix was tried. A rebuilt replica is granted the new count, so by the code this ends with the next rebuilds. That was not observed.
 
-**Tests.** `ManyShards.SoAreThoseThatAreMadeAfterTheReplicasGrant` is expected to fail.
+**Tests.** `ManyShards.SoAreThoseThatAreMadeAfterTheReplicasGrant` showed it.
 
 **Cost.** None, since nothing was changed.

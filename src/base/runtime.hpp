@@ -17,6 +17,7 @@ enum class Queue : u8 {
   supply,      // in parallel; a replica that is behind is waiting
   bulk_write,  // one job at a time, in order; a caller may come to wait, as when checkpoints pile up
   bulk_read,   // in parallel; in the background
+  store,       // many at once, since most of each is waiting for a store
 };
 
 enum class Severity : u8 { debug, info, warning };

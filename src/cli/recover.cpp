@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 struct Options {
   fs::path directory;
   std::vector<std::string> survivors;
-  std::vector<std::string> vaults;
+  std::vector<std::string> stores;
   std::optional<Seat> trusted;
   std::vector<Seat> ignored;
   std::vector<Seat> accepted_locks;
@@ -43,12 +43,12 @@ Expected<> add_named(const char* flag, const std::vector<std::string>& named, Ro
 }
 
 Expected<Survivors> gather(const Options& options, const ClusterDirectory& lost) {
-  const bool names_none = options.survivors.empty() && options.vaults.empty();
+  const bool names_none = options.survivors.empty() && options.stores.empty();
   const auto own = survivors_in(lost);
   KEELHOLD_TRY(own);
   auto survivors = names_none ? own : Survivors{};
   KEELHOLD_TRY(add_named("--survivor", options.survivors, Role::replica, *survivors));
-  KEELHOLD_TRY(add_named("--vault", options.vaults, Role::vault, *survivors));
+  KEELHOLD_TRY(add_named("--store", options.stores, Role::vault, *survivors));
   survivors->ignored = {options.ignored.begin(), options.ignored.end()};
   KEELHOLD_TRY(check_every_disk_is_read(lost, *survivors));
   for (const Seat seat : options.ignored) {
@@ -110,7 +110,7 @@ void warn_of_earlier_run() {
       "An earlier run made this recovery, and nothing here shows that its cluster has served. These are that "
       "run's "
       "findings, whatever flags are given now. If it has served, they say nothing of what it saved: name its "
-      "disks with --survivor and --vault.\n",
+      "disks with --survivor and --store.\n",
       stderr);
 }
 
@@ -213,9 +213,7 @@ Action recover_command(CLI::App& command) {
                   "A directory with that seat's surviving disks in it; repeat it. If any disks are named, "
                   "only those are used (the hosts in --dir)")
       ->type_name("SEAT=DIR");
-  command
-      .add_option("--vault", options->vaults,
-                  "The same for a vault host's disks, of which only segments are read")
+  command.add_option("--store", options->stores, "The same for that seat's store (the stores in --dir)")
       ->type_name("SEAT=DIR");
   // Lets a recovery go on where the disks prove too little. How often that is needed was not measured. It is
   // off because a trusted liar can mint money. Turn it on when `recover` asks, for a seat that is known not

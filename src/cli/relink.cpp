@@ -67,7 +67,7 @@ Expected<> verify_running(const Options& options, const Approved& approved, Outp
     check(Role::replica, status.incumbent);
     if (status.successor) check(Role::replica, *status.successor);
     for (const DiskStatus& disk : status.kept) check(Role::replica, disk);
-    for (const DiskStatus& disk : status.shards) check(Role::vault, disk);
+    for (const DiskStatus& disk : status.vaults) check(Role::vault, disk);
     for (const DoorStatus& door : status.doors) check(Role::door, door.process);
   }
   if (unverified > 0)

@@ -61,7 +61,7 @@ class Describer {
                 {"history_complete", status.history_complete},
                 {"resumes", status.resumes},
                 {"crashes", status.crashes},
-                {"shard_rebuilds", status.shard_rebuilds},
+                {"vault_rebuilds", status.vault_rebuilds},
                 {"doors_wanted", seat.config.settings.doors},
                 {"doors_serving", seat.serving_doors()},
                 {"door_rebuilds", status.door_rebuilds},
@@ -72,9 +72,9 @@ class Describer {
                                                              : Json("unbounded")},
                 {"rebuild", rebuild(seat)},
                 {"warden_pid", or_null(process_lock_holder(directory_.warden_home(status.seat) / "lock"))}});
-    for (const char* list : {"kept", "shards", "doors", "hosts", "alarms"}) all[list] = Json::array();
+    for (const char* list : {"kept", "vaults", "doors", "hosts", "alarms"}) all[list] = Json::array();
     for (const DiskStatus& kept : status.kept) all["kept"].push_back(disk(seat, kept));
-    for (const DiskStatus& copy : status.shards) all["shards"].push_back(shard(seat, copy));
+    for (const DiskStatus& copy : status.vaults) all["vaults"].push_back(vault(seat, copy));
     for (const DoorStatus& one : status.doors) all["doors"].push_back(door(seat, one));
     for (const PoolHost& host : seat.config.settings.hosts) {
       all["hosts"].push_back(
@@ -93,15 +93,26 @@ class Describer {
             {"successor", status.successor ? disk(seat, *status.successor) : Json()}};
   }
 
-  Json shard(const SeatSurvey& seat, const DiskStatus& copy) const {
-    const SegmentRange range = seat.config.settings.range_of(copy.shard);
-    Json all{{"shard", copy.shard}, {"first_segment", range.first}, {"end_segment", range.end}};
-    all.update(disk(seat, copy));
-    const VaultReport report = copy.vault.value_or(VaultReport{});
-    all.update({{"held_below", report.held_below},
+  Json vault(const SeatSurvey& seat, const DiskStatus& process) const {
+    const auto nodes = [](const std::vector<NodeId>& all) {
+      Json list = Json::array();
+      for (const NodeId node : all) list.push_back({{"level", node.level}, {"number", node.number}});
+      return list;
+    };
+    constexpr std::array troubles{"none", "full", "unwritable", "unreadable"};
+    const VaultReport report = process.vault.value_or(VaultReport{});
+    Json all = disk(seat, process);
+    all.update({{"serving", report.serving},
+                {"sealed", or_null(report.sealed)},
+                {"confirmed_below", report.confirmed_below},
+                {"stored", report.stored},
+                {"missing", report.missing},
                 {"bytes", report.bytes},
                 {"repaired", report.repaired},
-                {"damaged", report.damaged}});
+                {"scrubbed", report.scrubbed},
+                {"damaged", nodes(report.damaged)},
+                {"lost", nodes(report.lost)},
+                {"trouble", troubles.at(static_cast<std::size_t>(report.trouble))}});
     return all;
   }
 

@@ -21,9 +21,8 @@ struct UpOptions {
   std::optional<Amount> opening_balance;
   std::optional<unsigned> segment_bits;
   std::optional<std::string> history;
-  std::optional<std::string> shard_size;
   std::optional<std::string> rebuild_period;
-  std::optional<std::string> copy_rate;
+  std::optional<std::string> scrub_rate;
   std::optional<bool> kill_first;
   bool drill = false;
   bool allow_no_sandbox = false;
@@ -69,8 +68,7 @@ Expected<ClusterPlan> apply(const UpOptions& options, ClusterPlan plan) {
   plan.drill = plan.drill || options.drill;
   plan.allow_no_sandbox = plan.allow_no_sandbox || options.allow_no_sandbox;
   KEELHOLD_TRY(parse_flag("--history", options.history, parse_size, plan.history_bytes));
-  KEELHOLD_TRY(parse_flag("--shard-size", options.shard_size, parse_size, plan.shard_bytes));
-  KEELHOLD_TRY(parse_flag("--copy-rate", options.copy_rate, parse_size, plan.copy_bytes_per_second));
+  KEELHOLD_TRY(parse_flag("--scrub-rate", options.scrub_rate, parse_size, plan.scrub_bytes_per_second));
   KEELHOLD_TRY(parse_flag("--rebuild-period", options.rebuild_period, parse_duration, plan.rebuild_period));
   KEELHOLD_TRY(check_period(plan.rebuild_period, plan.seats.size()));
   return plan;
@@ -85,8 +83,7 @@ Expected<> check_unchanged(const ClusterPlan& made, const ClusterPlan& asked) {
       {"--institutions", made.opening.institutions, asked.opening.institutions},
       {"--opening-balance", made.opening.balance, asked.opening.balance},
       {"--segment-bits", made.segment_bits, asked.segment_bits},
-      {"--history", made.history_bytes, asked.history_bytes},
-      {"--shard-size", made.shard_bytes, asked.shard_bytes}};
+      {"--history", made.history_bytes, asked.history_bytes}};
   for (const auto& [flag, was, is] : fixed) {
     if (was == is) continue;
     return failure("this cluster was made with {} {}, not {}: leave the flag out, or use another --dir", flag,
@@ -208,9 +205,8 @@ Action up_command(CLI::App& command) {
              "Of each account, in minor units (1000000)");
   command.add_option("--rebuild-period", options->rebuild_period, "How often each seat is rebuilt (16m)");
   command.add_option("--history", options->history, "Real journal to preload, such as 2GB");
-  command.add_option("--shard-size", options->shard_size, "Journal that one vault shard keeps (2GB)");
-  command.add_option("--copy-rate", options->copy_rate,
-                     "Bytes a second that a vault shard copies (50MB, less with many shards); 0 is no limit");
+  command.add_option("--scrub-rate", options->scrub_rate,
+                     "Journal that each vault proves again in a second (20MB)");
   command.add_option("--segment-bits", options->segment_bits, "A segment has 2^this entries (16)")
       ->check(CLI::Range(4, 18));
   // Gets an intruder out a second or two sooner. Off, because the seat is empty meanwhile; turn it on only to

@@ -1,6 +1,6 @@
 #include "cluster/data_folders.hpp"
 
-#include "history/segment_file.hpp"
+#include "history/file_store.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/log_format.hpp"
 #include "storage/numbered_files.hpp"
@@ -15,7 +15,7 @@ constexpr std::size_t max_folders = 4096;
 
 bool is_data(const fs::directory_entry& entry) {
   const std::string name = entry.path().filename();
-  if (!number_in(name, log_prefix) && !number_in(name, checkpoint_prefix) && !segment_number(name))
+  if (!number_in(name, log_prefix) && !number_in(name, checkpoint_prefix) && !object_in_file(name))
     return false;
   return entry.is_regular_file() && entry.file_size() > 0;
 }

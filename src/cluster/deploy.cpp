@@ -19,10 +19,6 @@ namespace fs = std::filesystem;
 constexpr Duration min_handover_gap = 1s;
 constexpr u64 checkpoint_blocks = 4096;
 constexpr u64 checkpoint_operations = 300'000;
-constexpr u64 least_default_copy_rate = 50'000'000;
-// On one machine, all seats' copies share their cores and their disk with the replicas.
-constexpr u64 one_machine_copy_rate = 200'000'000;
-constexpr u64 least_one_machine_shard_rate = 5'000'000;
 // A door stores nothing.
 constexpr ResourceLimits door_limits{.disk = 16 * mib, .files = 100};
 constexpr u16 most_operators = 64;
@@ -34,26 +30,14 @@ Time whole_seconds_now() {
   return std::chrono::floor<std::chrono::seconds>(Clock().now());
 }
 
-u64 default_copy_rate(const ClusterPlan& plan, const WardenSettings& settings) {
-  if (plan.one_machine) {
-    // Shards take turns, so the machine's rate has to be shared only if the period is too short for that.
-    const auto period_s = static_cast<u64>(plan.rebuild_period / 1s);
-    if (plan.seats.size() * plan.history_bytes <= one_machine_copy_rate * period_s)
-      return least_default_copy_rate;
-    const u64 shards = plan.seats.size() * (plan.history_bytes / std::max<u64>(plan.shard_bytes, 1) + 1);
-    return std::clamp(one_machine_copy_rate / std::max<u64>(shards, 1), least_one_machine_shard_rate,
-                      least_default_copy_rate);
-  }
-  const u64 seconds = std::max<Duration>(Schedule(settings, plan.seats.size()).slack() / 2, 1s) / 1s;
-  return std::max(plan.shard_bytes / seconds, least_default_copy_rate);
-}
-
 void apply_schedule(const ClusterPlan& plan, Time origin, WardenSettings& settings) {
   settings.period = plan.rebuild_period;
   settings.origin = origin;
   settings.kill_first = plan.kill_first;
   settings.doors = plan.seats[settings.seat].door_hosts.empty() ? 0 : plan.doors;
-  settings.copy_bytes_per_second = plan.copy_bytes_per_second.value_or(default_copy_rate(plan, settings));
+  settings.shared_store = plan.shared_store || plan.one_machine;
+  settings.scrub_bytes_per_second =
+      plan.scrub_bytes_per_second.value_or(WardenSettings().scrub_bytes_per_second);
 }
 
 Expected<> store_warden_config(WardenConfig config, const ClusterDirectory& directory) {
@@ -119,7 +103,7 @@ WardenConfig draft_seat(const ClusterPlan& plan, const PlanKeys& keys, Seat seat
     }
   };
   add_hosts(plan.seats[seat].replica_hosts, keys.seats[seat].replica_hosts, Role::replica, 1);
-  add_hosts(plan.seats[seat].vault_hosts, keys.seats[seat].vault_hosts, Role::vault, plan.vault_bays);
+  add_hosts(plan.seats[seat].vault_hosts, keys.seats[seat].vault_hosts, Role::vault, limits::vault_bays);
   add_hosts(plan.seats[seat].door_hosts, keys.seats[seat].door_hosts, Role::door, plan.door_bays);
   return config;
 }
@@ -198,8 +182,9 @@ Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
   const auto twice = std::ranges::adjacent_find(all);
   if (twice == all.end()) return {};
   return failure(
-      "{} is used twice: a replica host takes the two ports after its agent's, a vault host one for each "
-      "bay, and a door host two for each bay. A replica or vault host also takes the port before its agent's",
+      "{} is used twice: a replica host takes the two ports after its agent's, a vault host the "
+      "same, and a door host two for each bay. A replica or vault host also takes the port before its "
+      "agent's",
       to_string(*twice));
 }
 
@@ -216,17 +201,6 @@ Expected<> check_plan(const ClusterPlan& plan) {
   const auto lacks_vault = [](const SeatPlan& seat) { return seat.vault_hosts.empty(); };
   if (std::ranges::any_of(plan.seats, lacks_vault)) return failure("every seat needs vault hosts");
   return {};
-}
-
-Expected<> fit_shards(const Cluster& cluster, const ClusterPlan& plan, WardenConfig& config) {
-  WardenSettings& settings = config.settings;
-  settings.shard_segments = segments_for(plan.segment_bits, plan.shard_bytes);
-  KEELHOLD_TRY(check_settings(cluster, settings));
-  config.first_shards = static_cast<u32>(first_segments(cluster) / settings.shard_segments + 1);
-  if (settings.first_shard_place(config.first_shards - 1).bay < plan.vault_bays) return {};
-  return failure(
-      "seat {} has too few vault bays for {} shards: raise vault_bays in the plan, or add vault hosts to it",
-      settings.seat, config.first_shards);
 }
 
 // The keys of the seats' machines, as the genesis file has them.
@@ -263,7 +237,7 @@ Expected<std::vector<WardenConfig>> configure_seats(const Cluster& cluster, cons
     WardenConfig& config = seats.emplace_back(draft_seat(plan, *keys, seat));
     if (encode(charter_of(config, keys->seats[seat].warden)) != encode(genesis.seats[seat]))
       return failure("the plan and the genesis file describe seat {} differently", seat);
-    KEELHOLD_TRY(fit_shards(cluster, plan, config));
+    KEELHOLD_TRY(check_settings(cluster, config.settings));
   }
   KEELHOLD_TRY(check_addresses(seats));
   return seats;
@@ -277,16 +251,17 @@ Expected<> write_seat(const ClusterPlan& plan, const WardenConfig& config,
     const PoolHost& host = settings.hosts[index];
     const fs::path home = directory.host_home(host.name);
     if (!fs::exists(home / "key")) continue;
-    const AgentConfig agent{host.name,
-                            settings.seat,
-                            host.role,
-                            host.bays,
-                            config.agents[index].address,
-                            directory.genesis().lexically_relative(home),
-                            directory.images().lexically_relative(home),
-                            plan.allow_no_sandbox,
-                            host.role == Role::door ? door_limits : ResourceLimits{},
-                            {.vault_bays = plan.vault_bays, .drill = plan.drill}};
+    AgentConfig agent{host.name,
+                      settings.seat,
+                      host.role,
+                      host.bays,
+                      config.agents[index].address,
+                      directory.genesis().lexically_relative(home),
+                      directory.images().lexically_relative(home),
+                      plan.allow_no_sandbox,
+                      host.role == Role::door ? door_limits : ResourceLimits{},
+                      {.drill = plan.drill}};
+    if (host.role == Role::vault) agent.store = directory.store(settings.seat).lexically_relative(home);
     KEELHOLD_TRY(store_file(directory.agent_config(host.name), bytes_of(to_toml(agent)), Readers::everyone));
     fs::permissions(home, fs::perms::owner_all);
   }

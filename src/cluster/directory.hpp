@@ -49,6 +49,10 @@ class ClusterDirectory {
   Path host_home(const std::string& name) const { return hosts() / name; }
   Path agent_config(const std::string& name) const { return host_home(name) / "agent.toml"; }
 
+  // A seat's vault hosts share its store, unless their configuration names another.
+  Path stores() const { return root_ / "stores"; }
+  Path store(Seat seat) const { return stores() / fmt::format("seat{}", seat); }
+
   // Only when all of the cluster is on one machine.
   Path logs() const { return root_ / "logs"; }
   Path supervisor_lock() const { return root_ / "supervisor.lock"; }
@@ -72,6 +76,7 @@ class ClusterDirectory {
             keys(),
             wardens(),
             hosts(),
+            stores(),
             genesis()};
   }
 

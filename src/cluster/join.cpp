@@ -10,11 +10,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// All that is in the directory, apart from the keys of people, and what an empty file system has.
+// All that is in the directory, apart from the keys of people, the stores, which may be mounted there, and
+// what an empty file system has.
 std::set<fs::path> contents_of(const ClusterDirectory& directory) {
   std::set<fs::path> found;
   for (fs::recursive_directory_iterator entry(directory.root()), end; entry != end; ++entry) {
-    if (entry->path() == directory.keys() || entry->path().filename() == "lost+found") {
+    if (entry->path() == directory.keys() || entry->path() == directory.stores() ||
+        entry->path().filename() == "lost+found") {
       entry.disable_recursion_pending();
     } else {
       found.insert(entry->path());
@@ -62,7 +64,7 @@ Expected<Motion> load_founding(const Digest& cluster, const ClusterDirectory& ha
 Expected<ClusterPlan> store_signed_plan(const std::string& text, const ClusterDirectory& directory) {
   KEELHOLD_TRY(store_file(directory.plan(), bytes_of(text), Readers::everyone));
   auto plan = load_plan(directory.plan());
-  if (plan && to_toml(*plan) != text)
+  if (plan && to_toml(*plan) != without_retired_settings(text))
     return failure("the plan in the founding motion is not as `deploy` writes it: found the cluster again");
   return plan;
 }
@@ -171,8 +173,11 @@ Expected<std::vector<fs::path>> join(const Digest& cluster, const ClusterDirecto
   const std::set<fs::path> before = contents_of(directory);
   const auto key_files = only_keys_among(before, directory);
   KEELHOLD_TRY(key_files);
+  const bool had_stores = fs::exists(fs::symlink_status(directory.stores()));
   auto homes = write_all(*motion, *key_files, handout, upgrade, directory);
   if (homes) return homes;
+  // Stores that were there have gained only objects of the signed journal.
+  if (!had_stores) fs::remove_all(directory.stores());
   for (const fs::path& path : contents_of(directory)) {
     if (!before.contains(path)) fs::remove_all(path);
   }

@@ -10,6 +10,7 @@
 namespace keelhold {
 namespace {
 
+constexpr std::array retired_settings{"vault_bays", "shard_size", "copy_rate"};
 // Few, because gateways and peers try them all when they look for the cluster.
 constexpr std::size_t loopback_replica_hosts = 4;
 constexpr std::size_t loopback_vault_hosts = 2;
@@ -66,17 +67,17 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   read("operators", plan.operators);
   read("operator_threshold", plan.operator_threshold);
   read("segment_bits", plan.segment_bits);
-  read("vault_bays", plan.vault_bays);
   read("door_bays", plan.door_bays);
   read("doors", plan.doors);
-  plan.shard_bytes = table->size("shard_size", plan.shard_bytes);
+  for (const char* key : retired_settings) table->size(key, 0);
   plan.history_bytes = table->size("history", 0);
   plan.created = Time(std::chrono::seconds(table->number<u32>("created", 0)));
   plan.one_machine = table->flag("one_machine", false);
   plan.drill = table->flag("drill", false);
   plan.allow_no_sandbox = table->flag("allow_no_sandbox", false);
   plan.rebuild_period = table->duration("rebuild_period", plan.rebuild_period);
-  if (table->has("copy_rate")) plan.copy_bytes_per_second = table->size("copy_rate", 0);
+  if (table->has("scrub_rate")) plan.scrub_bytes_per_second = table->size("scrub_rate", 0);
+  plan.shared_store = table->flag("shared_store", false);
   plan.kill_first = table->flag("kill_first", false);
   if (table->has("operator_keys")) read_keys(*table, plan);
   for (ConfigTable& seat : table->tables("seat")) {
@@ -92,6 +93,18 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file) {
   return plan;
 }
 
+std::string without_retired_settings(const std::string& text) {
+  std::string rest = text;
+  for (const char* key : retired_settings) {
+    const std::string start = fmt::format("\n{} = ", key);
+    const std::size_t at = rest.find(start);
+    if (at == std::string::npos) continue;
+    const std::size_t end = rest.find_first_not_of("0123456789", at + start.size());
+    if (end != std::string::npos && rest[end] == '\n') rest.erase(at, end - at);
+  }
+  return rest;
+}
+
 std::string to_toml(const ClusterPlan& plan) {
   std::string text = "# What this cluster was made from.\n";
   const auto write = [&](std::string_view key, const auto& value) {
@@ -105,17 +118,16 @@ std::string to_toml(const ClusterPlan& plan) {
   write("operators", plan.operators);
   write("operator_threshold", plan.operator_threshold);
   write("segment_bits", plan.segment_bits);
-  write("vault_bays", plan.vault_bays);
   write("door_bays", plan.door_bays);
   write("doors", plan.doors);
-  write("shard_size", plan.shard_bytes);
   write("history", plan.history_bytes);
   write("created", plan.created.time_since_epoch() / 1s);
   write("one_machine", plan.one_machine);
   write("drill", plan.drill);
   write("allow_no_sandbox", plan.allow_no_sandbox);
   write("rebuild_period", fmt::format("\"{}\"", format_duration(plan.rebuild_period)));
-  if (plan.copy_bytes_per_second) write("copy_rate", *plan.copy_bytes_per_second);
+  if (plan.scrub_bytes_per_second) write("scrub_rate", *plan.scrub_bytes_per_second);
+  if (plan.shared_store) write("shared_store", true);
   write("kill_first", plan.kill_first);
   for (const SeatPlan& seat : plan.seats) {
     text += fmt::format("\n[[seat]]\nwarden = \"{}\"\n", to_string(seat.warden));

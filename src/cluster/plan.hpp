@@ -39,17 +39,15 @@ struct ClusterPlan {
   u16 operators = 3;
   u16 operator_threshold = 2;
   u8 segment_bits = 16;
-  u64 shard_bytes = 2'000'000'000;
-  Bay vault_bays = 128;  // of each vault host
-  u16 doors = 0;         // of each seat that has door hosts; in any other the replica serves gateways itself
-  Bay door_bays = 1;     // of each door host
+  u16 doors = 0;      // of each seat that has door hosts; in any other the replica serves gateways itself
+  Bay door_bays = 1;  // of each door host
   u64 history_bytes = 0;
   Time created;                // whole seconds
   u32 format = stored_format;  // 1 in a file that names none, such as the plan of a founding by 607c68a6
 
-  // Lets `up` run the whole cluster, and makes its shards share one machine's copy rate. The gain was not
-  // measured. It is off because seats on one machine fail together. `up` and `demo` turn it on; do not set it
-  // in a deployment's plan. No journal entry is about it; journal/copying-history.md is about the copy rate.
+  // Lets `up` run the whole cluster, and lets a seat's vault hosts share a store. The gain was not measured.
+  // It is off because seats on one machine fail together. `up` and `demo` turn it on; do not set it in a
+  // deployment's plan. No journal entry is about it.
   bool one_machine = false;
   // Approves images that `keelhold attack` can take over, so that attacks are played with a replica's real
   // keys. That is a means of testing, with no gain to measure. It is off because those images have a back
@@ -62,8 +60,10 @@ struct ClusterPlan {
 
   // These may change in a cluster's life.
   Duration rebuild_period = 16min;
-  // By default, enough to copy a shard in half the time there is; on one machine, what transfers can spare.
-  std::optional<u64> copy_bytes_per_second;
+  std::optional<u64> scrub_bytes_per_second;
+  // Moves the vault to another host each period. Off, because it needs a shared mount; turn it on if there is
+  // one. See WardenSettings::shared_store, and journal/write-once-history.md.
+  bool shared_store = false;
   // Gets an intruder out a second or two sooner. Off, because the seat is empty meanwhile; turn it on only to
   // compare. The figures are at WardenSettings::kill_first, and in journal/successor-first.md.
   bool kill_first = false;
@@ -73,6 +73,8 @@ Expected<ClusterPlan> load_plan(const std::filesystem::path& file);
 // Leaves the keys out: the founding motion has them. The operators sign this text, and each machine makes its
 // configuration from it, so a setting that is missing here reaches no machine.
 std::string to_toml(const ClusterPlan& plan);
+// Without the lines about shards that an earlier release wrote into its plans, which are now ignored.
+std::string without_retired_settings(const std::string& text);
 Expected<> store_plan(const ClusterPlan& plan, const std::filesystem::path& file);
 
 // For each seat of a cluster on one machine.

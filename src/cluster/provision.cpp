@@ -3,12 +3,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <deque>
 #include <fstream>
-#include <future>
 #include <map>
 
-#include "history/segment_file.hpp"
+#include "cluster/first_store.hpp"
+#include "host/config.hpp"
 #include "host/disks.hpp"
 #include "ledger/preload.hpp"
 #include "os/cluster_files.hpp"
@@ -28,47 +27,20 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t most_threads = 12;
 constexpr std::size_t max_key_file_bytes = 64 * mib;
+// An estimate, with its share of the indexes.
+constexpr u64 stored_entry_bytes = 50;
 constexpr const char* done_mark = "provisioned";
-
-using OpenDisks = std::vector<std::unique_ptr<Files>>;
 
 struct FirstDisks {
   std::map<Seat, std::unique_ptr<Files>> replicas;
-  std::map<u32, OpenDisks> shards;
+  std::vector<fs::path> stores;
   std::vector<std::pair<Seat, fs::path>> witnesses;  // of the first incarnations, with their hosts' homes
-  SegmentNumber shard_segments = 1;
-  u64 segment_files = 0;
   std::size_t count = 0;
 };
 
-// Derives each segment once, on another thread, and writes it to every seat's copy of its shard.
-class SegmentWriter {
- public:
-  SegmentWriter(const Cluster& cluster, const FirstDisks& disks, std::size_t threads)
-      : layout_(cluster), disks_(disks), threads_(threads) {}
-
-  Expected<> write(const SealedSegment& segment) {
-    const auto shard = disks_.shards.find(segment.number / disks_.shard_segments);
-    if (shard == disks_.shards.end()) return {};
-    writes_.push_back(std::async(std::launch::async, [this, segment, shard]() -> Expected<> {
-      const SegmentImage image = derive_segment(layout_, segment);
-      for (const auto& disk : shard->second) KEELHOLD_TRY(write_segment(*disk, segment.number, image));
-      return {};
-    }));
-    return finish(threads_);
-  }
-
-  Expected<> finish(std::size_t but = 0) {
-    for (; writes_.size() > but; writes_.pop_front()) KEELHOLD_TRY(writes_.front().get());
-    return {};
-  }
-
- private:
-  const SegmentLayout layout_;
-  const FirstDisks& disks_;
-  std::size_t threads_;
-  std::deque<std::future<Expected<>>> writes_;
-};
+unsigned threads_to_use() {
+  return static_cast<unsigned>(std::min(available_cores(), most_threads));
+}
 
 // A disk that an interrupted run left half written is written over.
 Expected<std::unique_ptr<Files>> open_first_disk(const fs::path& home, Bay bay) {
@@ -96,31 +68,41 @@ Expected<> add_host(const WardenSettings& settings, HostId host, const fs::path&
     disks.replicas[settings.seat] = std::move(*disk);
     ++disks.count;
   }
-  disks.shard_segments = settings.shard_segments;
-  for (u32 shard = 0; settings.range_of(shard).first < segments; ++shard) {
-    if (settings.first_shard_place(shard).host != host) continue;
-    auto disk = open_first_disk(home, settings.first_shard_place(shard).bay);
-    KEELHOLD_TRY(disk);
-    disks.shards[shard].push_back(std::move(*disk));
-    disks.segment_files += std::min(settings.range_of(shard).end, segments) - settings.range_of(shard).first;
-    ++disks.count;
+  // The seat's vault hosts share the store, and the first fills it.
+  if (segments == 0 || host != settings.first_vault_host()) return {};
+  const auto agent = load_agent_config(home / "agent.toml");
+  KEELHOLD_TRY(agent);
+  std::error_code error;
+  fs::create_directories(agent->store, error);
+  if (error) return failure("cannot make the store {}: {}", agent->store.string(), error.message());
+  disks.stores.push_back(agent->store);
+  ++disks.count;
+  return {};
+}
+
+// Stores that share a file system share its room.
+Expected<> check_room(const Cluster& cluster, const std::vector<fs::path>& stores) {
+  std::map<dev_t, u64> needed;
+  for (const fs::path& store : stores) {
+    struct stat about{};
+    if (::stat(store.c_str(), &about) != 0) return system_failure("cannot look at", store.string());
+    const u64 bytes = needed[about.st_dev] += cluster.first_entries() * stored_entry_bytes;
+    if (const u64 free = fs::space(store).available; bytes > free) {
+      return failure("this history needs {} of disk here, and {} is free", format_size(bytes),
+                     format_size(free));
+    }
   }
   return {};
 }
 
 Expected<> write_disks(const Cluster& cluster, const ClusterDirectory& directory, const FirstDisks& disks) {
   const HistoryPlan history = cluster.genesis().invented.value_or(HistoryPlan{});
-  const auto threads = static_cast<unsigned>(std::min(available_cores(), most_threads));
-  SegmentWriter writer(cluster, disks, threads);
-  const SegmentSink sink = [&](const SealedSegment& segment) { return writer.write(segment); };
+  const unsigned threads = threads_to_use();
+  FirstStores stores(TreeShape(cluster), disks.stores, threads);
+  const SegmentSink sink = [&](const SealedSegment& segment) { return stores.add(segment); };
   if (disks.replicas.empty()) {
-    std::vector<SegmentRange> ranges;
-    ranges.reserve(disks.shards.size());
-    for (const auto& [shard, copies] : disks.shards) {
-      ranges.push_back({shard * disks.shard_segments, (shard + 1) * disks.shard_segments});
-    }
-    KEELHOLD_TRY(preload_ranges(cluster, history, ranges, threads, sink));
-    return writer.finish();
+    if (!disks.stores.empty()) KEELHOLD_TRY(preload_segments(cluster, history, threads, sink));
+    return stores.finish();
   }
   const auto keys = load_gateway_keys(cluster, directory);
   KEELHOLD_TRY(keys);
@@ -128,29 +110,7 @@ Expected<> write_disks(const Cluster& cluster, const ClusterDirectory& directory
   KEELHOLD_TRY(ledger);
   for (const auto& [seat, disk] : disks.replicas)
     KEELHOLD_TRY(format_first_disk(cluster, seat, *ledger, *disk));
-  return writer.finish();
-}
-
-// Only the entries are taken, and only if they have the root that the recovered ledger gives them.
-Expected<> copy_recovered_segments(const Cluster& cluster, const MerkleTree& roots, const fs::path& source,
-                                   const FirstDisks& disks) {
-  const SegmentLayout layout(cluster);
-  for (const auto& [shard, copies] : disks.shards) {
-    const SegmentRange range{shard * disks.shard_segments,
-                             std::min<u64>((shard + 1) * disks.shard_segments, roots.size())};
-    for (SegmentNumber number = range.first; number < range.end; ++number) {
-      auto bytes = load_file(source / segment_name(number), layout.file_bytes);
-      if (!bytes)
-        return failure("this host needs {} to {} in {}: copy them here", segment_name(number),
-                       segment_name(range.end - 1), source.string());
-      bytes->resize(layout.entry_bytes());
-      const SegmentImage image = derive_segment(layout, std::make_shared<const Bytes>(std::move(*bytes)));
-      if (image.root != roots.leaf(number))
-        return failure("{} is not part of the recovered ledger", (source / segment_name(number)).string());
-      for (const auto& disk : copies) KEELHOLD_TRY(write_segment(*disk, number, image));
-    }
-  }
-  return {};
+  return stores.finish();
 }
 
 Expected<> write_recovered_disks(const Cluster& cluster, const fs::path& source, const FirstDisks& disks) {
@@ -164,7 +124,11 @@ Expected<> write_recovered_disks(const Cluster& cluster, const fs::path& source,
   }
   auto ledger = Ledger::restore(cluster, *pages);
   KEELHOLD_TRY(ledger);
-  KEELHOLD_TRY(copy_recovered_segments(cluster, ledger->journal().segment_roots(), source, disks));
+  if (!disks.stores.empty()) {
+    FirstStores stores(TreeShape(cluster), disks.stores, threads_to_use());
+    if (const auto copied = copy_recovered_segments(ledger->journal().pages(), **files, stores); !copied)
+      return in_context(source.string(), copied.error());
+  }
   for (const auto& [seat, disk] : disks.replicas)
     KEELHOLD_TRY(format_first_disk(cluster, seat, *ledger, *disk));
   return {};
@@ -234,11 +198,7 @@ Expected<std::size_t> provision(const Cluster& cluster, const std::vector<Warden
   for (const std::string& name : hosts) {
     if (std::ranges::count(chosen, name) == 0) return failure("the cluster has no host named {}", name);
   }
-  const u64 needed = disks.segment_files * SegmentLayout(cluster).file_bytes;
-  if (const u64 free = fs::space(directory.hosts()).available; needed > free) {
-    return failure("this history needs {} of disk here, and {} is free", format_size(needed),
-                   format_size(free));
-  }
+  KEELHOLD_TRY(check_room(cluster, disks.stores));
   KEELHOLD_TRY(cluster.genesis().descent ? write_recovered_disks(cluster, recovered, disks)
                                          : write_disks(cluster, directory, disks));
   for (const auto& [seat, home] : disks.witnesses) {

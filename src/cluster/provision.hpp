@@ -10,8 +10,8 @@ SegmentNumber first_segments(const Cluster& cluster);
 // Those of the opening, checked against the genesis file.
 Expected<std::vector<PublicKey>> load_gateway_keys(const Cluster& cluster, const ClusterDirectory& directory);
 
-// Writes what the named hosts hold before their wardens first run: a seat's first replica disk, and each
-// vault shard's share of the preloaded or recovered history. With no names, it does so for every host. It
+// Writes what the named hosts hold before their wardens first run: a seat's first replica disk, and, on its
+// first vault host, the preloaded or recovered history. With no names, it does so for every host. It
 // needs no secret, and gives the same bytes on every machine. Returns the number of disks written.
 //
 // A host is provisioned once: to do it again would roll its disk back.

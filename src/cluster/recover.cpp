@@ -10,12 +10,14 @@
 #include "cluster/signs_of_life.hpp"
 #include "disaster/passed_over.hpp"
 #include "disaster/salvage.hpp"
-#include "history/segment_file.hpp"
+#include "history/file_store.hpp"
+#include "history/store_builder.hpp"
 #include "host/config.hpp"
 #include "os/cluster_files.hpp"
 #include "os/descriptor.hpp"
 #include "os/disk_files.hpp"
 #include "os/process_lock.hpp"
+#include "vault/shell/directory_store.hpp"
 #include "warden/shell/office.hpp"
 
 namespace keelhold {
@@ -28,23 +30,36 @@ constexpr std::size_t most_folders = 512;  // under one directory that the opera
 
 struct OpenDisks {
   std::vector<std::unique_ptr<Files>> files;
+  std::vector<std::unique_ptr<StoreReader>> stores;
   std::vector<SurvivingDisk> disks;
   std::size_t limit = 0;
 };
 
 // Links are not followed, so that one seat's disk cannot pass another's off as its own.
-Expected<> open_disks_under(Seat seat, Role role, const fs::path& folder, int depth, OpenDisks& open) {
+Expected<> open_disks_under(Seat seat, const fs::path& folder, int depth, OpenDisks& open) {
   if (open.disks.size() >= open.limit) {
     return failure("seat {0} has too many folders: name its disks one by one, or add --ignore-seat {0}",
                    seat);
   }
   auto files = open_disk_files(folder);
   KEELHOLD_TRY(files);
-  open.disks.push_back({seat, open.files.emplace_back(std::move(*files)).get(), role});
+  open.disks.push_back({seat, open.files.emplace_back(std::move(*files)).get()});
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (depth < deepest_disk && !entry.is_symlink() && entry.is_directory())
-      KEELHOLD_TRY(open_disks_under(seat, role, entry.path(), depth + 1, open));
+      KEELHOLD_TRY(open_disks_under(seat, entry.path(), depth + 1, open));
   }
+  return {};
+}
+
+Expected<> open_store(Seat seat, const fs::path& folder, OpenDisks& open) {
+  const auto is_foreign = [](const fs::path& entry) { return entry.filename() != "lost+found"; };
+  const auto has = [&](ObjectKind kind) { return fs::exists(folder / name_of(kind)); };
+  if (!has(ObjectKind::segment) && !has(ObjectKind::page) &&
+      std::ranges::any_of(fs::directory_iterator(folder), is_foreign))
+    return failure("--store: {} is not a store: name the directory that has `segment` in it",
+                   folder.string());
+  open.disks.push_back(
+      {seat, nullptr, Role::vault, open.stores.emplace_back(directory_reader(folder)).get()});
   return {};
 }
 
@@ -82,10 +97,9 @@ Expected<> check_survivors(const Cluster& cluster, const Survivors& survivors) {
           (fs::canonical(folder) / "").native().starts_with((fs::weakly_canonical(outer.path) / "").native());
       if (other != seat && is_within)
         return failure("--survivor: {} is given for both seat {} and seat {}", folder.string(), seat, other);
-      // It would be read in both roles, and a vault's disk would count as a replica's after all.
+      // It would be read in both roles, and a store would count as a replica's after all.
       if (outer.role != directory.role && is_within) {
-        return failure("{} is given as both a replica's and a vault's: name each host's disks apart",
-                       folder.string());
+        return failure("{} is given as both a replica's disks and a store: name them apart", folder.string());
       }
     }
   }
@@ -96,7 +110,8 @@ Expected<OpenDisks> open_disks(const Survivors& survivors) {
   OpenDisks open;
   for (const auto& [seat, directory] : survivors.directories) {
     open.limit = open.disks.size() + most_folders;
-    KEELHOLD_TRY(open_disks_under(seat, directory.role, directory.path, 0, open));
+    KEELHOLD_TRY(directory.role == Role::vault ? open_store(seat, directory.path, open)
+                                               : open_disks_under(seat, directory.path, 0, open));
   }
   return open;
 }
@@ -141,6 +156,10 @@ std::optional<std::pair<Seat, Role>> owner_of(const Cluster& cluster, std::strin
 // A recovery in place replaces these disks, and a copy of the directory has them under another name.
 std::optional<fs::path> among_hosts(const Cluster& cluster, const ClusterDirectory& directory,
                                     const fs::path& folder) {
+  for (Seat seat = 0; seat < cluster.seats(); ++seat) {
+    if (lies_within(folder, directory.store(seat)))
+      return directory.store(seat).lexically_relative(directory.root());
+  }
   const fs::path path = fs::weakly_canonical(fs::absolute(folder)).lexically_relative(directory.hosts());
   // Only what has_fresh_disks() reads. Rescued disks may have been put anywhere else in there.
   if (path.empty() || !owner_of(cluster, path.begin()->string())) return std::nullopt;
@@ -218,7 +237,7 @@ Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory
           host.path.string(), lost.hosts().string(), remains.error().message);
     }
     if (chosen.lack_part_of(seat, *remains)) {
-      flags.insert(fmt::format(" --{} {}={}", host.role == Role::vault ? "vault" : "survivor", seat,
+      flags.insert(fmt::format(" --{} {}={}", host.role == Role::vault ? "store" : "survivor", seat,
                                host.path.string()));
     }
   }
@@ -227,9 +246,10 @@ Expected<> check_none_passed_over(const Cluster& cluster, const ClusterDirectory
   for (const std::string& flag : flags) list += flag;
   return failure(
       "only the disks that you name are used, and others in {} hold blocks or segments that those lack. If "
-      "they are a backup's, or you mean to give them up, move their hosts out of there. If they are as the "
+      "they are a backup's, or you mean to give them up, move their hosts or stores out of there. If they "
+      "are as the "
       "cluster left them when it stopped, add{}",
-      lost.hosts().string(), list);
+      lost.root().string(), list);
 }
 
 Expected<Salvaged> salvage(const Cluster& cluster, const ClusterDirectory& lost, const Survivors& survivors,
@@ -286,7 +306,8 @@ Expected<Examination> write_ledger(const Cluster& cluster, const ClusterDirector
   const auto files = open_disk_files(directory.recovered());
   KEELHOLD_TRY(files);
   auto salvaged = salvage(cluster, lost, survivors, [&](const SealedSegment& segment) {
-    return write_segment(cluster, **files, segment);
+    const EncodedObject object = encode_segment(TreeShape(cluster), segment);
+    return write_atomically(**files, file_name_of({object.id}), object.bytes);
   });
   KEELHOLD_TRY(salvaged);
   const auto written = CheckpointFile::write(**files, Height{}, salvaged->ledger.snapshot());
@@ -483,17 +504,25 @@ Expected<Survivors> survivors_in(const ClusterDirectory& directory) {
   KEELHOLD_TRY(cluster);
   Survivors survivors;
   std::error_code none;
+  const auto add = [&](Seat seat, const fs::path& folder, Role role) {
+    // One that cannot be looked at is not absent, but --ignore-seat must get past it.
+    std::error_code error;
+    const fs::file_type type = fs::status(folder, error).type();
+    const auto is_same = [&](const auto& known) { return fs::equivalent(known.second.path, folder, error); };
+    if (role == Role::vault && std::ranges::any_of(survivors.directories, is_same)) return;
+    if (type == fs::file_type::directory || type == fs::file_type::none)
+      survivors.directories.emplace(
+          seat, Survivors::Directory{role == Role::vault ? folder.lexically_normal() : folder, role});
+  };
   for (const fs::directory_entry& home : fs::directory_iterator(directory.hosts(), none)) {
     const auto owner = owner_of(*cluster, home.path().filename().native());
     // Only the agent can write this file, so a name that it contradicts says nothing.
     const auto config = load_agent_config(home.path() / "agent.toml");
     if (config && owner != std::pair(config->seat, config->role)) continue;
-    // One that cannot be looked at is not absent, but --ignore-seat must get past it.
-    std::error_code error;
-    const fs::file_type type = fs::status(home.path() / "disks", error).type();
-    if (owner && (type == fs::file_type::directory || type == fs::file_type::none))
-      survivors.directories.emplace(owner->first, Survivors::Directory{home.path() / "disks", owner->second});
+    if (owner && owner->second == Role::replica) add(owner->first, home.path() / "disks", Role::replica);
+    if (config && config->role == Role::vault) add(config->seat, config->store, Role::vault);
   }
+  for (Seat seat = 0; seat < cluster->seats(); ++seat) add(seat, directory.store(seat), Role::vault);
   return survivors;
 }
 
@@ -504,10 +533,11 @@ Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Sur
   std::vector<fs::path> left_out;
   std::error_code none;
   for (const auto& [seat, own] : all->directories) {
-    if (named.ignored.contains(seat)) left_out.push_back(own.path.parent_path());
+    if (named.ignored.contains(seat) && own.role == Role::replica) left_out.push_back(own.path.parent_path());
   }
   for (const fs::path& home : fs::directory_iterator(directory.hosts(), none)) roots.push_back(home);
   for (const auto& [seat, given] : named.directories) {
+    if (given.role == Role::vault) continue;
     (named.ignored.contains(seat) ? left_out : roots).push_back(given.path);
     all->directories.emplace(seat, given);
   }
@@ -525,8 +555,7 @@ Expected<> check_every_disk_is_read(const ClusterDirectory& directory, const Sur
       const auto reaches_it = [&](const auto& given) { return is_searched_from(given.second.path, folder); };
       if (std::ranges::any_of(all->directories, reaches_it)) continue;
       return failure(
-          "{} is a disk that {} leads to, and its name does not say whose: name it with --survivor or "
-          "--vault, "
+          "{} is a disk that {} leads to, and its name does not say whose: name it with --survivor, "
           "beside every other surviving disk. If it is a backup's, or you mean to give it up, move it out of "
           "there",
           folder.string(), root.string());

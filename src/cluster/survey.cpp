@@ -54,7 +54,7 @@ void SeatSurvey::vet() {
     make_printable(*text);
   }
   if (status.successor) make_printable(status.successor->variant);
-  for (std::vector<DiskStatus>* disks : {&status.kept, &status.shards}) {
+  for (std::vector<DiskStatus>* disks : {&status.kept, &status.vaults}) {
     for (DiskStatus& disk : *disks) make_printable(disk.variant);
   }
   for (Alarm& alarm : status.alarms) {

@@ -50,7 +50,7 @@ class SeatMetrics {
     add_process("replica", status_.incumbent);
     if (status_.successor) add_process("replica", *status_.successor);
     for (const DiskStatus& kept : status_.kept) add_process("replica", kept);
-    for (const DiskStatus& copy : status_.shards) add_vault(copy);
+    for (const DiskStatus& copy : status_.vaults) add_vault(copy);
     for (const DoorStatus& door : status_.doors) add_process("door", door.process);
     for (const EntryPoint& door : entry_points_of(seat_)) add_door(door);
     if (status_.incumbent.replica) add_replica(*status_.incumbent.replica);
@@ -86,12 +86,12 @@ class SeatMetrics {
     page_.counter("keelhold_resumes_total", "Replicas restarted on their old disks", seat, status_.resumes);
     page_.counter("keelhold_crashes_total", "Processes that ended early, and not by order", seat,
                   status_.crashes);
-    page_.counter("keelhold_shard_rebuilds_total", "Vault shards rebuilt", seat, status_.shard_rebuilds);
+    page_.counter("keelhold_vault_rebuilds_total", "Vaults replaced", seat, status_.vault_rebuilds);
     page_.gauge("keelhold_doors_wanted", "Doors that the warden keeps running", seat,
                 seat_.config.settings.doors);
     page_.gauge("keelhold_doors_serving", "Those that say that they serve", seat, seat_.serving_doors());
     page_.counter("keelhold_doors_rebuilt_total", "Doors rebuilt", seat, status_.door_rebuilds);
-    page_.gauge("keelhold_vault_complete", "Whether the seat's shards hold all of the history", seat,
+    page_.gauge("keelhold_vault_complete", "Whether the seat's store holds all of the history", seat,
                 status_.history_complete);
     if (!status_.last_rebuild) return;
     page_.gauge("keelhold_last_rebuild_seconds", "From the last successor's start to its first vote", seat,
@@ -176,12 +176,15 @@ class SeatMetrics {
   void add_vault(const DiskStatus& copy) {
     add_process("vault", copy);
     if (!copy.vault) return;
-    const MetricsPage::Labels shard =
-        labels({{"shard", std::to_string(copy.shard)}, {"host", host_of(copy)}});
-    page_.gauge("keelhold_vault_bytes", "History that this copy of the shard holds", shard,
-                copy.vault->bytes);
-    page_.counter("keelhold_vault_repaired_segments_total", "Damaged segments that it fetched again", shard,
-                  copy.vault->repaired);
+    const MetricsPage::Labels vault =
+        labels({{"host", host_of(copy)}, {"bay", std::to_string(copy.place.bay)}});
+    const VaultReport& report = *copy.vault;
+    page_.gauge("keelhold_vault_bytes", "History in its store, before compression", vault, report.bytes);
+    page_.gauge("keelhold_vault_missing_segments", "Segments that its store lacks", vault, report.missing);
+    page_.counter("keelhold_vault_scrubbed_segments_total", "Segments that its scrub has proved", vault,
+                  report.scrubbed);
+    page_.counter("keelhold_vault_repaired_segments_total", "Damaged objects that it stored again", vault,
+                  report.repaired);
   }
 
   const SeatSurvey& seat_;

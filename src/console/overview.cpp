@@ -17,6 +17,7 @@ void cut(Sequence& sequence, std::size_t most) {
 
 void tame(DiskStatus& disk, std::vector<PoolHost>& hosts) {
   cut(disk.variant, most_text_bytes);
+  if (disk.vault) cut_lists(*disk.vault);
   if (disk.place.host < hosts.size()) return;
   // The warden's own configuration may name hosts that this copy of it does not.
   if (hosts.empty() || hosts.back().name != "unknown") hosts.push_back({.name = "unknown"});
@@ -40,7 +41,7 @@ void tame(SeatSurvey& seat) {
   if (status.successor) tame(*status.successor, hosts);
   cut(status.doors, limits::lanes_per_seat);
   for (DoorStatus& door : status.doors) tame(door.process, hosts);
-  for (std::vector<DiskStatus>* disks : {&status.kept, &status.shards}) {
+  for (std::vector<DiskStatus>* disks : {&status.kept, &status.vaults}) {
     cut(*disks, most_disks);
     for (DiskStatus& disk : *disks) tame(disk, hosts);
   }

@@ -39,17 +39,22 @@ std::set<std::pair<Author, Digest>> inventory(const Remains& remains, Seat seat,
   return items;
 }
 
+Trail chosen_trail(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted,
+                   const LockChoices& choices) {
+  Trail trail = follow_trail(cluster, remains, {});
+  if (trail.dispute) trail = follow_trail(cluster, remains, trusted, choices);
+  return trail;
+}
+
 }  // namespace
 
 ChosenDisks::ChosenDisks(const Cluster& cluster, const Remains& remains, std::optional<Seat> trusted,
                          const LockChoices& choices)
     : cluster_(cluster),
-      layout_(cluster),
       remains_(remains),
       trusted_(trusted),
-      trail_(follow_trail(cluster, remains, {})) {
-  if (trail_.dispute) trail_ = follow_trail(cluster, remains, trusted, choices);
-}
+      trail_(chosen_trail(cluster, remains, trusted, choices)),
+      history_(cluster, remains, trail_) {}
 
 bool ChosenDisks::lack_part_of(Seat seat, const Remains& other) {
   if (lack_votes_of(seat, other) || contradict(other)) return true;
@@ -89,24 +94,21 @@ bool ChosenDisks::contradict(const Remains& other) const {
          std::ranges::any_of(std::views::keys(other.checkpoints), is_rival_checkpoint);
 }
 
-std::optional<Digest> ChosenDisks::known_root(SegmentNumber number) const {
-  if (!trail_.state) return std::nullopt;
-  const MerkleTree& roots = trail_.state->ledger().journal().segment_roots();
-  return number < roots.size() ? std::optional(roots.leaf(number)) : std::nullopt;
-}
-
 bool ChosenDisks::lack_segment(Seat seat, SegmentNumber number, const SurvivingDisk& other) {
   if (verified_.contains(number)) return false;
-  const std::optional<Digest> root = known_root(number);
-  const std::optional<DamagedCopy> theirs = read_copy(layout_, other, number);
-  for (const auto& [range, disk] : remains_.segments) {
+  if (number < history_.followed()) {
+    const auto root = history_.root_of(number);
+    return !root || !history_.entries_with({{0, number}, *root}) || !verified_.insert(number).second;
+  }
+  const auto theirs = history_.versions_on(other, number);
+  for (const SurvivingDisk& disk : history_.holders_of(number)) {
     // Beyond the logs, only the trusted seat's own segments are taken.
-    if (!range.contains(number) || (!root && trusted_ == seat && disk.seat != seat)) continue;
-    const std::optional<DamagedCopy> chosen = read_copy(layout_, disk, number);
-    if (!chosen) continue;
-    if (root && root_of_entries(chosen->entries) == root) return !verified_.insert(number).second;
-    if (theirs && chosen->entries == theirs->entries && chosen->checksums == theirs->checksums) return false;
-    if (!root && is_intact(*chosen) && !(theirs && is_intact(*theirs))) return false;
+    if (trusted_ == seat && disk.seat != seat) continue;
+    const auto chosen = history_.versions_on(disk, number);
+    const auto is_intact = [](const auto& version) { return version.second.has_value(); };
+    if (chosen == theirs ||
+        (std::ranges::any_of(chosen, is_intact) && std::ranges::none_of(theirs, is_intact)))
+      return false;
   }
   return true;
 }

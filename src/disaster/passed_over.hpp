@@ -3,8 +3,7 @@
 // Whether a recovery from some disks would give up anything that another disk holds. It goes by contents that
 // have matched their checksums, since a damaged copy can have all the names and heights of the original.
 
-#include "disaster/trail.hpp"
-#include "history/damaged_copies.hpp"
+#include "disaster/surviving_history.hpp"
 
 namespace keelhold {
 
@@ -22,13 +21,12 @@ class ChosenDisks {
   bool lack_votes_of(Seat seat, const Remains& other) const;
   bool contradict(const Remains& other) const;
   bool lack_segment(Seat seat, SegmentNumber number, const SurvivingDisk& other);
-  std::optional<Digest> known_root(SegmentNumber number) const;
 
   const Cluster& cluster_;
-  const SegmentLayout layout_;
   const Remains& remains_;
   std::optional<Seat> trusted_;
   Trail trail_;
+  SurvivingHistory history_;
   std::set<SegmentNumber> verified_;  // a chosen disk has them, with the root that the trail leads to
 };
 

@@ -3,7 +3,7 @@
 #include "base/overloaded.hpp"
 #include "disaster/log_scan.hpp"
 #include "execution/state_machine.hpp"
-#include "history/segment_file.hpp"
+#include "history/file_store.hpp"
 #include "storage/disk_claim.hpp"
 #include "storage/first_disk.hpp"
 #include "storage/numbered_files.hpp"
@@ -27,16 +27,17 @@ std::vector<u64> numbers_among(const std::vector<std::string>& names, std::strin
   return numbers;
 }
 
-std::vector<SegmentRange> segment_runs_among(const std::vector<std::string>& names) {
+Expected<std::vector<SegmentRange>> segment_runs_on(const SurvivingDisk& disk, TreeShape shape) {
   std::vector<SegmentNumber> numbers;
-  for (const std::string& name : names) {
-    if (const auto number = segment_number(name)) numbers.push_back(*number);
-  }
+  KEELHOLD_TRY(objects_on(disk)->list(ObjectKind::segment, 0, [&](const ObjectId& id) {
+    if (shape.is_valid(id.node)) numbers.push_back(id.node.number);
+    return true;
+  }));
   std::ranges::sort(numbers);
   std::vector<SegmentRange> runs;
   for (const SegmentNumber number : numbers) {
-    if (runs.empty() || runs.back().end != number) runs.push_back({number, number});
-    ++runs.back().end;
+    if (runs.empty() || runs.back().end < number) runs.push_back({number, number});
+    runs.back().end = number + 1;
   }
   return runs;
 }
@@ -55,11 +56,16 @@ class Reader {
   explicit Reader(const Cluster& cluster) : cluster_(cluster), loads_(cluster.seats()) {}
 
   Expected<> read(const SurvivingDisk& disk) {
-    const auto names = disk.files->list();
-    KEELHOLD_TRY(names);
-    if (disk.role == Role::replica && !read_replica(disk, *names)) return {};
+    if (disk.role == Role::replica) {
+      const auto names = disk.files->list();
+      KEELHOLD_TRY(names);
+      if (!read_replica(disk, *names)) return {};
+    }
+    const auto runs = segment_runs_on(disk, TreeShape(cluster_));
+    KEELHOLD_TRY(runs);
+    remains_.object_holders.push_back(disk);
     Load& load = loads_[disk.seat];
-    for (const SegmentRange& run : segment_runs_among(*names)) {
+    for (const SegmentRange& run : *runs) {
       if (++load.segment_runs <= segment_runs_per_seat) remains_.segments.push_back({run, disk});
     }
     if (load.log_bytes <= log_bytes_per_seat && load.log_file_bytes <= log_file_bytes_per_seat &&
@@ -193,11 +199,9 @@ class Reader {
 
 }  // namespace
 
-std::optional<DamagedCopy> read_copy(const SegmentLayout& layout, const SurvivingDisk& disk,
-                                     SegmentNumber number) {
-  const auto file = disk.files->open(segment_name(number));
-  if (!file) return std::nullopt;
-  return read_as_is(layout, SegmentReader(layout, number, *file), disk.seat);
+std::shared_ptr<StoreReader> objects_on(const SurvivingDisk& disk) {
+  if (disk.store != nullptr) return {std::shared_ptr<void>(), disk.store};
+  return std::make_shared<FileStore>(*disk.files);
 }
 
 Expected<Remains> read_remains(const Cluster& cluster, const std::vector<SurvivingDisk>& disks) {

@@ -6,24 +6,23 @@
 #include <set>
 
 #include "base/files.hpp"
-#include "history/damaged_copies.hpp"
+#include "history/store.hpp"
 #include "protocol/history_messages.hpp"
 #include "storage/checkpoint_file.hpp"
 
 namespace keelhold {
 
-// A replica's or a vault's. The operators say whose it is: what it says of itself could be a lie.
+// A replica's disk, or a seat's store. The operators say whose it is: what it says of itself could be a lie.
 struct SurvivingDisk {
   Seat seat = 0;
   Files* files = nullptr;
-  // Its host's. Only segments are taken from a vault's disk, which an attacker could make look like a
-  // replica's. Where the role is not known, the disk is read as a replica's.
+  // Only segments and pages are taken from a vault's, whatever else lies there.
   Role role = Role::replica;
+  StoreReader* store = nullptr;  // of a vault's, in place of `files`
 };
 
-// Nothing if the segment's file cannot be opened.
-std::optional<DamagedCopy> read_copy(const SegmentLayout& layout, const SurvivingDisk& disk,
-                                     SegmentNumber number);
+// Its segments and pages.
+std::shared_ptr<StoreReader> objects_on(const SurvivingDisk& disk);
 
 // Whose word a disk holds. A seat's earlier disks may be among the survivors, and an attacker that has since
 // moved on may have written them. It could write any incarnation into a log, but had no lease of a later one.
@@ -64,6 +63,7 @@ struct Remains {
   std::multimap<Height, HeldLock> locks;
   std::map<Digest, SharedBatch> batches;
   std::vector<HeldSegments> segments;
+  std::vector<SurvivingDisk> object_holders;  // all that may have pages
 };
 
 // Changes no disk, and notes every log that is not intact. The disks outlive what it returns.

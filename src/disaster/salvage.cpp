@@ -4,12 +4,16 @@
 
 #include "disaster/findings.hpp"
 #include "disaster/reenactment.hpp"
-#include "history/damaged_copies.hpp"
+#include "disaster/surviving_history.hpp"
 
 namespace keelhold {
 namespace {
 
 constexpr std::size_t entry_bytes = JournalEntry::encoded_bytes;
+
+std::string segment_name(SegmentNumber number) {
+  return to_string(NodeId{0, number});
+}
 
 tl::unexpected<Error> disputed(std::string_view what) {
   return failure(
@@ -78,7 +82,7 @@ class Salvager {
   Salvager(const Cluster& cluster, const SalvageOrders& orders, const SegmentSink& sink,
            const Remains& remains, const Trail& trail, JournalPrefix proved)
       : cluster_(cluster),
-        layout_(cluster),
+        history_(cluster, remains, trail),
         orders_(orders),
         sink_(sink),
         remains_(remains),
@@ -121,7 +125,7 @@ class Salvager {
 
  private:
   Journal& journal() { return reenactment_.ledger().journal(); }
-  SegmentNumber sealed() { return journal().segment_roots().size(); }
+  SegmentNumber sealed() { return journal().sealed(); }
 
   static tl::unexpected<Error> contradiction(std::string_view how) {
     return failure(
@@ -130,43 +134,23 @@ class Salvager {
         how);
   }
 
-  std::vector<SurvivingDisk> holders_of(SegmentNumber number) const {
-    std::vector<SurvivingDisk> disks;
-    for (const auto& [range, disk] : remains_.segments) {
-      if (range.contains(number)) disks.push_back(disk);
-    }
-    return disks;
-  }
-
   SegmentNumber segments_end() const {
     SegmentNumber end = 0;
     for (const auto& [range, disk] : remains_.segments) end = std::max(end, range.end);
     return end;
   }
 
-  std::optional<Bytes> entries_with(SegmentNumber number, const Digest& root) const {
-    if (const auto fresh = trail_.sealed.find(number); fresh != trail_.sealed.end()) return *fresh->second;
-    std::vector<DamagedCopy> damaged;
-    for (const SurvivingDisk& disk : holders_of(number)) {
-      auto copy = read_copy(layout_, disk, number);
-      if (!copy) continue;
-      if (root_of_entries(copy->entries) == root) return std::move(copy->entries);
-      damaged.push_back(std::move(*copy));
-    }
-    return damaged.empty() ? std::nullopt : piece_together(layout_, root, damaged, cluster_.f());
-  }
-
   Expected<> take_journal(const Journal& followed) {
-    for (SegmentNumber number = 0; number < followed.segment_roots().size(); ++number) {
-      const Digest root = followed.segment_roots().leaf(number);
-      const auto entries = entries_with(number, root);
+    for (SegmentNumber number = 0; number < followed.sealed(); ++number) {
+      const auto root = history_.root_of(number);
+      const auto entries = root ? history_.entries_with({{0, number}, *root}) : std::nullopt;
       if (!entries) {
         return failure(
-            "no survivor has {} intact, and a ledger cannot run without its history: add the disks of a "
-            "vault that has it",
-            segment_name(number));
+            "no survivor has {} intact{}, and a ledger cannot run without its history: add a store that has "
+            "it",
+            segment_name(number), root ? "" : " with the pages above it");
       }
-      KEELHOLD_TRY(take_segment(root, *entries));
+      KEELHOLD_TRY(take_segment(*root, *entries));
     }
     KEELHOLD_TRY(take_entries(followed.tail_entries()));
     if (journal().root() != followed.root())
@@ -174,7 +158,7 @@ class Salvager {
     return {};
   }
 
-  // A vault may have outlived its seat's replica, and be ahead of every surviving log. But nothing shows when
+  // A store may have outlived its seat's replica, and be ahead of every surviving log. But nothing shows when
   // a segment's file was written, so an attacker that moves could have left it in any number of seats. Only
   // the trusted seat's word counts.
   Expected<bool> take_later_segment() {
@@ -201,10 +185,11 @@ class Salvager {
           ahead, segment_name(sealed()));
     }
     std::map<Digest, Bytes> versions;
-    for (const SurvivingDisk& disk : holders_of(sealed())) {
-      const auto copy = disk.seat == orders_.trusted ? read_copy(layout_, disk, sealed()) : std::nullopt;
-      // With no root to compare, a flipped bit in an amount would obey every rule of the ledger.
-      if (copy && is_intact(*copy)) versions[root_of_entries(copy->entries)] = copy->entries;
+    for (const SurvivingDisk& disk : history_.holders_of(sealed())) {
+      if (disk.seat != orders_.trusted) continue;
+      for (auto& [root, entries] : history_.versions_on(disk, sealed())) {
+        if (entries) versions[root] = std::move(*entries);
+      }
     }
     if (versions.empty()) {
       return failure(
@@ -255,7 +240,7 @@ class Salvager {
   }
 
   const Cluster& cluster_;
-  const SegmentLayout layout_;
+  SurvivingHistory history_;
   const SalvageOrders& orders_;
   const SegmentSink& sink_;
   const Remains& remains_;
@@ -303,7 +288,7 @@ Expected<Salvaged> salvage(const Cluster& cluster, const SalvageOrders& orders, 
   if (checked.dispute && orders.trusted && !believed.state && remains->survivors.contains(*orders.trusted)) {
     return failure(
         "seat {} has no intact checkpoint: trust another, or remove the replicas' disks to recover from "
-        "vaults alone",
+        "stores alone",
         *orders.trusted);
   }
   Salvager salvager(cluster, orders, sink, *remains, checked.dispute ? believed : checked, checked.proved);

@@ -290,7 +290,8 @@ class Tracker {
     if (trusted_) note_outvoted(block);
     trail_.state->execute(block, *batches);
     for (const SealedSegment& segment : trail_.state->ledger().journal().take_sealed())
-      trail_.sealed[segment.number] = segment.entries;
+      trail_.sealed[segment.number] = {segment.number, segment.root, segment.entries, nullptr,
+                                       segment.closed};
     note_backing(backers);
     return true;
   }

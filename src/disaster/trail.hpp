@@ -32,10 +32,10 @@ struct LockChoices {
 };
 
 struct Trail {
-  std::optional<StateMachine> state;            // nothing if no checkpoint is to be believed
-  std::map<SegmentNumber, SharedBytes> sealed;  // on the way
-  JournalPrefix proved;                         // f + 1 seats agree on all that leads here
-  std::optional<Chain> certain;                 // up to here, on their word or the trusted seat's
+  std::optional<StateMachine> state;              // nothing if no checkpoint is to be believed
+  std::map<SegmentNumber, SealedSegment> sealed;  // on the way
+  JournalPrefix proved;                           // f + 1 seats agree on all that leads here
+  std::optional<Chain> certain;                   // up to here, on their word or the trusted seat's
   // If f + 1 of these seats are honest, and their logs are intact, no decided block is missing. Each has the
   // log of the replica that held it from `certain` on, and says nothing that the trail does not account for.
   std::set<Seat> witnesses;

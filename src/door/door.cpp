@@ -26,6 +26,7 @@ void Door::on_peer_up(PeerId peer, const Lease& lease) {
 void Door::on_peer_down(PeerId peer) {
   ingress_.on_replica_down(peer);
   registry_.on_link_down(peer);
+  heard_from_.erase(peer);
   note_fullness(peer, false);
 }
 
@@ -34,6 +35,7 @@ void Door::on_peer_message(PeerId peer, PeerMessage message) {
   if (found == ingress_.replicas().all().end()) return;
   const Lease& lease = found->second;
   if (verifier_.has_ended(lease, runtime_.now())) return on_peer_down(peer);
+  heard_from_.insert(peer);
   auto* own_family = std::get_if<DoorLinkMessage>(&message);
   if (auto* index = std::get_if<RegistryIndex>(own_family))
     return registry_.on_index(peer, lease.terms.seat, std::move(*index));
@@ -88,7 +90,10 @@ void Door::on_probe(CallerId caller, const Probe& probe) {
 DoorState Door::state() const {
   const Cluster& cluster = verifier_.cluster();
   std::bitset<limits::seats> linked;
-  for (const auto& [peer, lease] : ingress_.replicas().all()) linked.set(lease.terms.seat);
+  // A replica that is full says so first.
+  for (const auto& [peer, lease] : ingress_.replicas().all()) {
+    if (ingress_.is_open() || heard_from_.contains(peer)) linked.set(lease.terms.seat);
+  }
   const std::size_t needed = ingress_.is_open() ? cluster.weak_quorum() : cluster.quorum();
   const bool can_serve = linked.count() >= needed && registry_.is_loaded() && ingress_.newest_attested();
   return can_serve ? DoorState::open : DoorState::joining;

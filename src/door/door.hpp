@@ -46,6 +46,7 @@ class Door final : public PeerLogic, public CallerLogic {
   Ingress ingress_;
   std::vector<Lease> doors_;  // as its own seat's replica last listed them
   std::size_t next_door_ = 0;
+  std::set<PeerId> heard_from_;
   std::set<PeerId> full_replicas_;
 };
 

@@ -1,7 +1,7 @@
 #include "history/archive.hpp"
 
 #include "base/overloaded.hpp"
-#include "protocol/limits.hpp"
+#include "history/entries.hpp"
 
 namespace keelhold {
 namespace {
@@ -9,19 +9,20 @@ namespace {
 constexpr Duration tick = 100ms;
 // Kept even when they are safe: most statements and resends end in them.
 constexpr SegmentNumber kept_at_hand = 4;
-// Fetched from whoever has them. Older ones need a better reason: see fetch_unsafe().
+// Fetched from whoever has them. Older ones need a better reason: see first_to_fetch().
 constexpr SegmentNumber always_fetched = 16;
+// Pages that closed so lately are kept, to complete the paths of vaults that are a little behind.
+constexpr SegmentNumber pages_kept_for = 16;
 // For the vaults to say what they hold, so that a new replica does not fetch what is safe.
 constexpr Duration hearing_time = 300ms;
 
-constexpr SegmentStore::Settings store_settings{
-    .range = {0, ~SegmentNumber{0}}, .hashing_jobs = 2, .scrub_bytes_per_second = 1 * mib};
 constexpr std::size_t parallel_downloads = 2;
+constexpr std::size_t max_unwritten = 4;
+constexpr std::size_t gaps_per_scan = 64;
+constexpr Duration scan_gap = 20ms;
 constexpr u64 fetch_bytes_per_second = 100 * mib;
 constexpr SegmentServer::Rates serving_rates{
     .bytes_per_second = 100 * mib, .bytes_per_second_for_own_seat = 100 * mib, .look_ups_per_second = 2'000};
-constexpr u64 roots_per_second = 200'000;  // for each seat
-constexpr u64 roots_charged_per_message = 32;
 // A busy replica comes round to its queries seldom, so their steps go by the time that has passed. One takes
 // about a tenth of this.
 constexpr Duration time_per_step = 40us;
@@ -35,39 +36,37 @@ SegmentNumber back_from(SegmentNumber end, SegmentNumber count) {
 }  // namespace
 
 Archive::Archive(const Cluster& cluster, const Identity& identity, Runtime& runtime, Files& files,
-                 PeerLinks& peers, CallerLinks& callers)
+                 PeerLinks& peers, CallerLinks& callers, TopServer::NewestAttested newest_attested)
     : cluster_(cluster),
       seat_(identity.seat()),
       runtime_(runtime),
-      peers_(peers),
+      tree_(TreeShape(cluster)),
+      segment_bytes_(nominal_segment_bytes(tree_.shape())),
       neighbours_(cluster, runtime),
-      store_(cluster, runtime, files, store_settings,
-             [this](SegmentNumber number) { return root_of(number); }),
-      fetcher_(cluster, seat_, runtime, peers, neighbours_, store_, parallel_downloads),
-      server_(cluster, seat_, runtime, peers, neighbours_, store_, serving_rates),
+      disk_(runtime, files, tree_),
+      fetcher_(cluster, seat_, runtime, peers, neighbours_, disk_.local()),
+      server_(cluster, seat_, runtime, peers, neighbours_, disk_.local(), serving_rates),
       announcer_(peers, neighbours_),
-      searches_(cluster, seat_, runtime, peers, neighbours_, store_),
-      queries_(cluster, runtime, callers, searches_),
-      fetch_pace_(fetch_bytes_per_second),
-      root_paces_(cluster.seats(), Pace(roots_per_second)) {}
+      tops_(cluster, runtime, peers, neighbours_, tree_, std::move(newest_attested)),
+      searches_(cluster, seat_, runtime, peers, neighbours_, tree_, disk_.local()),
+      queries_(cluster, runtime, callers, tree_, searches_),
+      fetch_pace_(fetch_bytes_per_second) {}
 
 void Archive::on_state(const Ledger& ledger) {
-  has_state_ = true;
-  const MerkleTree& roots = ledger.journal().segment_roots();
-  roots_.clear();
-  for (SegmentNumber number = 0; number < roots.size(); ++number) roots_.push_back(roots.leaf(number));
-  queries_.on_state(ledger.journal());
+  journal_ = &ledger.journal();
+  tree_ = JournalTree(tree_.shape());
+  tree_.advance_to(journal_->pages());
+  disk_.recheck_all();
+  queries_.on_state(*journal_);
   fetch_from_ = std::min(fetch_from_, runtime_.now() + hearing_time);
 }
 
 void Archive::on_sealed(SealedSegment segment) {
-  if (segment.number == sealed()) roots_.push_back(segment.root);
-  store_.keep(std::move(segment));
-}
-
-std::optional<Digest> Archive::root_of(SegmentNumber number) const {
-  if (number >= sealed()) return std::nullopt;
-  return roots_[number];
+  if (segment.number == sealed()) tree_.add(segment.root);
+  segment_bytes_ = segment.entries->size();
+  tops_.on_sealed(segment);
+  for (ClosedPage& page : std::exchange(segment.closed, {})) disk_.keep(std::move(page));
+  disk_.keep(std::move(segment));
 }
 
 void Archive::on_peer_up(PeerId peer, const Lease& lease) {
@@ -77,68 +76,48 @@ void Archive::on_peer_up(PeerId peer, const Lease& lease) {
 
 void Archive::on_peer_down(PeerId peer) {
   neighbours_.on_down(peer);
-  fetcher_.on_peer_down(peer);
 }
 
 void Archive::on_message(PeerId peer, const HistoryMessage& message) {
+  const auto on_holdings = [&](const auto& holdings) {
+    neighbours_.on_holdings(peer, holdings);
+    count_holders();
+  };
   std::visit(Overloaded{
-                 [&](const VaultStanding& standing) {
-                   neighbours_.on_standing(peer, standing);
-                   // Every shard speaks every second, and each count goes through them all.
-                   if (standing.range.contains(safe_below_)) count_holders();
-                 },
-                 [&](const ArchiveStanding& standing) {
-                   neighbours_.on_standing(peer, standing);
-                   count_holders();
-                 },
-                 [&](const FetchRoots& request) { send_roots(peer, request); },
-                 [&](const FetchSlice& request) { server_.on_request(peer, request); },
+                 [&](const VaultHoldings& holdings) { on_holdings(holdings); },
+                 [&](const ArchiveHoldings& holdings) { on_holdings(holdings); },
+                 [&](const FetchTop& /*request*/) { tops_.on_request(peer); },
+                 [&](const FetchRoots& request) { server_.on_request(peer, request); },
+                 [&](const FetchChunks& request) { server_.on_request(peer, request); },
                  [&](const LookUp& request) { server_.on_request(peer, request); },
-                 [&](const Slice& slice) {
-                   fetcher_.on_slice(peer, slice);
-                   searches_.on_reply(peer, slice);
+                 [&](const Roots& reply) { fetcher_.on_reply(peer, reply); },
+                 [&](const Chunks& reply) {
+                   fetcher_.on_reply(peer, reply);
+                   searches_.on_reply(peer, reply);
                  },
                  [&](const LookedUp& reply) { searches_.on_reply(peer, reply); },
-                 [](const Roots& /*for vaults*/) {},
+                 [](const JournalTop& /*for vaults*/) {},
              },
              message);
 }
 
-// What an honest replica has found safe need not be verified again for this one to know it. It is enough that
-// the vaults are still there.
+// What an honest replica has found safe stays so, since no process can take it out of a store.
 void Archive::count_holders() {
-  const SegmentNumber vouched = neighbours_.vouched_safe_below();
-  const auto reach = [&](const Neighbour& neighbour) -> std::optional<u64> {
-    const auto end_of = [&](const SegmentRange& range) {
-      return range.contains(safe_below_) ? range.end : 0;
-    };
-    const bool has_files = neighbour.offered.first < neighbour.offered.end;
-    const SegmentNumber end = std::max({end_of(neighbour.held), end_of(neighbour.also_held),
-                                        has_files ? std::min(end_of(neighbour.range), vouched) : 0});
-    return end > safe_below_ ? std::optional(end) : std::nullopt;
+  safe_below_ = std::max(safe_below_, neighbours_.safe_below_by(cluster_.weak_quorum()).value_or(0));
+  const auto reach = [&](const Neighbour& neighbour) {
+    std::optional<u64> end;
+    for (const SegmentRange& range : neighbour.confirmed) {
+      if (range.contains(safe_below_)) end = std::max(end, std::optional(range.end));
+    }
+    return end;
   };
   while (const auto end = neighbours_.reached_by(cluster_.quorum(), reach)) safe_below_ = *end;
 }
 
-void Archive::send_roots(PeerId peer, const FetchRoots& request) {
-  const Neighbour* asker = neighbours_.find(peer);
-  const Time now = runtime_.now();
-  if (!asker || !root_paces_[asker->seat].allows(now)) return;
-  Roots reply{request.range.first};
-  const SegmentNumber end = std::min(request.range.end, sealed());
-  for (SegmentNumber next = reply.first; next < end && reply.roots.size() < limits::roots_per_message;
-       ++next) {
-    reply.roots.push_back(roots_[next]);
-  }
-  root_paces_[asker->seat].spend(now, roots_charged_per_message + reply.roots.size());
-  peers_.send_to(peer, HistoryMessage{std::move(reply)});
-}
-
-// With too few vaults up, all of history looks unsafe to a new replica, and would fill its disk. What truly
-// never became safe is still with its predecessor or with other replicas, so it goes back only as far as
-// they.
-void Archive::fetch_unsafe() {
-  if (store_.stored().next_absent(safe_below_) >= sealed() || runtime_.now() < fetch_from_) return;
+// Until it has heard enough seats, all of history looks unsafe to a new replica, and would fill its disk.
+// What truly never became safe is still with its predecessor or with other replicas, so it goes back only as
+// far as they.
+SegmentNumber Archive::first_to_fetch() const {
   const auto depth = [&](const Neighbour& neighbour) -> u64 {
     const bool keeps = neighbour.role == Role::replica && neighbour.offered.first < neighbour.offered.end;
     return keeps ? back_from(sealed(), neighbour.offered.first) : 0;
@@ -148,30 +127,61 @@ void Archive::fetch_unsafe() {
   };
   const u64 deepest = std::max({always_fetched, neighbours_.reached_by(1, own_depth).value_or(0),
                                 neighbours_.reached_by(cluster_.weak_quorum(), depth).value_or(0)});
-  fetcher_.fetch({std::max(safe_below_, back_from(sealed(), deepest)), sealed()}, fetch_pace_);
+  return std::max(safe_below_, back_from(sealed(), deepest));
+}
+
+// The highest pages first, since they give the roots of what is below them.
+void Archive::fetch_unsafe() {
+  const Time now = runtime_.now();
+  if (now < fetch_from_ || now < next_scan_ || disk_.unwritten() >= max_unwritten) return;
+  next_scan_ = now + scan_gap;
+  const TreeShape& shape = tree_.shape();
+  const SegmentNumber first = first_to_fetch();
+  const SegmentNumber first_under_pages =
+      std::min({first, disk_.present().next_present(safe_below_).value_or(first),
+                back_from(sealed(), pages_kept_for)});
+  for (unsigned level = std::bit_width(sealed()) / shape.fan_bits() + 1; level-- > 0;) {
+    NodeId node = shape.over(level == 0 ? first : first_under_pages, level);
+    for (std::size_t gap = 0; gap < gaps_per_scan; ++gap, ++node.number) {
+      node.number = disk_.next_to_fetch(node);
+      if (node.number >= shape.over(sealed(), level).number) break;
+      if (fetcher_.under_way() >= parallel_downloads || !fetch_pace_.allows(now)) return;
+      if (const auto root = tree_.root_of(node); root && fetcher_.may_fetch(node)) fetch({node, *root});
+    }
+  }
+}
+
+void Archive::fetch(const TreeNode& node) {
+  if (node.id.level == 0) fetch_pace_.spend(runtime_.now(), segment_bytes_);
+  fetcher_.fetch(node, [this, node](SegmentFetcher::Outcome outcome) {
+    next_scan_ = {};
+    if (!outcome.is_whole || tree_.root_of(node.id) != node.root) return;
+    if (node.id.level > 0) return disk_.keep(ClosedPage{node, std::move(outcome.roots)});
+    disk_.keep(
+        SealedSegment{node.id.number, node.root, std::make_shared<const Bytes>(std::move(outcome.entries))});
+  });
 }
 
 Time Archive::poll() {
   const Time now = runtime_.now();
-  Time wake = now + tick;
-  if (has_state_) {
-    store_.drop_below(std::min(safe_below_, back_from(sealed(), kept_at_hand)));
-    store_.poll(safe_below_);
-    fetcher_.poll(now);
-    fetch_unsafe();
-    // What was found safe must be remembered even if all replicas restart, or one segment that the vaults
-    // have lost since would keep every old disk from being wiped. The disk's word counts only as this seat's,
-    // of f + 1.
-    const SegmentNumber found_safe = std::max(safe_below_, store_.dropped_below());
-    wake = std::min(wake, announcer_.poll(now, {sealed(), store_.present().bounds(), found_safe}));
-  }
-  return std::min(wake, server_.poll());
+  const Time wake = std::min({now + tick, fetcher_.poll(), server_.poll()});
+  if (journal_ == nullptr) return wake;
+  disk_.drop_below(std::min(safe_below_, back_from(sealed(), kept_at_hand)),
+                   std::min(safe_below_, back_from(sealed(), pages_kept_for)));
+  fetch_unsafe();
+  // What was found safe must be remembered even if all replicas restart, or the vaults would have to read all
+  // of history back. The disk's word counts only as this seat's, of f + 1.
+  const SegmentNumber found_safe = std::max(safe_below_, disk_.dropped_below());
+  const SegmentRange offered =
+      disk_.present().size() > 0 ? disk_.present().bounds() : SegmentRange{sealed(), sealed()};
+  return std::min({wake, disk_.poll(safe_below_), announcer_.poll(now, {sealed(), offered, found_safe})});
 }
 
 Time Archive::answer_queries() {
   const Time now = runtime_.now();
   const auto steps = static_cast<std::size_t>(
       std::clamp((now - std::exchange(last_answered_, now)) / time_per_step, least_steps, most_steps));
+  if (journal_ != nullptr) tops_.answer(*journal_);
   // Queries start searches, and a search that ends lets a query go on.
   queries_.work(steps);
   const Time wake = searches_.poll(steps / 2);
@@ -180,14 +190,20 @@ Time Archive::answer_queries() {
 
 // A new replica knows of nothing that is safe until it has heard the vaults, but it holds little.
 u64 Archive::unsafe_bytes() const {
-  return std::min(store_.present().size(), back_from(sealed(), safe_below_)) * store_.layout().entry_bytes();
+  return std::min(disk_.present().size(), back_from(sealed(), safe_below_)) * segment_bytes_;
+}
+
+bool Archive::holds_the_rest() const {
+  const TreeShape& shape = tree_.shape();
+  for (unsigned level = 0; shape.over(sealed(), level).number > 0; ++level) {
+    if (disk_.next_unheld(shape.over(safe_below_, level)) < shape.over(sealed(), level).number) return false;
+  }
+  return journal_ != nullptr;
 }
 
 ArchiveReport Archive::report() const {
-  return {.sealed = sealed(),
-          .safe_below = std::min(safe_below_, sealed()),
-          .holds_the_rest = has_state_ && store_.held().next_absent(safe_below_) >= sealed(),
-          .held_elsewhere_below = neighbours_.held_elsewhere_below(seat_, cluster_.quorum())};
+  return {
+      .sealed = sealed(), .safe_below = std::min(safe_below_, sealed()), .holds_the_rest = holds_the_rest()};
 }
 
 }  // namespace keelhold

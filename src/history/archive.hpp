@@ -4,21 +4,24 @@
 #include "base/runtime.hpp"
 #include "history/announcer.hpp"
 #include "history/journal_queries.hpp"
+#include "history/recent_segments.hpp"
 #include "history/segment_fetcher.hpp"
 #include "history/segment_server.hpp"
+#include "history/top_server.hpp"
 #include "ledger/ledger.hpp"
 #include "protocol/control_messages.hpp"
 #include "protocol/links.hpp"
 
 namespace keelhold {
 
-// A replica's dealings with history. It keeps each sealed segment on disk until 2f + 1 seats' vaults hold
-// it, fetches the ones that it should hold and lacks, tells vaults the agreed list, and proves old entries
-// to gateways. None of this ever delays a vote. Its files are named "segment-*" and "dropped-below-*".
+// A replica's dealings with history. It keeps each sealed segment on disk, with the pages that it closes,
+// until 2f + 1 seats' stores hold them. It fetches the ones that it should hold and lacks, tells vaults the
+// top of the tree, and proves old entries to gateways. None of this ever delays a vote. Its files are named
+// "segment_*", "page_*" and "dropped-below-*".
 class Archive {
  public:
   Archive(const Cluster& cluster, const Identity& identity, Runtime& runtime, Files& files, PeerLinks& peers,
-          CallerLinks& callers);
+          CallerLinks& callers, TopServer::NewestAttested newest_attested);
   Archive(const Archive&) = delete;
   Archive& operator=(const Archive&) = delete;
 
@@ -46,35 +49,37 @@ class Archive {
   Time answer_queries();
 
   ArchiveReport report() const;
-  // Of the entries that are on this disk and not known to be in 2f + 1 seats' vaults.
+  // Of the entries that are on this disk and not known to be in 2f + 1 seats' stores.
   u64 unsafe_bytes() const;
 
  private:
-  SegmentNumber sealed() const { return roots_.size(); }
-  std::optional<Digest> root_of(SegmentNumber number) const;
+  SegmentNumber sealed() const { return tree_.sealed(); }
   void count_holders();
-  void send_roots(PeerId peer, const FetchRoots& request);
+  SegmentNumber first_to_fetch() const;
   void fetch_unsafe();
+  void fetch(const TreeNode& node);
+  bool holds_the_rest() const;
 
   const Cluster& cluster_;
   Seat seat_;
   Runtime& runtime_;
-  PeerLinks& peers_;
-  bool has_state_ = false;
-  std::vector<Digest> roots_;     // of the sealed segments
+  const Journal* journal_ = nullptr;  // once there is live state
+  JournalTree tree_;
+  u64 segment_bytes_;             // of the newest
   SegmentNumber safe_below_ = 0;  // may be ahead of this replica
   Time fetch_from_ = never;
+  Time next_scan_;
   Time last_answered_;
 
   Neighbours neighbours_;
-  SegmentStore store_;
+  RecentSegments disk_;
   SegmentFetcher fetcher_;
   SegmentServer server_;
-  Announcer<ArchiveStanding> announcer_;
+  Announcer<ArchiveHoldings> announcer_;
+  TopServer tops_;
   HistorySearches searches_;
   JournalQueries queries_;
   Pace fetch_pace_;
-  std::vector<Pace> root_paces_;  // by seat
 };
 
 }  // namespace keelhold

@@ -25,6 +25,10 @@ void for_each_run(ByteView bytes, Take take) {
 
 }  // namespace
 
+u64 nominal_segment_bytes(TreeShape shape) {
+  return shape.segment_entries() * JournalEntry::encoded_bytes;
+}
+
 std::optional<std::vector<ByteView>> split_entries(ByteView bytes, u64 count) {
   std::vector<ByteView> entries;
   entries.reserve(count);

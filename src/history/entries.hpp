@@ -12,6 +12,9 @@ namespace keelhold {
 // An id, and a number in each of two feeds.
 inline constexpr u64 max_rows_of_an_entry = 3;
 
+// What a segment has before compression, if its entries are the shortest. For rates that are set in bytes.
+u64 nominal_segment_bytes(TreeShape shape);
+
 // Nothing unless `bytes` is exactly that many entries. It parses only their lengths.
 std::optional<std::vector<ByteView>> split_entries(ByteView bytes, u64 count);
 

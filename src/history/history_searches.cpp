@@ -1,29 +1,79 @@
 #include "history/history_searches.hpp"
 
+#include "history/entries.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
 namespace {
 
-// Whether `next` is what was sought, after the entries so far.
-bool continues(const Sought& sought, const std::vector<ProvenEntry>& so_far, const ProvenEntry& next) {
-  if (const auto* wanted = std::get_if<VerdictOn>(&sought)) {
-    return so_far.empty() && next.entry.decides(wanted->gateway, wanted->id);
+// Whether the entries are what was sought, and have the form of entries with paths.
+bool answers(TreeShape shape, const Sought& sought, const std::vector<FoundEntry>& entries) {
+  const auto* chain = std::get_if<ChainFrom>(&sought);
+  const auto* wanted = std::get_if<NumberIn>(&sought);
+  if (entries.size() > (chain != nullptr ? std::min<u64>(chain->count, limits::entries_per_query) : 1))
+    return false;
+  Position next = chain != nullptr ? chain->start : 0;
+  return std::ranges::all_of(entries, [&](const FoundEntry& found) {
+    if (entry_length(found.entry) != found.entry.size()) return false;
+    if (found.path.size() < shape.segment_bits() || found.path.size() >= 63) return false;
+    if (wanted != nullptr) return takes_number(found.entry, wanted->stream, wanted->number);
+    return std::exchange(next, previous_of(found.entry, chain->account)) == found.position;
+  });
+}
+
+// The nodes that the entry's path leads through, by height.
+std::vector<Digest> climb(const FoundEntry& found) {
+  std::vector<Digest> nodes{entry_leaf(found.entry)};
+  for (const Digest& sibling : found.path) {
+    const bool is_right = ((found.position >> (nodes.size() - 1)) & 1U) != 0;
+    nodes.push_back(is_right ? merkle_parent(sibling, nodes.back()) : merkle_parent(nodes.back(), sibling));
   }
-  const auto& chain = std::get<ChainFrom>(sought);
-  return so_far.size() < chain.count &&
-         next.position == (so_far.empty() ? chain.start : so_far.back().entry.previous_of(chain.account));
+  return nodes;
+}
+
+// `chunks` begin with that of `first`, whose path is true. Those after it make up its siblings to the right,
+// so this returns the entries from `first` on, up to the last whole sibling. Nothing if one is false.
+std::optional<Bytes> proved_run(TreeShape shape, const FoundEntry& first, std::span<const Bytes> chunks) {
+  // Another source may have the whole slice.
+  const auto has_room = [](std::span<const Bytes> all) {
+    std::size_t bytes = 0;
+    for (const Bytes& chunk : all) bytes += chunk.size();
+    return bytes < limits::chunks_reply_bytes;
+  };
+  const u64 to_end = chunks_per_slice(shape) - (first.position >> shape.fan_bits()) % chunks_per_slice(shape);
+  if (std::ranges::any_of(chunks, &Bytes::empty) || (chunks.size() < to_end && has_room(chunks)))
+    return Bytes();
+  std::size_t proved = 0;
+  const auto take = [&](std::size_t count, const Digest& expected) {
+    std::vector<Digest> roots;
+    for (const Bytes& chunk : chunks.subspan(proved, count))
+      roots.push_back(root_of_chunk(shape, chunk).value_or(Digest{}));
+    proved += count;
+    return root_over(std::move(roots)) == expected;
+  };
+  if (!take(1, climb(first)[shape.fan_bits()])) return std::nullopt;
+  for (unsigned height = shape.fan_bits(); height < shape.segment_bits(); ++height) {
+    const std::size_t count = std::size_t{1} << (height - shape.fan_bits());
+    if (((first.position >> height) & 1U) != 0) continue;
+    if (proved + count > chunks.size()) break;
+    if (!take(count, first.path[height])) return std::nullopt;
+  }
+  const ByteView start = split_entries(chunks[0], shape.fan_out()).value()[first.position % shape.fan_out()];
+  Bytes run(start.data(), chunks[0].data() + chunks[0].size());
+  for (const Bytes& chunk : chunks.subspan(1, proved - 1)) run.insert(run.end(), chunk.begin(), chunk.end());
+  return run;
 }
 
 }  // namespace
 
 HistorySearches::HistorySearches(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
-                                 const Neighbours& neighbours, SegmentStore& store)
+                                 const Neighbours& neighbours, const JournalTree& tree, LocalHistory& local)
     : cluster_(cluster),
       runtime_(runtime),
       peers_(peers),
       neighbours_(neighbours),
-      store_(store),
+      tree_(tree),
+      local_(local),
       reputations_(cluster, own_seat, untried_source) {}
 
 HistorySearches::Id HistorySearches::start(const Target& target, InstitutionId payer, u64 place,
@@ -93,32 +143,34 @@ void HistorySearches::on_due(Id id) {
 }
 
 std::optional<SegmentNumber> HistorySearches::segment_of(const Target& target) const {
-  if (const auto* slice = std::get_if<SliceOf>(&target)) return slice->segment;
+  if (const auto* run = std::get_if<RunFrom>(&target))
+    return run->first.position / cluster_.segment_entries();
   const auto* chain = std::get_if<ChainFrom>(&std::get<Sought>(target));
   return chain ? std::optional(chain->start / cluster_.segment_entries()) : std::nullopt;
 }
 
+FetchChunks HistorySearches::request_for(Id id, const RunFrom& run) const {
+  const TreeShape& shape = tree_.shape();
+  const u64 chunk = (run.first.position >> shape.fan_bits()) % shape.chunks();
+  return {id, run.first.position >> shape.segment_bits(), climb(run.first)[shape.segment_bits()],
+          static_cast<u32>(chunk),
+          static_cast<u32>(chunks_per_slice(shape) - chunk % chunks_per_slice(shape))};
+}
+
 void HistorySearches::search_here(Id id, Search& search) {
+  // A segment whose root has left memory has left the disk too.
   const auto segment = segment_of(search.target);
-  if (segment && !store_.stored().contains(*segment)) return move_on(id);
-  if (const auto* wanted = std::get_if<SliceOf>(&search.target)) {
-    store_.read_slice(wanted->segment, wanted->index,
-                      [this, id](const Slice& slice) { judge(id, std::nullopt, slice); });
+  if (segment && !tree_.root_of({0, *segment})) return move_on(id);
+  if (const auto* run = std::get_if<RunFrom>(&search.target)) {
+    local_.read(request_for(id, *run), [this, id](const Chunks& reply) { judge(id, std::nullopt, reply); });
   } else {
-    look_up_here(id, {});
+    local_.look_up(std::get<Sought>(search.target), [this, id](StoredHistory::Findings findings) {
+      judge(id, std::nullopt, std::move(findings.entries));
+    });
   }
 }
 
-void HistorySearches::look_up_here(Id id, std::vector<SegmentNumber> unsearched) {
-  const auto done = [this, id](Shelf::Findings findings) {
-    if (findings.unsearched.empty()) return judge(id, std::nullopt, std::move(findings.found));
-    if (searches_.contains(id)) look_up_here(id, std::move(findings.unsearched));
-  };
-  store_.look_up(std::get<Sought>(searches_.at(id).target), std::move(unsearched), done);
-}
-
-// One source, if it is known which segment is wanted. For an id, every shard of one seat.
-std::vector<PeerId> HistorySearches::next_sources(const Search& search) const {
+std::optional<PeerId> HistorySearches::next_source(const Search& search) const {
   const Time now = runtime_.now();
   const auto segment = segment_of(search.target);
   const auto may_have = [&](PeerId peer, const Neighbour& neighbour) {
@@ -133,23 +185,14 @@ std::vector<PeerId> HistorySearches::next_sources(const Search& search) const {
                           peer);
     if (!best || rank < *best) best = rank;
   }
-  if (!best) return {};
-  if (segment) return {std::get<PeerId>(*best)};
-
-  const Neighbour& chosen = *neighbours_.find(std::get<PeerId>(*best));
-  std::vector<PeerId> shards;
-  for (const auto& [peer, neighbour] : neighbours_.all()) {
-    const bool alike = neighbour.seat == chosen.seat && neighbour.role == chosen.role;
-    if (alike && may_have(peer, neighbour)) shards.push_back(peer);
-  }
-  return shards;
+  return best ? std::optional(std::get<PeerId>(*best)) : std::nullopt;
 }
 
 void HistorySearches::move_on(Id id) {
   Search& search = searches_.at(id);
   const Time now = runtime_.now();
-  const std::vector<PeerId> sources = next_sources(search);
-  if (sources.empty()) {
+  const std::optional<PeerId> next = next_source(search);
+  if (!next) {
     // Of any 2f + 1 seats, an honest one has each safe segment, so after their denials silence means little.
     std::set<Seat> denied = search.seats_tried;
     for (const auto& [peer, asked] : search.asked) denied.erase(asked.source.seat);
@@ -158,15 +201,14 @@ void HistorySearches::move_on(Id id) {
     const bool hopeless = denied.size() >= cluster_.quorum();
     return wake_at(id, search, now + (hopeless ? next_source_after : last_source_patience));
   }
-  for (const PeerId peer : sources) {
-    const Neighbour& source = *neighbours_.find(peer);
-    search.tried.insert(peer);
-    search.seats_tried.insert(source.seat);
-    search.asked[peer] = {source, now};
-  }
-  const auto* slice = std::get_if<SliceOf>(&search.target);
-  peers_.send(sources, slice ? HistoryMessage{FetchSlice{id, slice->segment, slice->index}}
-                             : HistoryMessage{LookUp{id, std::get<Sought>(search.target), search.payer}});
+  const Neighbour& source = *neighbours_.find(*next);
+  search.tried.insert(*next);
+  search.seats_tried.insert(source.seat);
+  search.asked[*next] = {source, now};
+  const auto* run = std::get_if<RunFrom>(&search.target);
+  peers_.send_to(*next, run != nullptr
+                            ? HistoryMessage{request_for(id, *run)}
+                            : HistoryMessage{LookUp{id, std::get<Sought>(search.target), search.payer}});
   search.last_wait = false;
   wake_at(id, search, now + patience());
 }
@@ -191,66 +233,65 @@ HistorySearches::Search* HistorySearches::take_answer(Id id, PeerId peer) {
 }
 
 void HistorySearches::on_reply(PeerId peer, const LookedUp& reply) {
-  const Id id = reply.query;
-  const Search* search = take_answer(id, peer);
-  if (!search) return;
-  if (reply.entries.empty()) return conclude(id, peer, {}, false);
-  const auto well_formed = [&](const ProvenEntry& proven) {
-    return proven.path.size() == cluster_.genesis().segment_bits;
-  };
-  if (!std::holds_alternative<Sought>(search->target) || reply.entries.size() > limits::entries_per_query ||
-      !std::ranges::all_of(reply.entries, well_formed)) {
-    return conclude(id, peer, {}, true);
-  }
-  runtime_.run(
-      Queue::compute,
-      [layout = store_.layout(), entries = reply.entries]() mutable {
-        std::vector<Finding> findings;
-        findings.reserve(entries.size());
-        for (ProvenEntry& proven : entries) findings.push_back(finding_of(layout, std::move(proven)));
-        return findings;
-      },
-      [this, id, peer](std::vector<Finding> findings) { judge(id, peer, std::move(findings)); });
-}
-
-void HistorySearches::on_reply(PeerId peer, const Slice& reply) {
   const Search* search = take_answer(reply.query, peer);
   if (!search) return;
-  if (!std::holds_alternative<SliceOf>(search->target)) return conclude(reply.query, peer, {}, true);
+  if (!std::holds_alternative<Sought>(search->target)) return conclude(reply.query, peer, {}, true);
+  judge(reply.query, peer, reply.entries);
+}
+
+void HistorySearches::on_reply(PeerId peer, const Chunks& reply) {
+  const Search* search = take_answer(reply.query, peer);
+  if (!search) return;
+  if (!std::holds_alternative<RunFrom>(search->target)) return conclude(reply.query, peer, {}, true);
   judge(reply.query, peer, reply);
 }
 
-void HistorySearches::judge(Id id, std::optional<PeerId> peer, std::vector<Finding> findings) {
-  const auto search = searches_.find(id);
-  if (search == searches_.end()) return;
-  Found found;
-  for (Finding& finding : findings) {
-    const auto root = store_.root_of(finding.proven.position / cluster_.segment_entries());
-    if (!root) break;  // the source may just be ahead
-    if (root != finding.root ||
-        !continues(std::get<Sought>(search->second.target), found.entries, finding.proven)) {
-      return conclude(id, peer, {}, true);
+void HistorySearches::judge(Id id, std::optional<PeerId> peer, std::vector<FoundEntry> entries) {
+  if (!searches_.contains(id)) return;
+  if (entries.empty()) return conclude(id, peer, {}, false);
+  if (!answers(tree_.shape(), std::get<Sought>(searches_.at(id).target), entries))
+    return conclude(id, peer, {}, true);
+  using Climbed = std::vector<std::pair<FoundEntry, std::vector<Digest>>>;
+  const auto compare = [this, id, peer](Climbed climbed) {
+    Found found;
+    for (auto& [one, nodes] : climbed) {
+      // The source may know more of the tree than this replica, or less. The highest node that both know
+      // counts.
+      std::optional<Digest> known;
+      for (; !nodes.empty(); nodes.pop_back()) {
+        const auto height = static_cast<unsigned>(nodes.size() - 1);
+        known = tree_.subtree(height, one.position >> height);
+        if (known) break;
+      }
+      if (!known) break;
+      if (*known != nodes.back()) return conclude(id, peer, {}, true);
+      one.path.resize(nodes.size() - 1);
+      if (!tree_.extend(one.position, one.path)) break;
+      found.entries.push_back(std::move(one));
     }
-    found.entries.push_back(std::move(finding.proven));
-  }
-  conclude(id, peer, std::move(found), false);
+    conclude(id, peer, std::move(found), false);
+  };
+  runtime_.run(
+      Queue::compute,
+      [entries = std::move(entries)] {
+        Climbed climbed;
+        for (const FoundEntry& one : entries) climbed.emplace_back(one, climb(one));
+        return climbed;
+      },
+      compare);
 }
 
-void HistorySearches::judge(Id id, std::optional<PeerId> peer, const Slice& slice) {
+void HistorySearches::judge(Id id, std::optional<PeerId> peer, const Chunks& reply) {
   if (!searches_.contains(id)) return;
-  const SegmentLayout& layout = store_.layout();
-  if (slice.entries->size() != layout.slice_bytes() || slice.path.size() > cluster_.genesis().segment_bits) {
-    return conclude(id, peer, {}, !slice.entries->empty());
-  }
-  const SliceOf wanted = std::get<SliceOf>(searches_.at(id).target);
+  if (reply.chunks.empty() || reply.chunks.size() > chunks_per_slice(tree_.shape()))
+    return conclude(id, peer, {}, !reply.chunks.empty());
   runtime_.run(
       Queue::bulk_read,
-      [slice, wanted, slices = layout.slices(), root = store_.root_of(wanted.segment).value()] {
-        return merkle_root_from(root_of_entries(*slice.entries), wanted.index, slices, slice.path) == root;
-      },
-      [this, id, peer, wanted, entries = slice.entries](bool genuine) {
-        if (!genuine && !peer) store_.suspect(wanted.segment);
-        conclude(id, peer, genuine ? Found{.slice = entries} : Found{}, !genuine);
+      [shape = tree_.shape(), first = std::get<RunFrom>(searches_.at(id).target).first,
+       chunks = reply.chunks] { return proved_run(shape, first, chunks); },
+      [this, id, peer](std::optional<Bytes> run) {
+        const bool is_false = !run;
+        conclude(id, peer, {.run = std::move(run).value_or(Bytes())}, is_false);
       });
 }
 
@@ -258,7 +299,7 @@ void HistorySearches::conclude(Id id, std::optional<PeerId> peer, Found found, b
   if (!searches_.contains(id)) return;
   Search& search = searches_.at(id);
   const Time now = runtime_.now();
-  const bool success = found.slice || !found.entries.empty();
+  const bool success = !found.run.empty() || !found.entries.empty();
   if (peer) {
     const Asked asked = search.asked.extract(*peer).mapped();
     if (lied) {

@@ -2,8 +2,8 @@
 
 #include <set>
 
+#include "history/local_history.hpp"
 #include "history/neighbours.hpp"
-#include "history/segment_store.hpp"
 
 namespace keelhold {
 
@@ -13,20 +13,20 @@ class HistorySearches {
  public:
   using Id = u64;
 
-  struct SliceOf {
-    SegmentNumber segment = 0;
-    u32 index = 0;
+  // The entries from one that has been found, to the end of its slice. Its path proves them.
+  struct RunFrom {
+    FoundEntry first;
   };
-  using Target = std::variant<Sought, SliceOf>;
+  using Target = std::variant<Sought, RunFrom>;
 
   // Empty if nobody had it.
   struct Found {
-    std::vector<ProvenEntry> entries;  // each path ends at its segment's root
-    SharedBytes slice;
+    std::vector<FoundEntry> entries;  // each path has all whole siblings that were sealed
+    Bytes run;                        // it stops short only at limits::chunks_reply_bytes
   };
 
   HistorySearches(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
-                  const Neighbours& neighbours, SegmentStore& store);
+                  const Neighbours& neighbours, const JournalTree& tree, LocalHistory& local);
 
   // `done` is called later, once, unless the search is cancelled. In a crowd the payer with the fewest
   // running goes first, and of its searches the one with the lowest `place`. A search that has waited long
@@ -35,7 +35,7 @@ class HistorySearches {
   void cancel(Id id);
 
   void on_reply(PeerId peer, const LookedUp& reply);
-  void on_reply(PeerId peer, const Slice& reply);
+  void on_reply(PeerId peer, const Chunks& reply);
   Time poll(std::size_t most_steps);
 
  private:
@@ -73,16 +73,16 @@ class HistorySearches {
   void on_due(Id id);
   std::optional<SegmentNumber> segment_of(const Target& target) const;
   void search_here(Id id, Search& search);
-  void look_up_here(Id id, std::vector<SegmentNumber> unsearched);
-  std::vector<PeerId> next_sources(const Search& search) const;
+  FetchChunks request_for(Id id, const RunFrom& run) const;
+  std::optional<PeerId> next_source(const Search& search) const;
   void move_on(Id id);
   Duration patience() const;
   void wake_at(Id id, Search& search, Time when);
   Search* take_answer(Id id, PeerId peer);
 
   // No peer means this disk.
-  void judge(Id id, std::optional<PeerId> peer, std::vector<Finding> findings);
-  void judge(Id id, std::optional<PeerId> peer, const Slice& slice);
+  void judge(Id id, std::optional<PeerId> peer, std::vector<FoundEntry> entries);
+  void judge(Id id, std::optional<PeerId> peer, const Chunks& reply);
   void conclude(Id id, std::optional<PeerId> peer, Found found, bool lied);
   void finish(Id id, Found found);
 
@@ -90,7 +90,8 @@ class HistorySearches {
   Runtime& runtime_;
   PeerLinks& peers_;
   const Neighbours& neighbours_;
-  SegmentStore& store_;
+  const JournalTree& tree_;
+  LocalHistory& local_;
   Reputations reputations_;
 
   Id last_id_ = 0;

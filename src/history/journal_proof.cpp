@@ -2,52 +2,38 @@
 
 namespace keelhold {
 
-bool JournalProver::needs_the_cut(const Journal& journal) const {
-  return cut_ > 0 && whole_ < journal.segment_roots().size() && cut_path_.empty();
-}
-
-std::optional<Digest> JournalProver::before_cut(std::size_t height) const {
-  std::optional<Digest> root;
-  for (std::size_t level = 0; level < height; ++level) {
-    if ((cut_ >> level) % 2 == 1) root = root ? merkle_parent(cut_path_[level], *root) : cut_path_[level];
+bool JournalProver::find_peaks(const Journal& journal, const JournalTree& tree) {
+  if (!peaks_.empty()) return true;
+  const unsigned segment_bits = tree.shape().segment_bits();
+  const auto peak_at = [&](unsigned height) -> std::optional<Digest> {
+    if (height < cut_path_.size()) return cut_path_[height];
+    if (height >= segment_bits) return tree.subtree(height, (size_ >> height) - 1);
+    if (size_ < journal.tail_start()) return std::nullopt;
+    return journal.tail_tree().level(height)[((size_ - journal.tail_start()) >> height) - 1];
+  };
+  std::vector<std::pair<unsigned, Digest>> peaks;
+  for (u64 bits = size_; bits != 0; bits &= bits - 1) {
+    const auto height = static_cast<unsigned>(std::countr_zero(bits));
+    const auto peak = peak_at(height);
+    if (!peak) return false;
+    peaks.emplace_back(height, *peak);
   }
-  return root;
+  peaks_ = std::move(peaks);
+  return true;
 }
 
-// Below the level where an entry's way parts from the cut's, its siblings are whole. There its sibling is
-// cut short, and above that the siblings to the right did not exist yet.
-MerklePath JournalProver::shortened(const MerklePath& path, u64 offset) const {
-  const auto parting = static_cast<std::size_t>(std::bit_width(offset ^ cut_) - 1);
-  MerklePath result(path.begin(), path.begin() + static_cast<std::ptrdiff_t>(parting));
-  if (const auto rest = before_cut(parting)) result.push_back(*rest);
-  for (std::size_t level = parting + 1; level < path.size(); ++level) {
-    if ((offset >> level) % 2 == 1) result.push_back(path[level]);
+MerklePath JournalProver::prove(Position position, MerklePath path) const {
+  const auto own = static_cast<unsigned>(std::bit_width(position ^ size_) - 1);
+  KEELHOLD_ASSERT(position < size_ && path.size() >= own);
+  path.resize(own);
+  // The lower peaks together are its sibling to the right, and each higher one is a sibling to the left.
+  std::optional<Digest> lower;
+  for (const auto& [height, peak] : peaks_) {
+    if (height < own) lower = lower ? merkle_parent(peak, *lower) : peak;
+    if (height == own && lower) path.push_back(*lower);
+    if (height > own) path.push_back(peak);
   }
-  return result;
-}
-
-void JournalProver::append_upper_path(const Journal& journal, ProvenEntry& proven) {
-  if (cut_ > 0 && !cut_root_) {
-    cut_root_ = cut_path_.empty() ? journal.tail_tree().root(cut_) : before_cut(cut_path_.size());
-  }
-  const MerklePath upper =
-      journal.segment_roots().path(proven.position / segment_entries_, whole_, cut_root_);
-  proven.path.insert(proven.path.end(), upper.begin(), upper.end());
-}
-
-ProvenEntry JournalProver::prove_in_tail(const Journal& journal, Position position) {
-  ProvenEntry proven{position, journal.entry(position),
-                     journal.tail_tree().path(position - journal.tail_start(), cut_)};
-  append_upper_path(journal, proven);
-  return proven;
-}
-
-ProvenEntry JournalProver::extend(const Journal& journal, ProvenEntry proven) {
-  if (proven.position / segment_entries_ == whole_) {
-    proven.path = shortened(proven.path, proven.position % segment_entries_);
-  }
-  append_upper_path(journal, proven);
-  return proven;
+  return path;
 }
 
 }  // namespace keelhold

@@ -1,6 +1,7 @@
 #include "history/journal_queries.hpp"
 
 #include "base/overloaded.hpp"
+#include "protocol/entry_format.hpp"
 #include "protocol/limits.hpp"
 
 namespace keelhold {
@@ -18,19 +19,24 @@ u64 number_of(const JournalQueries::Question& question) {
   return std::visit([](const auto& kind) { return kind.query; }, question);
 }
 
-Bytes copy_entries(ByteView entries, u64 offset, u64 count) {
-  const ByteView part =
-      entries.subspan(offset * JournalEntry::encoded_bytes, count * JournalEntry::encoded_bytes);
-  return {part.begin(), part.end()};
+// Up to `count` entries, after the first `skipped`.
+Bytes copy_entries(ByteView entries, u64 skipped, u64 count) {
+  const auto after = [](ByteView rest, u64 passed) {
+    for (; passed > 0 && !rest.empty(); --passed) rest = rest.subspan(entry_length(rest).value());
+    return rest;
+  };
+  const ByteView from = after(entries, skipped);
+  return {from.data(), after(from, count).data()};
 }
 
 }  // namespace
 
 JournalQueries::JournalQueries(const Cluster& cluster, Runtime& runtime, CallerLinks& callers,
-                               HistorySearches& searches)
+                               const JournalTree& tree, HistorySearches& searches)
     : segment_entries_(cluster.segment_entries()),
       runtime_(runtime),
       links_(callers),
+      tree_(tree),
       searches_(searches),
       tail_index_(segment_entries_, runtime.random()) {}
 
@@ -56,7 +62,7 @@ void JournalQueries::add(CallerId caller, InstitutionId payer, const Question& q
   const Id id = ++last_id_;
   const u64 journal_size = journal_size_for(question);
   Query& query =
-      queries_.emplace(id, Query{caller, payer, question, journal_size, {segment_entries_, journal_size}})
+      queries_.emplace(id, Query{caller, payer, question, journal_size, JournalProver(journal_size)})
           .first->second;
   set_deadline(id, query, runtime_.now() + lifetime);
   ++open_by_payer_[payer];
@@ -146,14 +152,13 @@ JournalQueries::Next JournalQueries::step(Id id, Query& query) {
     set_deadline(id, query, std::min(query.deadline, runtime_.now() + wait_for_execution));
     return Next::wait;
   }
-  if (!query.found.empty()) return extend_found(id, query);
+  if (!query.found.empty()) return prove_found(id, query);
   return std::visit([&](const auto& question) { return step(id, query, question); }, query.question);
 }
 
 JournalQueries::Next JournalQueries::step(Id id, Query& query, const WalkAccount& walk) {
   if (query.wanted == 0 || query.next >= query.journal_size) return Next::reply;
-  if (query.next >= journal_->tail_start())
-    return take(query, query.prover.prove_in_tail(*journal_, query.next));
+  if (query.next >= journal_->tail_start()) return find_in_tail(id, query, query.next);
   return search_entries(id, ChainFrom{walk.account, query.next, query.wanted});
 }
 
@@ -162,45 +167,60 @@ JournalQueries::Next JournalQueries::step(Id id, Query& query, const FindVerdict
     if (!tail_index_.catch_up(*journal_)) return Next::step;
     if (const auto position = tail_index_.find(*journal_, find.gateway, find.id)) {
       if (*position >= query.journal_size) return Next::reply;
-      return take(query, query.prover.prove_in_tail(*journal_, *position));
+      return find_in_tail(id, query, *position);
     }
   }
-  return search_entries(id, VerdictOn{find.gateway, find.id});
+  return search_entries(id, NumberIn{{Stream::Kind::book, find.gateway}, find.id});
 }
 
 JournalQueries::Next JournalQueries::step(Id id, Query& query, const ReadJournal& read) {
   const u64 end = read.journal_size.value_or(journal_->size());
   if (!query.run.empty() || read.count == 0 || read.start >= end) return Next::reply;
+  const bool is_in_tail = read.start >= journal_->tail_start();
+  if (!is_in_tail && !query.first_of_run) {
+    return search(id, Sought{ChainFrom{.start = read.start, .count = 1}},
+                  [](Query& same, HistorySearches::Found found) {
+                    same.first_of_run = std::move(found.entries.front());
+                  });
+  }
   if (read.journal_size && query.proved.empty()) {
-    if (read.start < journal_->tail_start())
-      return search_entries(id, ChainFrom{.start = read.start, .count = 1});
-    return take(query, query.prover.prove_in_tail(*journal_, read.start));
+    if (is_in_tail) return find_in_tail(id, query, read.start);
+    query.found.push_back(*query.first_of_run);
+    return Next::step;
   }
   const u64 slice_entries = std::min(segment_entries_, limits::entries_per_slice);
-  const u64 offset = read.start % slice_entries;
-  const u64 count = std::min({u64{read.count}, slice_entries - offset, end - read.start});
-  if (read.start >= journal_->tail_start()) {
+  const u64 count = std::min({u64{read.count}, slice_entries - read.start % slice_entries, end - read.start});
+  if (is_in_tail) {
     query.run = copy_entries(journal_->tail_entries(), read.start - journal_->tail_start(), count);
     return Next::reply;
   }
-  const HistorySearches::SliceOf slice{read.start / segment_entries_,
-                                       static_cast<u32>(read.start % segment_entries_ / slice_entries)};
-  return search(id, slice, [offset, count](Query& same, const HistorySearches::Found& found) {
-    same.run = copy_entries(*found.slice, offset, count);
-  });
+  return search(id, HistorySearches::RunFrom{*query.first_of_run},
+                [count](Query& same, const HistorySearches::Found& found) {
+                  same.run = copy_entries(found.run, 0, count);
+                });
 }
 
-JournalQueries::Next JournalQueries::extend_found(Id id, Query& query) {
+JournalQueries::Next JournalQueries::find_in_tail(Id id, Query& query, Position position) {
+  query.found.push_back({position, encode(journal_->entry(position)),
+                         journal_->tail_tree().path(position - journal_->tail_start())});
+  return prove_found(id, query);
+}
+
+JournalQueries::Next JournalQueries::prove_found(Id id, Query& query) {
   if (query.found.front().position >= query.journal_size) return Next::reply;
-  if (query.prover.needs_the_cut(*journal_)) {
+  if (!query.prover.find_peaks(*journal_, tree_)) {
+    if (query.prover.has_cut()) return Next::reply;
     return search(id, Sought{ChainFrom{.start = query.journal_size, .count = 1}},
                   [](Query& same, HistorySearches::Found found) {
                     same.prover.set_cut(std::move(found.entries.front().path));
                   });
   }
-  ProvenEntry proven = query.prover.extend(*journal_, std::move(query.found.front()));
+  FoundEntry found = std::move(query.found.front());
   query.found.pop_front();
-  return take(query, std::move(proven));
+  // These questions and their replies know only format 1.
+  const auto entry = decode<JournalEntry>(found.entry);
+  if (!entry) return Next::reply;
+  return take(query, {found.position, *entry, query.prover.prove(found.position, std::move(found.path))});
 }
 
 JournalQueries::Next JournalQueries::take(Query& query, ProvenEntry proven) {
@@ -231,7 +251,7 @@ JournalQueries::Next JournalQueries::search(Id id, const HistorySearches::Target
                                   [this, id, use = std::move(use)](HistorySearches::Found found) {
                                     Query& query = queries_.at(id);
                                     query.search.reset();
-                                    if (found.entries.empty() && !found.slice) return reply(id);
+                                    if (found.entries.empty() && found.run.empty()) return reply(id);
                                     use(query, std::move(found));
                                     ready_.push_back(id);
                                   });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "history/history_searches.hpp"
 #include "history/journal_proof.hpp"
 #include "history/tail_index.hpp"
@@ -13,7 +15,8 @@ class JournalQueries {
  public:
   using Question = std::variant<WalkAccount, FindVerdict, ReadJournal>;
 
-  JournalQueries(const Cluster& cluster, Runtime& runtime, CallerLinks& callers, HistorySearches& searches);
+  JournalQueries(const Cluster& cluster, Runtime& runtime, CallerLinks& callers, const JournalTree& tree,
+                 HistorySearches& searches);
 
   void on_state(const Journal& journal) { journal_ = &journal; }
   void add(CallerId caller, InstitutionId payer, const Question& question);
@@ -48,7 +51,8 @@ class JournalQueries {
 
     Position next = no_position;  // of a walk
     u32 wanted = 0;
-    std::deque<ProvenEntry> found;  // in sealed segments, and not yet extended
+    std::deque<FoundEntry> found;  // and not yet proved against that size
+    std::optional<FoundEntry> first_of_run;
     std::vector<ProvenEntry> proved;
     Bytes run;
   };
@@ -72,7 +76,8 @@ class JournalQueries {
   Next step(Id id, Query& query, const WalkAccount& walk);
   Next step(Id id, Query& query, const FindVerdict& find);
   Next step(Id id, Query& query, const ReadJournal& read);
-  Next extend_found(Id id, Query& query);
+  Next find_in_tail(Id id, Query& query, Position position);
+  Next prove_found(Id id, Query& query);
   Next take(Query& query, ProvenEntry proven);
   // Replies if nothing is found. Otherwise calls `use` and goes on.
   Next search(Id id, const HistorySearches::Target& target,
@@ -82,6 +87,7 @@ class JournalQueries {
   u64 segment_entries_;
   Runtime& runtime_;
   CallerLinks& links_;
+  const JournalTree& tree_;
   HistorySearches& searches_;
   const Journal* journal_ = nullptr;
   TailIndex tail_index_;

@@ -4,21 +4,19 @@
 
 namespace keelhold {
 
-void Neighbours::on_standing(PeerId peer, const VaultStanding& standing) {
+void Neighbours::on_holdings(PeerId peer, const VaultHoldings& holdings) {
   const auto found = all_.find(peer);
   if (found == all_.end() || found->second.role != Role::vault) return;
-  found->second.offered = standing.offered;
-  found->second.range = standing.range;
-  found->second.held = {standing.range.first, std::min(standing.held_below, standing.range.end)};
-  found->second.also_held = standing.also_held;
+  found->second.offered = holdings.offered;
+  found->second.confirmed = {holdings.confirmed, holdings.also_confirmed};
 }
 
-void Neighbours::on_standing(PeerId peer, const ArchiveStanding& standing) {
+void Neighbours::on_holdings(PeerId peer, const ArchiveHoldings& holdings) {
   const auto found = all_.find(peer);
   if (found == all_.end() || found->second.role != Role::replica) return;
-  found->second.offered = standing.offered;
-  found->second.sealed = standing.sealed;
-  found->second.safe_below = standing.safe_below;
+  found->second.offered = holdings.offered;
+  found->second.sealed = holdings.sealed;
+  found->second.safe_below = holdings.safe_below;
 }
 
 const Neighbour* Neighbours::find(PeerId peer) const {
@@ -33,22 +31,10 @@ std::vector<PeerId> Neighbours::ids() const {
   return peers;
 }
 
-SegmentNumber Neighbours::vouched_safe_below() const {
-  return reached_by(weak_quorum_, [](const Neighbour& neighbour) { return neighbour.safe_below; })
-      .value_or(0);
-}
-
-SegmentNumber Neighbours::held_elsewhere_below(Seat own, std::size_t count) const {
-  std::vector<std::pair<Seat, SegmentRange>> claims;
-  for (const auto& [peer, neighbour] : all_) {
-    if (neighbour.seat != own && is_live(neighbour)) claims.emplace_back(neighbour.seat, neighbour.held);
-  }
-  std::ranges::sort(claims, {}, [](const auto& claim) { return claim.second.first; });
-  std::vector<SegmentNumber> by_seat(seats_);
-  for (const auto& [seat, held] : claims) {
-    if (held.contains(by_seat[seat])) by_seat[seat] = held.end;
-  }
-  return nth_highest(std::move(by_seat), count);
+std::optional<SegmentNumber> Neighbours::safe_below_by(std::size_t count) const {
+  return reached_by(count, [](const Neighbour& neighbour) {
+    return neighbour.sealed ? std::optional(neighbour.safe_below) : std::nullopt;
+  });
 }
 
 Reputations::Reputations(const Cluster& cluster, Seat own_seat, Duration untried)

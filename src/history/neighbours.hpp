@@ -14,17 +14,14 @@ struct Neighbour {
   Incarnation incarnation;
   Time lease_ends;
   SegmentRange offered;
-  SegmentRange range;                   // a vault's
-  SegmentRange also_held;               // a vault's
-  SegmentRange held;                    // a vault's
-  std::optional<SegmentNumber> sealed;  // a replica's, once it has live state
-  SegmentNumber safe_below = 0;         // a replica's
+  std::array<SegmentRange, 2> confirmed;  // a vault's
+  std::optional<SegmentNumber> sealed;    // a replica's, once it has live state
+  SegmentNumber safe_below = 0;           // a replica's
 };
 
 class Neighbours {
  public:
-  Neighbours(const Cluster& cluster, Runtime& runtime)
-      : runtime_(runtime), seats_(cluster.seats()), weak_quorum_(cluster.weak_quorum()) {}
+  Neighbours(const Cluster& cluster, Runtime& runtime) : runtime_(runtime), seats_(cluster.seats()) {}
 
   // A door is no neighbour: it holds no history, vouches for none, and may fetch none.
   void on_up(PeerId peer, const Lease& lease) {
@@ -32,8 +29,8 @@ class Neighbours {
     all_[peer] = {lease.terms.seat, lease.terms.role, lease.terms.incarnation, lease.terms.expires};
   }
   void on_down(PeerId peer) { all_.erase(peer); }
-  void on_standing(PeerId peer, const VaultStanding& standing);
-  void on_standing(PeerId peer, const ArchiveStanding& standing);
+  void on_holdings(PeerId peer, const VaultHoldings& holdings);
+  void on_holdings(PeerId peer, const ArchiveHoldings& holdings);
 
   const std::map<PeerId, Neighbour>& all() const { return all_; }
   // Null once the link is down.
@@ -42,11 +39,8 @@ class Neighbours {
   // Only then does its word count. A link can outlast its lease, as when this process has been paused.
   bool is_live(const Neighbour& neighbour) const { return runtime_.now() < neighbour.lease_ends; }
 
-  // At least one honest replica has found every segment below this safe.
-  SegmentNumber vouched_safe_below() const;
-
-  // Vaults of `count` seats other than `own` say that they have verified every segment below this.
-  SegmentNumber held_elsewhere_below(Seat own, std::size_t count) const;
+  // The replicas of `count` seats call every segment below this safe. Nothing if fewer have spoken.
+  std::optional<SegmentNumber> safe_below_by(std::size_t count) const;
 
   // The highest value that `count` different seats reach. `claim` gives a neighbour's value, if it has one.
   template <class Claim>
@@ -63,7 +57,6 @@ class Neighbours {
  private:
   Runtime& runtime_;
   Seat seats_;
-  std::size_t weak_quorum_;
   std::map<PeerId, Neighbour> all_;
 };
 

@@ -1,148 +1,241 @@
 #include "history/segment_fetcher.hpp"
 
+#include "history/entries.hpp"
+
 namespace keelhold {
+namespace {
+
+constexpr Duration untried_source = 100ms;
+constexpr Duration min_timeout = 1s;
+constexpr Duration max_timeout = 60s;
+// The first failure is often only a source that is a moment behind.
+constexpr Duration first_pause = 100ms;
+// For each so many nodes that keep failing, so that those leave time for the rest.
+constexpr Duration max_pause = 2s;
+constexpr std::size_t setbacks_per_pause = 8;
+constexpr std::size_t max_setbacks = 65'536;
+
+}  // namespace
 
 SegmentFetcher::SegmentFetcher(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
-                               const Neighbours& neighbours, SegmentStore& store, std::size_t parallel)
-    : runtime_(runtime),
+                               const Neighbours& neighbours, LocalHistory& local)
+    : shape_(cluster),
+      own_seat_(own_seat),
+      runtime_(runtime),
       peers_(peers),
       neighbours_(neighbours),
-      store_(store),
-      parallel_(parallel),
+      local_(local),
       reputations_(cluster, own_seat, untried_source),
-      repairer_(cluster, own_seat, runtime, peers, neighbours, store) {}
+      timeout_(min_timeout) {}
 
-void SegmentFetcher::fetch(SegmentRange wanted, Pace& pace) {
-  const Time now = runtime_.now();
-  SegmentNumber number = wanted.first;
-  for (std::size_t gap = 0; gap < gaps_per_scan; ++gap) {
-    number = store_.stored().next_absent(number);
-    if (number >= wanted.end || downloads_.size() >= parallel_ || !pace.allows(now)) return;
-    if (const SegmentNumber offered = next_offered(number, wanted.end); offered != number) {
-      number = offered;
-      continue;
-    }
-    if (const auto peer = downloads_.contains(number) ? std::nullopt : choose_source(number, now)) {
-      pace.spend(now, store_.layout().entry_bytes());
-      Download& download = downloads_[number];
-      download = {*peer, *neighbours_.find(*peer), runtime_.random(), now, patience_};
-      download.slices.resize(store_.layout().slices());
-      ask(number, download);
-    }
-    ++number;
-  }
+bool SegmentFetcher::may_fetch(NodeId node) const {
+  const auto setback = setbacks_.find(node);
+  return !downloads_.contains(node) &&
+         (setback == setbacks_.end() || runtime_.now() >= setback->second.not_before);
 }
 
-SegmentNumber SegmentFetcher::next_offered(SegmentNumber from, SegmentNumber end) const {
-  end = std::min(end, store_.present().next_present(from).value_or(end));
-  for (const auto& [peer, neighbour] : neighbours_.all()) {
-    const SegmentNumber first = std::max(from, neighbour.offered.first);
-    if (first < neighbour.offered.end) end = std::min(end, first);
-  }
-  return end;
+void SegmentFetcher::fetch(const TreeNode& node, std::function<void(Outcome)> done) {
+  KEELHOLD_ASSERT(!downloads_.contains(node.id));
+  Download& download = downloads_[node.id] = {node, std::move(done), setbacks_.contains(node.id)};
+  if (node.id.level == 0) download.chunks.resize(shape_.chunks());
+  begin_turn(download);
+}
+
+bool SegmentFetcher::is_whole(const Download& download) {
+  return !download.roots.empty() && std::ranges::none_of(download.chunks, &Bytes::empty);
 }
 
 // A link that has gone since it was tried may be back as any of its seat's, so none of those is new.
-bool SegmentFetcher::has_had_its_turn(const Setback& setback, PeerId peer, const Neighbour& source) const {
-  return std::ranges::any_of(setback.tried, [&](const auto& one) {
+bool SegmentFetcher::has_had_its_turn(const Download& download, PeerId peer, const Neighbour& source) const {
+  return std::ranges::any_of(download.tried, [&](const auto& one) {
     const auto& [link, tried] = one;
-    return link == peer ||
-           (tried.seat == source.seat && tried.role == source.role && neighbours_.find(link) == nullptr);
+    return link == peer || (link && tried.seat == source.seat && tried.role == source.role &&
+                            neighbours_.find(*link) == nullptr);
   });
 }
 
-// Every source gets a turn before any gets a second, whatever its reputation.
-std::optional<PeerId> SegmentFetcher::choose_source(SegmentNumber number, Time now) {
-  const auto found = setbacks_.find(number);
-  Setback* setback = found == setbacks_.end() ? nullptr : &found->second;
-  if (setback && now < setback->not_before) return std::nullopt;
-
+std::optional<PeerId> SegmentFetcher::choose_source(const Download& download) const {
+  const SegmentNumber last = shape_.end_segment(download.node.id) - 1;
   std::optional<PeerId> best;
   Duration best_cost = Duration::max();
   for (const auto& [peer, neighbour] : neighbours_.all()) {
-    if (!neighbour.offered.contains(number) || (setback && has_had_its_turn(*setback, peer, neighbour)))
-      continue;
-    const Seat seat = neighbour.seat;
-    const auto busy = std::ranges::count_if(
-        downloads_, [&](const auto& one) { return !one.second.storing && one.second.source.seat == seat; });
-    const Duration cost = reputations_.cost(neighbour, now) * (1 + busy);
+    // A replica may have sealed more since it last spoke.
+    const bool offers = neighbour.sealed ? last >= neighbour.offered.first : neighbour.offered.contains(last);
+    if ((!offers && !download.asks_everybody) || has_had_its_turn(download, peer, neighbour)) continue;
+    const auto busy = std::ranges::count_if(downloads_, [seat = neighbour.seat](const auto& one) {
+      return one.second.turn && one.second.turn->neighbour.seat == seat;
+    });
+    const Duration cost = reputations_.cost(neighbour, runtime_.now()) * (1 + busy);
     if (cost >= best_cost) continue;
     best = peer;
     best_cost = cost;
   }
-  if (best) return best;
-  if (setback && setback->all_failed_before) repairer_.request(number);
-  setbacks_[number] = {.not_before = now + retry_gap, .all_failed_before = true};
-  return std::nullopt;
+  return best;
 }
 
-void SegmentFetcher::ask(SegmentNumber number, Download& download) {
-  while (download.asked < download.slices.size() && download.asked < download.received + slices_in_flight) {
-    peers_.send_to(download.peer, HistoryMessage{FetchSlice{download.query, number, download.asked++}});
+bool SegmentFetcher::begin_turn(Download& download) {
+  const bool is_own = download.asks_everybody && !download.tried.contains(std::nullopt);
+  const Source source = is_own ? std::nullopt : choose_source(download);
+  if (!is_own && !source) return false;
+  const Time now = runtime_.now();
+  download.turn = Turn{source, is_own ? Neighbour{own_seat_} : *neighbours_.find(*source), runtime_.random(),
+                       now, now + timeout_};
+  ask(download);
+  return true;
+}
+
+void SegmentFetcher::ask(Download& download) {
+  Turn& turn = *download.turn;
+  const auto send = [&](const auto& request) {
+    if (turn.source) return peers_.send_to(*turn.source, HistoryMessage{request});
+    local_.read(request, [this](const auto& reply) { this->receive(std::nullopt, reply); });
+  };
+  if (download.roots.empty()) return send(FetchRoots{turn.query, download.node.id, download.node.root});
+  const std::vector<Bytes>& chunks = download.chunks;
+  while (turn.next_chunk < chunks.size() && !chunks[turn.next_chunk].empty()) ++turn.next_chunk;
+  u32 count = 0;
+  while (turn.next_chunk + count < chunks.size() && chunks[turn.next_chunk + count].empty()) ++count;
+  turn.awaits_reply = count > 0 && !turn.has_lied;
+  if (!turn.awaits_reply) return;
+  send(FetchChunks{turn.query, download.node.id.number, download.node.root, static_cast<u32>(turn.next_chunk),
+                   count});
+}
+
+SegmentFetcher::Download* SegmentFetcher::awaiting(Source source, u64 query) {
+  for (auto& [node, download] : downloads_) {
+    const std::optional<Turn>& turn = download.turn;
+    if (turn && turn->awaits_reply && turn->source == source && turn->query == query) return &download;
   }
+  return nullptr;
 }
 
-void SegmentFetcher::on_slice(PeerId peer, const Slice& slice) {
-  repairer_.on_slice(peer, slice);
-  const auto found = std::ranges::find_if(downloads_, [&](const auto& one) {
-    return one.second.peer == peer && one.second.query == slice.query && !one.second.storing;
-  });
-  if (found == downloads_.end()) return;
-  Download& download = found->second;
-  if (slice.index >= download.asked || download.slices[slice.index]) return;
-  if (slice.entries->size() != store_.layout().slice_bytes()) {
-    give_up(found, untried_source);
+void SegmentFetcher::receive(Source source, const Roots& reply) {
+  Download* download = awaiting(source, reply.query);
+  if (download == nullptr || !download->roots.empty()) return;
+  Turn& turn = *download->turn;
+  if (reply.roots.size() != shape_.children(download->node.id.level) ||
+      root_over(reply.roots) != download->node.root) {
+    turn.awaits_reply = false;
+    turn.has_lied = !reply.roots.empty();
+    turn.is_unsure = reply.shortfall != Shortfall::lacking;
     return;
   }
-  download.slices[slice.index] = slice.entries;
-  if (++download.received < download.slices.size()) return ask(found->first, download);
-  store(found->first, download);
-}
-
-void SegmentFetcher::store(SegmentNumber number, Download& download) {
-  const Duration took = runtime_.now() - download.started;
-  download.storing = true;
-  store_.adopt(number, std::move(download.slices), [this, number, took](bool genuine) {
-    const auto found = downloads_.find(number);
-    const Neighbour& source = found->second.source;
-    if (!genuine) {
-      runtime_.warn("seat {} served a false segment {}", source.seat, number);
-      reputations_.on_lied(source, runtime_.now());
-      give_up(found, {});
-      return;
-    }
-    reputations_.on_answered(source, took, runtime_.now());
-    patience_ = std::clamp((7 * patience_ + 4 * took) / 8, least_patience, most_patience);
-    setbacks_.erase(number);
-    downloads_.erase(found);
+  download->roots = reply.roots;
+  // Those who could not give the roots may still have chunks.
+  std::erase_if(download->tried, [&](const auto& one) {
+    return !one.first || download->deniers.contains({one.second.role, one.second.seat});
   });
+  download->deniers.clear();
+  ask(*download);
 }
 
-SegmentFetcher::Downloads::iterator SegmentFetcher::give_up(Downloads::iterator download, Duration blame) {
+void SegmentFetcher::receive(Source source, const Chunks& reply) {
+  Download* download = awaiting(source, reply.query);
+  if (download == nullptr || download->roots.empty() || reply.first != download->turn->next_chunk) return;
+  Turn& turn = *download->turn;
+  const bool is_short = reply.chunks.empty() || std::ranges::any_of(reply.chunks, &Bytes::empty);
+  turn.is_unsure = turn.is_unsure || (is_short && reply.shortfall != Shortfall::lacking);
+  if (reply.chunks.empty() || reply.chunks.size() > download->chunks.size() - turn.next_chunk) {
+    turn.awaits_reply = false;
+    return;
+  }
+  turn.next_chunk += reply.chunks.size();
+  check_chunks(*download, reply);
+  ask(*download);
+}
+
+// A turn ends only after its checks, so the download is still there.
+void SegmentFetcher::check_chunks(Download& download, const Chunks& reply) {
+  ++download.turn->checking;
+  const auto expected = std::span(download.roots).subspan(reply.first, reply.chunks.size());
+  runtime_.run(
+      Queue::bulk_read,
+      [shape = shape_, chunks = reply.chunks,
+       roots = std::vector(expected.begin(), expected.end())]() mutable {
+        bool has_false = false;
+        for (std::size_t index = 0; index < chunks.size(); ++index) {
+          if (chunks[index].empty() || root_of_chunk(shape, chunks[index]) == roots[index]) continue;
+          has_false = true;
+          chunks[index] = {};
+        }
+        return std::pair(std::move(chunks), has_false);
+      },
+      [&download, first = reply.first](std::pair<std::vector<Bytes>, bool> checked) {
+        auto& [chunks, has_false] = checked;
+        for (std::size_t index = 0; index < chunks.size(); ++index) {
+          if (!chunks[index].empty()) download.chunks[first + index] = std::move(chunks[index]);
+        }
+        download.turn->has_lied = download.turn->has_lied || has_false;
+        --download.turn->checking;
+      });
+}
+
+void SegmentFetcher::end_turn(Download& download) {
+  const Turn turn = *download.turn;
+  download.turn.reset();
+  download.tried[turn.source] = turn.neighbour;
+  if (!turn.source) return;
   const Time now = runtime_.now();
-  reputations_.on_failed(download->second.source, now - download->second.started + blame, now);
-  if (setbacks_.size() >= setbacks_kept) setbacks_.clear();
-  setbacks_[download->first].tried.emplace(download->second.peer, download->second.source);
-  return downloads_.erase(download);
-}
-
-void SegmentFetcher::on_peer_down(PeerId peer) {
-  for (auto one = downloads_.begin(); one != downloads_.end();) {
-    one = one->second.peer == peer && !one->second.storing ? give_up(one, untried_source) : std::next(one);
+  const Duration took = now - turn.started;
+  if (turn.has_lied) {
+    runtime_.warn("seat {} served a false {}", turn.neighbour.seat, to_string(download.node.id));
+    reputations_.on_lied(turn.neighbour, now);
+  } else if (is_whole(download)) {
+    reputations_.on_answered(turn.neighbour, took, now);
+    timeout_ = std::clamp((7 * timeout_ + 4 * took) / 8, min_timeout, max_timeout);
+  } else {
+    reputations_.on_failed(turn.neighbour, took + (now < turn.deadline ? untried_source : took), now);
+    if (now >= turn.deadline)
+      timeout_ = std::clamp(2 * (turn.deadline - turn.started), timeout_, max_timeout);
+    if (!turn.awaits_reply && !turn.is_unsure)
+      download.deniers.emplace(turn.neighbour.role, turn.neighbour.seat);
   }
 }
 
-void SegmentFetcher::poll(Time now) {
-  repairer_.poll(now);
-  for (auto one = downloads_.begin(); one != downloads_.end();) {
-    const Download& download = one->second;
-    if (download.storing || now < download.started + download.patience) {
-      ++one;
+void SegmentFetcher::finish(Download download) {
+  Outcome outcome{is_whole(download)};
+  if (outcome.is_whole) {
+    setbacks_.erase(download.node.id);
+    outcome.roots = std::move(download.roots);
+    std::size_t size = 0;
+    for (const Bytes& chunk : download.chunks) size += chunk.size();
+    outcome.entries.reserve(size);
+    for (const Bytes& chunk : download.chunks)
+      outcome.entries.insert(outcome.entries.end(), chunk.begin(), chunk.end());
+  } else {
+    if (setbacks_.size() >= max_setbacks) setbacks_.clear();
+    Setback& setback = setbacks_[download.node.id];
+    const Duration longest =
+        max_pause * static_cast<Duration::rep>(1 + setbacks_.size() / setbacks_per_pause);
+    setback.pause = std::clamp<Duration>(2 * setback.pause, first_pause, longest);
+    setback.not_before = runtime_.now() + setback.pause;
+    for (const auto& [role, seat] : download.deniers) {
+      if (role == Role::replica) ++outcome.denying_replicas;
+      if (role == Role::vault && seat != own_seat_ && download.asks_everybody) ++outcome.denying_vaults;
+    }
+  }
+  download.done(std::move(outcome));
+}
+
+Time SegmentFetcher::poll() {
+  const Time now = runtime_.now();
+  Time wake = never;
+  std::vector<Download> ended;
+  for (auto next = downloads_.begin(); next != downloads_.end();) {
+    Download& download = next->second;
+    if (const std::optional<Turn>& turn = download.turn; turn && turn->checking == 0) {
+      const bool is_gone = turn->source && neighbours_.find(*turn->source) == nullptr;
+      if (!turn->awaits_reply || turn->has_lied || is_gone || now >= turn->deadline) end_turn(download);
+    }
+    if (!download.turn && (is_whole(download) || !begin_turn(download))) {
+      ended.push_back(std::move(downloads_.extract(next++).mapped()));
       continue;
     }
-    patience_ = std::clamp(2 * download.patience, patience_, most_patience);
-    one = give_up(one, download.patience);
+    if (download.turn->checking == 0) wake = std::min(wake, download.turn->deadline);
+    ++next;
   }
+  for (Download& download : ended) finish(std::move(download));
+  return wake;
 }
 
 }  // namespace keelhold

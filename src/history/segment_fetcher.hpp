@@ -1,71 +1,98 @@
 #pragma once
 
-#include "history/segment_repairer.hpp"
+#include <set>
+
+#include "history/local_history.hpp"
+#include "history/neighbours.hpp"
 
 namespace keelhold {
 
-// Fills a store's gaps, several segments at a time. Each comes whole from one source, so that a wrong root
-// or a missed deadline has one culprit, and a restart loses only the segments under way. A segment that
-// every source fails to supply goes to the repairer as well.
+// Gets segments and pages whose roots are known. It asks one source after another for what is still missing,
+// and checks each chunk by itself. So a segment is made whole even if every copy is damaged, as long as each
+// chunk is intact somewhere, and a false chunk has one culprit.
 class SegmentFetcher {
  public:
+  struct Outcome {
+    bool is_whole = false;
+    std::vector<Digest> roots;
+    Bytes entries;  // of a segment
+    // If it is not whole: how many seats have said that they lack what is missing. No vault of this seat
+    // counts.
+    std::size_t denying_vaults = 0;
+    std::size_t denying_replicas = 0;
+  };
+
   SegmentFetcher(const Cluster& cluster, Seat own_seat, Runtime& runtime, PeerLinks& peers,
-                 const Neighbours& neighbours, SegmentStore& store, std::size_t parallel);
+                 const Neighbours& neighbours, LocalHistory& local);
 
-  // Starts on the lowest of `wanted` that the store lacks, as far as room and pace allow. The store must
-  // know their roots.
-  void fetch(SegmentRange wanted, Pace& pace);
+  std::size_t under_way() const { return downloads_.size(); }
+  // It is not under way, and has not just failed.
+  bool may_fetch(NodeId node) const;
+  // Gives each source that offers the node one turn. After a failure, the next try asks everybody, and this
+  // process's own damaged copy too. `done` is called later, once.
+  void fetch(const TreeNode& node, std::function<void(Outcome)> done);
 
-  void on_slice(PeerId peer, const Slice& slice);
-  void on_peer_down(PeerId peer);
-  void poll(Time now);
+  void on_reply(PeerId peer, const Roots& reply) { receive(peer, reply); }
+  void on_reply(PeerId peer, const Chunks& reply) { receive(peer, reply); }
+  Time poll();
 
  private:
-  static constexpr u32 slices_in_flight = 2;  // of each download
-  static constexpr std::size_t gaps_per_scan = 64;
-  static constexpr std::size_t setbacks_kept = 1024;
-  static constexpr Duration untried_source = 100ms;
-  static constexpr Duration retry_gap = 500ms;
-  static constexpr Duration least_patience = 1s;
-  static constexpr Duration most_patience = 60s;
+  using Source = std::optional<PeerId>;  // nothing for this process's own copy
 
-  struct Download {
-    PeerId peer = 0;
-    Neighbour source;
+  struct Turn {
+    Source source;
+    Neighbour neighbour;
     u64 query = 0;
     Time started;
-    Duration patience{};
-    std::vector<SharedBytes> slices;
-    u32 asked = 0;
-    u32 received = 0;
-    bool storing = false;
+    Time deadline;
+    u64 next_chunk = 0;
+    bool awaits_reply = true;
+    std::size_t checking = 0;  // replies
+    bool has_lied = false;
+    bool is_unsure = false;  // it may have what it did not send
   };
-  using Downloads = std::map<SegmentNumber, Download>;
+
+  struct Download {
+    TreeNode node;
+    std::function<void(Outcome)> done;
+    bool asks_everybody = false;
+    std::vector<Digest> roots;
+    std::vector<Bytes> chunks;
+    std::optional<Turn> turn;
+    std::map<Source, Neighbour> tried;
+    std::set<std::pair<Role, Seat>> deniers;
+  };
 
   struct Setback {
-    std::map<PeerId, Neighbour> tried;
     Time not_before;
-    bool all_failed_before = false;
+    Duration pause{};
   };
 
-  SegmentNumber next_offered(SegmentNumber from, SegmentNumber end) const;
-  bool has_had_its_turn(const Setback& setback, PeerId peer, const Neighbour& source) const;
-  std::optional<PeerId> choose_source(SegmentNumber number, Time now);
-  void ask(SegmentNumber number, Download& download);
-  void store(SegmentNumber number, Download& download);
-  Downloads::iterator give_up(Downloads::iterator download, Duration blame);
+  static bool is_whole(const Download& download);
+  bool has_had_its_turn(const Download& download, PeerId peer, const Neighbour& source) const;
+  std::optional<PeerId> choose_source(const Download& download) const;
+  // False if no source is left.
+  bool begin_turn(Download& download);
+  void ask(Download& download);
+  void end_turn(Download& download);
+  void finish(Download download);
 
+  Download* awaiting(Source source, u64 query);
+  void receive(Source source, const Roots& reply);
+  void receive(Source source, const Chunks& reply);
+  void check_chunks(Download& download, const Chunks& reply);
+
+  TreeShape shape_;
+  Seat own_seat_;
   Runtime& runtime_;
   PeerLinks& peers_;
   const Neighbours& neighbours_;
-  SegmentStore& store_;
-  std::size_t parallel_;
+  LocalHistory& local_;
   Reputations reputations_;
-  SegmentRepairer repairer_;
-  Downloads downloads_;
-  std::map<SegmentNumber, Setback> setbacks_;
-  // For a whole segment, so that trickling gains nothing. It follows what downloads take on this network.
-  Duration patience_ = least_patience;
+  std::map<NodeId, Download> downloads_;
+  std::map<NodeId, Setback> setbacks_;
+  // For a whole turn, so that trickling gains nothing. It follows what turns take on this network.
+  Duration timeout_;
 };
 
 }  // namespace keelhold

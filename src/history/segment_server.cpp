@@ -1,37 +1,46 @@
 #include "history/segment_server.hpp"
 
+#include "base/overloaded.hpp"
+#include "history/entries.hpp"
+
 namespace keelhold {
 namespace {
 
 // A replica needs little history from other seats, and gets it on the thread that carries its votes. This
 // is multiplied by f, so that f faulty replicas together get no more than one does among four.
 constexpr u64 times_dearer_for_replicas = 5;
+// For finding the object, or finding that there is none.
+constexpr u64 bytes_charged_per_request = 4 * kib;
+
+u64 likely_bytes(TreeShape /*shape*/, const FetchRoots& /*request*/) {
+  return 0;
+}
+
+u64 likely_bytes(TreeShape shape, const FetchChunks& request) {
+  return nominal_segment_bytes(shape) / shape.chunks() *
+         std::min<u64>(request.count, chunks_per_slice(shape));
+}
 
 }  // namespace
 
 SegmentServer::SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime, PeerLinks& peers,
-                             const Neighbours& neighbours, SegmentStore& store, const Rates& rates)
-    : seat_(seat),
+                             const Neighbours& neighbours, LocalHistory& local, const Rates& rates)
+    : shape_(cluster),
+      seat_(seat),
       price_for_replicas_(times_dearer_for_replicas * cluster.f()),
       runtime_(runtime),
       peers_(peers),
       neighbours_(neighbours),
-      store_(store),
+      local_(local),
       copying_(cluster.seats(), {Pace(rates.bytes_per_second)}),
       looking_up_(cluster.seats(), {Pace(rates.look_ups_per_second)}) {
   copying_[seat].pace = Pace(rates.bytes_per_second_for_own_seat);
 }
 
-void SegmentServer::on_request(PeerId peer, const FetchSlice& request) {
-  const NumberSet& served = request.as_is ? store_.present() : store_.stored();
-  const bool have = served.contains(request.segment) && request.index < store_.layout().slices();
-  Waiting waiting{peer, request, runtime_.now()};
-  if (!have) return refuse(waiting);
-  enqueue(copying_, 0, std::move(waiting));
-}
-
-void SegmentServer::on_request(PeerId peer, const LookUp& request) {
-  enqueue(looking_up_, request.payer, {peer, request, runtime_.now()});
+void SegmentServer::on_request(PeerId peer, const PeerRequest& request) {
+  const auto* look_up = std::get_if<LookUp>(&request);
+  enqueue(look_up != nullptr ? looking_up_ : copying_, look_up != nullptr ? look_up->payer : 0,
+          {peer, request, runtime_.now()});
 }
 
 void SegmentServer::enqueue(std::vector<Share>& shares, InstitutionId payer, Waiting waiting) {
@@ -55,11 +64,11 @@ void SegmentServer::shed(Share& share) {
 }
 
 void SegmentServer::refuse(const Waiting& waiting) {
-  if (const auto* fetch = std::get_if<FetchSlice>(&waiting.request)) {
-    const Slice nothing{fetch->query, fetch->index, std::make_shared<const Bytes>()};
-    return peers_.send_to(waiting.peer, HistoryMessage{nothing});
-  }
-  peers_.send_to(waiting.peer, HistoryMessage{LookedUp{std::get<LookUp>(waiting.request).query}});
+  const auto not_now =
+      Overloaded{[](const FetchRoots& fetch) { return HistoryMessage{Roots{fetch.query}}; },
+                 [](const FetchChunks& fetch) { return HistoryMessage{Chunks{fetch.query, fetch.first}}; },
+                 [](const LookUp& look_up) { return HistoryMessage{LookedUp{look_up.query}}; }};
+  peers_.send_to(waiting.peer, std::visit(not_now, waiting.request));
 }
 
 Time SegmentServer::poll() {
@@ -100,39 +109,32 @@ void SegmentServer::end_job(Share& share, InstitutionId payer) {
   if (--flow.jobs == 0 && flow.waiting.empty()) share.flows.erase(payer);
 }
 
-void SegmentServer::serve(Share& share, const Waiting& waiting, const FetchSlice& request) {
+template <class Fetch>
+void SegmentServer::serve(Share& share, const Waiting& waiting, const Fetch& request) {
   const Neighbour& asker = *neighbours_.find(waiting.peer);
   const u64 price = asker.role == Role::replica && asker.seat != seat_ ? price_for_replicas_ : 1;
-  share.pace.spend(runtime_.now(), price * store_.layout().slice_bytes());
-  const auto reply = [this, &share, peer = waiting.peer, request](Slice slice) {
+  // In advance, or several jobs would start on the same allowance.
+  const u64 paid = likely_bytes(shape_, request);
+  share.pace.spend(runtime_.now(), price * (bytes_charged_per_request + paid));
+  local_.read(request, [this, &share, peer = waiting.peer, price, paid](auto reply) {
     end_job(share, 0);
-    slice.query = request.query;
-    peers_.send_to(peer, HistoryMessage{std::move(slice)});
-  };
-  if (request.as_is) return store_.read_slice_as_is(request.segment, request.index, reply);
-  store_.read_slice(request.segment, request.index, reply);
+    share.pace.spend(runtime_.now(), price * (std::max<u64>(encoded_size(reply), paid) - paid));
+    peers_.send_to(peer, HistoryMessage{std::move(reply)});
+  });
 }
 
 void SegmentServer::serve(Share& share, const Waiting& waiting, const LookUp& request) {
-  if (waiting.unsearched.empty() && runtime_.now() > waiting.arrived + abandoned_after) {
+  if (runtime_.now() > waiting.arrived + abandoned_after) {
     refuse(waiting);
     return end_job(share, request.payer);
   }
-  const auto done = [this, &share, peer = waiting.peer, request](Shelf::Findings findings) {
-    Flow& flow = share.flows.at(request.payer);
-    flow.spent += 1 + findings.effort;
-    share.pace.spend(runtime_.now(), 1 + findings.effort);
-    if (findings.unsearched.empty()) {
-      LookedUp reply{request.query};
-      for (Finding& finding : findings.found) reply.entries.push_back(std::move(finding.proven));
-      peers_.send_to(peer, HistoryMessage{std::move(reply)});
-    } else {
-      flow.waiting.push_front({peer, request, runtime_.now(), std::move(findings.unsearched)});
-      ++share.waiting;
-    }
-    end_job(share, request.payer);
-  };
-  store_.look_up(request.sought, waiting.unsearched, done);
+  local_.look_up(request.sought,
+                 [this, &share, peer = waiting.peer, request](StoredHistory::Findings findings) {
+                   share.flows.at(request.payer).spent += 1 + findings.effort;
+                   share.pace.spend(runtime_.now(), 1 + findings.effort);
+                   peers_.send_to(peer, HistoryMessage{LookedUp{request.query, std::move(findings.entries)}});
+                   end_job(share, request.payer);
+                 });
 }
 
 }  // namespace keelhold

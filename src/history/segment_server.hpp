@@ -1,26 +1,30 @@
 #pragma once
 
+#include <deque>
+
+#include "history/local_history.hpp"
 #include "history/neighbours.hpp"
-#include "history/segment_store.hpp"
+#include "history/pace.hpp"
 
 namespace keelhold {
 
-// Serves a store to peers. Each seat has its own share, so a greedy one delays only itself, and has one
-// for copying and one for look-ups, so a statement never waits behind a rebuild. The latter is divided
-// by effort among the institutions for which the seat asks, so a greedy one of those delays only itself too.
+// Serves a store or a disk to peers. Each seat has its own share, so a greedy one delays only itself, and has
+// one for copying and one for look-ups, so a statement never waits behind a refill. The latter is divided by
+// effort among the institutions for which the seat asks, so a greedy one of those delays only itself too.
 class SegmentServer {
  public:
   struct Rates {  // for each seat
     u64 bytes_per_second = 0;
     u64 bytes_per_second_for_own_seat = 0;
-    u64 look_ups_per_second = 0;  // in Shelf::Findings::effort
+    u64 look_ups_per_second = 0;  // in StoredHistory::Findings::effort
   };
 
   SegmentServer(const Cluster& cluster, Seat seat, Runtime& runtime, PeerLinks& peers,
-                const Neighbours& neighbours, SegmentStore& store, const Rates& rates);
+                const Neighbours& neighbours, LocalHistory& local, const Rates& rates);
 
-  void on_request(PeerId peer, const FetchSlice& request);
-  void on_request(PeerId peer, const LookUp& request);
+  using PeerRequest = std::variant<FetchRoots, FetchChunks, LookUp>;
+
+  void on_request(PeerId peer, const PeerRequest& request);
   Time poll();
 
  private:
@@ -31,9 +35,8 @@ class SegmentServer {
 
   struct Waiting {
     PeerId peer = 0;
-    std::variant<FetchSlice, LookUp> request;
+    PeerRequest request;
     Time arrived;
-    std::vector<SegmentNumber> unsearched;  // of a look-up that has begun
   };
 
   // One institution's look-ups, or all of the copying.
@@ -56,15 +59,17 @@ class SegmentServer {
   void refuse(const Waiting& waiting);
   void end_job(Share& share, InstitutionId payer);
   Time serve_all(std::vector<Share>& shares);
-  void serve(Share& share, const Waiting& waiting, const FetchSlice& request);
+  template <class Fetch>
+  void serve(Share& share, const Waiting& waiting, const Fetch& request);
   void serve(Share& share, const Waiting& waiting, const LookUp& request);
 
+  TreeShape shape_;
   Seat seat_;
   u64 price_for_replicas_;
   Runtime& runtime_;
   PeerLinks& peers_;
   const Neighbours& neighbours_;
-  SegmentStore& store_;
+  LocalHistory& local_;
   std::vector<Share> copying_;  // by seat
   std::vector<Share> looking_up_;
 };

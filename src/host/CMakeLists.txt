@@ -1,1 +1,1 @@
-keelhold_layer(host USES keelhold_net keelhold_history keelhold_storage keelhold_witness_shell ${seccomp_archive})
+keelhold_layer(host USES keelhold_net keelhold_vault_shell keelhold_storage keelhold_witness_shell ${seccomp_archive})

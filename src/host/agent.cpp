@@ -38,9 +38,6 @@ Agent::Agent(Bay bays, Runtime& runtime, Machine& machine)
 
 void Agent::look_into(Bay bay) {
   bays_[bay].empty = machine_.is_empty(bay);
-  const auto segment = machine_.any_segment(bay);
-  bays_[bay].segment = segment.value_or(std::nullopt);
-  bays_[bay].unreadable = !segment;
   std::ignore = look_for_fork(bay);  // it is asked again before the disk is used
 }
 
@@ -134,7 +131,11 @@ void Agent::on_process_message(Bay bay, FromProcess message) {
                           if (!known.replica || known.replica->phase != report.phase) note_change();
                           known.replica = std::move(report);
                         },
-                        [&](const VaultReport& report) { known.vault = report; },
+                        [&](VaultReport& report) {
+                          cut_lists(report);
+                          if (!known.vault || known.vault->serving != report.serving) note_change();
+                          known.vault = std::move(report);
+                        },
                         [&](DoorReport& report) {
                           drop_oversized_counts(report);
                           if (!known.door || known.door->serving != report.serving) note_change();
@@ -193,8 +194,7 @@ Time Agent::poll() {
   if (std::exchange(news_, false) || now >= next_report_) {
     // A disk that could not be read counts as full, so look again until the warden has a use for it.
     for (const auto& [bay, state] : bays_) {
-      if (state.serial == 0 && !state.empty && !state.segment && !state.process && !state.wiping)
-        look_into(bay);
+      if (state.serial == 0 && !state.empty && !state.process && !state.wiping) look_into(bay);
     }
     has_set_aside_ = has_set_aside_ && machine_.has_set_aside();
     machine_.report_to_warden(report(now));
@@ -270,9 +270,8 @@ AgentReport Agent::report(Time now) {
   report.has_set_aside = has_set_aside_;
   if (!std::exchange(is_asked_for_state_, false)) report.record.contents = {};
   for (const auto& [bay, state] : bays_) {
-    BayReport& entry = report.bays.emplace_back(BayReport{
-        bay, state.serial, state.pending || state.wiping, state.empty, state.segment, {}, state.trouble});
-    entry.unreadable = state.unreadable;
+    BayReport& entry = report.bays.emplace_back(
+        BayReport{bay, state.serial, state.pending || state.wiping, state.empty, {}, state.trouble});
     entry.forked = state.forked;
     entry.crashed = state.serial != 0 && state.crashed_serial == state.serial;
     if (state.process && state.process->serial == state.serial) {

@@ -16,7 +16,6 @@ class Machine {
   virtual std::vector<std::string> approved_variants() = 0;
   virtual bool has_sandbox() = 0;
   virtual bool is_empty(Bay bay) = 0;
-  virtual Expected<std::optional<SegmentNumber>> any_segment(Bay bay) = 0;
 
   // Gets a program ready for start(), in the background. It is asked again at each poll until it says true.
   virtual bool prepare(Bay /*bay*/, const Start& /*order*/) { return true; }
@@ -86,8 +85,6 @@ class Agent {
     std::optional<Process> process;
     bool wiping = false;
     bool empty = true;
-    std::optional<SegmentNumber> segment;
-    bool unreadable = false;
     bool forked = false;
     std::string trouble;
     u64 crashed_serial = 0;

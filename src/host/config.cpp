@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "protocol/limits.hpp"
+
 namespace keelhold {
 
 Expected<AgentConfig> load_agent_config(const std::filesystem::path& file) {
@@ -33,13 +35,20 @@ Expected<AgentConfig> read_agent_config(ConfigTable table) {
   };
   NetworkConfig& network = config.network;
   network = {.restricted = table.flag("restrict_network", network.restricted),
-             .vault_bays = table.number<Bay>("vault_bays", network.vault_bays),
              .more_replicas = addresses("more_replicas"),
              .more_vaults = addresses("more_vaults"),
              .more_doors = addresses("more_doors"),
              .archive = addresses("archive_addresses"),
              .drill = table.flag("drill", network.drill)};
   if (table.has("witness_listen")) config.witness_listen = table.address("witness_listen");
+  table.number<Bay>("vault_bays", 0);  // retired
+  if (config.role == Role::vault) {
+    config.bays = keelhold::limits::vault_bays;
+    // As ClusterDirectory lays it out.
+    const auto usual = config.genesis.parent_path() / "stores" / fmt::format("seat{}", config.seat);
+    config.store = table.has("store") ? table.path("store") : usual;
+    config.max_store_rate = table.size("max_store_rate", config.max_store_rate);
+  }
   KEELHOLD_TRY(table.finish());
   return config;
 }
@@ -54,6 +63,10 @@ std::string to_toml(const AgentConfig& config) {
   const std::string witness =
       config.witness_listen ? fmt::format("witness_listen = \"{}\"\n", to_string(*config.witness_listen))
                             : "";
+  std::string store;
+  if (config.role == Role::vault)
+    store = fmt::format("max_store_rate = {}  # bytes a second\n", config.max_store_rate);
+  if (!config.store.empty()) store += fmt::format("store = {:?}\n", config.store.string());
   return fmt::format(
       R"(# keelhold agent --config FILE. The agent's key and the host's disks are beside this file.
 format = {}
@@ -65,7 +78,7 @@ listen = "{}"
 genesis = "{}"
 images = "{}"
 allow_no_sandbox = {}
-# For each process.
+{}# For each process.
 max_memory = {}
 max_file_size = {}
 max_open_files = {}
@@ -75,7 +88,6 @@ max_disk = {}  # 0 is nine tenths of the file system
 max_files = {}
 # A process may connect only to the hosts in the genesis file and to these, as far as its role needs them.
 restrict_network = {}
-vault_bays = {}  # the most that any vault host has
 more_replicas = {}  # hosts that were added later: the agent's address, with the next port
 more_vaults = {}
 more_doors = {}  # one for each bay
@@ -83,11 +95,10 @@ archive_addresses = {}
 drill = {}
 {})",
       stored_format, config.name, config.seat, name_of(config.role), config.bays, to_string(config.listen),
-      config.genesis.string(), config.images.string(), config.allow_no_sandbox, config.limits.memory,
+      config.genesis.string(), config.images.string(), config.allow_no_sandbox, store, config.limits.memory,
       config.limits.file_size, config.limits.open_files, config.limits.threads, config.limits.processors,
-      config.limits.disk, config.limits.files, network.restricted, network.vault_bays,
-      texts(network.more_replicas), texts(network.more_vaults), texts(network.more_doors),
-      texts(network.archive), network.drill, witness);
+      config.limits.disk, config.limits.files, network.restricted, texts(network.more_replicas),
+      texts(network.more_vaults), texts(network.more_doors), texts(network.archive), network.drill, witness);
 }
 
 }  // namespace keelhold

@@ -11,7 +11,6 @@ namespace keelhold {
 // What a host's processes may reach besides the hosts in the genesis file. See network_rules.hpp.
 struct NetworkConfig {
   bool restricted = true;
-  Bay vault_bays = 128;                // the most that any vault host of the cluster has
   std::vector<Address> more_replicas;  // the peer addresses of hosts that were added later
   std::vector<Address> more_vaults;    // likewise, of their first bays
   std::vector<Address> more_doors;     // likewise, of each bay
@@ -39,6 +38,9 @@ struct AgentConfig {
   ResourceLimits limits;  // of each process
   NetworkConfig network;
   std::optional<Address> witness_listen;  // if not the port before `listen`
+  // Of a vault host: the seat's write-once store, and how fast the agent writes to it.
+  std::filesystem::path store;
+  u64 max_store_rate = 200'000'000;
 };
 
 Expected<AgentConfig> load_agent_config(const std::filesystem::path& file);

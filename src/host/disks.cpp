@@ -8,7 +8,7 @@
 #include <set>
 #include <thread>
 
-#include "history/segment_file.hpp"
+#include "history/file_store.hpp"
 #include "os/disk_call.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/disk_claim.hpp"
@@ -23,7 +23,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration claim_step = 10ms;
 constexpr int claim_steps = 100;
-constexpr int most_names_searched = 1000;
 // A file system frees a file's blocks in one transaction, and every sync waits for that.
 constexpr off_t bytes_freed_at_once = 8 * mib;
 constexpr Duration pause_between_frees = 4ms;
@@ -67,7 +66,7 @@ int worth_of(const std::string& name) {
   if (name == fork_notice_name || name == disk_claim_name) return 4;
   if (number_in(name, log_prefix)) return 3;
   if (number_in(name, checkpoint_prefix)) return 2;
-  return segment_number(name) ? 1 : 0;
+  return object_in_file(name) ? 1 : 0;
 }
 
 // By kind, and then newest first, as far as they fit. If `frees_room`, the disk shares the room that it is to
@@ -167,18 +166,6 @@ Expected<std::size_t> HostDisks::set_aside(Bay bay) const {
 bool HostDisks::is_empty(Bay bay) const {
   std::error_code error;
   return fs::is_empty(path(bay), error) || error == std::errc::no_such_file_or_directory;
-}
-
-Expected<std::optional<SegmentNumber>> HostDisks::any_segment(Bay bay) const {
-  std::error_code error;
-  fs::directory_iterator entry(path(bay), error);
-  for (int names = 0; names < most_names_searched && !error && entry != fs::directory_iterator(); ++names) {
-    if (const auto number = segment_number(entry->path().filename().native())) return number;
-    entry.increment(error);
-  }
-  if (error && error != std::errc::no_such_file_or_directory)
-    return failure("cannot list {}: {}", path(bay).string(), error.message());
-  return std::nullopt;
 }
 
 Expected<Descriptor> HostDisks::claim(Bay bay) const {

@@ -14,7 +14,6 @@ class HostDisks {
 
   std::filesystem::path path(Bay bay) const { return home_ / "disks" / std::to_string(bay); }
   bool is_empty(Bay bay) const;
-  Expected<std::optional<SegmentNumber>> any_segment(Bay bay) const;
 
   // Makes the disk if need be, and keeps it for whoever holds the descriptor or a copy of it. It waits a
   // little for the process of an agent that has just died.

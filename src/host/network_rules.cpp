@@ -1,5 +1,7 @@
 #include "host/network_rules.hpp"
 
+#include "protocol/limits.hpp"
+
 namespace keelhold {
 namespace {
 
@@ -34,10 +36,10 @@ std::vector<PortRange> allowed_destinations(const Genesis& genesis, const AgentC
     for (const HostAddresses& bay : seat.door_hosts) add(reach->doors, bay.peers);
     for (const HostAddresses& host : seat.replica_hosts) add(network.drill, host.door);
     for (const HostAddresses& bay : seat.door_hosts) add(network.drill, bay.door);
-    for (const Address& host : seat.vault_hosts) add(reach->vaults, host, network.vault_bays);
+    for (const Address& host : seat.vault_hosts) add(reach->vaults, host, limits::vault_bays);
   }
   for (const Address& host : network.more_replicas) add(reach->replicas, host);
-  for (const Address& host : network.more_vaults) add(reach->vaults, host, network.vault_bays);
+  for (const Address& host : network.more_vaults) add(reach->vaults, host, limits::vault_bays);
   for (const Address& bay : network.more_doors) add(reach->doors, bay);
   for (const Address& service : network.archive) add(reach->archive, service);
   return allowed;

@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include "host/agent.hpp"
+#include "host/checker_process.hpp"
 #include "host/config.hpp"
 #include "host/disks.hpp"
 #include "host/log_relay.hpp"
@@ -38,6 +39,28 @@ constexpr Duration watchdog_grace = 500ms;
 constexpr Duration refusal_remembered = 10min;
 constexpr FrameLimits warden_limits{.frame_bytes = WardenRecord::contents_bytes_max + 4 * kib,
                                     .send_queue_bytes = 1 * mib};
+
+struct Programs {
+  Image image;
+  std::optional<Image> checker;  // of a vault
+};
+
+// It blocks, as a store may.
+Expected<Programs> link_programs(const AgentConfig& config, const ImageList& list,
+                                 const std::string& variant) {
+  const auto link = [&] {
+    return link_image(list, config.images, config.seat, variant, config.role, random_bytes<LayoutSeed>());
+  };
+  auto image = link();
+  KEELHOLD_TRY(image);
+  if (config.role != Role::vault) return Programs{std::move(*image), {}};
+  std::error_code error;
+  std::filesystem::create_directories(config.store, error);
+  if (error) return failure("cannot make the store {}: {}", config.store.string(), error.message());
+  auto checker = link();
+  KEELHOLD_TRY(checker);
+  return Programs{std::move(*image), std::move(*checker)};
+}
 
 // The real host under an Agent.
 class Host final : public Machine {
@@ -103,11 +126,10 @@ class Host final : public Machine {
 
   bool has_sandbox() override { return !sandbox_.missing(); }
   bool is_empty(Bay bay) override { return disks_.is_empty(bay); }
-  Expected<std::optional<SegmentNumber>> any_segment(Bay bay) override { return disks_.any_segment(bay); }
 
   bool prepare(Bay bay, const Start& order) override {
     const auto known = linking_.find(bay);
-    if (known != linking_.end() && !known->second.image) return false;
+    if (known != linking_.end() && !known->second.programs) return false;
     refresh_approval();
     const ImageList& list = images_.list();
     if (known != linking_.end() && known->second.variant == order.variant &&
@@ -116,18 +138,16 @@ class Host final : public Machine {
     linking_[bay] = {order.variant, list.version};
     loop_.run(
         Queue::compute,
-        [&config = config_, list, variant = order.variant] {
-          return link_image(list, config.images, config.seat, variant, config.role,
-                            random_bytes<LayoutSeed>());
-        },
-        [this, bay](Expected<Image> image) { linking_.at(bay).image = std::move(image); });
+        [&config = config_, list, variant = order.variant] { return link_programs(config, list, variant); },
+        [this, bay](Expected<Programs> programs) { linking_.at(bay).programs = std::move(programs); });
     return false;
   }
 
   Expected<Digest> start(Bay bay, const Start& order) override {
     // Each program runs once, so that what one crash has shown of its layout is worth nothing in the next.
-    const Expected<Image> image = std::move(*linking_.extract(bay).mapped().image);
-    KEELHOLD_TRY(image);
+    const Expected<Programs> programs = std::move(*linking_.extract(bay).mapped().programs);
+    KEELHOLD_TRY(programs);
+    const Image& image = programs->image;
     const auto lock = disks_.claim(bay);
     KEELHOLD_TRY(lock);
     auto input = CellStream::open();
@@ -138,19 +158,36 @@ class Host final : public Machine {
     KEELHOLD_TRY(errors);
     auto network = NetworkGuard::make();
     KEELHOLD_TRY(network);
-    const Cell cell{config_.genesis,
-                    disks_.path(bay),
-                    input->inside.get(),
-                    output->inside.get(),
-                    lock->get(),
-                    errors->inside.get(),
-                    guards_network_ ? &*network : nullptr};
-    auto inmate = sandbox_.start(
-        *image, {"--genesis", cell.genesis, order.is_unused ? "--unused-dir" : "--dir", cell.disk}, cell);
+    Cell cell{config_.genesis,
+              disks_.path(bay),
+              input->inside.get(),
+              output->inside.get(),
+              lock->get(),
+              errors->inside.get(),
+              guards_network_ ? &*network : nullptr};
+    std::vector<std::string> arguments{"--genesis", cell.genesis, order.is_unused ? "--unused-dir" : "--dir",
+                                       cell.disk};
+    std::unique_ptr<CheckerProcess> checker;
+    std::vector<Descriptor> lanes;
+    if (programs->checker) {
+      auto started =
+          CheckerProcess::start(loop_, sandbox_, *programs->checker,
+                                {config_.genesis, config_.store, config_.max_store_rate, guards_network_});
+      KEELHOLD_TRY(started);
+      checker = std::move(*started);
+      lanes = checker->take_vaults_lanes();
+      // A vault has no disk.
+      cell.disk.clear();
+      cell.store = config_.store;
+      cell.lanes = lanes;
+      arguments = {"--genesis", cell.genesis, "--dir", cell.store};
+    }
+    auto inmate = sandbox_.start(image, arguments, cell);
     KEELHOLD_TRY(inmate);
 
     Process& process = processes_.try_emplace(bay, std::move(*inmate), std::move(*network)).first->second;
-    process.layout = image->layout;
+    process.layout = image.layout;
+    process.checker = std::move(checker);
     process.ending.emplace(loop_, process.inmate.child.descriptor(), [this, bay] { on_child_ended(bay); });
     // A process that closes its end says nothing more, so the warden takes it for hung.
     process.channel.emplace(
@@ -167,7 +204,7 @@ class Host final : public Machine {
         !watched) {
       loop_.halt(watched.error());
     }
-    return image->digest;
+    return image.digest;
   }
 
   u32 pid(Bay bay) override {
@@ -251,6 +288,7 @@ class Host final : public Machine {
 
     Inmate inmate;
     NetworkGuard network;
+    std::unique_ptr<CheckerProcess> checker;  // of a vault
     std::optional<Meter> meter;
     std::optional<ChannelToProcess> channel;
     std::optional<Watch> ending;
@@ -264,7 +302,7 @@ class Host final : public Machine {
   struct Linking {
     std::string variant;
     u64 list_version = 0;
-    std::optional<Expected<Image>> image;  // once the linker has ended
+    std::optional<Expected<Programs>> programs;  // once the linker has ended
   };
 
   Expected<> bound(Bay bay, const Grant& grant) {
@@ -275,6 +313,10 @@ class Host final : public Machine {
     KEELHOLD_TRY(meter);
     process.meter = std::move(*meter);
     process.network.allow(allowed_destinations(destinations_, grant), allowed_listeners(lease, config_));
+    if (process.checker) {
+      KEELHOLD_TRY(process.checker->inmate().limit(config_.limits));
+      KEELHOLD_TRY(kill_after(process.checker->inmate().root(), lease.expires));
+    }
     // Killing the init kills the process only once the init gets a processor, for which the process competes.
     const auto itself = ProcessHandle::open(process.inmate.pid());
     KEELHOLD_TRY(itself);

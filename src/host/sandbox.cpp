@@ -14,6 +14,7 @@
 #include "host/system_call_filter.hpp"
 #include "os/cluster_files.hpp"
 #include "os/random.hpp"
+#include "vault/shell/channels.hpp"
 
 namespace keelhold {
 namespace {
@@ -45,10 +46,17 @@ std::vector<std::string> bubblewrap_arguments(const Image& image, const Cell& ce
   // Under the same names as outside, so that logs, `ps` and profilers make sense.
   if (!cell.genesis.empty()) add({"--perms", "0444", "--ro-bind-data", genesis_descriptor, cell.genesis});
   if (!cell.disk.empty()) add({"--bind", cell.disk, cell.disk});
+  if (!cell.store.empty()) add({"--ro-bind", cell.store, cell.store});
   add({"--perms", "0555", "--ro-bind-data", program_descriptor, image.path, "--remount-ro", "/"});
   add({"--sync-fd", lock_descriptor, "--seccomp", filter_descriptor, "--info-fd", info_descriptor,
        image.path});
   return all;
+}
+
+void add_lanes(const Cell& cell, Launch& launch) {
+  if (cell.lanes.empty()) return;
+  launch.descriptors.resize(first_lane_descriptor, -1);
+  for (const Descriptor& lane : cell.lanes) launch.descriptors.push_back(lane.get());
 }
 
 // Bubblewrap writes {"child-pid": N, ...} as soon as it has made the namespaces, and closes the pipe.
@@ -90,6 +98,7 @@ Expected<Inmate> start_confined(const Image& image, const std::vector<std::strin
     if (!genesis) return system_failure("cannot open", cell.genesis.string());
     launch.descriptors.push_back(genesis.get());
   }
+  add_lanes(cell, launch);
   launch.arguments.insert(launch.arguments.end(), arguments.begin(), arguments.end());
   if (cell.network != nullptr) launch.before_exec = cell.network->entrance();
   auto child = spawn(launch);
@@ -110,6 +119,7 @@ Expected<Inmate> start_bare(const Image& image, const std::vector<std::string>& 
   Launch launch{fmt::format("/proc/self/fd/{}", program_descriptor),
                 {image.path},
                 {cell.input, cell.output, cell.errors, program->get(), cell.lock}};
+  add_lanes(cell, launch);
   launch.arguments.insert(launch.arguments.end(), arguments.begin(), arguments.end());
   auto child = spawn(launch);
   KEELHOLD_TRY(child);

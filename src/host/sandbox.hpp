@@ -17,6 +17,9 @@ struct Cell {
   int lock = -1;  // stays open for as long as anything runs in the cell
   int errors = STDERR_FILENO;
   NetworkGuard* network = nullptr;  // without one, it reaches all that the host does
+  std::filesystem::path store;      // to read
+  // The process finds them from first_lane_descriptor on.
+  std::span<const Descriptor> lanes;
 };
 
 // What one process may use. These need no cgroups.

@@ -18,19 +18,26 @@ MerkleTree tree_of(ByteView encoded_entries) {
   return tree;
 }
 
-Journal::Journal(u64 segment_entries, std::span<const Digest> segment_roots)
-    : segment_entries_(segment_entries) {
-  for (const Digest& root : segment_roots) add_segment_root(root);
+Journal::Journal(u64 segment_entries) : Journal(OpenPages(TreeShape(std::countr_zero(segment_entries)))) {}
+
+Journal::Journal(OpenPages pages)
+    : segment_entries_(pages.shape().segment_entries()), pages_(std::move(pages)) {
+  copy_roots();
   start_tail();
 }
 
 Expected<Journal> Journal::restore(u64 segment_entries, u64 size, UnreadPages& unread) {
-  const auto roots = PagedTable<Digest>::restore(size / segment_entries, unread);
+  const TreeShape shape(std::countr_zero(segment_entries));
+  const auto roots =
+      PagedTable<Digest>::restore(OpenPages::root_count(shape, size / segment_entries), unread);
   KEELHOLD_TRY(roots);
   const auto tail = Entries::restore(size % segment_entries, unread);
   KEELHOLD_TRY(tail);
-  Journal journal(segment_entries);
-  for (u64 index = 0; index < roots->size(); ++index) journal.add_segment_root((*roots)[index]);
+  std::vector<Digest> open;
+  while (open.size() < roots->size()) open.push_back((*roots)[open.size()]);
+  auto pages = OpenPages::restore(shape, size / segment_entries, open);
+  if (!pages) return failure("the journal is too long");
+  Journal journal(std::move(*pages));
   for (u64 index = 0; index < tail->size(); ++index) journal.append((*tail)[index]);
   return journal;
 }
@@ -60,8 +67,7 @@ void Journal::hash_appended() {
 
 Digest Journal::root() const {
   KEELHOLD_ASSERT(tail_tree_.size() == tail_.size());
-  if (tail_.size() == 0) return segment_roots_.root();
-  return segment_roots_.root(segment_roots_.size(), tail_tree_.root());
+  return pages_.root(tail_.size() > 0 ? std::optional(tail_tree_.root()) : std::nullopt);
 }
 
 void Journal::share_into(Snapshot& snapshot) {
@@ -69,9 +75,9 @@ void Journal::share_into(Snapshot& snapshot) {
   tail_.share_into(snapshot);
 }
 
-void Journal::add_segment_root(const Digest& root) {
-  roots_.push_back(root);
-  segment_roots_.append(root);
+void Journal::copy_roots() {
+  roots_ = {};
+  for (const Digest& root : pages_.roots()) roots_.push_back(root);
 }
 
 void Journal::start_tail() {
@@ -85,11 +91,12 @@ void Journal::start_tail() {
 void Journal::seal() {
   hash_appended();
   const Digest root = tail_tree_.root();
-  sealed_.push_back({.number = segment_roots_.size(),
+  sealed_.push_back({.number = sealed(),
                      .root = root,
                      .entries = std::make_shared<const Bytes>(std::move(tail_entries_)),
                      .tree = std::make_shared<const MerkleTree>(std::move(tail_tree_))});
-  add_segment_root(root);
+  sealed_.back().closed = pages_.add(root);
+  copy_roots();
   start_tail();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/open_pages.hpp"
 #include "ledger/paged_table.hpp"
 #include "protocol/journal_entry.hpp"
 
@@ -11,6 +12,7 @@ struct SealedSegment {
   SharedBytes entries;  // their encodings, back to back
   // That tree, from whoever sealed the segment, so that it need not be hashed again.
   std::shared_ptr<const MerkleTree> tree;
+  std::vector<ClosedPage> closed;  // the pages that it has filled, if it comes from a Journal
 };
 
 // digest_of() the entry that has this encoding.
@@ -19,11 +21,12 @@ Digest leaf_of(ByteView encoded_entry);
 // The tree over whole entries' encodings, back to back.
 MerkleTree tree_of(ByteView encoded_entries);
 
-// The live part of the journal: the roots of the sealed segments, and the unsealed end, or tail.
+// The live part of the journal: the open pages of roots, and the unsealed end, or tail.
 class Journal {
  public:
-  // A journal that ends with the last of these segments.
-  explicit Journal(u64 segment_entries, std::span<const Digest> segment_roots = {});
+  explicit Journal(u64 segment_entries);
+  // A journal that ends with the last of these pages' segments.
+  explicit Journal(OpenPages pages);
   // Of `size` entries. Takes its pages from the front of `unread`. Both are untrusted.
   static Expected<Journal> restore(u64 segment_entries, u64 size, UnreadPages& unread);
 
@@ -38,12 +41,12 @@ class Journal {
   // Of the Merkle tree over all entries.
   Digest root() const;
 
-  // Leaf k is the root of sealed segment k.
-  const MerkleTree& segment_roots() const { return segment_roots_; }
+  const OpenPages& pages() const { return pages_; }
+  SegmentNumber sealed() const { return pages_.sealed(); }
 
   // The tail's first position, the tree whose leaf k is at tail_start() + k, and its encodings back to back.
   // The last two are valid until the next append().
-  Position tail_start() const { return segment_roots_.size() * segment_entries_; }
+  Position tail_start() const { return sealed() * segment_entries_; }
   const MerkleTree& tail_tree() const { return tail_tree_; }
   ByteView tail_entries() const { return tail_entries_; }
 
@@ -59,13 +62,13 @@ class Journal {
  private:
   using Entries = PagedTable<JournalEntry, JournalEntry::encoded_bytes>;
 
-  void add_segment_root(const Digest& root);
+  void copy_roots();
   void start_tail();
   void seal();
 
   u64 segment_entries_;
-  PagedTable<Digest> roots_;
-  MerkleTree segment_roots_;
+  OpenPages pages_;
+  PagedTable<Digest> roots_;  // of those, for snapshots
   // The tail is held twice, in pages and in one piece, so that neither a snapshot nor sealing copies it.
   Entries tail_;
   Bytes tail_entries_;

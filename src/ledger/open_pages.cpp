@@ -37,13 +37,20 @@ std::vector<ClosedPage> OpenPages::add(const Digest& root) {
   return closed;
 }
 
+std::vector<NodeId> OpenPages::ids(TreeShape shape, SegmentNumber sealed) {
+  std::vector<NodeId> all;
+  for (NodeId end{0, sealed}; end.number > 0; end = shape.parent(end)) {
+    for (u64 back = 1; back <= shape.index_in_parent(end); ++back)
+      all.push_back({end.level, end.number - back});
+  }
+  std::ranges::reverse(all);
+  return all;
+}
+
 std::vector<TreeNode> OpenPages::nodes() const {
   std::vector<TreeNode> all;
-  for (auto level = static_cast<unsigned>(levels_.size()); level-- > 0;) {
-    const NodeId open = shape_.over(sealed_, level + 1);
-    for (u64 index = 0; index < levels_[level].size(); ++index)
-      all.push_back({shape_.child(open, index), levels_[level].leaf(index)});
-  }
+  for (const NodeId id : ids(shape_, sealed_))
+    all.push_back({id, levels_[id.level].leaf(shape_.index_in_parent(id))});
   return all;
 }
 

@@ -25,6 +25,8 @@ class OpenPages {
   static std::optional<OpenPages> restore(TreeShape shape, SegmentNumber sealed,
                                           std::span<const Digest> roots);
   static u64 root_count(TreeShape shape, SegmentNumber sealed);
+  // Of nodes(), when so many segments are sealed.
+  static std::vector<NodeId> ids(TreeShape shape, SegmentNumber sealed);
 
   // Takes the next segment's root. Returns the pages that this closes, the lowest first.
   std::vector<ClosedPage> add(const Digest& root);

@@ -73,14 +73,14 @@ void Past::skip_segment() {
   settle_segment([](const JournalEntry& /*entry*/) {});
 }
 
-Ledger Past::finish(std::span<const PublicKey> gateway_keys, std::span<const Digest> segment_roots) && {
-  KEELHOLD_ASSERT(segment_roots.size() * segment_entries_ == position_);
+Ledger Past::finish(std::span<const PublicKey> gateway_keys, OpenPages pages) && {
+  KEELHOLD_ASSERT(pages.sealed() * segment_entries_ == position_);
   Gateways gateways(opening_, gateway_keys);
   // No id was skipped, so nothing is void: each id that a floor passes here has its verdict in a segment.
   for (GatewayId gateway = 0; gateway < opening_.gateways; ++gateway) {
     gateways.raise_floor(gateway, next_ids_[gateway]);
   }
-  return {std::move(accounts_), std::move(gateways), Journal(segment_entries_, segment_roots)};
+  return {std::move(accounts_), std::move(gateways), Journal(std::move(pages))};
 }
 
 void Past::invent(Draft& draft) {

@@ -16,7 +16,7 @@ class Past {
   void skip_segment();
 
   // The ledger after the segments so far, which have these roots.
-  Ledger finish(std::span<const PublicKey> gateway_keys, std::span<const Digest> segment_roots) &&;
+  Ledger finish(std::span<const PublicKey> gateway_keys, OpenPages pages) &&;
 
  private:
   struct Draft {

@@ -15,10 +15,10 @@ SealedSegment seal(SegmentNumber number, Bytes entries) {
 }
 
 // Execution cannot be split, but hashing, which costs several times as much, can.
-Expected<> seal_range(Past& past, SegmentRange range, unsigned threads, const SegmentSink& sink) {
+Expected<> seal_all(Past& past, SegmentNumber end, unsigned threads, const SegmentSink& sink) {
   std::deque<std::future<SealedSegment>> sealing;
-  for (SegmentNumber number = range.first; number < range.end || !sealing.empty();) {
-    if (number < range.end && sealing.size() < std::max(threads, 1U)) {
+  for (SegmentNumber number = 0; number < end || !sealing.empty();) {
+    if (number < end && sealing.size() < std::max(threads, 1U)) {
       sealing.push_back(std::async(std::launch::async, seal, number++, past.next_segment()));
     } else {
       KEELHOLD_TRY(sink(sealing.front().get()));
@@ -40,28 +40,20 @@ Expected<Ledger> preload_history(const Cluster& cluster, std::span<const PublicK
   if (plan.segments == 0) return Ledger::open(cluster, gateway_keys);
   auto past = Past::begin(cluster, plan);
   KEELHOLD_TRY(past);
-  std::vector<Digest> roots;
-  KEELHOLD_TRY(seal_range(*past, {0, plan.segments}, threads, [&](const SealedSegment& segment) {
-    roots.push_back(segment.root);
+  OpenPages pages{TreeShape(cluster)};
+  KEELHOLD_TRY(seal_all(*past, plan.segments, threads, [&](const SealedSegment& segment) {
+    pages.add(segment.root);
     return sink(segment);
   }));
-  return std::move(*past).finish(gateway_keys, roots);
+  return std::move(*past).finish(gateway_keys, std::move(pages));
 }
 
-Expected<> preload_ranges(const Cluster& cluster, const HistoryPlan& plan,
-                          const std::vector<SegmentRange>& ranges, unsigned threads,
-                          const SegmentSink& sink) {
-  if (ranges.empty() || plan.segments == 0) return {};
+Expected<> preload_segments(const Cluster& cluster, const HistoryPlan& plan, unsigned threads,
+                            const SegmentSink& sink) {
+  if (plan.segments == 0) return {};
   auto past = Past::begin(cluster, plan);
   KEELHOLD_TRY(past);
-  SegmentNumber next = 0;
-  for (const SegmentRange& range : ranges) {
-    if (range.first >= plan.segments) break;
-    for (; next < range.first; ++next) past->skip_segment();
-    next = std::min(range.end, plan.segments);
-    KEELHOLD_TRY(seal_range(*past, {range.first, next}, threads, sink));
-  }
-  return {};
+  return seal_all(*past, plan.segments, threads, sink);
 }
 
 InventedEntryCheck::InventedEntryCheck(const Cluster& cluster) : cluster_(cluster) {

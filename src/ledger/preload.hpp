@@ -21,10 +21,9 @@ using SegmentSink = std::function<Expected<>(const SealedSegment&)>;
 Expected<Ledger> preload_history(const Cluster& cluster, std::span<const PublicKey> gateway_keys,
                                  const HistoryPlan& plan, unsigned threads, const SegmentSink& sink);
 
-// Hands `sink` only the plan's segments within `ranges`, which rise, to fill vault shards on their own
-// machine. Segments between them are executed but not hashed, and later ones are not made.
-Expected<> preload_ranges(const Cluster& cluster, const HistoryPlan& plan,
-                          const std::vector<SegmentRange>& ranges, unsigned threads, const SegmentSink& sink);
+// Only the segments, to fill a store on a machine that has no replica.
+Expected<> preload_segments(const Cluster& cluster, const HistoryPlan& plan, unsigned threads,
+                            const SegmentSink& sink);
 
 // Invents the genesis file's history again, and compares a journal with it.
 class InventedEntryCheck {

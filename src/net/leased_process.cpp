@@ -73,7 +73,7 @@ struct LeasedProcess::State {
     identity = Identity{key, grant.lease};
     guard.loop().post([this] { watch_lease(); });
 
-    auto opened = Mesh::open(loop, *cluster, *identity, grant.shards, grant.added_hosts);
+    auto opened = Mesh::open(loop, *cluster, *identity, grant.added_hosts);
     KEELHOLD_TRY(opened);
     mesh = std::move(*opened);
     return {};

@@ -5,6 +5,7 @@
 #include "net/mesh_directory.hpp"
 #include "net/mesh_news.hpp"
 #include "os/seal.hpp"
+#include "protocol/entry_format.hpp"
 #include "protocol/limits.hpp"
 #include "protocol/verifier.hpp"
 
@@ -44,7 +45,8 @@ constexpr CarrierRules vault_rules() {
   return rules;
 }
 static_assert(MeshNews::most_leases * Credentials::max_hello_bytes < vault_rules().frames.frame_bytes);
-static_assert(2 * limits::entries_per_slice * JournalEntry::encoded_bytes < vault_rules().frames.frame_bytes);
+// A reply may go one chunk beyond its limit.
+static_assert(limits::chunks_reply_bytes + 260 * max_entry_bytes < vault_rules().frames.frame_bytes);
 
 // Each lease has been a hello.
 std::size_t most_bytes(const Cluster& /*cluster*/, const News& news) {
@@ -73,13 +75,13 @@ Credentials credentials_of(const Cluster& cluster, const Identity& identity, Eve
 }  // namespace
 
 struct Mesh::State {
-  State(LogicLoop& logic_loop, const Cluster& cluster, const Identity& identity, u32 shards,
+  State(LogicLoop& logic_loop, const Cluster& cluster, const Identity& identity,
         std::span<const AddedHost> added_hosts)
       : loop(logic_loop),
         verifier(cluster),
         own_role(identity.lease.terms.role),
         credentials(credentials_of(cluster, identity, loop)),
-        directory(cluster, identity.lease, shards, added_hosts) {
+        directory(cluster, identity.lease, added_hosts) {
     verifier.learn(identity.lease.terms.wardens);
     const PeerCarrier::Handlers handlers{
         [this](PeerId peer, MeshFrame frame) { on_frame(peer, std::move(frame)); },
@@ -225,8 +227,8 @@ struct Mesh::State {
 };
 
 Expected<std::unique_ptr<Mesh>> Mesh::open(LogicLoop& loop, const Cluster& cluster, const Identity& identity,
-                                           u32 shards, std::span<const AddedHost> added_hosts) {
-  auto state = std::make_unique<State>(loop, cluster, identity, shards, added_hosts);
+                                           std::span<const AddedHost> added_hosts) {
+  auto state = std::make_unique<State>(loop, cluster, identity, added_hosts);
   auto listener =
       Listener::open(loop, state->handshaker, identity.lease.terms.addresses.peers, state->credentials,
                      [mesh = state.get()](Session session) { mesh->admit(std::move(session), false); });

@@ -8,10 +8,10 @@ namespace keelhold {
 // One process's links to every other that holds a live lease, as far as may_link() allows.
 class Mesh final : public PeerLinks {
  public:
-  // Listens on the lease's peers address. `loop` and `cluster` outlive the mesh. The last two are
+  // Listens on the lease's peers address. `loop` and `cluster` outlive the mesh. The last is
   // the Grant's.
   static Expected<std::unique_ptr<Mesh>> open(LogicLoop& loop, const Cluster& cluster,
-                                              const Identity& identity, u32 shards = 0,
+                                              const Identity& identity,
                                               std::span<const AddedHost> added_hosts = {});
   ~Mesh() override;
 

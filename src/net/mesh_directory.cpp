@@ -15,34 +15,27 @@ u8 lane_of(const LeaseTerms& terms) {
   return terms.role == Role::door ? terms.slot : 0;
 }
 
+// With processes of one seat, role and lane.
+std::size_t links_max(Role role) {
+  if (role == Role::door) return 1;
+  return role == Role::replica ? MeshDirectory::replica_links_per_seat : MeshDirectory::vault_links_per_seat;
+}
+
 }  // namespace
 
-MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own, u32 shards,
-                             std::span<const AddedHost> added_hosts)
-    : own_(own),
-      vault_links_per_seat_(spare_vault_links_per_seat +
-                            links_per_shard *
-                                (own.terms.role == Role::vault ? shards / vault_slots : shards)) {
+MeshDirectory::MeshDirectory(const Cluster& cluster, const Lease& own, std::span<const AddedHost> added_hosts)
+    : own_(own) {
   for (Seat seat = 0; seat < cluster.seats(); ++seat) {
     const SeatCharter& charter = cluster.genesis().seats[seat];
     const auto add = [&](Role role, const Address& host) {
       if (may_link(own.terms.role, role)) targets_[{seat, host}].in_genesis = true;
     };
     for (const HostAddresses& host : charter.replica_hosts) add(Role::replica, host.peers);
-    // The genesis file does not say which shard is where, so a vault waits for the replicas' news.
-    if (own.terms.role != Role::vault) {
-      for (const Address& host : charter.vault_hosts) add(Role::vault, host);
-    }
+    for (const Address& host : charter.vault_hosts) add(Role::vault, host);
     for (const HostAddresses& host : charter.door_hosts) add(Role::door, host.peers);
   }
   for (const auto& [seat, addresses] : added_hosts) targets_[{seat, addresses.peers}].is_added = true;
   targets_.erase(host_of(own));
-}
-
-// With processes of one seat, role and lane.
-std::size_t MeshDirectory::links_max(Role role) const {
-  if (role == Role::door) return 1;
-  return role == Role::replica ? replica_links_per_seat : vault_links_per_seat_;
 }
 
 bool MeshDirectory::is_dialled_by_lower_key(const Lease& lease, bool dialled_here) const {
@@ -51,11 +44,7 @@ bool MeshDirectory::is_dialled_by_lower_key(const Lease& lease, bool dialled_her
 
 MeshDirectory::Admission MeshDirectory::consider(const Lease& lease, bool dialled_here, Time now) {
   if (lease.terms.key == own_.terms.key || now >= link_end(lease)) return {};
-  if (!may_link(own_.terms, lease.terms)) {
-    // Another shard has taken that bay.
-    if (dialled_here) forget(host_of(lease));
-    return {};
-  }
+  if (!may_link(own_.terms.role, lease.terms.role)) return {};
   Churn& churn = churn_[{lease.terms.seat, lease.terms.role, lane_of(lease.terms)}];
   const bool is_door = lease.terms.role == Role::door;
   if (is_door) {
@@ -109,13 +98,12 @@ void MeshDirectory::on_down(PeerId peer, Time now) {
 
 void MeshDirectory::learn(const Lease& lease) {
   const Host host = host_of(lease);
-  if (host == host_of(own_) || !may_link(own_.terms, lease.terms)) return;
+  if (host == host_of(own_) || !may_link(own_.terms.role, lease.terms.role)) return;
   if (!targets_.contains(host)) {
     const auto learned = std::ranges::count_if(targets_, [&](const auto& other) {
       return other.first.first == host.first && other.second.is_learned();
     });
-    // A host is remembered until its lease ends, which is after its process has been replaced.
-    if (static_cast<std::size_t>(learned) >= 2 * vault_links_per_seat_) return;
+    if (static_cast<std::size_t>(learned) >= learned_hosts_per_seat) return;
   }
   Target& target = targets_[host];
   if (lease.terms.expires <= target.leased_until) return;
@@ -124,17 +112,12 @@ void MeshDirectory::learn(const Lease& lease) {
   target.backoff = first_redial;
 }
 
-void MeshDirectory::forget(const Host& host) {
-  if (const auto target = targets_.find(host); target != targets_.end()) target->second.leased_until = {};
-}
-
 std::vector<Lease> MeshDirectory::news(const LeaseTerms& listener) const {
   std::vector<Lease> leases;
   for (const auto& [id, peer] : peers_) {
-    if (!may_link(listener, peer.lease.terms)) continue;
+    if (!may_link(listener.role, peer.lease.terms.role)) continue;
     const auto target = targets_.find(host_of(peer.lease));
-    const bool are_vaults = listener.role == Role::vault && peer.lease.terms.role == Role::vault;
-    if (are_vaults || (target != targets_.end() && !target->second.in_genesis)) leases.push_back(peer.lease);
+    if (target != targets_.end() && !target->second.in_genesis) leases.push_back(peer.lease);
   }
   std::ranges::partition(leases, [](const Lease& lease) { return lease.terms.role != Role::vault; });
   return leases;

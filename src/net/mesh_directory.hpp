@@ -20,10 +20,10 @@ class MeshDirectory {
 
   // A predecessor, a successor, a restart of either, and one to spare.
   static constexpr std::size_t replica_links_per_seat = 4;
-  // An old copy, a new one, and a restart of either.
-  static constexpr std::size_t links_per_shard = 3;
-  // For the shards that are added while this process lives.
-  static constexpr std::size_t spare_vault_links_per_seat = 64;
+  // Likewise.
+  static constexpr std::size_t vault_links_per_seat = 4;
+  // A host is remembered until its lease ends, which is after its process has been replaced.
+  static constexpr std::size_t learned_hosts_per_seat = 128;
   static constexpr std::size_t links_per_seat_per_second = 200;
   // Counted apart, so that a hostile door keeps out neither its seat's replica nor another door.
   static constexpr std::size_t links_per_door_slot_per_second = 8;
@@ -31,13 +31,12 @@ class MeshDirectory {
   static constexpr Duration lease_margin = 20ms;
   static constexpr Duration first_redial = 5ms;
   static constexpr Duration longest_redial = 250ms;
-  // Where no process is known to be, or only a vault: there are many, and no vote waits for one. A process
+  // Where no process is known to be, or only a vault: no vote waits for one. A process
   // that starts there dials first, so this matters only after a partition.
   static constexpr Duration longest_redial_of_empty_host = 2s;
 
-  // The last two are this process's own warden's word: see Grant.
-  MeshDirectory(const Cluster& cluster, const Lease& own, u32 shards = 0,
-                std::span<const AddedHost> added_hosts = {});
+  // The last is this process's own warden's word: see Grant.
+  MeshDirectory(const Cluster& cluster, const Lease& own, std::span<const AddedHost> added_hosts = {});
 
   const std::map<PeerId, Peer>& peers() const { return peers_; }
 
@@ -87,12 +86,9 @@ class MeshDirectory {
 
   static Host host_of(const Lease& lease) { return {lease.terms.seat, lease.terms.addresses.peers}; }
   bool is_dialled_by_lower_key(const Lease& lease, bool dialled_here) const;
-  std::size_t links_max(Role role) const;
-  void forget(const Host& host);
   Admission find_place(const Lease& lease, bool dialled_here) const;
 
   Lease own_;
-  std::size_t vault_links_per_seat_;
   std::map<PeerId, Peer> peers_;
   std::map<Host, Target> targets_;
   std::map<std::tuple<Seat, Role, u8>, Churn> churn_;  // by seat, role and lane

@@ -154,7 +154,11 @@ std::vector<PublicKey> ConfigTable::public_keys(std::string_view key) {
 }
 
 std::filesystem::path ConfigTable::path(std::string_view key) {
-  return std::filesystem::weakly_canonical(document_->file.parent_path() / text(key));
+  const std::filesystem::path named = document_->file.parent_path() / text(key);
+  // A path that cannot be looked at fails where it is used, and leaves the other settings readable.
+  std::error_code error;
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(named, error);
+  return error ? named.lexically_normal() : resolved;
 }
 
 std::vector<ConfigTable> ConfigTable::tables(std::string_view key) {

@@ -52,6 +52,7 @@ WorkerPool& LogicLoop::pool_of(Queue queue) {
   if (queue == Queue::execute) return executor_;
   if (queue == Queue::log) return log_writer_;
   if (queue == Queue::supply) return suppliers_;
+  if (queue == Queue::store) return store_callers_;
   return queue == Queue::bulk_write ? bulk_writer_ : bulk_readers_;
 }
 

@@ -34,6 +34,7 @@ class LogicLoop final : public EventLoop, public Runtime {
  private:
   static constexpr std::size_t supply_threads = 2;
   static constexpr std::size_t bulk_read_threads = 4;
+  static constexpr std::size_t store_threads = 48;
 
   struct Job {
     std::function<void()> work;
@@ -55,6 +56,7 @@ class LogicLoop final : public EventLoop, public Runtime {
   WorkerPool suppliers_{"supply", Priority::normal, supply_threads};
   WorkerPool bulk_writer_{"bulk-write", Priority::normal, 1};
   WorkerPool bulk_readers_{"bulk-read", Priority::background, bulk_read_threads};
+  WorkerPool store_callers_{"store", Priority::lowered, store_threads};
 };
 
 }  // namespace keelhold

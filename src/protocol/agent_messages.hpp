@@ -112,14 +112,10 @@ struct BayReport {
   u64 serial = 0;     // of the last order taken; 0 if none since the agent started
   bool busy = false;  // still carrying that order out
   bool empty = true;
-  // One that the disk held when the agent started or met a new warden. It tells that warden which shard this
-  // is.
-  std::optional<SegmentNumber> segment;
   std::optional<ProcessReport> process;
   std::string trouble;   // why the last process ended, or the last order failed
   bool crashed = false;  // the process that this order started has ended early, and the agent did not kill it
-  bool unreadable = false;  // so it may hold segments, although `segment` names none
-  bool forked = false;      // the disk has a fork notice, so nothing is started on it
+  bool forked = false;   // the disk has a fork notice, so nothing is started on it
 };
 
 // Sent on a beat, and at once when anything but a process's routine report changes.

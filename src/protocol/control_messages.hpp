@@ -6,6 +6,7 @@
 #include "base/wait_histogram.hpp"
 #include "protocol/ballot.hpp"
 #include "protocol/history_messages.hpp"
+#include "protocol/vault_report.hpp"
 #include "protocol/witness_messages.hpp"
 
 namespace keelhold {
@@ -20,13 +21,9 @@ struct Grant {
   Lease lease;
   // No process of this incarnation has held a lease before, so an empty disk has forgotten nothing.
   bool first_start = false;
-  // For a vault.
-  SegmentRange range;
-  u64 copy_bytes_per_second = 0;
+  VaultDuties vault;
   // For a replica's first start. It keeps them in its log, and they never change.
   std::vector<HostId> witnesses;
-  // How many a seat's vault has by now. The process makes room for links to them.
-  u32 shards = 0;
   // For a replica: see WardenSettings.
   u64 unsafe_history_bytes = 0;
   // Where else to look for replicas. The warden fills this in as it sends the grant, and does not save it.
@@ -57,11 +54,9 @@ constexpr ReplicaPhase highest(ReplicaPhase /*phase*/) {
 // What a replica's archive says of the sealed segments in its state.
 struct ArchiveReport {
   SegmentNumber sealed = 0;
-  SegmentNumber safe_below = 0;  // 2f + 1 seats' vaults hold these
+  SegmentNumber safe_below = 0;  // 2f + 1 seats' stores have held these
   // Every sealed segment from `safe_below` on is synced on this disk, so a predecessor's may be wiped.
   bool holds_the_rest = false;
-  // The running vaults of 2f + 1 seats, not counting this one, say that they have verified all below this.
-  SegmentNumber held_elsewhere_below = 0;
 };
 
 // What a door has done since its process began. Nothing acts on it but `serving`.
@@ -106,18 +101,6 @@ struct ReplicaReport {
   DoorReport door;
   std::optional<u32> flooded_from;  // an IPv4 address that floods its listeners with connections
   DiskReport disk;
-};
-
-struct VaultReport {
-  SegmentRange range;
-  // Below this the agreed list has segments. Nothing until f + 1 seats have vouched for the list.
-  std::optional<SegmentNumber> sealed;
-  SegmentNumber held_below = 0;  // all of the range below this is verified and synced
-  u64 bytes = 0;
-  u64 repaired = 0;
-  SegmentNumber present_below = 0;  // all of the range below this has a file that is not known to be damaged
-  u64 damaged = 0;                  // files that are damaged, or stay unreadable, and await repair
-  std::optional<u32> flooded_from;  // as for a replica
 };
 
 // Reports come ten times a second, and at once when a replica's phase changes.

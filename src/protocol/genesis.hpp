@@ -18,7 +18,7 @@ struct Address {
 std::string ip_to_string(u32 ip);
 std::string to_string(const Address& address);
 
-// Where a replica, a door or a vault shard listens when it runs on one host.
+// Where a replica, a door or a vault listens when it runs on one host.
 struct HostAddresses {
   Address peers;
   Address door;  // unused by a vault

@@ -1,13 +1,15 @@
 #pragma once
 
-// Between replicas and vaults, and among vaults. All that a vault serves is checked against hashes.
+// Between replicas and vaults, and among vaults. All that is served is checked against hashes. Entries travel
+// in their own encoding, whatever their format, so each store may compress them as it likes.
 
 #include "protocol/journal_entry.hpp"
 #include "protocol/stream.hpp"
+#include "protocol/tree_shape.hpp"
 
 namespace keelhold {
 
-// The segments [first, end) that one shard keeps.
+// The segments [first, end).
 struct SegmentRange {
   SegmentNumber first = 0;
   SegmentNumber end = 0;
@@ -16,51 +18,72 @@ struct SegmentRange {
   bool contains(SegmentNumber number) const { return first <= number && number < end; }
 };
 
-// Every segment of the range below `held_below` is verified and synced on the sender's disk.
-struct VaultStanding {
-  SegmentRange range;
-  SegmentNumber held_below = 0;
-  SegmentRange offered;  // worth asking for; it may have gaps, and files that are unchecked or damaged
-  // Verified and synced too. With this, a gap in what is already safe does not keep later segments unsafe.
-  SegmentRange also_held;
+struct VaultHoldings {
+  // The sender has read these segments back from its store, with the pages that they close, and the store's
+  // writer has confirmed a later sync. One range begins where 2f + 1 seats' replicas call the journal safe,
+  // and the other where f + 1 do.
+  SegmentRange confirmed;
+  SegmentRange also_confirmed;
+  SegmentRange offered;  // worth asking for; it may have gaps and damage
 
-  bool operator==(const VaultStanding&) const = default;
+  bool operator==(const VaultHoldings&) const = default;
 };
 
 // From a replica that has live state.
-struct ArchiveStanding {
+struct ArchiveHoldings {
   SegmentNumber sealed = 0;
   SegmentRange offered;
   SegmentNumber safe_below = 0;
 
-  bool operator==(const ArchiveStanding&) const = default;
+  bool operator==(const ArchiveHoldings&) const = default;
 };
 
-// Asks a replica for part of the agreed list of segment roots.
+// A vault asks a replica for a JournalTop.
+struct FetchTop {};
+
+// The top of the journal's tree. It proves itself: the roots must add up to the header's.
+struct JournalTop {
+  AttestedHeader attested;
+  std::vector<Digest> open_roots;   // see OpenPages::roots()
+  std::optional<Digest> tail_root;  // of the entries that are in no segment yet
+};
+
+// Why a source sends less than it was asked for.
+enum class Shortfall : u8 {
+  not_now,  // it is busy, or a read failed
+  lacking,  // it has looked, and has no intact copy
+};
+constexpr Shortfall highest(Shortfall /*shortfall*/) {
+  return Shortfall::lacking;
+}
+
+// Asks for the roots of a segment's chunks, or of a page's children.
 struct FetchRoots {
-  SegmentRange range;
+  u64 query = 0;
+  NodeId node;
+  Digest root{};
 };
 
-// It may stop short. A vault believes a root once f + 1 seats have sent it.
 struct Roots {
-  SegmentNumber first = 0;
-  std::vector<Digest> roots;
+  u64 query = 0;
+  std::vector<Digest> roots;  // all or none
+  Shortfall shortfall = Shortfall::not_now;
 };
 
-// A segment travels as slices of limits::entries_per_slice entries, or as one if it is smaller.
-struct FetchSlice {
+struct FetchChunks {
   u64 query = 0;
   SegmentNumber segment = 0;
-  u32 index = 0;
-  bool as_is = false;  // even from a damaged file, for a repair
+  Digest root{};
+  u32 first = 0;
+  u32 count = 0;
 };
 
-struct Slice {
+// From `first` on. It stops at limits::entries_per_slice entries, or at limits::chunks_reply_bytes.
+struct Chunks {
   u64 query = 0;
-  u32 index = 0;
-  SharedBytes entries;  // empty means "not from here, not now"
-  MerklePath path;      // from the root of these entries to the segment's
-  Bytes checksums;      // instead of the path, if asked for as it is: those stored for these entries
+  u32 first = 0;
+  std::vector<Bytes> chunks;  // each has its entries back to back, or is empty
+  Shortfall shortfall = Shortfall::not_now;
 };
 
 // The entry at `start`, then up to `count` - 1 older ones of the account's statement.
@@ -70,15 +93,18 @@ struct ChainFrom {
   u32 count = 0;
 };
 
-struct VerdictOn {
-  GatewayId gateway = 0;
-  TransferId id = 0;
-};
-
 // The entry that decides an id of a book, or that has a number in a member's feed.
 struct NumberIn {
   Stream stream;
   u64 number = 0;
+};
+
+using Sought = std::variant<ChainFrom, NumberIn>;
+
+struct LookUp {
+  u64 query = 0;
+  Sought sought;
+  InstitutionId payer = 0;  // who asked. The sender's share of a vault is divided equally among those.
 };
 
 // The path ends at the root of the entry's segment, or of any page above it.
@@ -88,21 +114,13 @@ struct FoundEntry {
   MerklePath path;
 };
 
-using Sought = std::variant<ChainFrom, VerdictOn>;
-
-struct LookUp {
-  u64 query = 0;
-  Sought sought;
-  InstitutionId payer = 0;  // who asked. The sender's share of a vault is divided equally among those.
-};
-
-// Each path ends at the root of the entry's own segment. It may stop short, or be empty.
+// It may stop short, or be empty.
 struct LookedUp {
   u64 query = 0;
-  std::vector<ProvenEntry> entries;
+  std::vector<FoundEntry> entries;
 };
 
-using HistoryMessage =
-    std::variant<VaultStanding, ArchiveStanding, FetchRoots, Roots, FetchSlice, Slice, LookUp, LookedUp>;
+using HistoryMessage = std::variant<VaultHoldings, ArchiveHoldings, FetchTop, JournalTop, FetchRoots, Roots,
+                                    FetchChunks, Chunks, LookUp, LookedUp>;
 
 }  // namespace keelhold

@@ -16,7 +16,6 @@ std::optional<Role> role_named(std::string_view name) {
 }
 
 bool has_valid_slot(const LeaseTerms& terms) {
-  if (terms.role == Role::vault) return true;
   return terms.role == Role::door ? terms.slot > 0 && terms.slot < limits::lanes_per_seat : terms.slot == 0;
 }
 

@@ -25,7 +25,7 @@ struct LeaseTerms {
 
   Seat seat = 0;
   Role role = Role::replica;
-  u8 slot = 0;              // the lane that a door writes, from 1; a vault's slot_of_shard(); else 0
+  u8 slot = 0;              // the lane that a door writes, from 1; else 0
   Incarnation incarnation;  // names the disk; a restart on the same disk keeps it
   u64 number = 0;           // rises with each of the warden's grants, whatever its clock does
   PublicKey key{};          // made at this process's start and never stored
@@ -37,18 +37,6 @@ struct LeaseTerms {
 
   bool operator==(const LeaseTerms&) const = default;
 };
-
-inline constexpr u32 vault_slots = 256;
-constexpr u8 slot_of_shard(u32 shard) {
-  return static_cast<u8>(shard % vault_slots);
-}
-
-// A vault needs only the other copies of its own shard. Were all linked, the links would grow with the square
-// of the journal.
-inline bool may_link(const LeaseTerms& one, const LeaseTerms& other) {
-  const bool are_vaults = one.role == Role::vault && other.role == Role::vault;
-  return are_vaults ? one.slot == other.slot : may_link(one.role, other.role);
-}
 
 // A warden's word that one process speaks for its seat until a set time. It is never renewed.
 struct Lease {

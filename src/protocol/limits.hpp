@@ -28,7 +28,10 @@ inline constexpr std::size_t entries_per_query = 256;
 inline constexpr std::size_t parts_per_reply = 256;
 // History travels in slices of 344 KiB, so that a vote never waits long behind one.
 inline constexpr u64 entries_per_slice = 4096;
-inline constexpr u64 roots_per_message = 2048;
+// A reply to FetchChunks ends with the chunk that makes it this long.
+inline constexpr std::size_t chunks_reply_bytes = 640 * kib;
+// One for a vault, and one for its successor.
+inline constexpr u16 vault_bays = 2;
 
 inline constexpr std::size_t batch_bytes = 256 * kib;
 // A little more than fit as transfers. Reads are shorter, and as much work.

@@ -130,8 +130,7 @@ Expected<> screen_unused_disk(const Cluster& cluster, Files& files) {
   const std::string checkpoint =
       numbered_name(checkpoint_prefix, *upgrade ? (*upgrade)->first_height().value : 0);
   for (const std::string& name : *names) {
-    // An upgrade brings the segments that no vault had yet. A replica checks those against their roots.
-    if (*upgrade && (name == proof_name || name.starts_with("segment-"))) continue;
+    if (*upgrade && name == proof_name) continue;
     if (name == checkpoint) {
       KEELHOLD_TRY(check_first_state(cluster, *upgrade, files));
     } else if (name == numbered_name(log_prefix, 1)) {

@@ -5,16 +5,18 @@
 #include <unistd.h>
 
 #include "base/mirrored_file.hpp"
+#include "cluster/first_store.hpp"
 #include "execution/state_machine.hpp"
-#include "history/segment_file.hpp"
 #include "host/disks.hpp"
 #include "host/warden_record.hpp"
 #include "os/clock.hpp"
 #include "os/disk_files.hpp"
+#include "os/threads.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/first_disk.hpp"
-#include "upgrade/conversion.hpp"
+#include "upgrade/proposal.hpp"
 #include "warden/shell/office.hpp"
+#include "witness/copy_files.hpp"
 #include "witness/shell/run.hpp"
 #include "witness/witness.hpp"
 
@@ -25,9 +27,19 @@ namespace fs = std::filesystem;
 
 // In each home. It holds the digest of the terms.
 constexpr const char* mark_name = "upgraded";
+// For 2^27 segments, or 750 TB of journal.
+constexpr std::size_t max_roots_bytes = 4096 * mib;
+constexpr std::string_view for_missing_segments =
+    "mount or copy the disks of other vault hosts, and name them with --vault. If f+1 other seats' stores "
+    "are "
+    "whole, --ignore-seat leaves this one to be fetched from them";
 
 Expected<> sync_names(const fs::path& folder) {
   return open_disk_files(folder).and_then([](const auto& files) { return files->sync_names(); });
+}
+
+fs::path gathering_folder(const fs::path& home) {
+  return home / fmt::format("{}{}", before_upgrade_name, partial_suffix);
 }
 
 // Afterwards before-upgrade/ has the old files with these names, and `home` has none. Once that folder has
@@ -35,7 +47,7 @@ Expected<> sync_names(const fs::path& folder) {
 Expected<> set_aside(const fs::path& home, const std::vector<std::string>& names) {
   const fs::path kept = home / before_upgrade_name;
   if (!fs::exists(kept)) {
-    const fs::path gathering = kept.string() + std::string(partial_suffix);
+    const fs::path gathering = gathering_folder(home);
     KEELHOLD_TRY(sync_names(gathering));
     for (const std::string& name : names) {
       if (fs::exists(home / name)) fs::rename(home / name, gathering / name);
@@ -49,18 +61,28 @@ Expected<> set_aside(const fs::path& home, const std::vector<std::string>& names
   return {};
 }
 
+// A kill in store_file() leaves its temporary file, under a name that no later call uses.
+void remove_leftovers_of(const fs::path& file) {
+  const std::string prefix = file.string() + std::string(partial_suffix);
+  for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(file.parent_path()), {})) {
+    if (path.native().starts_with(prefix)) fs::remove(path);
+  }
+}
+
 // Each unit has a user of its own, who could not use what root has written.
-Expected<> give_to_owner(const fs::path& home) {
+Expected<> give_to_owner_of(const fs::path& home, const fs::path& tree) {
   struct stat owner{};
   if (::stat(home.c_str(), &owner) != 0) return system_failure("cannot look at", home.native());
   if (::geteuid() != 0 || owner.st_uid == 0) return {};
-  for (fs::recursive_directory_iterator entry(home), end; entry != end; ++entry) {
+  if (::chown(tree.c_str(), owner.st_uid, owner.st_gid) != 0)
+    return system_failure("cannot change the owner of", tree.native());
+  for (fs::recursive_directory_iterator entry(tree), end; entry != end; ++entry) {
     if (entry->path().filename() == before_upgrade_name) entry.disable_recursion_pending();
     if (::lchown(entry->path().c_str(), owner.st_uid, owner.st_gid) != 0)
       return system_failure("cannot change the owner of", entry->path().native());
   }
-  const Descriptor folder(::open(home.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder || ::syncfs(folder.get()) != 0) return system_failure("cannot sync", home.native());
+  const Descriptor folder(::open(tree.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || ::syncfs(folder.get()) != 0) return system_failure("cannot sync", tree.native());
   return {};
 }
 
@@ -75,11 +97,16 @@ class Applier {
         directory_(directory),
         homes_(homes) {}
 
-  Expected<> run(const std::set<Seat>& ignored) {
+  Expected<> run(const ApplyingChoices& choices) {
     KEELHOLD_TRY(check_handout());
     for (const Home& home : homes_) {
-      if (const auto checked = check_home(home, ignored.contains(home.seat)); !checked)
+      if (const auto checked = check_home(home, choices.ignored.contains(home.seat)); !checked)
         return in_context(home.path.string(), checked.error());
+    }
+    KEELHOLD_TRY(find_segments(choices));
+    for (const fs::path& file : {directory_.plan(), directory_.upgrade_motion()}) remove_leftovers_of(file);
+    for (const Home& home : homes_) {
+      for (const fs::path& file : {home.config_file, home.path / mark_name}) remove_leftovers_of(file);
     }
     if (fs::exists(directory_.plan())) KEELHOLD_TRY(set_stage(directory_.plan(), UpgradeStage::fenced));
     for (const Home& home : homes_) KEELHOLD_TRY(set_stage(home.config_file, UpgradeStage::fenced));
@@ -89,6 +116,7 @@ class Applier {
           import_images(cluster_, motion_.approval(), roles(), handout_.images(), directory_.images()));
       KEELHOLD_TRY(store_motion(motion_, directory_.upgrade_motion()));
     }
+    KEELHOLD_TRY(fill_stores());
     for (const Home& home : homes_) {
       if (is_due(home)) KEELHOLD_TRY(convert(home));
     }
@@ -117,22 +145,27 @@ class Applier {
     return roles;
   }
 
-  // A host's place in its warden's configuration, if that names it.
-  Expected<std::optional<HostId>> number_of(const AgentConfig& host) const {
+  const WardenSettings* settings_of(Seat seat) const {
     for (const Home& home : homes_) {
       const auto* warden = std::get_if<WardenConfig>(&home.config);
-      if (warden == nullptr || home.seat != host.seat) continue;
-      const std::vector<PoolHost>& hosts = warden->settings.hosts;
-      const auto found = std::ranges::find(hosts, host.name, &PoolHost::name);
-      return found != hosts.end() ? std::optional(static_cast<HostId>(found - hosts.begin())) : std::nullopt;
+      if (warden != nullptr && home.seat == seat) return &warden->settings;
     }
-    return failure("{} is missing: copy it here", directory_.warden_config(host.seat).string());
+    return nullptr;
+  }
+
+  // A host's place in its warden's configuration, if that names it.
+  Expected<std::optional<HostId>> number_of(const AgentConfig& host) const {
+    const WardenSettings* settings = settings_of(host.seat);
+    if (settings == nullptr)
+      return failure("{} is missing: copy it here", directory_.warden_config(host.seat).string());
+    const auto found = std::ranges::find(settings->hosts, host.name, &PoolHost::name);
+    if (found == settings->hosts.end()) return std::nullopt;
+    return static_cast<HostId>(found - settings->hosts.begin());
   }
 
   Expected<> check_handout() {
     const auto files = folders_.open(handout_.root());
     KEELHOLD_TRY(files);
-    handout_files_ = *files;
     const auto file = CheckpointFile::open(**files, terms_.first_height());
     auto pages = file.and_then(&CheckpointFile::read_pages);
     if (!pages || file->name().manifest != terms_.checkpoint)
@@ -141,8 +174,13 @@ class Applier {
     pages_ = std::move(*pages);
     const auto state = StateMachine::restore(cluster_, pages_);
     if (!state) return failure("another release wrote {}: install that one here", handout_.root().string());
-    roots_ = state->ledger().journal().segment_roots();
-    KEELHOLD_TRY(for_each_segment([](SegmentNumber /*number*/, Bytes /*entries*/) { return Expected<>{}; }));
+    KEELHOLD_TRY(read_roots(**files, state->ledger().journal().pages()));
+    KEELHOLD_TRY(segments_.add(**files));
+    for (const SegmentNumber number : segments_.numbers()) {
+      if (number >= roots_.size() || !segments_.read(cluster_, number, roots_[number]))
+        return failure("{} has a damaged {}: copy it again", handout_.root().string(),
+                       format1::segment_name(number));
+    }
     if (!fs::exists(directory_.upgrade_motion()))
       return check_runnable(motion_.approval().list, handout_.images());
     const auto earlier = load_signed_upgrade(cluster_.id(), directory_.upgrade_motion());
@@ -151,16 +189,61 @@ class Applier {
     return failure("another upgrade has been applied here: see {}", directory_.upgrade_motion().string());
   }
 
-  Expected<> for_each_segment(const std::function<Expected<>(SegmentNumber, Bytes)>& visit) const {
-    const auto listing = format1::list_disk(*handout_files_);
-    KEELHOLD_TRY(listing);
-    for (const SegmentNumber number : listing->segments) {
-      auto entries = number < roots_.size()
-                         ? format1::read_segment(cluster_, *handout_files_, number, roots_.leaf(number))
-                         : failure("{} is beyond the journal", format1::segment_name(number));
-      if (!entries) return in_context(handout_.root().string(), entries.error());
-      KEELHOLD_TRY(visit(number, std::move(*entries)));
+  Expected<> read_roots(Files& handout, const OpenPages& signed_for) {
+    const Bytes bytes = read_whole(handout, segment_roots_name, max_roots_bytes).value_or(Bytes{});
+    OpenPages pages(signed_for.shape());
+    Digest root{};
+    for (codec::Reader reader(bytes); reader.read(root);) pages.add(roots_.emplace_back(root));
+    if (pages.sealed() == signed_for.sealed() && pages.roots() == signed_for.roots()) return {};
+    return failure("{} lacks the {} of its motion: copy it again", handout_.root().string(),
+                   segment_roots_name);
+  }
+
+  bool is_first_vault_host(const Home& home) const {
+    return home.is_host_of(Role::vault) && number_of(std::get<AgentConfig>(home.config)).value() ==
+                                               settings_of(home.seat)->first_vault_host();
+  }
+
+  // A vault could fetch what its store lacks. But every seat spread its shards over its hosts in the same
+  // way, so all their first hosts may lack the same segments.
+  Expected<> find_segments(const ApplyingChoices& choices) {
+    std::vector<fs::path> sources = choices.vault_disks;
+    for (const fs::path& named : sources) {
+      if (!fs::is_directory(named)) return failure("--vault: {} is not a directory", named.string());
     }
+    for (const Home& home : homes_) {
+      if (choices.ignored.contains(home.seat) || !std::holds_alternative<AgentConfig>(home.config)) continue;
+      for (const fs::path& place : {home.path, gathering_folder(home.path), home.path / before_upgrade_name})
+        sources.push_back(place / "disks");
+      if (is_due(home) && is_first_vault_host(home)) store_fillers_.push_back(&home);
+    }
+    if (store_fillers_.empty()) return {};
+    for (const fs::path& source : sources) {
+      const auto disks = folders_.disks_under(source);
+      KEELHOLD_TRY(disks);
+      for (Files* disk : *disks) KEELHOLD_TRY(segments_.add(*disk));
+    }
+    const std::optional<SegmentNumber> missing = segments_.first_missing(roots_.size());
+    if (!missing) return {};
+    return failure("no disk here has {}: {}", format1::segment_name(*missing), for_missing_segments);
+  }
+
+  // Objects are written once, so a run that was cut short leaves nothing to undo.
+  Expected<> fill_stores() const {
+    std::vector<fs::path> folders;
+    for (const Home* home : store_fillers_) {
+      folders.push_back(std::get<AgentConfig>(home->config).store);
+      KEELHOLD_TRY(sync_names(folders.back()));
+    }
+    FirstStores stores(TreeShape(cluster_), folders, available_cores());
+    for (SegmentNumber number = 0; !folders.empty() && number < roots_.size(); ++number) {
+      auto entries = segments_.read(cluster_, number, roots_[number]);
+      if (!entries) return failure("{}: {}", entries.error().message, for_missing_segments);
+      KEELHOLD_TRY(stores.add({number, roots_[number], std::make_shared<const Bytes>(std::move(*entries))}));
+    }
+    KEELHOLD_TRY(stores.finish());
+    for (const Home* home : store_fillers_)
+      KEELHOLD_TRY(give_to_owner_of(home->path, std::get<AgentConfig>(home->config).store));
     return {};
   }
 
@@ -176,6 +259,12 @@ class Applier {
     if (home.stage == UpgradeStage::fenced) return {};
     if (fs::exists(home.path / before_upgrade_name))
       return failure("{} is in the way: move it elsewhere", before_upgrade_name);
+    // It joined after the upgrade, so it has no mark. To convert it would forget votes.
+    const auto copies = folders_.open(witness_directory(home.path)).and_then([](Files* folder) {
+      return CopyFiles::slots(*folder);
+    });
+    if (copies && !copies->empty())
+      return failure("this release has run there: put `format = {}` back into its agent.toml", stored_format);
     const auto files = folders_.open(home.path);
     KEELHOLD_TRY(files);
     KEELHOLD_TRY(format1::read_warden_state(**files));
@@ -220,17 +309,17 @@ class Applier {
 
   Expected<> convert(const Home& home) {
     KEELHOLD_TRY(std::visit([&](const auto& config) { return convert(home.path, config); }, home.config));
-    KEELHOLD_TRY(give_to_owner(home.path));
+    KEELHOLD_TRY(give_to_owner_of(home.path, home.path));
     return store_file(home.path / mark_name, encode(digest_of(terms_)), Readers::everyone);
   }
 
-  // Whether the key that the operators have appointed has never been used.
+  bool is_appointed(const fs::path& key_file, Seat seat) const {
+    return load_key(key_file).map(&SigningKey::public_key) ==
+           warden_of(cluster_, cluster_.wardens().list, seat).key;
+  }
+
   bool has_unused_key(const fs::path& home, Seat seat) const {
-    const PublicKey appointed = warden_of(cluster_, cluster_.wardens().list, seat).key;
-    const auto holds_it = [&](const char* name) {
-      return load_key(home / name).map(&SigningKey::public_key) == appointed;
-    };
-    return holds_it(unused_key_name) && !holds_it("key");
+    return is_appointed(home / unused_key_name, seat) && !is_appointed(home / "key", seat);
   }
 
   bool is_first_warden(Seat seat) const {
@@ -242,20 +331,20 @@ class Applier {
     const bool is_unused = has_unused_key(home, config.settings.seat);
     // A later warden that has not started yet begins its term as any does.
     if (is_unused ? !is_first_warden(config.settings.seat) : !fs::exists(home / "key")) return {};
-    const auto old = folders_.open(home / before_upgrade_name).and_then([](Files* files) {
+    auto old = folders_.open(home / before_upgrade_name).and_then([](Files* files) {
       return format1::read_warden_state(*files);
     });
     KEELHOLD_TRY(old);
-    const WardenState state =
-        convert_warden(cluster_, config, terms_, is_unused ? std::nullopt : *old, is_unused, Clock().now());
+    // A predecessor's state, as from a backup, counts as lost.
+    const Seat seat = config.settings.seat;
+    const Term term = warden_of(cluster_, cluster_.wardens().list, seat).term;
+    if (is_unused || (*old && (*old)->term < term && is_appointed(home / "key", seat))) old->reset();
+    const WardenState state = convert_warden(cluster_, config, terms_, *old, Clock().now());
     return folders_.open(home).and_then([&](Files* files) { return save_state(state, *files); });
   }
 
   Expected<> convert(const fs::path& home, const AgentConfig& config) {
-    std::vector<std::string> names{"warden-record", "warden-marks", approval_memory,
-                                   witness_directory(home).filename()};
-    if (config.role != Role::vault) names.emplace_back("disks");
-    KEELHOLD_TRY(set_aside(home, names));
+    KEELHOLD_TRY(set_aside(home, {"warden-record", "warden-marks", approval_memory, "disks"}));
     const auto files = folders_.open(home);
     KEELHOLD_TRY(files);
     KEELHOLD_TRY(write_mirrored(**files, approval_memory, encode(motion_.approval())));
@@ -282,11 +371,6 @@ class Applier {
   Expected<> write_first_disk(Seat seat, const fs::path& folder) const {
     const auto disk = open_disk_files(folder);
     KEELHOLD_TRY(disk);
-    const SegmentLayout layout(cluster_);
-    KEELHOLD_TRY(for_each_segment([&](SegmentNumber number, Bytes entries) {
-      return write_segment(**disk, number,
-                           derive_segment(layout, std::make_shared<const Bytes>(std::move(entries))));
-    }));
     const UpgradeProof proof{terms_, encode(motion_.approval().list), motion_.signatures};
     return format_upgraded_disk(cluster_, seat, proof, pages_, **disk);
   }
@@ -309,17 +393,18 @@ class Applier {
   const ClusterDirectory& directory_;
   const std::vector<Home>& homes_;
   OpenFolders folders_;
-  Files* handout_files_ = nullptr;
+  OldSegments segments_;
+  std::vector<const Home*> store_fillers_;
   Snapshot pages_;
-  MerkleTree roots_;
+  std::vector<Digest> roots_;
 };
 
 }  // namespace
 
 Expected<> apply_upgrade(const Cluster& cluster, const Motion& motion, const ClusterDirectory& handout,
                          const ClusterDirectory& directory, const std::vector<Home>& homes,
-                         const std::set<Seat>& ignored) {
-  return Applier(cluster, motion, handout, directory, homes).run(ignored);
+                         const ApplyingChoices& choices) {
+  return Applier(cluster, motion, handout, directory, homes).run(choices);
 }
 
 }  // namespace keelhold

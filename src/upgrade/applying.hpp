@@ -4,7 +4,9 @@
 //
 //   1. Check the handout, and that nothing here is later than the motion. Until then nothing has changed.
 //   2. Fence every TOML file, so that neither release's programs run.
-//   3. Replace the images. In each home, move the old files to before-upgrade/, write the new, and mark it.
+//   3. Replace the images, and write the old segments into the store of each seat whose first vault host is
+//   here.
+//      In each home, move the old files to before-upgrade/, write the new, and mark it.
 //   4. Give every TOML file the new format.
 //
 // A home that is marked is never written again, since a second first disk would forget votes.
@@ -14,10 +16,16 @@
 
 namespace keelhold {
 
+struct ApplyingChoices {
+  // Whatever these seats have here is not held against the motion, and their stores start empty.
+  std::set<Seat> ignored;
+  std::vector<std::filesystem::path> vault_disks;  // other hosts', with segments that this machine lacks
+};
+
 // The motion is a signed upgrade of this cluster, and the caller holds lock_stopped(). Whoever wrote the
-// handout is not trusted. Whatever the `ignored` seats have here is not held against the motion.
+// handout is not trusted.
 Expected<> apply_upgrade(const Cluster& cluster, const Motion& motion, const ClusterDirectory& handout,
                          const ClusterDirectory& directory, const std::vector<Home>& homes,
-                         const std::set<Seat>& ignored);
+                         const ApplyingChoices& choices);
 
 }  // namespace keelhold

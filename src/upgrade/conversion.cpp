@@ -12,7 +12,7 @@ namespace {
 constexpr u64 serial_step = 100'000'000;
 
 // The one place where the old ledger becomes the one that replicas execute. No id is open any more.
-Expected<Ledger> convert_ledger(const format1::Ledger& old) {
+Expected<Ledger> convert_ledger(TreeShape shape, const format1::Ledger& old) {
   PagedTable<Account, Account::encoded_bytes> accounts;
   for (const auto& [balance, newest_entry, institution] : old.accounts)
     accounts.push_back({balance, newest_entry, institution});
@@ -30,8 +30,10 @@ Expected<Ledger> convert_ledger(const format1::Ledger& old) {
   KEELHOLD_TRY(new_accounts);
   auto new_gateways = Gateways::restore(old.gateways.size(), unread);
   KEELHOLD_TRY(new_gateways);
-  const MerkleTree& roots = old.journal.segment_roots;
-  Journal journal(old.journal.segment_entries, roots.size() > 0 ? roots.level(0) : std::vector<Digest>{});
+  OpenPages roots(shape);
+  while (roots.sealed() < old.journal.segment_roots.size())
+    roots.add(old.journal.segment_roots.leaf(roots.sealed()));
+  Journal journal(std::move(roots));
   for (codec::Reader tail(old.journal.tail); !tail.at_end();) {
     JournalEntry entry;
     if (!tail.read(entry)) return failure("the old journal has a malformed entry");
@@ -41,20 +43,18 @@ Expected<Ledger> convert_ledger(const format1::Ledger& old) {
                 old.era);
 }
 
-// Its process has ended with its agent, so it has no grant and no standing order.
+// As much as the window of vulnerability needs.
 Disk convert_disk(const format1::Disk& old) {
   return {.incarnation = old.incarnation,
           .place = {old.place.host, old.place.bay},
           .created = old.created,
           .leased = old.leased,
-          .variant = old.variant,
           .first_leased = old.first_leased,
           .leased_until = old.leased_until,
           .leases_span = old.leases_span};
 }
 
-void carry_over(const format1::WardenState& old, const WardenSettings& settings, const Schedule& schedule,
-                Time now, WardenState& state) {
+void carry_over(const format1::WardenState& old, const Schedule& schedule, Time now, WardenState& state) {
   state.last_serial = old.last_serial;
   state.generation = old.generation + 1;
   state.announced = old.announced;
@@ -62,10 +62,7 @@ void carry_over(const format1::WardenState& old, const WardenSettings& settings,
   state.last_incarnation = old.last_incarnation;
   state.rebuilds = old.rebuilds;
   state.resumes = old.resumes;
-  state.shard_count = old.shard_count;
-  state.missing_shards = old.missing_shards;
-  state.last_shard_incarnation = old.last_shard_incarnation;
-  state.shard_rebuilds = old.shard_rebuilds;
+  state.vault = {.last_incarnation = old.last_shard_incarnation, .rebuilds = old.shard_rebuilds};
   state.doors = {.last_incarnation = old.last_door_incarnation, .rebuilds = old.door_rebuilds};
   state.crashes.count = old.crashes;
   state.latest_lease_start = old.latest_lease_start;
@@ -74,18 +71,6 @@ void carry_over(const format1::WardenState& old, const WardenSettings& settings,
   for (const auto& [exposure, harmless_at] : old.wiped) state.wiped.push_back({exposure, harmless_at});
   for (const auto& replica : old.replicas)
     record_wipe(state, convert_disk(replica.disk), Role::replica, schedule, now);
-  // Vaults' disks stay where they are. One that is in no shard becomes a stray again.
-  for (const auto& [disk, shard, inherited] : old.shards) {
-    if (std::holds_alternative<format1::Wipe>(disk.order)) {
-      state.note_own_bay({disk.place.host, disk.place.bay});
-    } else {
-      state.shards.push_back({convert_disk(disk), shard, inherited});
-    }
-  }
-  const auto is_vault = [&](HostId host) {
-    return host < settings.hosts.size() && settings.hosts[host].role == Role::vault;
-  };
-  std::ranges::copy_if(old.unsurveyed, std::back_inserter(state.unsurveyed), is_vault);
   for (const auto& [host, bay] : old.own_bays) state.note_own_bay({host, bay});
 }
 
@@ -99,7 +84,7 @@ Expected<FirstState> convert_state(const Cluster& cluster, format1::Ending endin
   format1::Ledger& old = ending.state.ledger();
   for (GatewayId gateway = 0; gateway < old.gateways.size(); ++gateway)
     old.raise_floor(gateway, old.gateways[gateway].next_id, terms.last.time);
-  auto ledger = convert_ledger(old);
+  auto ledger = convert_ledger(TreeShape(cluster), old);
   KEELHOLD_TRY(ledger);
   Roster roster;
   for (Seat seat = 0; seat < cluster.seats(); ++seat) roster.push_back(terms.first_incarnation_of(seat));
@@ -112,35 +97,31 @@ Expected<FirstState> convert_state(const Cluster& cluster, format1::Ending endin
 }
 
 WardenState convert_warden(const Cluster& cluster, const WardenConfig& config, const UpgradeTerms& terms,
-                           const std::optional<format1::WardenState>& old, bool is_unused, Time now) {
+                           const std::optional<format1::WardenState>& old, Time now) {
   const WardenSettings& settings = config.settings;
   const Term term = old ? old->term : warden_of(cluster, cluster.wardens().list, settings.seat).term;
   const Incarnation none = start_of_term(term);
   WardenState state{.seat = settings.seat,
-                    .shard_segments = old ? old->shard_segments : settings.shard_segments,
                     .last_serial = none.value,
                     .hosts = static_cast<HostId>(settings.hosts.size()),
                     .configured = known_hosts(settings),
                     .term = term,
                     .wardens = old ? old->wardens : cluster.wardens(),
                     .last_incarnation = none,
-                    .last_shard_incarnation = none};
-  if (old) carry_over(*old, settings, Schedule(settings, cluster.seats()), now, state);
-  for (; is_unused && state.shard_count < config.first_shards; ++state.shard_count) {
-    state.shards.push_back(
-        {{++state.last_shard_incarnation, settings.first_shard_place(state.shard_count)}, state.shard_count});
-  }
+                    .vault = {.last_incarnation = none}};
+  if (old) carry_over(*old, Schedule(settings, cluster.seats()), now, state);
   state.last_serial += serial_step;
   state.doors.last_incarnation = state.doors.last_incarnation + UpgradeTerms::incarnation_step;
+  state.vault.last_incarnation = state.vault.last_incarnation + UpgradeTerms::incarnation_step;
+  // The old disks are gone, so the seat is whole only once its processes show all that those held.
+  state.vault.owed_below = terms.journal_size / cluster.segment_entries();
 
   // A new warden that had not seated a replica yet takes the first disk for its predecessor's.
   const Incarnation first = terms.first_incarnation_of(settings.seat);
-  const bool is_seated = term_of(first) == term;
-  for (HostId host = 0; host < state.hosts; ++host) {
-    const bool is_known = settings.hosts[host].role == Role::vault ? old || is_unused : is_seated;
-    if (!is_known) state.unsurveyed.push_back(host);
+  if (term_of(first) != term) {
+    for (HostId host = 0; host < state.hosts; ++host) state.unsurveyed.push_back(host);
+    return state;
   }
-  if (!is_seated) return state;
   state.replicas = {{.disk = {first, settings.first_replica_place()}, .seated = true}};
   state.seated = state.last_incarnation = first;
   state.last_host = settings.first_replica_place().host;

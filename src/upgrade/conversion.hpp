@@ -19,9 +19,9 @@ struct FirstState {
 // The same ending and time always give the same state, so each operator can check it alone.
 Expected<FirstState> convert_state(const Cluster& cluster, format1::Ending ending, Time time);
 
-// A warden keeps its term and its counters, and forgets its replicas' disks and its doors. `old` is nothing
-// if it has lost its state, or `is_unused` and has never had one.
+// A warden keeps its term and its counters, and forgets its disks. `old` is nothing if it has lost its state,
+// or never had one.
 WardenState convert_warden(const Cluster& cluster, const WardenConfig& config, const UpgradeTerms& terms,
-                           const std::optional<format1::WardenState>& old, bool is_unused, Time now);
+                           const std::optional<format1::WardenState>& old, Time now);
 
 }  // namespace keelhold

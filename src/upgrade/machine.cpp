@@ -5,7 +5,6 @@
 
 #include <boost/algorithm/string/erase.hpp>
 
-#include "cluster/data_folders.hpp"
 #include "os/disk_files.hpp"
 #include "os/process_lock.hpp"
 
@@ -16,6 +15,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view fence = "format = 1  # `keelhold upgrade` was cut short: run it again\n";
 constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+// Several times what a host has. An intruder chooses what is on its disk.
+constexpr std::size_t max_folders = 4096;
+constexpr int max_depth = 8;
 
 template <class Config>
 Expected<> add_homes(const fs::path& folder, const char* config_name, Expected<Config> (*read)(ConfigTable),
@@ -123,12 +125,27 @@ Expected<Files*> OpenFolders::open(const fs::path& folder) {
 Expected<std::vector<Files*>> OpenFolders::disks_under(const fs::path& root) {
   std::vector<Files*> disks;
   if (!fs::exists(root)) return disks;
-  const auto folders = data_folders_under(root, [](const fs::path& /*folder*/) { return false; });
-  KEELHOLD_TRY(folders);
-  for (const fs::path& folder : *folders) {
+  std::set<fs::path> folders{root};
+  for (fs::recursive_directory_iterator entry(root), end; entry != end; ++entry) {
+    // Only root can read a file system's own.
+    if (entry->path().filename() == "lost+found") {
+      entry.disable_recursion_pending();
+    } else if (!entry->is_symlink() && entry->is_directory()) {
+      folders.insert(entry->path());
+    }
+    if (folders.size() > max_folders || entry.depth() > max_depth)
+      return failure("{} has too many folders: name its disks one by one", root.string());
+  }
+  for (const fs::path& folder : folders) {
     const auto disk = open(folder);
     KEELHOLD_TRY(disk);
-    disks.push_back(*disk);
+    const auto listing = format1::list_disk(**disk);
+    KEELHOLD_TRY(listing);
+    if (listing->logs.size() + listing->checkpoints.size() + listing->segments.size() > 0) {
+      disks.push_back(*disk);
+    } else {
+      folders_.pop_back();
+    }
   }
   return disks;
 }

@@ -45,7 +45,8 @@ class OpenFolders {
  public:
   // The folder must exist.
   Expected<Files*> open(const std::filesystem::path& folder);
-  // Those at or below `root` that hold a log, a checkpoint or a segment. None if there is no `root`.
+  // Those at or below `root` that hold a log, a checkpoint or a segment of format 1. Links below it are not
+  // followed. None if there is no `root`.
   Expected<std::vector<Files*>> disks_under(const std::filesystem::path& root);
 
  private:

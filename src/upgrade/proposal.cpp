@@ -57,12 +57,10 @@ Expected<> UpgradeProposal::add_disks(Seat seat, Role role, const fs::path& root
   const auto disks = folders_.disks_under(root);
   KEELHOLD_TRY(disks);
   for (Files* disk : *disks) {
-    const auto listing = format1::list_disk(*disk);
-    KEELHOLD_TRY(listing);
-    for (const SegmentNumber number : listing->segments) segment_holders_.emplace(number, disk);
+    KEELHOLD_TRY(segments_.add(*disk));
     if (role != Role::replica) continue;
+    KEELHOLD_TRY(replicas_segments_.add(*disk));
     replicas_.push_back({seat, disk});
-    replicas_segments_.insert(listing->segments.begin(), listing->segments.end());
   }
   return {};
 }
@@ -70,13 +68,10 @@ Expected<> UpgradeProposal::add_disks(Seat seat, Role role, const fs::path& root
 Expected<Bytes> UpgradeProposal::read_segment(SegmentNumber number) const {
   const format1::Journal& journal = first_.journal;
   if (journal.sealed.contains(number)) return journal.sealed.at(number);
-  for (auto [next, end] = segment_holders_.equal_range(number); next != end; ++next) {
-    auto entries =
-        format1::read_segment(*cluster_, *next->second, number, journal.segment_roots.leaf(number));
-    if (entries) return entries;
-  }
-  return failure("no disk has {} intact: run the old release until it has repaired that, and stop it again",
-                 format1::segment_name(number));
+  auto entries = segments_.read(*cluster_, number, journal.segment_roots.leaf(number));
+  if (entries) return entries;
+  return failure("{}: run the old release until it has repaired that, and stop it again",
+                 entries.error().message);
 }
 
 Expected<Motion> UpgradeProposal::hand_out(const fs::path& images, const ClusterDirectory& handout) const {
@@ -89,8 +84,12 @@ Expected<Motion> UpgradeProposal::hand_out(const fs::path& images, const Cluster
   const auto files = open_disk_files(handout.root());
   KEELHOLD_TRY(files);
   KEELHOLD_TRY(CheckpointFile::write(**files, terms().first_height(), first_.pages));
+  Bytes roots;
+  for (SegmentNumber number = 0; number < first_.journal.segment_roots.size(); ++number)
+    append_encoded(roots, first_.journal.segment_roots.leaf(number));
+  KEELHOLD_TRY(write_atomically(**files, segment_roots_name, roots));
   // A replica drops a segment only once vaults have it, so these are all that they may lack.
-  std::set<SegmentNumber> unsafe = replicas_segments_;
+  std::set<SegmentNumber> unsafe = replicas_segments_.numbers();
   for (const SegmentNumber number : std::views::keys(first_.journal.sealed)) unsafe.insert(number);
   for (const SegmentNumber number : unsafe) {
     if (number >= first_.journal.segment_roots.size()) break;

@@ -6,8 +6,13 @@
 #include "cluster/motion.hpp"
 #include "upgrade/conversion.hpp"
 #include "upgrade/machine.hpp"
+#include "upgrade/old_segments.hpp"
 
 namespace keelhold {
+
+// In a handout: the root of every sealed segment, back to back. The new state keeps only the top of that
+// tree.
+inline constexpr const char* segment_roots_name = "segment-roots";
 
 struct OldDisks {
   std::multimap<Seat, std::filesystem::path> named;  // of replicas. If there are none, the directory's own
@@ -32,15 +37,14 @@ class UpgradeProposal {
       : cluster_(&cluster), directory_(std::move(directory)) {}
 
   Expected<> add_disks(Seat seat, Role role, const std::filesystem::path& root);
-  // From the first of the disks that has it intact.
   Expected<Bytes> read_segment(SegmentNumber number) const;
 
   const Cluster* cluster_;
   ClusterDirectory directory_;
   OpenFolders folders_;
   std::vector<format1::ReplicaDisk> replicas_;
-  std::multimap<SegmentNumber, Files*> segment_holders_;
-  std::set<SegmentNumber> replicas_segments_;
+  OldSegments segments_;
+  OldSegments replicas_segments_;
   FirstState first_;
   std::vector<std::string> flaws_;
 };

@@ -1,3 +1,3 @@
 keelhold_layer(vault USES keelhold_history)
 add_subdirectory(shell)
-keelhold_image_program(vault USES keelhold_vault keelhold_net)
+keelhold_image_program(vault USES keelhold_vault_shell)

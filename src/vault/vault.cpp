@@ -6,127 +6,106 @@ namespace keelhold {
 namespace {
 
 constexpr Duration tick = 100ms;
-constexpr std::size_t hashing_jobs = 3;
-constexpr std::size_t parallel_downloads = 8;
-constexpr u64 scrub_bytes_per_second = 4 * mib;
-// A shard counts only once it has checked its disk, so that must leave most of its lease.
-constexpr int checks_per_lease = 4;
-// A shard is copied within its seat. Another seat may be faulty, and has 3f to fetch from.
+// An emptied store refills from the other 3f seats.
 constexpr SegmentServer::Rates serving_rates{
     .bytes_per_second = 128 * mib, .bytes_per_second_for_own_seat = 512 * mib, .look_ups_per_second = 20'000};
-// So many may have been sealed while a shard that was up to date restarted.
-constexpr SegmentNumber missed_in_a_restart = 2;
+// A segment counts as missing once the vault has known of it for one or two of these.
+constexpr Duration time_to_store = 3s;
 
-// A gateway waits for each look-up and there are no votes here to delay, so it does not queue with hashing.
-SegmentStore::Settings store_settings(const Grant& grant, Time now) {
-  return {.range = grant.range,
-          .hashing_jobs = hashing_jobs,
-          .scrub_bytes_per_second = scrub_bytes_per_second,
-          .check_within = (grant.lease.terms.expires - now) / checks_per_lease,
-          .look_up_queue = Queue::compute};
+std::vector<NodeId> first_few(const std::set<NodeId>& nodes) {
+  return {nodes.begin(), std::ranges::next(nodes.begin(), VaultReport::max_listed, nodes.end())};
 }
 
 }  // namespace
 
-Vault::Vault(const Cluster& cluster, const Grant& grant, Runtime& runtime, Files& files, PeerLinks& peers)
-    : runtime_(runtime),
-      terms_(grant.lease.terms),
-      copy_bytes_per_second_(grant.copy_bytes_per_second),
-      range_(grant.range),
+Vault::Vault(const Cluster& cluster, Seat seat, const VaultDuties& duties, Runtime& runtime,
+             StoreReader& store, Intake& intake, PeerLinks& peers)
+    : cluster_(cluster),
+      runtime_(runtime),
       neighbours_(cluster, runtime),
-      roots_(cluster, peers, neighbours_, range_),
-      store_(cluster, runtime, files, store_settings(grant, runtime.now()),
-             [this](SegmentNumber number) { return roots_.root(number); }),
-      fetcher_(cluster, grant.lease.terms.seat, runtime, peers, neighbours_, store_, parallel_downloads),
-      server_(cluster, grant.lease.terms.seat, runtime, peers, neighbours_, store_, serving_rates),
-      announcer_(peers, neighbours_),
-      backfill_pace_(grant.copy_bytes_per_second) {}
+      tree_(TreeShape(cluster)),
+      top_(cluster, runtime, peers, neighbours_, tree_),
+      stored_(tree_.shape(), store),
+      cover_(tree_.shape()),
+      health_(runtime),
+      local_(runtime, Queue::store, stored_, tree_,
+             {[this] { return cover_.snapshot(); },
+              [this](const Flaw& flaw) {
+                if (cover_.over(flaw.node)) prover_.suspect(flaw.node);
+              }}),
+      fetcher_(cluster, seat, runtime, peers, neighbours_, local_),
+      server_(cluster, seat, runtime, peers, neighbours_, local_, serving_rates),
+      parts_{cluster, runtime, stored_, intake, tree_, top_, cover_, fetcher_, health_},
+      filler_(parts_),
+      prover_(parts_, filler_, duties),
+      announcer_(peers, neighbours_) {}
 
 void Vault::on_peer_up(PeerId peer, const Lease& lease) {
   neighbours_.on_up(peer, lease);
   announcer_.greet(peer);
 }
 
-void Vault::on_peer_down(PeerId peer) {
-  neighbours_.on_down(peer);
-  roots_.on_peer_down(peer);
-  fetcher_.on_peer_down(peer);
-}
-
 void Vault::on_peer_message(PeerId peer, PeerMessage message) {
   const auto* history = std::get_if<HistoryMessage>(&message);
-  if (!history) return;
+  if (history == nullptr) return;
   std::visit(Overloaded{
-                 [&](const VaultStanding& standing) { neighbours_.on_standing(peer, standing); },
-                 [&](const ArchiveStanding& standing) {
-                   neighbours_.on_standing(peer, standing);
-                   roots_.on_standing();
-                 },
-                 [&](const Roots& roots) { roots_.on_roots(peer, roots); },
-                 [&](const FetchSlice& request) { server_.on_request(peer, request); },
+                 [&](const VaultHoldings& holdings) { neighbours_.on_holdings(peer, holdings); },
+                 [&](const ArchiveHoldings& holdings) { neighbours_.on_holdings(peer, holdings); },
+                 [&](const JournalTop& top) { top_.on_top(peer, top); },
+                 [&](const FetchRoots& request) { server_.on_request(peer, request); },
+                 [&](const FetchChunks& request) { server_.on_request(peer, request); },
                  [&](const LookUp& request) { server_.on_request(peer, request); },
-                 [&](const Slice& slice) { fetcher_.on_slice(peer, slice); },
-                 [](const FetchRoots& /*for replicas*/) {},
+                 [&](const Roots& reply) { fetcher_.on_reply(peer, reply); },
+                 [&](const Chunks& reply) { fetcher_.on_reply(peer, reply); },
+                 [](const FetchTop& /*for replicas*/) {},
                  [](const LookedUp& /*for replicas*/) {},
              },
              *history);
 }
 
+// A faulty seat may tell this vault more than it tells the replicas, so that only f of those can vouch for
+// the higher mark. The rest then need the vaults' word from the lower one on.
+std::optional<StoreProver::SafeMarks> Vault::safe_marks() const {
+  const auto by_few = neighbours_.safe_below_by(cluster_.weak_quorum());
+  if (!by_few) return std::nullopt;
+  return StoreProver::SafeMarks{neighbours_.safe_below_by(cluster_.quorum()).value_or(*by_few), *by_few};
+}
+
+void Vault::note_sealed(Time now) {
+  if (!filler_.has_surveyed() || now < next_note_) return;
+  next_note_ = now + time_to_store;
+  lately_sealed_ = {lately_sealed_[1], tree_.sealed()};
+}
+
 Time Vault::poll() {
   const Time now = runtime_.now();
-  roots_.poll(now);
-  store_.set_at_leisure(can_leave_checking_to_successor() || !can_fill_within_lease(now));
-  store_.poll(range_.first);
-  fetcher_.poll(now);
-  fill();
-  return std::min({now + tick, server_.poll(),
-                   announcer_.poll(now, {range_, held_below(), store_.present().bounds(), held_beyond_gap()}),
-                   backfill_pace_.allows(now) ? never : backfill_pace_.free_at()});
-}
-
-SegmentRange Vault::held_beyond_gap() const {
-  const SegmentNumber safe_below = neighbours_.vouched_safe_below();
-  if (held_below() >= safe_below || !store_.held().contains(safe_below)) return {};
-  return {safe_below, store_.held().next_absent(safe_below)};
-}
-
-void Vault::fill() {
-  const auto sealed = roots_.sealed();
-  if (!sealed) return;
-  if (!new_from_) new_from_ = *sealed - std::min(*sealed, missed_in_a_restart);
-  const SegmentNumber split = std::clamp(*new_from_, range_.first, roots_.known_below());
-  fetcher_.fetch({split, roots_.known_below()}, unpaced_);
-  fetcher_.fetch({range_.first, split}, backfill_pace_);
-}
-
-// A new copy checks every byte that it takes from this one. But until replicas have found the whole range
-// safe, they keep segments and old disks while they wait for this one's word.
-bool Vault::can_leave_checking_to_successor() const {
-  const auto is_successor = [&](const auto& one) {
-    const Neighbour& other = one.second;
-    return other.seat == terms_.seat && other.range == range_ && other.incarnation > terms_.incarnation;
-  };
-  return std::ranges::any_of(neighbours_.all(), is_successor) &&
-         neighbours_.vouched_safe_below() >= range_.end;
-}
-
-// If it cannot, the next process on this disk has to check everything again before the copy counts.
-bool Vault::can_fill_within_lease(Time now) const {
-  if (copy_bytes_per_second_ == 0 || !new_from_) return true;
-  const u64 wanted = roots_.known_below() - range_.first;
-  const u64 missing = wanted - std::min(wanted, store_.stored().size() + missed_in_a_restart);
-  return missing * store_.layout().entry_bytes() / copy_bytes_per_second_ <=
-         static_cast<u64>(std::max<Duration>(terms_.expires - now, 0s) / 1s);
+  const auto marks = safe_marks();
+  const Time wake =
+      std::min({now + tick, top_.poll(), fetcher_.poll(), filler_.poll(marks ? marks->by_weak_quorum : 0),
+                prover_.poll(marks), server_.poll()});
+  note_sealed(now);
+  VaultHoldings holdings{.offered = {0, cover_.end()}};
+  if (marks) {
+    holdings.confirmed = prover_.confirmed_from(marks->by_quorum);
+    holdings.also_confirmed = prover_.confirmed_from(marks->by_weak_quorum);
+  }
+  return std::min(wake, announcer_.poll(now, holdings));
 }
 
 VaultReport Vault::report() const {
-  return {.range = range_,
-          .sealed = roots_.sealed(),
-          .held_below = held_below(),
-          .bytes = store_.stored().size() * store_.layout().file_bytes,
-          .repaired = store_.repaired(),
-          .present_below = store_.stored().next_absent(range_.first),
-          .damaged = store_.present().size() - store_.stored().size()};
+  const auto marks = safe_marks();
+  const SharedCover::Totals totals = cover_.totals();
+  return {.serving = filler_.has_surveyed(),
+          .sealed = top_.top() ? std::optional(tree_.sealed()) : std::nullopt,
+          .confirmed_below = prover_.confirmed_from(marks ? marks->by_weak_quorum : 0).end,
+          .stored = totals.segments,
+          .missing = lately_sealed_[0] - cover_.totals(lately_sealed_[0]).segments,
+          .bytes = totals.entry_bytes,
+          .repaired = filler_.repaired(),
+          .scrubbed = prover_.scrubbed(),
+          .damaged = first_few(filler_.damaged()),
+          .lost = first_few(filler_.lost()),
+          .trouble = health_.trouble()};
 }
 
 }  // namespace keelhold

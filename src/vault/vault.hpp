@@ -1,50 +1,50 @@
 #pragma once
 
 #include "history/announcer.hpp"
-#include "history/segment_fetcher.hpp"
 #include "history/segment_server.hpp"
-#include "protocol/control_messages.hpp"
-#include "vault/root_list.hpp"
+#include "vault/store_prover.hpp"
 
 namespace keelhold {
 
-// One shard of a seat's vault, without any I/O. It keeps every sealed segment of its range: it checks what
-// its disk has, fetches the rest, serves all of it, and scrubs. A first fill, a rebuild, a restart and a
-// repair are all the same thing to it.
+// A seat's vault, without any I/O. It has no disk and remembers nothing: it reads the seat's store, serves
+// it, scrubs it, and offers the checker whatever the store lacks.
 class Vault final : public PeerLogic {
  public:
-  // Lists the disk. Everything passed by reference, except the grant, outlives the vault.
-  Vault(const Cluster& cluster, const Grant& grant, Runtime& runtime, Files& files, PeerLinks& peers);
+  // Everything passed by reference, except the duties, outlives the vault.
+  Vault(const Cluster& cluster, Seat seat, const VaultDuties& duties, Runtime& runtime, StoreReader& store,
+        Intake& intake, PeerLinks& peers);
 
   void on_peer_up(PeerId peer, const Lease& lease) override;
-  void on_peer_down(PeerId peer) override;
+  void on_peer_down(PeerId peer) override { neighbours_.on_down(peer); }
   void on_peer_message(PeerId peer, PeerMessage message) override;
   Time poll() override;
 
   VaultReport report() const;
 
  private:
-  SegmentNumber held_below() const { return store_.held().next_absent(range_.first); }
-  SegmentRange held_beyond_gap() const;
-  void fill();
-  bool can_leave_checking_to_successor() const;
-  bool can_fill_within_lease(Time now) const;
+  // Nothing until f + 1 seats' replicas have spoken.
+  std::optional<StoreProver::SafeMarks> safe_marks() const;
+  void note_sealed(Time now);
 
+  const Cluster& cluster_;
   Runtime& runtime_;
-  LeaseTerms terms_;
-  u64 copy_bytes_per_second_;
-  SegmentRange range_;
   Neighbours neighbours_;
-  RootList roots_;
-  SegmentStore store_;
+  JournalTree tree_;
+  TopWatch top_;
+  StoredHistory stored_;
+  SharedCover cover_;
+  StoreHealth health_;
+  LocalHistory local_;
   SegmentFetcher fetcher_;
   SegmentServer server_;
-  Announcer<VaultStanding> announcer_;
+  StoreFiller::Parts parts_;
+  StoreFiller filler_;
+  StoreProver prover_;
+  Announcer<VaultHoldings> announcer_;
 
-  // Replicas wait for new segments, and the ledger itself paces them. Only the older ones are paced here.
-  std::optional<SegmentNumber> new_from_;
-  Pace backfill_pace_;
-  Pace unpaced_{0};
+  // How many segments were sealed at two recent moments, the earlier first.
+  std::array<SegmentNumber, 2> lately_sealed_{};
+  Time next_note_;
 };
 
 }  // namespace keelhold

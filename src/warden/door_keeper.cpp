@@ -46,15 +46,8 @@ bool DoorKeeper::is_found(const DoorBay& bay) const {
 
 // Such as an earlier warden's doors leave. Nothing on a door host is worth keeping.
 void DoorKeeper::wipe_leftovers() {
-  for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
-    const AgentReport* report = pool_.report(host);
-    if (settings_.hosts[host].role != Role::door || report == nullptr) continue;
-    for (const BayReport& bay : report->bays) {
-      const Place place{host, bay.bay};
-      if (bay.empty || bay.busy || bay.bay >= settings_.hosts[host].bays || pool_.is_used(place)) continue;
-      pool_.wipe(state_.doors.bays.emplace_back(DoorBay{{.place = place}}).disk);
-    }
-  }
+  for (const Place place : leftovers(Role::door))
+    pool_.wipe(state_.doors.bays.emplace_back(DoorBay{{.place = place}}).disk);
 }
 
 void DoorKeeper::tend(u16 door) {
@@ -149,6 +142,18 @@ bool DoorKeeper::is_due(const DoorBay& bay) const {
 void DoorKeeper::start(u16 door) {
   const std::optional<Place> place = fresh_place(door);
   if (!place) return;
+  // The last door that new gateways find waits for such a bay, if one is about to be freed.
+  const auto stays_found = [&](const DoorBay& bay) { return is_found(bay) && !bay.drain_ends; };
+  const auto is_own = [&](const DoorBay& bay) { return bay.door == door && stays_found(bay); };
+  const auto is_being_freed = [&](const DoorBay& bay) {
+    return is_in_genesis(bay.disk.place) &&
+           (bay.disk.is_ordered_to<Wipe>() ? pool_.condition(bay.disk) == Condition::changing
+                                           : bay.drain_ends.has_value());
+  };
+  const std::vector<DoorBay>& bays = state_.doors.bays;
+  if (!is_in_genesis(*place) && std::ranges::count_if(bays, stays_found) == 1 &&
+      std::ranges::any_of(bays, is_own) && std::ranges::any_of(bays, is_being_freed))
+    return;
   Health& health = health_[door];
   const Processes running = processes_of(door);
   const std::string shunned = running.empty() ? health.last_variant : running.front()->disk.variant;

@@ -13,11 +13,8 @@ void Inheritance::decide(const ReplicaKeeper& replicas, const VaultKeeper& vault
   std::erase_if(state_.unsurveyed, [&](HostId host) { return survey(host); });
   std::erase_if(state_.strays, [&](const Disk& disk) { return is_gone(disk); });
   adopt_strays();
-  const bool lacks_bay = !state_.strays.empty() && vault.lacks_bay();
   for (Disk& disk : state_.strays) {
-    if (disk.is_ordered_to<Wipe>() || (lacks_bay && is_junk_in_vault(disk)) ||
-        (is_whole_without_them() && (role_of(disk) == Role::replica || has_vault_all_of_theirs(vault))))
-      pool_.wipe(disk);
+    if (disk.is_ordered_to<Wipe>() || is_whole_without_them()) pool_.wipe(disk);
   }
   if (state_.strays.empty() || !replicas.lacks_host()) {
     lacks_host_since_.reset();
@@ -36,7 +33,7 @@ void Inheritance::adopt_strays() {
   for (const Place place : state_.own_bays) {
     // The configuration may have lost a bay that was empty.
     if (place.host >= settings_.hosts.size() || place.bay >= settings_.hosts[place.host].bays) continue;
-    if (settings_.hosts[place.host].role == Role::door) continue;
+    if (settings_.hosts[place.host].role != Role::replica) continue;
     const AgentReport* report = pool_.report(place.host);
     const auto is_filled = [&](const BayReport& bay) {
       return bay.bay == place.bay && !bay.empty && !bay.busy;
@@ -50,8 +47,7 @@ void Inheritance::adopt_strays() {
 
 void Inheritance::make_room(const VaultKeeper& vault) {
   const auto stray = std::ranges::find_if(state_.strays, [&](const Disk& disk) {
-    return role_of(disk) == Role::replica && !disk.is_ordered_to<Wipe>() &&
-           pool_.report(disk.place.host) != nullptr;
+    return !disk.is_ordered_to<Wipe>() && pool_.report(disk.place.host) != nullptr;
   });
   if (stray == state_.strays.end() || state_.vacancy > state_.seated) return;
   const ReplicaReport* incumbent = incumbents_report();
@@ -60,7 +56,7 @@ void Inheritance::make_room(const VaultKeeper& vault) {
     if (!are_predecessors_outlived() || !has_vault_all_of_theirs(vault)) return;
     runtime_.warn("no host is free: wiping the stray disk on {}", settings_.hosts[stray->place.host].name);
     lacks_host_since_.reset();
-    return pool_.wipe(*stray);
+    return wipe_on_vaults_word(*stray);
   }
   // A seat that might yet vote is not given up, or several could be left empty at once.
   const bool never_votes = state_.replica(state_.seated) == nullptr ||
@@ -68,19 +64,6 @@ void Inheritance::make_room(const VaultKeeper& vault) {
   if (!never_votes || !watch_.others_can_commit()) return;
   state_.vacancy = ++state_.last_incarnation;
   runtime_.warn("no host is free: handing the seat to incarnation {}, which has no disk", state_.vacancy);
-}
-
-bool Inheritance::is_beyond_journal(const BayReport& bay) const {
-  return !bay.empty && bay.segment &&
-         *bay.segment / settings_.shard_segments > watch_.sealed() / settings_.shard_segments;
-}
-
-bool Inheritance::is_junk_in_vault(const Disk& stray) {
-  const AgentReport* report = pool_.report(stray.place.host);
-  if (role_of(stray) != Role::vault || report == nullptr) return false;
-  const auto bay = std::ranges::find(report->bays, stray.place.bay, &BayReport::bay);
-  if (bay == report->bays.end() || bay->unreadable) return false;
-  return !bay->segment || (has_read_after_strays() && is_beyond_journal(*bay));
 }
 
 // Wiped, or moved aside by an operator.
@@ -97,26 +80,8 @@ bool Inheritance::survey(HostId host) {
   const AgentReport* report = pool_.report(host);
   if (report == nullptr || std::ranges::any_of(report->bays, &BayReport::busy)) return false;
   const PoolHost& machine = settings_.hosts[host];
-  // Whatever a door has left there is junk, even if it looks like a segment. DoorKeeper wipes it.
-  if (machine.role == Role::door) return true;
-  // A copy that is beyond the journal is either junk or a sign that the header is old. A read tells which.
-  const auto is_beyond = [&](const BayReport& bay) { return is_beyond_journal(bay); };
-  if (machine.role == Role::vault && std::ranges::any_of(report->bays, is_beyond)) {
-    if (!reads_.contains(host)) reads_[host] = watch_.read_ledger();
-    if (!watch_.has_read(reads_[host])) return false;
-  }
-  for (Bay bay = 0; bay < machine.bays; ++bay) state_.note_own_bay({host, bay});
-  // A host that answers only after the takeover has nothing that the seat needs.
-  if (machine.role == Role::replica || state_.has_regained_history) return true;
-  for (const BayReport& bay : report->bays) {
-    const Place place{host, bay.bay};
-    if (bay.empty || bay.bay >= machine.bays || !bay.segment || is_beyond(bay) || pool_.is_used(place))
-      continue;
-    const auto shard = static_cast<u32>(*bay.segment / settings_.shard_segments);
-    runtime_.info("taking over a copy of shard {} on {}", shard, machine.name);
-    state_.shards.push_back(
-        {.disk = {++state_.last_shard_incarnation, place}, .shard = shard, .inherited = true});
-  }
+  for (Bay bay = 0; machine.role == Role::replica && bay < machine.bays; ++bay)
+    state_.note_own_bay({host, bay});
   return true;
 }
 
@@ -137,13 +102,9 @@ bool Inheritance::is_whole_without_them() const {
 }
 
 // Whatever segments the strays have were sealed before they were found, so a later read covers them.
-bool Inheritance::has_read_after_strays() {
-  if (!read_after_strays_) read_after_strays_ = watch_.read_ledger();
-  return watch_.has_read(*read_after_strays_);
-}
-
 bool Inheritance::has_vault_all_of_theirs(const VaultKeeper& vault) {
-  return has_read_after_strays() && vault.holds_all();
+  if (!read_after_strays_) read_after_strays_ = watch_.read_ledger();
+  return watch_.has_read(*read_after_strays_) && vault.holds_all();
 }
 
 void Inheritance::describe(WardenStatus& status) const {

@@ -18,13 +18,28 @@ class Keeper {
         watch_(watch),
         schedule_(settings, cluster.seats()),
         faults_(cluster.f()),
-        segment_entries_(cluster.segment_entries()),
         charter_(cluster.genesis().seats.at(settings.seat)) {}
 
  protected:
-  // Other seats may have more than this one has found bays for.
-  u32 shards_of_a_seat() const {
-    return std::max(state_.shard_count, static_cast<u32>(watch_.sealed() / settings_.shard_segments + 1));
+  // A replica's disk is wiped on the word of the seat's own vault, which may lie: see window.hpp.
+  void wipe_on_vaults_word(Disk& disk) {
+    state_.vault.owed_below = std::max(state_.vault.owed_below, watch_.sealed());
+    pool_.wipe(disk);
+  }
+
+  // The bays of such hosts that hold something, although the state has no use for them.
+  std::vector<Place> leftovers(Role role) const {
+    std::vector<Place> places;
+    for (HostId host = 0; host < static_cast<HostId>(settings_.hosts.size()); ++host) {
+      const AgentReport* report = pool_.report(host);
+      if (settings_.hosts[host].role != role || report == nullptr) continue;
+      for (const BayReport& bay : report->bays) {
+        const Place place{host, bay.bay};
+        if (bay.empty || bay.busy || bay.bay >= settings_.hosts[host].bays || pool_.is_used(place)) continue;
+        if (std::ranges::count(places, place) == 0) places.push_back(place);
+      }
+    }
+    return places;
   }
 
   // A gateway that has nothing but the genesis file looks for the seat there.
@@ -40,7 +55,6 @@ class Keeper {
   RosterWatch& watch_;
   const Schedule schedule_;
   const std::size_t faults_;  // f
-  const u64 segment_entries_;
   const SeatCharter& charter_;
 };
 

@@ -294,9 +294,6 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   if (report == nullptr || report->serial != disk.order.serial) return;
   if (!report->process || !report->process->key) return;
   const Time now = runtime_.now();
-  const u8 slot = role == Role::vault
-                      ? slot_of_shard(static_cast<u32>(duties.range.first / settings_.shard_segments))
-                      : settings_.slot_of(disk.place);
   // The clock may have stepped since the warden began to decide, so the very time that is signed is checked.
   if (!clocks_.confirms(now)) return;
   state_.latest_lease_start = std::max(state_.latest_lease_start, now);
@@ -305,7 +302,7 @@ void Pool::grant(Disk& disk, Role role, Grant duties) {
   duties.lease = grant_lease(cluster_, key_,
                              {.seat = settings_.seat,
                               .role = role,
-                              .slot = slot,
+                              .slot = settings_.slot_of(disk.place),
                               .incarnation = disk.incarnation,
                               .number = disk.order.serial,
                               .key = *report->process->key,

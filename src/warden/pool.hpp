@@ -28,7 +28,7 @@ inline bool is_lost(Condition condition) {
 }
 
 // A seat's hosts: what their agents say, and the orders and leases that go to them. The same for replicas,
-// vault shards and doors.
+// vaults and doors.
 class Pool {
  public:
   // A process that lasted this long did not fail because of how it started.

@@ -39,7 +39,7 @@ void ReplicaKeeper::decide() {
     } else if (replica.passed_by) {
       retire(replica);
     }
-    pool_.grant(replica.disk, Role::replica, {.shards = shards_of_a_seat()});
+    pool_.grant(replica.disk, Role::replica);
     if (const auto& grant = replica.disk.grant; grant && grant->first_start)
       replica.first_key = grant->lease.terms.key;
   }
@@ -354,10 +354,10 @@ void ReplicaKeeper::make_room(const VaultKeeper& vault) {
     return one.outlived && watch_.header()->epoch >= *one.passed_by && !one.disk.is_ordered_to<Wipe>() &&
            !pool_.variants(one.disk.place.host).empty();
   });
-  if (oldest == state_.replicas.end() || !vault.has_hosts() || !vault.holds_all()) return;
+  if (oldest == state_.replicas.end() || !vault.holds_all()) return;
   runtime_.warn("no host is free: wiping incarnation {}, whose segments the vault holds",
                 oldest->disk.incarnation);
-  pool_.wipe(oldest->disk);
+  wipe_on_vaults_word(oldest->disk);
 }
 
 // An offered successor counts too. Otherwise an attacker who took each incumbent in turn could deny ever

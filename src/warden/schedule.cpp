@@ -1,7 +1,5 @@
 #include "warden/schedule.hpp"
 
-#include <random>
-
 namespace keelhold {
 
 Schedule::Schedule(const WardenSettings& settings, Seat seats)
@@ -25,11 +23,9 @@ Time Schedule::replica_turn_after(Time time) const {
   return turn_after(period_ * (seat_ + 1) / seats_, time);
 }
 
-Time Schedule::shard_turn_after(u32 shard, Time time) const {
-  // Steps of the golden ratio spread any number of shards evenly, and adding one moves no other.
-  const Duration step = period_ * 618 / 1000;
-  const Duration between_replica_turns = period_ * (2 * seat_ + 1) / (2 * seats_);
-  return turn_after((between_replica_turns + step * shard) % period_, time);
+// Between two replicas' turns.
+Time Schedule::vault_turn_after(Time time) const {
+  return turn_after(period_ * (2 * seat_ + 1) / (2 * seats_), time);
 }
 
 // Gateways keep doors in two seats, so no two doors of the cluster have their turns together. Nor do a door
@@ -39,17 +35,6 @@ Time Schedule::door_turn_after(u16 door, Time time) const {
   return turn_after(between_replica_turns * seat_ +
                         between_replica_turns * (3 * door + 2) / (3 * std::max<int>(doors_, door + 1)),
                     time);
-}
-
-// Each seat has one slot in each round, and uses its first second. The rest is for the others to notice. The
-// order changes from round to round, or the same seat might always be first when a copy has been finished.
-bool Schedule::may_make_room(Time now) const {
-  constexpr Duration slot_length = 3s;
-  const Duration time = now.time_since_epoch();
-  const u64 slot = time / slot_length;
-  const u64 order = std::mt19937_64(slot / seats_)();  // the same in every build
-  const u64 place = (seat_ + order / 2) % seats_;
-  return slot % seats_ == (order % 2 == 0 ? place : seats_ - 1 - place) && time % slot_length < 1s;
 }
 
 Time Schedule::turn_after(Duration offset, Time time) const {

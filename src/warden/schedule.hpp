@@ -22,11 +22,8 @@ class Schedule {
 
   // The first turn after `time`.
   Time replica_turn_after(Time time) const;
-  Time shard_turn_after(u32 shard, Time time) const;
+  Time vault_turn_after(Time time) const;
   Time door_turn_after(u16 door, Time time) const;
-
-  // Whether the seat may now stop a whole copy of a shard to make room. No two seats may at once.
-  bool may_make_room(Time now) const;
 
  private:
   // A new schedule begins a moment from now, by a clock that may be ahead of this one.

@@ -29,9 +29,6 @@ Expected<> check_pool(const WardenSettings& settings) {
   for (const HostId host : hosts_of(settings, Role::replica)) replica_bays += settings.hosts[host].bays;
   if (replica_bays > WitnessLimits::replica_bays)
     return failure("a seat has at most {} replica bays", WitnessLimits::replica_bays);
-  if (hosts_of(settings, Role::vault).size() == 1) {
-    return failure("seat {} needs a second vault host to rebuild its shards on", settings.seat);
-  }
   for (const PoolHost& host : settings.hosts) {
     const int highest_port = std::max(host.addresses.peers.port, host.addresses.door.port) + host.bays - 1;
     if (host.bays == 0 || highest_port > std::numeric_limits<u16>::max()) {
@@ -73,10 +70,8 @@ Place WardenSettings::first_replica_place() const {
   return {hosts_of(*this, Role::replica).at(0), 0};
 }
 
-Place WardenSettings::first_shard_place(u32 shard) const {
-  const std::vector<HostId> vaults = hosts_of(*this, Role::vault);
-  KEELHOLD_ASSERT(!vaults.empty());
-  return {vaults[shard % vaults.size()], static_cast<Bay>(shard / vaults.size())};
+HostId WardenSettings::first_vault_host() const {
+  return hosts_of(*this, Role::vault).at(0);
 }
 
 std::optional<Place> WardenSettings::replica_place_at(const Address& peers) const {
@@ -121,10 +116,6 @@ Expected<> check_settings(const Cluster& cluster, const WardenSettings& settings
   }
   if (settings.period <= genesis.min_handover_gap) {
     return failure("the rebuild period must be longer than the genesis file's gap between handovers");
-  }
-  constexpr SegmentNumber most_shard_segments = SegmentNumber{1} << 30;
-  if (settings.shard_segments == 0 || settings.shard_segments > most_shard_segments) {
-    return failure("a shard keeps between 1 and {} segments", most_shard_segments);
   }
   KEELHOLD_TRY(check_doors(genesis.seats[settings.seat], settings));
   return check_pool(settings);

@@ -38,8 +38,11 @@ struct WardenSettings {
   // the two orders. See journal/successor-first.md.
   bool kill_first = false;
 
-  SegmentNumber shard_segments = 400;  // shard i keeps [i, i + 1) times this; fixed for a cluster's life
-  u64 copy_bytes_per_second = 0;       // for each shard; 0 is no limit
+  // The seat's vault hosts all reach one store, so the vault changes hosts each period, which leaves an
+  // intruder less to build on. It is off because, where each has its own, each would have to copy all of
+  // history. Turn it on for a shared mount. See journal/write-once-history.md.
+  bool shared_store = false;
+  u64 scrub_bytes_per_second = 20'000'000;  // of journal; 0 is no scrub
 
   // The seat's doors refuse transfers while its replica keeps more history than this, for want of vaults. The
   // default is five hours at 30,000 transfers a second, and 0 is no limit.
@@ -47,12 +50,9 @@ struct WardenSettings {
 
   u16 doors = 0;  // how many to keep running on the door hosts
 
-  SegmentRange range_of(u32 shard) const { return {shard * shard_segments, (shard + 1) * shard_segments}; }
-
-  // Where the first incarnation, and the first copy of a shard, are put before the warden ever runs: on
-  // the first replica host, and round the vault hosts in turn.
+  // Where the first incarnation's disk, and the first history, are put before the warden ever runs.
   Place first_replica_place() const;
-  Place first_shard_place(u32 shard) const;
+  HostId first_vault_host() const;
 
   // The replica bay whose process listens for peers there.
   std::optional<Place> replica_place_at(const Address& peers) const;

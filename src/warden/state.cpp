@@ -101,12 +101,10 @@ Expected<bool> repair_state(Files& files) {
 
 Expected<> check_belongs(const WardenState& state, const WardenSettings& settings) {
   if (state.seat != settings.seat) return failure("this is the state of seat {}'s warden", state.seat);
-  if (state.shard_segments != settings.shard_segments) {
-    return failure("this seat's shards keep {} segments each, which cannot be changed", state.shard_segments);
-  }
   KEELHOLD_TRY(check_same_hosts(state.configured, settings.hosts));
   bool in_pool =
       std::ranges::all_of(state.unsurveyed, [&](HostId host) { return host < settings.hosts.size(); });
+  in_pool = in_pool && state.vault.last_host.value_or(0) < settings.hosts.size();
   WardenState::for_each_disk(state, [&](const Disk& disk) {
     const auto [host, bay] = disk.place;
     in_pool = in_pool && host < settings.hosts.size() && bay < settings.hosts[host].bays;

@@ -9,7 +9,7 @@ namespace keelhold {
 
 // A disk from the moment its bay is chosen until the agent says that it is wiped.
 struct Disk {
-  Incarnation incarnation;  // replicas, shards and doors are numbered apart
+  Incarnation incarnation;  // replicas, vaults and doors are numbered apart
   Place place;
   Time created;         // when its first process was ordered
   bool leased = false;  // some process has been granted a lease on it
@@ -54,10 +54,13 @@ struct ReplicaDisk {
   bool copied = false;    // a later incarnation has its state and its segments on disk
 };
 
-struct ShardDisk {
-  Disk disk;
-  u32 shard = 0;
-  bool inherited = false;  // from an earlier warden, so its age is unknown
+struct VaultState {
+  std::vector<Disk> bays;  // oldest first; as for a door, each stands only for its bay
+  Incarnation last_incarnation;
+  std::optional<HostId> last_host;
+  u64 rebuilds = 0;
+  // A replica's disk was wiped on a vault's word for the segments below this. It never falls.
+  SegmentNumber owed_below = 0;
 };
 
 // One process of one of the seat's doors. A door stores nothing, so `disk` stands only for its bay, which is
@@ -110,7 +113,6 @@ std::vector<KnownHost> known_hosts(const WardenSettings& settings);
 
 struct WardenState {
   Seat seat = 0;
-  SegmentNumber shard_segments = 0;
   u64 last_serial = 0;
 
   // See StateStore.
@@ -139,12 +141,7 @@ struct WardenState {
   bool awaits_first_vote = false;
   std::optional<Duration> last_rebuild;
 
-  std::vector<ShardDisk> shards;  // by incarnation
-  u32 shard_count = 0;
-  std::vector<u32> missing_shards;  // their earliest copies were wiped, and no other has been whole since
-  Incarnation last_shard_incarnation;
-  u64 shard_rebuilds = 0;
-
+  VaultState vault;
   DoorsState doors;
 
   std::vector<WipedDisk> wiped;
@@ -170,7 +167,7 @@ struct WardenState {
   static void for_each_disk(Self& state, Visit visit) {
     for (auto& door : state.doors.bays) visit(door.disk);
     for (auto& replica : state.replicas) visit(replica.disk);
-    for (auto& shard : state.shards) visit(shard.disk);
+    for (auto& bay : state.vault.bays) visit(bay);
     for (auto& disk : state.strays) visit(disk);
   }
 };

@@ -13,7 +13,6 @@ struct DiskStatus {
   u32 pid = 0;  // 0 unless a process runs on it under a lease
   Time created;
   std::optional<Time> lease_ends;
-  u32 shard = 0;
   // The process's own word.
   std::optional<ReplicaReport> replica;
   std::optional<VaultReport> vault;
@@ -66,8 +65,8 @@ struct WardenStatus {
   u64 crashes = 0;                       // of the seat's processes of every role
   std::optional<Duration> last_rebuild;  // from the start of the process to its first vote
 
-  std::vector<DiskStatus> shards;  // by shard; two copies of one while it is rebuilt, the older first
-  u64 shard_rebuilds = 0;
+  std::vector<DiskStatus> vaults;  // two while it is rebuilt, the older first
+  u64 vault_rebuilds = 0;
   u64 history_bytes = 0;
   bool history_complete = false;
 

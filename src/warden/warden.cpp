@@ -31,7 +31,7 @@ WardenStatus describe_state(const WardenState& state, Describe describe) {
                       .resumes = state.resumes,
                       .crashes = state.crashes.count,
                       .last_rebuild = state.last_rebuild,
-                      .shard_rebuilds = state.shard_rebuilds};
+                      .vault_rebuilds = state.vault.rebuilds};
   for (const ReplicaDisk& replica : state.replicas) {
     const Disk& disk = replica.disk;
     if (disk.incarnation == state.seated) {
@@ -50,10 +50,9 @@ WardenStatus describe_state(const WardenState& state, Describe describe) {
   std::ranges::sort(status.doors, {},
                     [](const DoorStatus& one) { return std::pair(one.door, one.process.incarnation); });
   status.door_rebuilds = state.doors.rebuilds;
-  for (const ShardDisk& copy : state.shards)
-    status.shards.emplace_back(describe(copy.disk)).shard = copy.shard;
-  std::ranges::sort(status.shards, {},
-                    [](const DiskStatus& one) { return std::pair(one.shard, one.incarnation); });
+  for (const Disk& bay : state.vault.bays) {
+    if (!bay.is_ordered_to<Wipe>()) status.vaults.push_back(describe(bay));
+  }
   return status;
 }
 
@@ -67,11 +66,8 @@ Expected<WardenState> load_or_stand_in(const Cluster& cluster, const WardenSetti
     auto state = load_state(settings, files);
     if (!state || state->term >= appointed.term || key != appointed.key) return state;
   }
-  return WardenState{.seat = settings.seat,
-                     .shard_segments = settings.shard_segments,
-                     .generation = 0,
-                     .term = appointed.term,
-                     .wardens = cluster.wardens()};
+  return WardenState{
+      .seat = settings.seat, .generation = 0, .term = appointed.term, .wardens = cluster.wardens()};
 }
 
 }  // namespace
@@ -196,6 +192,13 @@ struct Warden::Parts {
     }
   }
 
+  SegmentNumber kept_below() const {
+    const ReplicaDisk* incumbent = state.replica(state.seated);
+    const ReplicaReport* report = incumbent != nullptr ? pool.replica_report(incumbent->disk) : nullptr;
+    const ArchiveReport archive = report != nullptr ? report->archive : ArchiveReport{};
+    return std::max(vault.confirmed_below(), archive.holds_the_rest ? archive.sealed : archive.safe_below);
+  }
+
   void act() {
     pool.send_orders(links);
     doors.send_drains(links);
@@ -209,24 +212,15 @@ struct Warden::Parts {
   }
 };
 
-Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& files) {
+Expected<> format_warden(const WardenSettings& settings, Files& files) {
   WardenState state{
       .seat = settings.seat,
-      .shard_segments = settings.shard_segments,
       .hosts = static_cast<HostId>(settings.hosts.size()),
       .configured = known_hosts(settings),
       .replicas = {{.disk = {first_incarnation, settings.first_replica_place()}, .seated = true}},
       .seated = first_incarnation,
       .last_incarnation = first_incarnation,
-      .last_host = settings.first_replica_place().host,
-      .shard_count = shards};
-  for (u32 shard = 0; shard < shards; ++shard) {
-    const Place place = settings.first_shard_place(shard);
-    if (place.bay >= settings.hosts[place.host].bays) {
-      return failure("seat {} has too few vault bays for {} shards", settings.seat, shards);
-    }
-    state.shards.push_back({{++state.last_shard_incarnation, place}, shard});
-  }
+      .last_host = settings.first_replica_place().host};
   return save_state(state, files);
 }
 
@@ -234,15 +228,13 @@ Expected<> format_later_warden(const WardenSettings& settings, Term term, const 
                                Files& files) {
   WardenState state{
       .seat = settings.seat,
-      .shard_segments = settings.shard_segments,
       // Leases are numbered from this, and a door's runs from its lease: they must go on rising.
       .last_serial = start_of_term(term).value,
       .hosts = static_cast<HostId>(settings.hosts.size()),
       .configured = known_hosts(settings),
       .term = term,
       .wardens = wardens,
-      .last_incarnation = start_of_term(term),
-      .last_shard_incarnation = start_of_term(term)};
+      .last_incarnation = start_of_term(term)};
   for (HostId host = 0; host < static_cast<HostId>(settings.hosts.size()); ++host)
     state.unsurveyed.push_back(host);
   return save_state(state, files);
@@ -356,9 +348,9 @@ Time Warden::poll() {
     parts.doors.decide();
     parts.vault.decide();
     parts.replicas.make_room(parts.vault);
-    if (parts.vault.wants_new_replica()) parts.replicas.begin_rebuild("a shard's wipe needs fresh word");
   }
   parts.doors.observe();
+  parts.vault.observe();
   parts.store.poll();
   const Time wake = std::min(parts.clocks.poll(), now + beat);
   if (!is_clock_confirmed) return wake;
@@ -372,7 +364,7 @@ Window Warden::window_of_vulnerability() const {
   // Not the state as it stands: if a restart loses an order to wipe a disk, that disk can be leased again.
   return keelhold::window_of_vulnerability(
       parts.store.saved(), Schedule(parts.settings, parts.cluster.seats()), parts.watch.verifier(),
-      parts.clocks.confirms(now) ? std::optional(now) : std::nullopt);
+      parts.clocks.confirms(now) ? std::optional(now) : std::nullopt, parts.kept_below());
 }
 
 WardenStatus Warden::status() const {

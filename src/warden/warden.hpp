@@ -7,9 +7,9 @@
 
 namespace keelhold {
 
-// Writes a new warden's state, once: the first incarnation's disk and the first `shards` vault shards are in
-// their first places (see WardenSettings), and nothing has held a lease. A shard's disk may be empty.
-Expected<> format_warden(const WardenSettings& settings, u32 shards, Files& files);
+// Writes a new warden's state, once: the first incarnation's disk is in its first place (see WardenSettings),
+// and nothing has held a lease.
+Expected<> format_warden(const WardenSettings& settings, Files& files);
 
 // The same for a warden that `wardens` appoints in another's place. It knows nothing of its seat.
 Expected<> format_later_warden(const WardenSettings& settings, Term term, const SignedWardenList& wardens,

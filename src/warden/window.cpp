@@ -13,8 +13,8 @@ constexpr Duration shortest_lease = 1s;
 // One disk's term of the formula. `leases_span` matters only if a lease was lengthened for a slow start, or
 // the schedule has been shortened since.
 Duration exposure_of(const Disk& disk, Role role, const Schedule& schedule, Time now) {
-  const Duration age = now - disk.first_leased;
-  return std::max(disk.leases_span, role == Role::replica ? age + schedule.slack() : age);
+  if (role != Role::replica) return disk.leases_span;
+  return std::max(disk.leases_span, now - disk.first_leased + schedule.slack());
 }
 
 // After the announcement, for how long a lease may still be signed without the news. If another seat's warden
@@ -31,20 +31,14 @@ bool is_takeover_complete(const WardenState& state, Duration max_lease, Time now
   const bool has_news_spread =
       state.announced &&
       now > *state.announced + time_to_spread(state.wardens.list) + max_lease + skew_allowance;
-  // no disk of the predecessor's is in use,
-  const auto is_inherited = [](const ShardDisk& copy) {
-    return copy.inherited && !copy.disk.is_ordered_to<Wipe>();
-  };
   // and a replica of its own has voted while the seat held the whole journal.
-  return has_news_spread && std::ranges::none_of(state.shards, is_inherited) && state.has_regained_history;
+  return has_news_spread && state.has_regained_history;
 }
 
 // The formula covers the leases and disks in the state, at their true ages. This says that there are no
 // others.
 bool can_account_for_seat(const WardenState& state, const Verifier& wardens, Time now) {
   const bool has_postdated = state.postdated_until || state.latest_lease_start > now;
-  // The seat's own replica vouched for that wipe, and may have lied.
-  if (!state.missing_shards.empty()) return false;
   return !has_postdated && seats_with_uncarried_news(state, wardens).empty() &&
          (state.term == 0 || is_takeover_complete(state, wardens.cluster().genesis().max_lease, now));
 }
@@ -56,7 +50,7 @@ Duration longest_exposure(const WardenState& state, const Schedule& schedule, Ti
       longest = std::max(longest, exposure_of(disk, role, schedule, now));
   };
   for (const ReplicaDisk& replica : state.replicas) count(replica.disk, Role::replica);
-  for (const ShardDisk& copy : state.shards) count(copy.disk, Role::vault);
+  for (const Disk& bay : state.vault.bays) count(bay, Role::vault);
   for (const WipedDisk& one : state.wiped) {
     if (one.harmless_at > now) longest = std::max(longest, one.exposure);
   }
@@ -95,8 +89,10 @@ void record_wipe(WardenState& state, const Disk& disk, Role role, const Schedule
 }
 
 Window window_of_vulnerability(const std::optional<WardenState>& saved, const Schedule& schedule,
-                               const Verifier& wardens, std::optional<Time> now) {
+                               const Verifier& wardens, std::optional<Time> now, SegmentNumber kept_below) {
   if (!saved || !now || !can_account_for_seat(*saved, wardens, *now)) return {};
+  // The vault that vouched for a wipe may have lied, so its successors must keep showing the same.
+  if (kept_below < saved->vault.owed_below) return {};
   return {longest_exposure(*saved, schedule, *now) + skew_allowance};
 }
 

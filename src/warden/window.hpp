@@ -2,9 +2,9 @@
 
 // The window of vulnerability: how long after a break-in a seat may still count as faulty.
 //
-//     W = max(L, A + slack, B) + 2S    if the warden can account for its seat, and unbounded otherwise
+//     W = max(L, A + slack) + 2S    if the warden can account for its seat, and unbounded otherwise
 //
-// L is the length of a lease, A and B are the ages of the seat's oldest replica disk and oldest vault disk,
+// L is the length of a lease, A is the age of the seat's oldest replica disk,
 // and S is the clock skew. docs/auditor/threat-model.md derives it. This file is its only statement in code:
 // `status`, the metric, `attack --roam` and the simulator's attacker all take it from here.
 
@@ -21,7 +21,7 @@ namespace keelhold {
 // lease is no longer than the seat needs to finish its rebuild: it ends with the disk's earlier leases, or
 // after the slack if that is later. Only a disk that is too slow to read in that time gets longer, up to a
 // full lease, and W then covers that lease too. A slow disk's lease may also be cut short, to end with other
-// seats'. A vault believes nothing on its disk, and always gets a full lease.
+// seats'. A vault has no disk, and always gets a full lease.
 Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now);
 
 // The disk has been ordered wiped, so nothing is ever started on it again. It keeps the window open until its
@@ -29,9 +29,10 @@ Time record_lease(Disk& disk, Role role, const Schedule& schedule, Time now);
 void record_wipe(WardenState& state, const Disk& disk, Role role, const Schedule& schedule, Time now);
 
 // `saved` is the latest state that is known to be saved, `wardens` all that the warden has heard of
-// replacements, and `now` the time if the other wardens confirm it.
+// replacements, and `now` the time if the other wardens confirm it. The seat's running processes say that
+// each segment below `kept_below` is safe, on the replica's disk, or in the store.
 Window window_of_vulnerability(const std::optional<WardenState>& saved, const Schedule& schedule,
-                               const Verifier& wardens, std::optional<Time> now);
+                               const Verifier& wardens, std::optional<Time> now, SegmentNumber kept_below);
 
 // The seats whose warden, as `wardens` knows it, is not the one that `state` puts into leases.
 std::vector<Seat> seats_with_uncarried_news(const WardenState& state, const Verifier& wardens);

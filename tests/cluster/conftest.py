@@ -1,6 +1,7 @@
 """Fixtures for tests of real processes. README.md beside this file says how to write one."""
 
 import shutil
+import subprocess
 import tempfile
 import zlib
 from contextlib import ExitStack
@@ -54,18 +55,40 @@ def network():
 
 
 @pytest.fixture
-def drive(scratch):
-    """A file system on a loop device, which only this test sees. Ask for it before new_cluster."""
+def mounts():
+    """What is mounted from now on, only this test sees."""
     with ExitStack() as stack:
         try:
             stack.enter_context(own_mounts())
         except PermissionError:
             pytest.skip("needs the right to make a mount namespace")
-        drive = Drive(scratch)
-        if not drive.mount():
-            pytest.skip("needs the right to mount a loop device")
-        stack.callback(drive.remove)
-        yield drive
+        yield
+
+
+@pytest.fixture
+def drive(scratch, mounts):
+    """A file system on a loop device, which only this test sees. Ask for it before new_cluster."""
+    drive = Drive(scratch)
+    if not drive.mount():
+        pytest.skip("needs the right to mount a loop device")
+    yield drive
+    drive.remove()
+
+
+@pytest.fixture
+def move_to_tmpfs(scratch, mounts, request):
+    """move_to_tmpfs(folder, "1m") gives a stopped cluster's folder a file system of that size. Ask for it before new_cluster."""
+
+    def move(folder, size):
+        folder.mkdir(exist_ok=True)
+        before = shutil.move(folder, tempfile.mkdtemp(dir=scratch))
+        folder.mkdir()
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", folder]).returncode != 0:
+            pytest.skip("needs the right to mount a tmpfs")
+        request.addfinalizer(lambda: subprocess.run(["umount", "--lazy", folder], check=True))
+        shutil.copytree(before, folder, symlinks=True, dirs_exist_ok=True)
+
+    return move
 
 
 @pytest.fixture

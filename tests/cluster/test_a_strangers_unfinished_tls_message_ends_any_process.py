@@ -69,7 +69,7 @@ def listener(cluster, kind):
         door = seat["doors"][0]
         return Process.of(door["pid"]), door["gateway_address"], listener_at(door["gateway_address"]), None
     if kind in ("replica", "vault"):
-        one = seat if kind == "replica" else seat["shards"][0]
+        one = seat if kind == "replica" else seat["vaults"][0]
         return Process.of(one["pid"]), one["address"], peer_at(0, one["address"]), "door" if kind == "replica" else "vault"
     process = Process.of(seat[f"{kind}_pid"])
     key = cluster.dir / ("wardens/seat0" if kind == "warden" else f"hosts/{seat['host']}") / "key"

@@ -11,6 +11,7 @@ import pytest
 from harness import PATIENCE_S, keelhold, paused, wait_until
 from harness.gateway import payment
 from harness.machines import admin
+from harness.stores import lose_disks
 
 PAYROLL = {"transfers": [payment(0, 1 + number % 3, 1, reference=f"pay-{number}") for number in range(300)]}
 NAMED = {"Keelhold-Gateway": "0"}
@@ -29,9 +30,7 @@ def test_what_is_missing_is_paid_again_once(cluster, new_gateway, how, key):
     getattr(gateway.process, how)()
     gateway.process.wait()
     cluster.kill_everything()
-    for seat in set(range(4)) - {survivor}:
-        for disks in cluster.dir.glob(f"hosts/seat{seat}-*/disks"):
-            shutil.rmtree(disks)
+    lose_disks(cluster, *set(range(4)) - {survivor})
     cluster.run("recover", "--trust-seat", survivor)
     cluster.up()
 
@@ -73,9 +72,7 @@ def test_the_end_of_a_batch_is_not_released_before_a_start_that_was_lost(cluster
         process.pause()
     assert "which is settled" in outbox("release", "--id", first).stdout
     cluster.kill_everything()
-    for seat in set(range(4)) - {survivor}:
-        for disks in cluster.dir.glob(f"hosts/seat{seat}-*/disks"):
-            shutil.rmtree(disks)
+    lose_disks(cluster, *set(range(4)) - {survivor})
     cluster.run("recover", "--trust-seat", survivor)
     cluster.up()
 
@@ -106,9 +103,7 @@ def test_nor_before_a_start_that_had_settled_and_was_forgotten(cluster, new_gate
     gateway.process.kill()
     gateway.process.wait()
     cluster.kill_everything()
-    for seat in set(range(4)) - {survivor}:
-        for disks in cluster.dir.glob(f"hosts/seat{seat}-*/disks"):
-            shutil.rmtree(disks)
+    lose_disks(cluster, *set(range(4)) - {survivor})
     cluster.run("recover", "--trust-seat", survivor)
     cluster.up()
 

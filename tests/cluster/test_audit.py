@@ -4,18 +4,18 @@ import csv
 import hashlib
 from collections import Counter
 
-from harness import machines, wait_until
+from harness import machines, stores, wait_until
 
 
 def tamper_with_the_first_segment(cluster):
-    """Changes one entry's amount in every copy."""
-    copies = [min(folder.glob("segment-*")) for folder in {file.parent for file in cluster.dir.rglob("segment-*")}]
+    """Changes its first chunk in every copy."""
+    copies = [file for seat in range(cluster.replicas) for file in stores.copies_of(stores.store_of(cluster, seat), 0)]
     assert len(copies) >= cluster.replicas
     for copy in copies:
-        # The seats' copies may be links to one file, so this must not undo itself.
-        with open(copy, "r+b") as file:
-            file.seek(100 * 86 + 30)
-            file.write(b"\xff" * 8)
+        stores.flip_a_bit(copy, segment_bits=16, chunk=0)
+    # A replica may have been stopped while it wrote its own.
+    for copy in cluster.dir.glob("hosts/*/disks/*/segment_0_0_0_0-*"):
+        copy.unlink()
 
 
 def test_audit_is_clean_under_load_and_through_rebuilds(new_cluster):

@@ -118,7 +118,7 @@ def test_a_watcher_sees_all_and_can_ask_for_nothing(cluster, scratch):
         wait_until("the office's key reads a layout", lambda: cluster.seat(0)["layout"])
         shutil.copy(key, cluster.dir / "keys" / "console")
         seat = cluster.seat(0)
-        assert seat["program_sha256"] and not any(one["layout"] for one in (seat, *seat["shards"], *seat["doors"])), "C18"
+        assert seat["program_sha256"] and not any(one["layout"] for one in (seat, *seat["vaults"], *seat["doors"])), "C18"
         relinked = cluster.run("relink", "--seat", 0, check=False)
         assert relinked.returncode != 0 and "watcher" in relinked.stdout + relinked.stderr
         assert cluster.run("rebuild", "--seat", 0, check=False).returncode != 0

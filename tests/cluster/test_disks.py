@@ -9,18 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import KEELHOLD, Row, disks, paused, wait_until
+from harness import KEELHOLD, Row, disks, paused, stores, wait_until
+from harness.rebuilds import SHORT_PERIOD
 
 SEAT = 1
-
-
-def vault_dir(cluster, seat):
-    return Path(cluster.seat(seat)["shards"][0]["data_dir"])
-
-
-def contents(file):
-    with suppress(FileNotFoundError):
-        return file.read_bytes()
 
 
 def restore(copy, disk):
@@ -176,34 +168,31 @@ def test_a_full_disk_stops_that_replica_cleanly(cluster, mount_small_disk):
 
 @pytest.mark.parametrize("harm", ["emptied", "damaged"])
 def test_a_running_vault_repairs_itself(new_cluster, harm):
-    cluster = new_cluster(history="500KB", segment_bits=8)
+    # Only the scrub is sure to meet damage, and it takes a period.
+    cluster = new_cluster(history="500KB", segment_bits=8, **{"rebuild_period": SHORT_PERIOD} if harm == "damaged" else {})
     load = cluster.start_load()
-    originals = {file.name: file.read_bytes() for file in sorted(vault_dir(cluster, SEAT).glob("segment-*"))[:20]}
-    assert len(originals) == 20
-    for name in originals:
+    store = stores.store_of(cluster, SEAT)
+    originals = {number: stores.copies_of(store, number)[0].read_bytes() for number in range(20)}
+    for number in originals:
+        (file,) = stores.copies_of(store, number)
         if harm == "emptied":
-            (vault_dir(cluster, SEAT) / name).unlink()
+            file.unlink()
         else:
-            disks.damage(vault_dir(cluster, SEAT), name)
-
-    def repaired():
-        vault = vault_dir(cluster, SEAT)
-        return all(contents(vault / name) == original for name, original in originals.items())
-
-    wait_until("every segment is back", repaired)
+            stores.flip_a_bit(file, segment_bits=8, chunk=number % 16)
+    wait_until("every segment is back", lambda: all(stores.has_intact_copy(store, *original) for original in originals.items()))
     load.finish()
     cluster.verify()
 
 
-def test_history_survives_in_one_vault(new_cluster):
+def test_history_survives_in_one_store(new_cluster):
     cluster = new_cluster(history="500KB", segment_bits=8)
+    originals = stores.objects_in(stores.store_of(cluster, 0))
     cluster.start_load().finish()
-    vaults = [vault_dir(cluster, seat) for seat in range(4)]
     cluster.down()
-    for vault in vaults[1:]:
-        disks.empty(vault)
+    for seat in range(1, 4):
+        disks.empty(stores.store_of(cluster, seat))
     cluster.up()
-    wait_until("every vault is whole", lambda: all(seat["history_complete"] for seat in cluster.seats()))
-    assert all(disks.names_in(vault_dir(cluster, seat)) >= {"segment-0000000000"} for seat in range(4))
+    stores.wait_until_history_is_complete(cluster)
+    wait_until("every store has it all", lambda: all(stores.holds_all(stores.store_of(cluster, seat), originals) for seat in range(4)))
     cluster.ask([Row(0, 0, "statement", 0, 1000)])
     cluster.verify()

@@ -21,8 +21,9 @@ def garbage(seed):
 
 def every_address(cluster):
     listeners = cluster.seat_processes(*range(cluster.replicas))
-    addresses = [process.listening_addresses() for process in listeners
-                 if process.program() != "bwrap" and not process.is_watchdog()]
+    listeners = [process for process in listeners if process.program() != "bwrap" and not process.is_watchdog()]
+    assert not any(process.listening_addresses() for process in listeners if process.is_checker())
+    addresses = [process.listening_addresses() for process in listeners if not process.is_checker()]
     assert all(addresses), "every warden, agent, replica, door and vault listens somewhere"
     return sorted(set().union(*addresses))
 

@@ -1,41 +1,16 @@
-"""Old entries stay provable, and no segment is lost, whatever happens to vaults.
+"""Old entries stay provable, and no segment is lost, whatever happens to vaults and stores.
 
 Segments of 64 entries make the load's deep statements and resends reach the vaults within seconds.
 """
 
-import json
-import subprocess
-import time
-from pathlib import Path
+import re
 
-from harness import KEELHOLD, Process, Row, wait_until
-from harness.disks import holds_nothing_from_before, is_empty
+from harness import Process, Row, stores, wait_until
+from harness.rebuilds import SHORT_PERIOD, RebuildWatch
+from harness.stores import copies_of, store_of, vault_of, wait_until_history_is_complete
 
-SMALL_SEGMENTS = {"segment_bits": 6, "history": "200KB", "shard_size": "400KB"}
-
-
-def shards(cluster, seat):
-    return cluster.seat(seat)["shards"]
-
-
-def segment_file(cluster, seat, number):
-    shard = next(one for one in shards(cluster, seat) if one["first_segment"] <= number < one["end_segment"])
-    return Path(shard["data_dir"]) / f"segment-{number:010}"
-
-
-def wait_until_history_is_complete(cluster):
-    wait_until("every vault is whole", lambda: all(seat["history_complete"] for seat in cluster.seats()))
-
-
-def disk_stopped_in_its_wipe(cluster, seat):
-    """That of the first shard's old copy, if `down` came just then. An agent empties files before it removes them."""
-    of_vaults = [line for line in cluster.log(seat).splitlines()
-                 if "wiping the old copy of shard 0" in line or ("-vault" in line and ": wiped" in line)]
-    if not of_vaults or "wiping" not in of_vaults[-1]:
-        return None
-    # It says what the wardens have saved, oldest first, though it fails for a cluster that is down.
-    said = subprocess.run([KEELHOLD, "status", "--json", "--dir", cluster.dir], capture_output=True).stdout
-    return next(Path(one["data_dir"]) for one in json.loads(said)["seats"][seat]["shards"] if one["shard"] == 0)
+SEGMENT_BITS = 6
+SMALL_SEGMENTS = {"segment_bits": SEGMENT_BITS, "history": "200KB"}
 
 
 def assert_statement_reaches_the_first_segment(cluster):
@@ -56,108 +31,105 @@ def assert_old_verdicts_came_from_vaults(load):
 
 
 def test_statements_and_old_verdicts_through_vault_rebuilds(new_cluster):
-    cluster = new_cluster(rebuild_period="20s", **SMALL_SEGMENTS)
-    first_copies = [segment_file(cluster, seat, 0) for seat in range(cluster.replicas)]
-    original = first_copies[0].read_bytes()
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, **SMALL_SEGMENTS)
+    originals = stores.objects_in(store_of(cluster, 0))
+    watch = RebuildWatch(cluster)
     load = cluster.start_load()
-    wait_until("every first copy is wiped", lambda: not any(copy.exists() for copy in first_copies))
-    wait_until("the journal has outgrown a shard",
-               lambda: all(any(one["shard"] == 1 and one["bytes"] for one in seat["shards"])
-                           for seat in cluster.seats()))
+    watch.wait_for(range(cluster.replicas), 1, parts=["vault"])
+    wait_until("the journal has closed a page of pages",
+               lambda: all(copies_of(store_of(cluster, seat), 0, "index", level=2) for seat in range(cluster.replicas)))
     load.finish()
     assert_old_verdicts_came_from_vaults(load)
     assert_statement_reaches_the_first_segment(cluster)
     cluster.verify()
     cluster.down()
     for seat in range(cluster.replicas):
-        excused = (disk_stopped_in_its_wipe(cluster, seat), b"")
-        files = cluster.dir.glob(f"hosts/seat{seat}-*/**/{first_copies[0].name}")
-        copies = {(file.parent, file.read_bytes()) for file in files} - {excused}
-        assert {contents for _, contents in copies} == {original}
+        assert stores.holds_all(store_of(cluster, seat), originals)
+        assert {file.suffix for file in stores.files_in(store_of(cluster, seat))} == {".0"}, "nothing is written twice"
 
 
 def test_damage_in_all_seats_but_one_is_bypassed_and_repaired(new_cluster):
-    cluster = new_cluster(**SMALL_SEGMENTS)
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, **SMALL_SEGMENTS)
     wait_until_history_is_complete(cluster)
-    originals = {}
-    for seat in range(1, cluster.replicas):
-        flipped, cut, removed = (segment_file(cluster, seat, number) for number in (0, 1, 2))
-        originals.update({file: file.read_bytes() for file in (flipped, cut, removed)})
-        flipped.write_bytes(bytes(byte ^ 1 for byte in originals[flipped]))
-        cut.write_bytes(originals[cut][:100])
+    originals = [copies_of(store_of(cluster, 0), number)[0].read_bytes() for number in (0, 1, 2)]
+    harmed = [store_of(cluster, seat) for seat in range(1, cluster.replicas)]
+    for store in harmed:
+        flipped, cut, removed = (copies_of(store, number)[0] for number in (0, 1, 2))
+        stores.overwrite(flipped, bytes(byte ^ 1 for byte in originals[0]))
+        stores.overwrite(cut, originals[1][:100])
         removed.unlink()
+    damaged = [stores.objects_in(store) for store in harmed]
     assert_statement_reaches_the_first_segment(cluster)
-    wait_until("every file is as it was",
-               lambda: all(file.exists() and file.read_bytes() == good for file, good in originals.items()))
-    wait_until("the repairs are reported",
-               lambda: [shards(cluster, seat)[0]["repaired"] for seat in range(cluster.replicas)] == [0, 3, 3, 3])
+    wait_until("every segment is as it was",
+               lambda: all(stores.has_intact_copy(store, *original) for store in harmed for original in enumerate(originals)))
+    for store, before in zip(harmed, damaged):
+        assert [len(copies_of(store, number)) for number in (0, 1, 2)] == [2, 2, 1]
+        assert stores.holds_all(store, before), "a repair changes no file"
+    # An object that is found missing during a survey counts as missing, and is no repair.
+    wait_until("the repairs are reported", lambda: all(f"segment {number} is repaired" in cluster.log(seat)
+                                                       for seat in range(1, cluster.replicas) for number in (0, 1)))
+    for seat in range(cluster.replicas):
+        assert sorted(re.findall(r"(\w+ [\d-]+) is repaired", cluster.log(seat))) in (
+            [["segment 0", "segment 1"], ["segment 0", "segment 1", "segment 2"]] if seat else [[]])
     cluster.verify()
 
 
 def test_a_segment_damaged_in_every_seat_heals_and_a_planted_file_saves_no_disk(new_cluster):
-    cluster = new_cluster(rebuild_period="20s", **SMALL_SEGMENTS)
-    end = shards(cluster, 0)[0]["end_segment"]
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, **SMALL_SEGMENTS)
+    sealed = vault_of(cluster, 0)["sealed"]
     cluster.down()
-    disks = []
-    for seat in range(cluster.replicas):
-        for file in cluster.dir.glob(f"hosts/seat{seat}-*/**/segment-0000000002"):
-            damaged = bytearray(file.read_bytes())
-            damaged[3 * 78 * seat + 30] ^= 1
-            file.write_bytes(damaged)
-            disks.append(file.parent)
-    assert len(disks) >= cluster.replicas
-    for disk in disks:
-        (disk / f"segment-{end - 1:010}").touch()
-    stopped = time.time()
+    all_stores = [store_of(cluster, seat) for seat in range(cluster.replicas)]
+    original = copies_of(all_stores[0], 2)[0].read_bytes()
+    for seat, store in enumerate(all_stores):
+        stores.flip_a_bit(file := copies_of(store, 2)[0], SEGMENT_BITS, chunk=seat)
+        file.with_name(f"{sealed}-{'ab' * 32}.0").touch()
     cluster.up()
-    wait_until("every such disk is wiped",
-               lambda: all(is_empty(disk) or holds_nothing_from_before(disk, stopped) for disk in disks))
-    wait_until("no replica's disk is kept", lambda: all(seat["rebuilds"] and not seat["kept"] for seat in cluster.seats()))
-    assert_statement_reaches_the_first_segment(cluster)
-    cluster.verify()
-
-
-def test_vaults_emptied_one_after_another(new_cluster):
-    cluster = new_cluster(**SMALL_SEGMENTS)
     load = cluster.start_load()
-    for seat in range(cluster.replicas):
-        wait_until_history_is_complete(cluster)
-        victim = shards(cluster, seat)[0]
-        process = Process.of(victim["pid"])
-        process.pause()
-        for file in Path(victim["data_dir"]).iterdir():
-            file.unlink()
-        process.kill()
-        wait_until("another process has filled the shard",
-                   lambda: any(one["pid"] not in (None, victim["pid"]) and one["held_below"] >= victim["held_below"]
-                               for one in shards(cluster, seat) if one["shard"] == 0))
+    wait_until("every store has it intact", lambda: all(stores.has_intact_copy(store, 2, original) for store in all_stores))
+    wait_until("every store has the true segment beside the planted one",
+               lambda: all(len(copies_of(store, sealed)) == 2 for store in all_stores))
+    wait_until("no replica's disk is kept", lambda: all(seat["rebuilds"] and not seat["kept"] for seat in cluster.seats()))
     load.finish()
     assert_statement_reaches_the_first_segment(cluster)
     cluster.verify()
 
 
-def test_a_copy_that_outlasts_its_lease_resumes(new_cluster):
-    """Copying 200 KB at 5 KB/s takes two periods, so old and new copy are both killed and restarted."""
-    cluster = new_cluster(rebuild_period="20s", copy_rate="5KB", **SMALL_SEGMENTS)
-    first_copy = segment_file(cluster, 0, 0)
-    assert first_copy.exists()
-    began = time.time()
+def test_stores_emptied_one_after_another(new_cluster):
+    cluster = new_cluster(**SMALL_SEGMENTS)
     load = cluster.start_load()
-    pids, alarms = {}, set()
+    for seat in range(cluster.replicas):
+        wait_until_history_is_complete(cluster)
+        victim, store = vault_of(cluster, seat), store_of(cluster, seat)
+        process = Process.of(victim["pid"])
+        process.pause()
+        before = stores.objects_in(store)
+        stores.empty(store)
+        process.kill()
+        wait_until("another process has filled the store",
+                   lambda: (now := vault_of(cluster, seat))["pid"] != victim["pid"] and now["stored"] >= victim["stored"]
+                   and stores.holds_all(store, before))
+    load.finish()
+    assert_statement_reaches_the_first_segment(cluster)
+    cluster.verify()
 
-    def rebuilt():
-        seat = cluster.seat(0)
-        alarms.update(alarm["name"] for alarm in seat["alarms"])
-        for one in seat["shards"]:
-            if one["shard"] == 0 and one["pid"]:
-                pids.setdefault(one["incarnation"], set()).add(one["pid"])
-        # The next copy may take its place at once.
-        return is_empty(first_copy.parent) or holds_nothing_from_before(first_copy.parent, began)
 
-    wait_until("the first copy is wiped", rebuilt)
-    old, new = sorted(pids)[:2]
-    assert len(pids[old]) > 1 and len(pids[new]) > 1
-    assert "slow_copy" in alarms
+def test_a_refill_that_is_cut_short_goes_on_where_it_was(new_cluster):
+    cluster = new_cluster(segment_bits=SEGMENT_BITS, history="20MB")
+    store = store_of(cluster, 0)
+    originals = stores.objects_in(store)
+    load = cluster.start_load()
+    stores.empty(store)
+    written = {}
+    for cut in range(2):
+        vault = Process.of(vault_of(cluster, 0)["pid"])
+        wait_until("more is refilled", lambda: len(stores.files_in(store)) > len(written) + 200, interval_s=0.01)
+        vault.kill()
+        written |= {file: file.stat().st_ino for file in stores.files_in(store) if file not in written}
+        assert cut > 0 or len(written) < len(originals), "set-up: the refill was not cut short"
+        wait_until("another vault serves", lambda: vault_of(cluster, 0)["pid"] != vault.pid, interval_s=0.01)
+    wait_until("the store has all that it had", lambda: stores.holds_all(store, originals))
+    assert {file: file.stat().st_ino for file in written} == written
+    assert {file.suffix for file in stores.files_in(store)} == {".0"}, "nothing is written twice"
     load.finish()
     assert_statement_reaches_the_first_segment(cluster)
     cluster.verify()

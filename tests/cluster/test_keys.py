@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 from harness import KEELHOLD, Cluster, keelhold
+from harness import stores
 from harness.disks import is_empty
 from harness.machines import Machines, People, admin, join, make_key, wait_until_whole
 from harness.processes import Process
@@ -40,7 +41,7 @@ def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request
     # The thief has the warden's machine, and it runs on. Only the new machine is given the new list.
     part, heir, motion = "wardens/seat2", scratch / "heir", scratch / "warden.motion"
     thief, old = machines.running[part], cluster.seat(2)
-    old_processes = [Process.of(process["pid"]) for process in [old, *old["shards"]]]
+    old_processes = [Process.of(process["pid"]) for process in [old, *old["vaults"]]]
     join(origin, heir)
     admin("replace-warden", "--dir", heir, "--seat", 2, "--propose", motion)
     assert "motion that appoints it" in keelhold("warden", "--config", heir / part / "warden.toml", check=False).stderr
@@ -66,9 +67,10 @@ def test_no_one_holds_every_key_and_a_stolen_warden_is_shut_out(scratch, request
 
 
 def test_a_warden_that_lost_its_key_and_state_signs_nothing_until_it_is_replaced(new_cluster):
-    cluster = new_cluster(rebuild_period="20s", shard_size="40KB")
+    cluster = new_cluster(rebuild_period="20s")
     load = cluster.start_load()
-    wait_until("there are several shards", lambda: len({shard["shard"] for shard in cluster.seat(1)["shards"]}) > 1)
+    store = stores.store_of(cluster, 1)
+    stored = wait_until("the store has segments", lambda: stores.objects_in(store))
     home, warden = cluster.dir / "wardens" / "seat1", cluster.warden(1)
     old = cluster.seat(1)
     warden.pause()
@@ -85,7 +87,7 @@ def test_a_warden_that_lost_its_key_and_state_signs_nothing_until_it_is_replaced
     wait_until("the new warden's replica votes", lambda: (seat := cluster.seat(1))["voting"] and seat["incarnation"] >= FIRST_OF_TERM_1)
     wait_until("the old disk is wiped", lambda: is_empty(old["data_dir"]))
     wait_until_whole(cluster)
-    assert "taking over a copy of shard 0" in cluster.log(1)
+    assert stores.holds_all(store, stored) and stores.vault_of(cluster, 1)["incarnation"] >= FIRST_OF_TERM_1
     cluster.prove_that_it_votes(1)
     load.finish()
     cluster.verify()

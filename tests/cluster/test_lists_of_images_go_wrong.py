@@ -33,7 +33,7 @@ def propose_upgrade(cluster, scratch, name, small=False):
 
 
 def runs_only(cluster, prefix):
-    return all(process["variant"].startswith(prefix) for seat in cluster.seats() for process in [seat, *seat["shards"]])
+    return all(process["variant"].startswith(prefix) for seat in cluster.seats() for process in [seat, *seat["vaults"]])
 
 
 @pytest.mark.parametrize("where", ["control_on_the_same_machine", "on_a_second_machine"])

@@ -95,12 +95,10 @@ def test_hosts_cannot_be_moved_before_the_first_start(deployed):
     text = re.sub(r'listen = ".*"', 'listen = "192.0.2.1:7000"', config.read_text())
     head, first, second, *rest = text.split("\n[[host]]")
     added = f'\n[[host]]\nname = "added"\nrole = "vault"\nagent = "192.0.2.2:7000"\nkey = "{"ab" * 32}"\n'
-    for edited, complaint in (("\n[[host]]".join([head, second, first, *rest]), "put it back"),
-                              (text.replace("first_shards = 1", "first_shards = 9") + added, "list just those")):
-        config.write_text(edited)
-        assert complaint in keelhold("warden", "--config", config, check=False).stderr
-        assert complaint in error_of("provision", "--dir", deployed, "--host", "seat0-vault0")
-    config.write_text(text + added)  # which moves no shard
+    config.write_text("\n[[host]]".join([head, second, first, *rest]))
+    assert "put it back" in keelhold("warden", "--config", config, check=False).stderr
+    assert "put it back" in error_of("provision", "--dir", deployed, "--host", "seat0-vault0")
+    config.write_text(text + added)  # which moves no disk
     assert "set `listen`" in keelhold("warden", "--config", config, check=False).stderr
 
 
@@ -117,11 +115,11 @@ def test_root_writes_no_disk_that_a_unit_could_not_use(deployed):
 def test_relink_fails_while_a_host_is_silent(new_cluster):
     """W46"""
     cluster = new_cluster(doors=0)
-    shard = wait_until("a shard runs", lambda: [one for one in cluster.seat(0)["shards"] if one["pid"]])[0]
-    with paused([Process.of(shard["agent_pid"])]):
+    vault = wait_until("a vault runs", lambda: [one for one in cluster.seat(0)["vaults"] if one["pid"]])[0]
+    with paused([Process.of(vault["agent_pid"])]):
         wait_until("the host is silent", lambda: "host_silent" in str(cluster.seat(0)["alarms"]))
         said = cluster.json("relink", "--seat", 0, check=False)
-    assert "are not shown to run" in said.get("error", "") and shard["host"] in said["silent_hosts"]
+    assert "are not shown to run" in said.get("error", "") and vault["host"] in said["silent_hosts"]
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs a second user")

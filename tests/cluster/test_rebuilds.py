@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import PATIENCE_S, Process, disks, holds_for, paused, wait_until
+from harness import PATIENCE_S, Process, disks, holds_for, paused, stores, wait_until
 from harness.attacker import Attacker
 from harness.processes import families
 from harness.rebuilds import KILL_SLACK_S, SHORT_PERIOD, RebuildWatch, lease_s, leased_processes
@@ -40,7 +40,7 @@ def test_nothing_gets_older_than_twenty_minutes_with_a_hostile_seat_and_a_lost_h
     cluster = new_cluster(drill=True, history="1MB", segment_bits=8)
     load = cluster.start_load(rate=30)
     seat = cluster.seat(1)
-    agent = next(host["agent_pid"] for host in seat["hosts"] if host["host"] == seat["shards"][0]["host"])
+    agent = next(host["agent_pid"] for host in seat["hosts"] if host["host"] == seat["vaults"][0]["host"])
     lost = families([agent])
     places, oldest_s, first_seen = set(), 0, {}
 
@@ -49,7 +49,7 @@ def test_nothing_gets_older_than_twenty_minutes_with_a_hostile_seat_and_a_lost_h
         oldest_s = max([oldest_s] + [process.age_s() for process in leased_processes(cluster) - lost])
         # A restart makes a new process on the old disk, so each incarnation is timed too.
         for seat in cluster.seats():
-            parts = [("replica", seat)] + [(("shard", shard["shard"]), shard) for shard in seat["shards"]]
+            parts = [("replica", seat)] + [("vault", vault) for vault in seat["vaults"]]
             for name, part in parts + [(("door", door["door"]), door) for door in seat["doors"]]:
                 if part["host"] != lost_host:
                     since = first_seen.setdefault((seat["seat"], name, part["incarnation"]), time.monotonic())
@@ -57,11 +57,11 @@ def test_nothing_gets_older_than_twenty_minutes_with_a_hostile_seat_and_a_lost_h
                     places.add((seat["seat"], name))
         return oldest_s < 20 * 60
 
-    lost_host = seat["shards"][0]["host"]
+    lost_host = seat["vaults"][0]["host"]
     with paused(lost), Attacker(cluster, "--seat", 3, "--persist", "bad-state") as attacker:
         attacker.seat()
         holds_for(42 * 60, "everything is younger than 20 minutes", is_young, interval_s=2)
-        assert {(seat, name) for seat in range(4) for name in ("replica", ("shard", 0), ("door", 0))} <= places
+        assert {(seat, name) for seat in range(4) for name in ("replica", "vault", ("door", 0))} <= places
         for place in places:
             assert sum(seen[:2] == place for seen in first_seen) >= 3, f"{place} was not rebuilt twice"
         print(f"oldest: {oldest_s:.0f} s; {len(first_seen)} incarnations; {load.finish()}")
@@ -96,7 +96,7 @@ def test_a_process_dies_with_its_lease_when_its_warden_is_gone(new_cluster):
     seat = cluster.seat(3)
     with paused([cluster.warden(3)]):
         # Frozen, they cannot even end themselves.
-        doomed = [Process.of(seat["pid"]), Process.of(seat["shards"][0]["pid"])]
+        doomed = [Process.of(seat["pid"]), Process.of(seat["vaults"][0]["pid"])]
         for process in doomed:
             process.pause()
         wait_until("the agents have killed them", lambda: not any(process.alive() for process in doomed),
@@ -151,29 +151,22 @@ def test_gateways_that_slept_while_every_replica_was_replaced(new_cluster):
     cluster.verify()
 
 
-def test_history_that_takes_longer_than_a_period_to_copy(new_cluster):
-    cluster = new_cluster(rebuild_period=SHORT_PERIOD, history="10MB", copy_rate="200KB", segment_bits=10)
+def test_history_that_takes_longer_than_a_period_to_scrub(new_cluster):
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, history="10MB", scrub_rate="200KB", segment_bits=10)
     watch = RebuildWatch(cluster)
-    preloaded = disks.names_in(cluster.seat(0)["shards"][0]["data_dir"])
+    preloaded = stores.objects_in(stores.store_of(cluster, 0))
     assert len(preloaded) > 100
     load = cluster.start_load()
-    alarmed = set()
+    scrubbed = {}
 
-    def held_by(seat):
-        vaults = [cluster.dir / "hosts" / host["host"] for host in seat["hosts"] if host["role"] == "vault"]
-        bays = [bay for vault in vaults for bay in vault.glob("disks/*") if bay.is_dir()]
-        return set().union(*map(disks.names_in, bays))
-
-    def copied_in_the_end():
+    def rebuilt_twice():
         for seat in watch.look():
-            # Twice, since a wipe may follow the copy's end within one listing.
-            assert held_by(seat) | held_by(seat) >= preloaded, f"seat {seat['seat']} lost a segment"
-            if seat["alarms"]:
-                alarmed.add(seat["seat"])
-        return all(watch.completed[seat, 0] for seat in range(4))
+            assert stores.holds_all(stores.store_of(cluster, seat["seat"]), preloaded), f"seat {seat['seat']} lost an object"
+            scrubbed.update({(seat["seat"], one["incarnation"]): one["scrubbed"] for one in seat["vaults"] if one["scrubbed"]})
+        return all(watch.completed[seat, part] >= 2 for seat in range(4) for part in ("replica", "vault"))
 
-    wait_until("every vault is rebuilt", copied_in_the_end, 2 * PATIENCE_S)
-    assert alarmed == {0, 1, 2, 3}
-    assert all(watch.completed[seat, "replica"] >= 2 for seat in range(4)), "the copy held up replicas"
+    wait_until("every vault and replica is rebuilt twice", rebuilt_twice, 2 * PATIENCE_S)
+    assert {seat for seat, _ in scrubbed} == {0, 1, 2, 3}
+    assert max(scrubbed.values()) < 100, "no vault has had the time for a whole pass"
     load.finish()
     cluster.verify()

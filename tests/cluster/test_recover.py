@@ -9,14 +9,9 @@ from pathlib import Path
 from harness import Cluster, keelhold
 from harness.load import reference_of
 from harness.machines import Machines, People, admin, join, wait_until_whole
+from harness.stores import lose_disks
 from harness.trace import Row
 from harness.waiting import wait_until
-
-
-def lose_disks(cluster, *seats):
-    for seat in seats:
-        for disks in cluster.dir.glob(f"hosts/seat{seat}-*/disks"):
-            shutil.rmtree(disks)
 
 
 def wait_for_history(cluster):
@@ -69,23 +64,26 @@ def test_a_survivor_whose_log_is_a_terabyte_of_holes_is_named(new_cluster):
 
 def test_a_seat_may_have_more_disks_than_one_directory_holds(cluster):
     cluster.kill_everything()
-    for host in cluster.dir.glob("hosts/seat0-vault*"):
+    for host in cluster.dir.glob("hosts/seat0-replica*"):
         for bay in range(1000, 1300):
             (host / "disks" / str(bay)).mkdir(parents=True)
+    for folder in range(1000, 1600):
+        (cluster.dir / "stores/seat0/segment/0" / str(folder)).mkdir(parents=True)
     cluster.run("recover", "--examine")
 
 
-def test_a_vaults_disk_inside_a_survivors_directory_does_not_pass_for_a_replicas(cluster):
+def test_a_store_inside_a_survivors_directory_does_not_pass_for_a_replicas(cluster):
     cluster.transfer(0, 1, 5)
     cluster.kill_everything()
-    # A machine whose vault has made its disk look like a replica's.
+    # A machine whose store has been made to look like a replica's disk.
     machine = cluster.home / "machine"
-    shutil.copytree(cluster.dir / "hosts/seat2-replica0/disks", machine / "vault")
+    shutil.copytree(cluster.dir / "hosts/seat2-replica0/disks", machine / "store")
+    (machine / "store" / "segment").mkdir()
     lose_disks(cluster, 1, 2, 3)
-    examine = ["recover", "--examine", "--survivor", f"0={cluster.dir}/hosts/seat0-replica0/disks", "--vault", f"2={machine}/vault"]
+    examine = ["recover", "--examine", "--survivor", f"0={cluster.dir}/hosts/seat0-replica0/disks", "--store", f"2={machine}/store"]
     assert cluster.json(*examine, "--trust-seat", 0)["surviving_logs"] == [0]
     said = cluster.json(*examine, "--survivor", f"2={machine}", check=False)
-    assert "both a replica's and a vault's" in said.get("error", ""), said
+    assert "both a replica's disks and a store" in said.get("error", ""), said
 
 
 def test_a_damaged_log_is_reported_and_the_operators_sign_for_it(cluster):
@@ -114,7 +112,7 @@ def test_honest_survivors_have_a_way_on_when_one_is_far_behind(cluster):
         process.pause()
     admin("fund", "--dir", cluster.dir, "--account", 1, "--amount", 5)
     load = cluster.start_load(rate=400)
-    wait_until("a segment is sealed", lambda: any(cluster.dir.glob("hosts/seat2-*/disks/*/segment-0000000000")))
+    wait_until("a segment is sealed", lambda: any(cluster.dir.glob("hosts/seat2-*/disks/*/segment_0_0_0_0-*")) or cluster.seat(2)["history_bytes"])
     load.finish()
     saved = cluster.transfer(0, 1, 900, "--timeout", 60)
     cluster.kill_everything()
@@ -149,7 +147,7 @@ def test_two_seats_of_four_are_lost_and_then_three(new_cluster, scratch):
     by_hand = cluster.transfer(0, 1, 5)
     sent = lose_everything_under_load(cluster, cluster.kill_everything)
     lose_disks(cluster, 0, 1)
-    old = shutil.copytree(cluster.dir, scratch / "old", ignore=shutil.ignore_patterns("hosts", "images", "logs"))
+    old = shutil.copytree(cluster.dir, scratch / "old", ignore=shutil.ignore_patterns("hosts", "stores", "images", "logs"))
 
     accept = locks_to_accept(cluster.json("recover", "--examine", check=False), 2, 3)
     found = cluster.json("recover", "--examine", *accept)
@@ -207,13 +205,14 @@ def test_many_machines_are_recovered_by_operators_who_sign_apart(scratch, reques
 
     def recover(machines, *survivors, flags=()):
         named = [word for seat, host in survivors
-                 for word in ("--vault" if "vault" in host else "--survivor", f"{seat}={lost.home / host}")]
+                 for word in (("--store", f"{seat}={lost.home / host}/stores/seat{seat}") if "vault" in host
+                              else ("--survivor", f"{seat}={lost.home / host}"))]
         return json.loads(keelhold("recover", "--dir", scratch / "first", "--into", scratch / "second", *named, *flags,
                                    "--plan", machines.write_plan(people), "--json", check=False).stdout)
 
     keelhold("deploy", "--plan", lost.write_plan(people), "--dir", scratch / "first")
     found(scratch / "first", lost)
-    survivors = [(seat, f"seat{seat}-{host}") for seat in (0, 3) for host in ("replica0", "vault0", "vault1")]
+    survivors = [(seat, f"seat{seat}-{host}") for seat in (0, 3) for host in ("replica0", "vault0")]
     assert "still answers" in recover(fresh, *survivors)["error"]
     sent = lose_everything_under_load(cluster, lost.stop)
 

@@ -12,6 +12,7 @@ import pytest
 from harness import KEELHOLD, keelhold
 from harness.disks import contents_under
 from harness.machines import admin
+from harness.stores import lose_disks
 
 # Not the syncs: a kill there leaves what a kill at the next of these does.
 WRITES = ["mkdir", "pwrite64", "sendfile", "chmod", "fchmod", "fchmodat", "renameat", "renameat2", "rename", "unlink", "unlinkat", "rmdir", "write"]
@@ -26,8 +27,7 @@ class Disaster:
             process.pause()
         assert cluster.transfer(0, 1, 900, "--timeout", 60)["outcome"] == "ok"
         cluster.kill_everything()
-        for disks in cluster.dir.glob("hosts/seat[012]-*/disks"):
-            shutil.rmtree(disks)
+        lose_disks(cluster, 0, 1, 2)
         self.cluster, self.wreck = cluster, cluster.dir.rename(cluster.home / "wreck")
         self.result = cluster.dir if place == "in-place" else cluster.home / "new"
         self.command = ["recover", "--dir", cluster.dir, "--trust-seat", 3, "--json"]

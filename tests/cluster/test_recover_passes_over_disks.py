@@ -3,8 +3,7 @@
 import shutil
 from pathlib import Path
 
-from harness import Cluster, keelhold, paused
-from harness.disks import damage
+from harness import Cluster, keelhold, paused, stores
 from harness.machines import admin
 from harness.waiting import wait_until
 
@@ -25,7 +24,8 @@ def test_a_named_disk_does_not_silently_replace_the_directorys_own(new_cluster, 
         assert "only the disks that you name" in said.get("error", ""), said
     assert "--ignore-seat" not in said["error"], "that would drop the seat's named disks too"
     own = said["error"].rpartition(", add ")[2].split()
-    around = cluster.json("recover", "--examine", "--vault", f"2={cluster.dir}/hosts", "--trust-seat", 2, check=False)
+    (cluster.dir / "hosts" / "segment").mkdir()
+    around = cluster.json("recover", "--examine", "--store", f"2={cluster.dir}/hosts", "--trust-seat", 2, check=False)
     assert "only the disks that you name" in around.get("error", ""), around
     assert cluster.json("recover", "--examine", *old, *own)["entries"] > saved["position"]
 
@@ -33,27 +33,27 @@ def test_a_named_disk_does_not_silently_replace_the_directorys_own(new_cluster, 
     named = [word for seat in range(3) for word in ("--survivor", f"{seat}={cluster.dir}/hosts/seat{seat}-replica0/disks")]
     examine = ["recover", "--dir", backup, "--examine", *named, "--ignore-seat", 3]
     keelhold(*examine)
-    unreadable = backup / "hosts/seat3-vault0/disks"
-    shutil.rmtree(unreadable)
-    unreadable.symlink_to(unreadable)
-    keelhold(*examine)
+    for unreadable in backup / "stores/seat3", backup / "hosts/seat3-replica0/disks":
+        shutil.rmtree(unreadable, ignore_errors=True)
+        unreadable.symlink_to(unreadable)
+        keelhold(*examine)
     shutil.copytree(cluster.dir / "hosts/seat0-replica0", backup / "hosts/added")
     assert "its name does not say whose" in keelhold(*examine, check=False).stderr
 
 
-def test_a_named_vault_does_not_silently_replace_those_that_hold_more(new_cluster, scratch):
+def test_a_named_store_does_not_silently_replace_one_that_holds_more(new_cluster, scratch):
     """W95."""
     cluster = new_cluster(doors=0)
     load = cluster.start_load(rate=400)
-    wait_until("seat 0's vaults hold a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
+    wait_until("seat 0's store holds a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
     load.finish()
     cluster.down()
-    for disks in [*cluster.dir.glob("hosts/*-replica*/disks"), *cluster.dir.glob("hosts/seat[123]-vault*/disks")]:
+    for disks in [*cluster.dir.glob("hosts/*-replica*/disks"), *cluster.dir.glob("stores/seat[123]")]:
         shutil.rmtree(disks)
     (scratch / "empty").mkdir()
-    examine = ["recover", "--examine", "--vault", f"0={scratch}/empty", "--trust-seat", 0]
+    examine = ["recover", "--examine", "--store", f"0={scratch}/empty", "--trust-seat", 0]
     refusal = cluster.json(*examine, check=False).get("error", "")
-    assert "add --vault 0=" in refusal, refusal
+    assert "add --store 0=" in refusal, refusal
     assert cluster.json(*examine, *refusal.rpartition(", add ")[2].split())["entries"] > 0
 
 
@@ -101,7 +101,7 @@ def test_a_damaged_copy_does_not_hide_the_intact_disk(new_cluster, scratch):
     load.finish()
     entries, disk = cluster.position(), Path(cluster.seat(0)["data_dir"])
     cluster.down()
-    for other in cluster.dir.glob("hosts/seat[123]-*"):
+    for other in [*cluster.dir.glob("hosts/seat[123]-*"), *cluster.dir.glob("stores/seat[123]")]:
         shutil.rmtree(other)
 
     copy = scratch / "copy"
@@ -122,17 +122,17 @@ def test_a_damaged_segment_does_not_hide_the_intact_one(new_cluster, scratch):
     """W150."""
     cluster = new_cluster(doors=0)
     load = cluster.start_load(rate=400)
-    wait_until("seat 0's vaults hold a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
+    wait_until("seat 0's store holds a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
     load.finish()
-    disk = Path(cluster.seat(0)["shards"][0]["data_dir"])
+    store = stores.store_of(cluster, 0)
     cluster.down()
-    for other in [*cluster.dir.glob("hosts/*-replica*"), *cluster.dir.glob("hosts/seat[123]-vault*")]:
+    for other in [*cluster.dir.glob("hosts/*-replica*"), *cluster.dir.glob("hosts/seat[123]-vault*"), *cluster.dir.glob("stores/seat[123]")]:
         shutil.rmtree(other)
-    examine = ["recover", "--examine", "--vault", f"0={shutil.copytree(disk, scratch / 'copy')}", "--trust-seat", 0]
+    examine = ["recover", "--examine", "--store", f"0={shutil.copytree(store, scratch / 'copy')}", "--trust-seat", 0]
     entries = cluster.json(*examine)["entries"]
-    damage(scratch / "copy", "segment-*0000")
-    assert f"add --vault 0={disk.parent}" in cluster.json(*examine, check=False)["error"]
-    assert cluster.json(*examine, "--vault", f"0={disk.parent}")["entries"] == entries > 0
+    stores.flip_a_bit(stores.copies_of(scratch / "copy", 0)[0], segment_bits=8, chunk=5)
+    assert f"add --store 0={store}" in cluster.json(*examine, check=False)["error"]
+    assert cluster.json(*examine, "--store", f"0={store}")["entries"] == entries > 0
 
 
 # Where the seat's disk has got to, from the hosts' directory.
@@ -157,7 +157,7 @@ def test_no_disk_is_passed_over_for_where_it_lies(new_cluster, scratch):
     saved = cluster.transfer(0, 1, 900)
     cluster.wait_until_whole()
     cluster.down()
-    for other in hosts.glob("seat[123]-*"):
+    for other in [*hosts.glob("seat[123]-*"), *cluster.dir.glob("stores/seat[123]")]:
         shutil.rmtree(other)
     newest = shutil.move(disk, scratch / "newest")
     shutil.copytree(old, hosts / "added/disks/0")

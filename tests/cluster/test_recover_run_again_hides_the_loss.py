@@ -10,6 +10,7 @@ import pytest
 from harness import wait_until
 from harness.machines import admin
 from harness.programs import KEELHOLD, keelhold
+from harness.stores import lose_disks, store_of
 
 
 def test_a_recovery_that_is_run_again_still_says_what_was_given_up(new_cluster):
@@ -20,9 +21,7 @@ def test_a_recovery_that_is_run_again_still_says_what_was_given_up(new_cluster):
     saved = cluster.transfer(0, 1, 900, "--timeout", 60)
     assert saved["outcome"] == "ok"
     cluster.kill_everything()
-    for seat in (0, 1, 2):
-        for disks in cluster.dir.glob(f"hosts/seat{seat}-*/disks"):
-            shutil.rmtree(disks)
+    lose_disks(cluster, 0, 1, 2)
     found = cluster.json("recover", "--examine", "--trust-seat", 3)
     assert found["entries"] <= saved["position"] and "NOT known" in "".join(found["text"])
 
@@ -58,6 +57,7 @@ def test_a_directory_from_before_the_first_start_does_not_hide_what_was_saved_si
         plan = early / "cluster.toml"
         plan.write_text(plan.read_text().replace("one_machine = true", "one_machine = false"))
         shutil.rmtree(early / "hosts")
+        shutil.rmtree(early / "stores", ignore_errors=True)
         assert "no disks to recover from" in recover("--examine").get("error", "")
         assert "add --into" in recover().get("error", "")
         return
@@ -82,39 +82,38 @@ def test_a_recovery_that_never_served_is_not_recovered_into_another_directory(ne
 
 
 @pytest.mark.parametrize("place", ["in-place", "into", "beside-unused-replicas", "put-back"])
-def test_a_directory_from_before_the_first_start_does_not_hide_what_only_vaults_hold(new_cluster, scratch, place):
+def test_a_directory_from_before_the_first_start_does_not_hide_what_only_a_store_holds(new_cluster, scratch, place):
     cluster = new_cluster(doors=0)
     cluster.down()
     first = cluster.json("recover")
     early = shutil.copytree(cluster.dir, scratch / "early", ignore=shutil.ignore_patterns("lost-*"))
     cluster.up()
     load = cluster.start_load(rate=400)
-    wait_until("seat 0's vaults hold a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
+    wait_until("seat 0's store holds a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
     load.finish()
     cluster.down()
-    flags = [word for disks in cluster.dir.glob("hosts/seat0-vault*/disks") for word in ("--vault", f"0={disks}")]
+    flags = ["--store", f"0={store_of(cluster, 0)}"]
     if place == "beside-unused-replicas":
         flags += ["--survivor", f"0={early}/hosts/seat0-replica0/disks"]
     if place == "put-back":
         flags = []
-        for disks in cluster.dir.glob("hosts/seat0-vault*/disks"):
-            shutil.copytree(disks, early / disks.relative_to(cluster.dir), dirs_exist_ok=True)
+        shutil.copytree(store_of(cluster, 0), early / "stores" / "seat0", dirs_exist_ok=True)
     if place == "into":
         flags += ["--into", scratch / "new", "--plan", early / "cluster.toml"]
     said = json.loads(keelhold("recover", "--dir", early, "--json", "--trust-seat", 0, *flags, check=False).stdout)
     assert said.get("entries", 0) > first["entries"] and "NOT known" in "".join(said["text"]), said
 
 
-def test_vaults_that_lack_the_unsealed_end_do_not_bear_out_an_earlier_recovery(new_cluster, scratch):
+def test_a_store_that_lacks_the_unsealed_end_does_not_bear_out_an_earlier_recovery(new_cluster, scratch):
     cluster = new_cluster(doors=0)
     load = cluster.start_load(rate=400)
-    wait_until("seat 0's vaults hold a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
+    wait_until("seat 0's store holds a segment", lambda: cluster.seat(0)["history_bytes"] > 0)
     load.finish()
     cluster.down()
     assert "Complete" in "".join(cluster.json("recover")["text"])
     early = shutil.copytree(cluster.dir, scratch / "early", ignore=shutil.ignore_patterns("lost-*"))
-    # Whatever the cluster saves before it seals a segment, its vaults stay as they are now.
-    flags = [word for disks in cluster.dir.glob("hosts/seat0-vault*/disks") for word in ("--vault", f"0={disks}")]
+    # Whatever the cluster saves before it seals a segment, its store stays as it is now.
+    flags = ["--store", f"0={store_of(cluster, 0)}"]
     command = ["recover", "--dir", early, "--json", "--trust-seat", 0, *flags]
     said = json.loads(keelhold(*command).stdout)
     assert "NOT known" in "".join(said["text"]), said
@@ -148,9 +147,9 @@ def test_only_the_first_runs_survivors_get_its_findings_again(new_cluster, scrat
     cluster.down()
 
     (scratch / "empty").mkdir()
-    vault = ["--vault", f"0={scratch}/empty"]  # no segment has been sealed
+    store = ["--store", f"0={scratch}/empty"]  # no segment has been sealed
     unused = [word for seat in range(4) for word in ("--survivor", f"{seat}={early}/hosts/seat{seat}-replica0/disks")]
-    for others in mounted[:2], mounted + vault, unused[:2] + vault, unused + vault:
+    for others in mounted[:2], mounted + store, unused[:2] + store, unused + store:
         said = examine("--trust-seat", 0, *others)
         assert "error" in said or "NOT known" in "".join(said["text"]), (others, said)
     assert "another cluster's logs" in examine("--trust-seat", 0, *mounted[:2])["error"]
@@ -215,6 +214,7 @@ def test_the_first_wardens_home_may_be_lost_too(new_cluster):
     cluster = new_cluster(doors=0)
     cluster.transfer(0, 1, 5)
     cluster.down()
+    lose_disks(cluster, 0)
     for lost in *cluster.dir.glob("hosts/seat0-*"), cluster.dir / "wardens" / "seat0":
         shutil.rmtree(lost)
     assert cluster.json("recover")["entries"] == 1

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from harness.machines import admin
 from harness.processes import paused
+from harness.stores import lose_disks
 
 
 @pytest.mark.parametrize("new_seats", [7, 4])  # 7 is the control
@@ -20,8 +21,7 @@ def test_the_founding_motion_claims_no_more_than_the_lost_clusters_f_allows(new_
     saved = cluster.transfer(0, 1, 900, "--timeout", 60)
     assert saved["outcome"] == "ok"
     cluster.kill_everything()
-    for gone in cluster.dir.glob("hosts/seat[0-4]-*/disks"):
-        shutil.rmtree(gone)
+    lose_disks(cluster, *range(5))
     survivors = ["--survivor", f"4={old}"]
     for seat in (5, 6):
         survivors += ["--survivor", f"{seat}={cluster.dir}/hosts/seat{seat}-replica0/disks"]

@@ -34,8 +34,8 @@ ROUND_S = 8
 MOST_ROUNDS = 20
 # Shorter than a round, or an attack that stops the service would pass because it pauses between two.
 LONGEST_WAIT_MS = 6000
-REBUILDS = ("rebuilds", "door_rebuilds", "shard_rebuilds")
-# In use, at most. A replica's is its target without a flood, and one machine runs many vaults (C17).
+REBUILDS = ("rebuilds", "door_rebuilds", "vault_rebuilds")
+# In use, at most. A replica's is its target without a flood.
 MOST_MB = {"keelhold-replica": 1000, "keelhold-vault": 200, "keelhold-door": 400, "keelhold": 300}
 # Half of the default `max_memory`.
 MOST_MAPPED_MB = 8000
@@ -109,7 +109,7 @@ def hold(cluster, hostile, totals):
             seats = cluster.seats()
             if all(seats[seat][count] > before[seat][count] + 1 for seat in honest for count in REBUILDS):
                 return
-            peers = [one["address"] for seat in honest for one in (seats[seat], *seats[seat]["shards"], *seats[seat]["doors"])]
+            peers = [one["address"] for seat in honest for one in (seats[seat], *seats[seat]["vaults"], *seats[seat]["doors"])]
             replicas = between(pairs, [seat["pid"] for seat in seats], [seat["address"] for seat in seats])
             with relaying(for_replicas, replicas) as of_replicas, relaying(for_wardens, wardens) as of_wardens:
                 sent = list(pool.map(lambda seat: node("floods.cjs", ROUND_S, peers, cluster, seat), hostile))

@@ -181,15 +181,38 @@ def test_three_seats_suffice_and_a_late_one_catches_up(network, old_cluster):
     late = [machine for machine in old.machines if machine.name.startswith("seat3")]
     for machine in [*old.machines, old.dir]:
         if machine not in late:
-            keelhold("upgrade", "--dir", machine, "--from", handout)
+            old.apply(machine, handout)
     old.start(without={3})
     old.check_serves_as_before()
     old.cluster.ask([Row(index, 0, "transfer", 0, 1, 1) for index in range(100)])
     for machine in late:
-        keelhold("upgrade", "--dir", machine, "--from", handout)
+        old.apply(machine, handout)
         old.start_machine(machine)
     wait_until("it is whole", lambda: (seat := old.cluster.seat(3))["voting"] and seat["history_complete"])
     pay_and_audit(old)
+
+
+def test_a_store_takes_segments_from_other_hosts_or_else_from_other_seats(network, old_cluster):
+    old = old_cluster("many-machines")
+    handout, machines = old.propose(), old.home / "machines"
+    for seat in 0, 1:
+        (machines / f"seat{seat}-vault0/hosts/seat{seat}-vault0/disks").rename(
+            machines / f"seat{seat}-vault1/hosts/seat{seat}-vault1/disks")
+        before = old.contents()
+        assert "--vault" in keelhold("upgrade", "--dir", machines / f"seat{seat}-vault0", "--from", handout, check=False).stderr
+        assert old.contents() == before
+    keelhold("upgrade", "--dir", machines / "seat1-vault0", "--from", handout, "--ignore-seat", 1)
+    for machine in [*old.machines, old.dir]:
+        old.apply(machine, handout)
+
+    def objects(seat):
+        store = machines / f"seat{seat}-vault0/stores/seat{seat}"
+        return {path.relative_to(store) for path in store.rglob("*") if path.is_file()}
+
+    assert objects(0) == objects(2) != set() == objects(1)
+    old.start()
+    wait_until("the empty store is filled", lambda: objects(1) >= objects(2))
+    old.check_serves_as_before()
 
 
 def test_a_new_machine_joins_the_old_founding(network, old_cluster):
@@ -231,12 +254,14 @@ def test_a_warden_without_a_state_is_upgraded(network, old_cluster, lost):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs the right to give files away")
-def test_a_units_user_gets_what_root_writes(network, old_cluster):
+@pytest.mark.parametrize("host", ["seat0-replica0", "seat0-vault0"])
+def test_a_units_user_gets_what_root_writes(network, old_cluster, host):
     old = old_cluster("many-machines")
-    handout, machine = old.propose(), old.home / "machines" / "seat0-replica0"
+    handout, machine = old.propose(), old.home / "machines" / host
     home = machine / "hosts" / machine.name
     for path in [home, *home.rglob("*")]:
         os.chown(path, 61234, 61234)
-    keelhold("upgrade", "--dir", machine, "--from", handout)
-    assert {path.name for path in home.rglob("*") if path.stat().st_uid != 61234} <= {"agent.toml", "upgraded"}
+    old.apply(machine, handout)
+    assert {path.name for path in [*home.rglob("*"), *machine.glob("stores/*/**/*")]
+            if path.stat().st_uid != 61234} <= {"agent.toml", "upgraded"}
     assert all((home / name).stat().st_mode & 0o004 for name in ("agent.toml", "upgraded"))

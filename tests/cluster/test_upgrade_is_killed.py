@@ -15,7 +15,7 @@ from harness.images import small_images
 from harness.programs import run
 
 # Not the syncs: a kill there leaves what a kill at the next of these does.
-WRITES = ["mkdir", "pwrite64", "fchmod", "renameat", "rename", "unlink", "unlinkat", "rmdir"]
+WRITES = ["mkdir", "pwrite64", "fchmod", "renameat", "rename", "unlink", "unlinkat", "rmdir", "linkat"]
 
 
 class Attempts:
@@ -59,7 +59,7 @@ class Attempts:
         for config in self.directory.glob("*/seat*/*.toml"):
             names = {path.name for path in config.parent.iterdir()}
             if "\nformat" not in "\n" + config.read_text():
-                assert names - {config.name + ".partial"} == {
+                assert {name for name in names if not name.startswith(config.name + ".partial")} == {
                     path.name for path in (self.unpacked / config.parent.relative_to(self.directory)).iterdir()}
             elif config.read_text().startswith("format = 2") and names & {"key", "key.new"}:
                 assert "upgraded" in names

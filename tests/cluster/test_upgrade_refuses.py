@@ -174,7 +174,7 @@ class TestOnManyMachines:
         keelhold("admin", "sign", old.home / "handout/upgrade.motion", "--key", old.home / "operator1/key")
         assert "1 more of the operators" in self.applying(old)
 
-    @pytest.mark.parametrize("pattern", ["checkpoint-*", "segment-*", "images/*/keelhold-replica.o"])
+    @pytest.mark.parametrize("pattern", ["checkpoint-*", "segment-0*", "segment-roots", "images/*/keelhold-replica.o"])
     def test_the_handout_is_not_trusted(self, old, pattern):
         file = next(old.propose(*old.images).glob(pattern))
         file.write_bytes(b"x" + file.read_bytes()[1:])
@@ -218,6 +218,12 @@ class TestOnManyMachines:
         assert "other findings" in self.applying(old)
         config.write_text(was)
         assert "another upgrade has been applied" in self.applying(old)
+
+    def test_a_host_that_this_release_has_run_on_is_not_converted(self, old):
+        old.apply(old.home / "machines/seat1-replica1", old.propose(*old.images))
+        shutil.copytree(old.home / "machines/seat1-replica1/hosts/seat1-replica1/witness",
+                        old.home / "machines/seat1-replica0/hosts/seat1-replica0/witness")
+        assert "this release has run there" in self.applying(old)
 
     def test_old_files_that_were_put_back_are_never_deleted(self, old):
         old.propose(*old.images)

@@ -86,7 +86,8 @@ void FakeNode::join_mesh(const Lease& lease, PeerLogic& logic) {
   lease_ = lease;
   mesh_ = &logic;
   for (const auto& [id, node] : network_.nodes_) {
-    if (node->mesh_ != nullptr && node->lease() != lease && may_link(lease.terms, node->lease().terms))
+    if (node->mesh_ != nullptr && node->lease() != lease &&
+        may_link(lease.terms.role, node->lease().terms.role))
       network_.link_later(id_, id, 0us);
   }
 }

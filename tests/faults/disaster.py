@@ -80,7 +80,7 @@ class Round:
         self.episode.machines[0].kill()
         time.sleep(1)
         for seat in set(range(self.replicas)) - set(self.survivors):
-            for disks in self.dir.glob(f"hosts/seat{seat}-*/disks"):
+            for disks in [*self.dir.glob(f"hosts/seat{seat}-*/disks"), *self.dir.glob(f"stores/seat{seat}")]:
                 shutil.rmtree(disks)
 
     def recover(self):

@@ -428,6 +428,13 @@ class Run:
         file = self.dir / "cluster.toml"
         file.write_text(re.sub(r"one_machine = \w+", f"one_machine = {one_machine}", file.read_text()))
 
+    def keep_store_at_home(self, file, seat, kind):
+        """Each vault host gets a store of its own, so that its power cut reaches the store."""
+        text = re.sub(r"(?m)^shared_store = .*\n", "", file.read_text())
+        file.write_text(re.sub(r"(?m)^store = .*", 'store = "store"', text))
+        if kind == "vault" and (shared := self.dir / "stores" / f"seat{seat}").exists():
+            shared.rename(file.parent / "store")
+
     def start(self):
         self.out.mkdir(parents=True)
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-xc", "-o", self.out / "shim.so", "-"], input=SHIM, text=True, check=True)
@@ -444,6 +451,7 @@ class Run:
             self.units.append(Unit(file.parent.name, kind or "warden", int(seat), re.search(r'^listen = "([\d.]+)', read(file), re.M)[1],
                                    ["keelhold", file.stem, "--config", str(file)], self.out / f"seat{seat}.log"))
             if args.power_cuts:
+                self.keep_store_at_home(file, int(seat), kind)
                 self.units[-1].move_to_own_file_system(file.parent)
         for i in range(args.http):
             number = args.gateways + i
@@ -536,7 +544,7 @@ class Run:
     def wait_until_whole(self, renewed=(), times=1):
         """Every honest seat votes without an alarm, no HTTP request is stuck, and the seats `renewed` are on new disks."""
         began, before = time.monotonic(), {}
-        counts = ["rebuilds"] + ["shard_rebuilds"] * SHORT + ["door_rebuilds"] * (SHORT and args.doors > 0)
+        counts = ["rebuilds"] + ["vault_rebuilds"] * SHORT + ["door_rebuilds"] * (SHORT and args.doors > 0)
         while time.monotonic() < began + args.patience:
             status = self.status()
             for seat in status.get("seats", []):
@@ -706,7 +714,10 @@ class Run:
         return how
 
     def disks(self, units):
-        return [disk for u in units for disk in self.dir.glob(f"hosts/{u.name}/disks/*") if disk.is_dir()]
+        """A vault host's are the folders of its store."""
+        stores = {f"hosts/{u.name}/store" if args.power_cuts else f"stores/seat{u.seat}" for u in units if u.kind == "vault"}
+        patterns = [f"hosts/{u.name}/disks/*" for u in units] + [f"{store}/*/*/*/*" for store in sorted(stores)]
+        return [disk for pattern in patterns for disk in self.dir.glob(pattern) if disk.is_dir()]
 
     def spoil(self, seats):
         """Only for the suspects. Their hosts go down, and come back with empty, old or damaged disks."""

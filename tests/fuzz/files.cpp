@@ -4,11 +4,12 @@
 #include "audit/net_positions.hpp"
 #include "audit/replay.hpp"
 #include "disaster/salvage.hpp"
+#include "fakes/fake_store.hpp"
 #include "fuzz/specimens.hpp"
 #include "fuzz/targets.hpp"
-#include "history/segment_file.hpp"
 #include "sim/world.hpp"
 #include "storage/numbered_files.hpp"
+#include "unit/history/mixed_journal.hpp"
 #include "warden/state.hpp"
 
 namespace keelhold::fuzz {
@@ -96,7 +97,7 @@ void run_genesis(ByteView input) {
       decode<Genesis>(input).and_then([](const Genesis& genesis) { return Cluster::from(genesis); });
   if (!checked) return;
   KEELHOLD_ASSERT(checked->seats() == 3 * checked->f() + 1);
-  KEELHOLD_ASSERT(SegmentLayout(*checked).slices() > 0);
+  KEELHOLD_ASSERT(TreeShape(*checked).chunks() > 0);
 }
 
 std::vector<Bytes> genesis_examples() {
@@ -198,7 +199,7 @@ bool salvages(ByteView input) {
   SalvageOrders orders{{{1, &files}}, keys().gateway_keys(), {}};
   for (const Seat seat : {Seat{2}, Seat{3}}) {
     for (const auto& room : honest.world.seats[seat]->rooms())
-      orders.disks.push_back({seat, &room.disk().files});
+      orders.disks.push_back({seat, &room.written(), room.host->role()});
   }
   const auto salvaged = salvage(cluster(), orders, [](const auto& /*segment*/) { return Expected<>(); });
   if (salvaged)
@@ -220,23 +221,78 @@ std::vector<Bytes> salvage_examples() {
   return disks;
 }
 
-void run_segment(ByteView input) {
-  const SegmentLayout layout(cluster());
-  MemoryFiles files;
-  files.put(segment_name(0), {input.begin(), input.end()});
-  const SegmentReader reader(layout, 0, *files.open(segment_name(0)));
-  for (const u64 number : {0, 1, 31, 32, 63}) {
-    static_cast<void>(reader.prove(number));
-    static_cast<void>(reader.find({0, number}));
-    static_cast<void>(reader.slice(static_cast<u32>(number)));
+// Four segments of both formats, with their page and index.
+struct SmallStore : history_test::MixedJournal {
+  SmallStore() : MixedJournal(4) {
+    grow_to(4 * shape.segment_entries());
+    FileStore store(files);
+    fill(store);
   }
-  if (input.size() < layout.entry_bytes()) return;
-  const auto entries = std::make_shared<const Bytes>(input.begin(), input.begin() + layout.entry_bytes());
-  KEELHOLD_ASSERT(derive_segment(layout, entries).root == root_of_entries(*entries));
+
+  MemoryFiles files;
+};
+
+const SmallStore& small_store() {
+  static const SmallStore made;
+  return made;
 }
 
-std::vector<Bytes> segment_examples() {
-  return {HonestSeat().file(Role::vault, segment_name(0))};
+// The first byte says which of its objects the rest replaces. Whatever is still found must be true.
+void run_object(ByteView input) {
+  const SmallStore& truth = small_store();
+  if (input.empty()) return;
+  MemoryFiles files;
+  files.copy_from(truth.files);
+  const std::string file = files.names()[input[0] % files.names().size()];
+  files.put(file, {input.begin() + 1, input.end()});
+  FileStore store(files);
+  StoredHistory history(truth.shape, store);
+  const ObjectId id = object_in_file(file)->id;
+  const bool passes = history.check(id).has_value();
+  if (id.kind == ObjectKind::segment) {
+    Bytes entries;
+    for (const Bytes& chunk : history.chunks({id.node, id.root}, 0, truth.shape.chunks()).chunks)
+      entries.insert(entries.end(), chunk.begin(), chunk.end());
+    KEELHOLD_ASSERT(!passes || entries == *truth.segment(id.node.number).entries);
+  }
+  const TreeNode top = truth.node({1, 0});
+  const Cover cover{
+      std::make_shared<const Subtree>(Subtree{top, history.summary(top).value_or(RowSummary{})})};
+  for (const auto& [stream, positions] : truth.takers) {
+    const auto found = history.seek(cover, NumberIn{stream, positions.size()}).entries;
+    KEELHOLD_ASSERT(found.empty() ? !passes : found[0].entry == truth.entries[positions.back()]);
+  }
+  for (const FoundEntry& found :
+       history.seek(cover, ChainFrom{0, truth.statements.at(0).back(), 100}).entries)
+    KEELHOLD_ASSERT(found.entry == truth.entries.at(found.position));
+}
+
+std::vector<Bytes> object_examples() {
+  std::vector<Bytes> examples;
+  for (const std::string& name : small_store().files.names()) {
+    Bytes example{static_cast<u8>(examples.size())};
+    std::ranges::copy(*small_store().files.peek(name), std::back_inserter(example));
+    examples.push_back(std::move(example));
+  }
+  return examples;
+}
+
+// A hostile vault, against its checker.
+void run_offer(ByteView input) {
+  const auto offer = decode<Offer>(input);
+  if (!offer) return;
+  MemoryFiles files;
+  FileStore store(files);
+  Checker(small_store().test.cluster(), store, store).admit(*offer, start_of_time);
+  for (const std::string& name : files.names()) {
+    const Bytes* genuine = small_store().files.peek(name);
+    KEELHOLD_ASSERT(genuine != nullptr && *genuine == *files.peek(name));
+  }
+}
+
+std::vector<Bytes> offer_examples() {
+  return {encode(small_store().offer(ObjectKind::segment, {0, 2})),
+          encode(small_store().offer(ObjectKind::page, {1, 0}))};
 }
 
 // An auditor's copy of the journal, which is replayed before its root can be checked.
@@ -292,7 +348,8 @@ std::vector<Target> file_targets() {
           {"state", run_state, state_examples},
           {"disk", run_disk, disk_examples},
           {"salvage", run_salvage, salvage_examples},
-          {"segment", run_segment, segment_examples},
+          {"object", run_object, object_examples},
+          {"offer", run_offer, offer_examples},
           {"journal", run_journal, journal_examples},
           {"warden-state", run_warden_state, warden_state_examples}};
 }

@@ -1,5 +1,7 @@
 // Those who ask for all they can get: the stolen gateways of one institution, and f faulty seats.
 
+#include "fakes/fake_store.hpp"
+#include "history/entries.hpp"
 #include "protocol/limits.hpp"
 #include "scenario/attacks.hpp"
 #include "sim/mutation.hpp"
@@ -108,8 +110,8 @@ class GreedyReplicas : public Attacks, public testing::WithParamInterface<Seat> 
       return node.lease().terms.seat == 1 && node.lease().terms.role == role;
     };
     stage().on_send = [&](const FakeNode& from, const PeerMessage& message) {
-      const auto* slice = as<Slice>(message);
-      const bool serves = is<Piece>(message) || (slice != nullptr && !slice->entries->empty());
+      const auto* slice = as<Chunks>(message);
+      const bool serves = is<Piece>(message) || (slice != nullptr && !slice->chunks.empty());
       replies += serves && is_victim(from) ? 1 : 0;
     };
     for (Duration passed{}; passed < 1s; passed += 1ms) {
@@ -141,8 +143,10 @@ TEST_P(GreedyReplicas, TogetherGetNoMoreHistoryThanOneAmongFour) {
   member().pay(std::vector(600, Payment{.debit = 0, .credit = 1, .amount = 1}));
   ASSERT_TRUE(settles());
   ASSERT_TRUE(eventually([&] { return report(0).archive.safe_below == report(0).archive.sealed; }));
-  const std::size_t bytes = served(Role::vault, HistoryMessage{FetchSlice{1, 0, 0}}) *
-                            stage().cluster().segment_entries() * JournalEntry::encoded_bytes;
+  const TreeShape shape(stage().cluster());
+  const Digest root = object_in_file(segment_file(machines(1).store(), 0).value())->id.root;
+  const FetchChunks whole{1, 0, root, 0, static_cast<u32>(shape.chunks())};
+  const std::size_t bytes = served(Role::vault, HistoryMessage{whole}) * nominal_segment_bytes(shape);
   EXPECT_GT(bytes, 15 * mib);
   EXPECT_LT(bytes, 32 * mib);
 }

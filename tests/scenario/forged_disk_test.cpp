@@ -245,8 +245,8 @@ TEST_P(StolenWardens, NewsThatTheOtherWardensHaveNotSavedDoesNotCloseTheWindow) 
   EXPECT_FALSE(can_forge_receipt());
 }
 
-// The thief of each warden in turn destroys all of its seat's disks, and the network keeps history from the
-// seats that were robbed.
+// The thief of each warden in turn destroys all of its seat's disks and its store, and the network keeps
+// history from the seats that were robbed.
 TEST_P(StolenWardens, TheWindowStaysOpenUntilTheSeatHasItsHistoryBack) {
   begin(4, period());
   member().pay(std::vector(80, Payment{.debit = 0, .credit = 1, .amount = 1}));
@@ -267,6 +267,7 @@ TEST_P(StolenWardens, TheWindowStaysOpenUntilTheSeatHasItsHistoryBack) {
       room.disk().spoiled = true;
       room.disk().files.wipe();
     }
+    machines(seat).store().wipe();
     wardens = stage().keys.replace_warden(seat, wardens.list);
     machines(seat).replace_warden(TestCluster::later_warden_key(seat, 1), wardens);
     may_move = until(

@@ -1,38 +1,36 @@
-// What no vault has room for stays on the replicas' disks, so they must refuse transfers before those are
+// What no store has room for stays on the replicas' disks, so they must refuse transfers before those are
 // full.
 
-#include "scenario/scenario.hpp"
+#include "scenario/stores.hpp"
 
 namespace keelhold::sim {
 namespace {
 
-using FullVaults = Scenario;
+using FullVaults = StoreScenario;
 
-// A seat has 16 bays, and each takes a shard of one segment of 16 entries.
-TEST_F(FullVaults, TransfersAreRefusedOnceNoBayIsLeft) {
-  Plan plan = calm_plan(
-      {.vault_hosts = 2, .opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 2000}});
-  plan.wardens.shard_segments = 1;
-  plan.wardens.unsafe_history_bytes = 2 * 16 * JournalEntry::encoded_bytes;
-  begin(plan);
-  const Payment payment{.debit = 0, .credit = 1, .amount = 1};
-  const auto is_full = [&] {
-    return std::ranges::count(machines(0).warden()->status().alarms, "no_free_host", &Alarm::name) > 0;
-  };
-  member().pay(std::vector(20 * 16, payment));
-  ASSERT_TRUE(eventually(is_full));
+constexpr u64 two_segments = 2 * 16 * JournalEntry::encoded_bytes;
+
+TEST_F(FullVaults, TransfersAreRefusedWhileTheStoresAreFull) {
+  Plan plan = calm_plan({.vault_hosts = 2, .opening = opening});
+  plan.wardens.unsafe_history_bytes = two_segments;
+  begin_with_segments(plan, 16);
+  for (Seat seat = 0; seat < 4; ++seat) set_full(seat, true);
+  seal(4);
+  ASSERT_TRUE(eventually([&] { return has_alarm(0, "store_full"); }));
   stage().run_for(5s);
   const u64 before = report(0).journal_size;
-  member().pay(std::vector(40 * 16, payment));
+  member().pay(std::vector(40 * 16, Payment{.debit = 0, .credit = 1, .amount = 1}));
   stage().run_for(5s);
   EXPECT_EQ(report(0).journal_size, before);
+  for (Seat seat = 0; seat < 4; ++seat) set_full(seat, false);
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(FullVaults, DoorsRefuseTransfersOnlyWhileMoreThanFSeatsVaultsAreAway) {
   Plan plan = calm_plan(
       {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 2000}, .door_hosts = 2});
   plan.wardens.doors = 1;
-  plan.wardens.unsafe_history_bytes = 2 * 16 * JournalEntry::encoded_bytes;
+  plan.wardens.unsafe_history_bytes = two_segments;
   begin(plan);
   const auto cut_off_vaults = [&](Seat seat) {
     for (const auto& host : machines(seat).hosts()) {
@@ -63,7 +61,7 @@ TEST_F(FullVaults, ANewDoorHearsOfItBeforeItOpens) {
   Plan plan = calm_plan(
       {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 2000}, .door_hosts = 2});
   plan.wardens.doors = 1;
-  plan.wardens.unsafe_history_bytes = 2 * 16 * JournalEntry::encoded_bytes;
+  plan.wardens.unsafe_history_bytes = two_segments;
   begin(plan);
   for (const Seat seat : {2, 3}) {
     for (const auto& host : machines(seat).hosts()) {

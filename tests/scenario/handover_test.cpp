@@ -7,7 +7,7 @@ class Handovers : public Scenario {
  protected:
   void seal_a_segment_that_cannot_be_copied() {
     begin();
-    drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
+    drop([](Seat, Seat, const PeerMessage& message) { return is<Chunks>(message); });
     member().pay(std::vector(20, Payment{.debit = 0, .credit = 1, .amount = 1}));
     ASSERT_TRUE(eventually([&] { return report(0).archive.sealed == 1; }));
     // So the successors start beyond the segment, and cannot seal it for themselves.

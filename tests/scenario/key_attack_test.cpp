@@ -118,7 +118,7 @@ TEST_F(Attacks, AStolenWardenGainsLittleByFetchingUnderEverNewKeys) {
   EXPECT_LT(pieces_served(true), 5 * under_one_key);
 }
 
-TEST_F(Attacks, TheVaultsAreEmptiedOneAfterAnother) {
+TEST_F(Attacks, TheStoresAreEmptiedOneAfterAnother) {
   begin();
   member().pay(std::vector(100, Payment{.debit = 0, .credit = 1, .amount = 1}));
   ASSERT_TRUE(settles());
@@ -127,12 +127,11 @@ TEST_F(Attacks, TheVaultsAreEmptiedOneAfterAnother) {
   for (Seat seat = 0; seat < 8; ++seat) {
     SeatMachines& victim = machines(seat % 4);
     for (const SeatMachines::Room& room : victim.rooms()) {
-      if (room.host->role() != Role::vault) continue;
-      room.host->crash(room.bay, "it was broken into");
-      room.disk().files.wipe();
+      if (room.host->role() == Role::vault) room.host->crash(room.bay, "its host was broken into");
     }
-    ASSERT_FALSE(holds_history(stage().cluster(), victim, journal));
-    ASSERT_TRUE(eventually([&] { return holds_history(stage().cluster(), victim, journal); }));
+    victim.store().wipe();
+    ASSERT_FALSE(holds_history(stage().cluster(), victim.store(), journal));
+    ASSERT_TRUE(eventually([&] { return holds_history(stage().cluster(), victim.store(), journal); }));
   }
   EXPECT_TRUE(settles());
 }

@@ -2,7 +2,6 @@
 // whose disk was wiped.
 
 #include "client/core/trust.hpp"
-#include "history/segment_file.hpp"
 #include "scenario/scenario.hpp"
 
 namespace keelhold::sim {
@@ -112,45 +111,51 @@ TEST_F(NewWardensWithFullPools, KeepEveryDiskUntilTheVaultHasTheJournal) {
   EXPECT_TRUE(takes_over(1));
 }
 
-// The thief has emptied the vault, and has left junk in every bay that a shard could be copied to.
+// The thief has left junk in every bay that a vault could run in.
 class NewWardensWithFullVaults : public NewWardens {
  protected:
-  void replace_after_filling_with(const std::string& name, bool is_readable = true) {
-    begin();
-    seal_segments();
+  void replace_after_filling_bays() {
     machines(1).stop_warden();
     for (const auto& host : machines(1).hosts()) {
       if (host->role() != Role::vault) continue;
       host->stop();
-      for (Bay bay = 0; bay < host->bays(); ++bay) {
-        MemoryFiles& files = host->disk(bay).files;
-        files.wipe();
-        KEELHOLD_ASSERT(write_atomically(files, name, Bytes{1}).has_value());
-        files.set_unreadable([is_readable] { return !is_readable; });
-      }
+      for (Bay bay = 0; bay < host->bays(); ++bay) host->disk(bay).files.put("junk", Bytes{1});
       host->boot();
     }
     replace(1);
   }
 };
 
-TEST_F(NewWardensWithFullVaults, WipeWhatHoldsNoSegment) {
-  replace_after_filling_with("junk");
+TEST_F(NewWardensWithFullVaults, ClearTheBaysAndHaveTheStoreFilled) {
+  begin();
+  seal_segments();
+  machines(1).store().wipe();
+  replace_after_filling_bays();
   EXPECT_TRUE(takes_over(1));
 }
 
-TEST_F(NewWardensWithFullVaults, WipeWhatClaimsASegmentThatWasNeverSealed) {
-  replace_after_filling_with(segment_name(1'000'000));
+TEST_F(NewWardensWithFullVaults, AreNotHeldUpByASegmentThatWasNeverSealed) {
+  begin();
+  seal_segments();
+  machines(1).store().wipe();
+  machines(1).store().put(file_name_of({{ObjectKind::segment, {0, 1'000'000}, Digest{1}}}), Bytes{1});
+  replace_after_filling_bays();
   EXPECT_TRUE(takes_over(1));
 }
 
-TEST_F(NewWardensWithFullVaults, KeepWhatTheyCannotRead) {
-  replace_after_filling_with(segment_name(0), false);
+TEST_F(NewWardensWithFullVaults, KeepAStoreThatTheyCannotRead) {
+  begin();
+  seal_segments();
+  MemoryFiles& store = machines(1).store();
+  const std::vector<std::string> before = store.names();
+  ASSERT_FALSE(before.empty());
+  store.set_unreadable([] { return true; });
+  replace_after_filling_bays();
   stage().run_for(30s);
-  for (const auto& host : machines(1).hosts()) {
-    for (Bay bay = 0; host->role() == Role::vault && bay < host->bays(); ++bay)
-      EXPECT_NE(host->disk(bay).files.peek(segment_name(0)), nullptr);
-  }
+  EXPECT_FALSE(machines(1).warden()->status().history_complete);
+  store.set_unreadable({});
+  EXPECT_TRUE(takes_over(1));
+  EXPECT_EQ(store.names(), before);
 }
 
 TEST_F(NewWardens, AThiefCannotDodgeItByHandingOverAgainAndAgain) {
@@ -259,10 +264,10 @@ TEST_F(NewWardens, KeepEveryDiskUntilTheirOwnReplicaIsSeated) {
   }
 }
 
-TEST_F(NewWardens, TakeAVaultOverWithoutCopyingIt) {
+TEST_F(NewWardens, TakeAStoreOverWithoutCopyingIt) {
   begin();
   seal_segments();
-  drop([](Seat, Seat, const PeerMessage& message) { return is<Slice>(message); });
+  drop([](Seat, Seat, const PeerMessage& message) { return is<Chunks>(message); });
   member().pay(std::vector(1, Payment{.debit = 0, .credit = 1, .amount = 1}));
   const u64 held = machines(1).warden()->status().history_bytes;
   ASSERT_GT(held, 0);

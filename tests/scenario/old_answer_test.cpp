@@ -286,38 +286,5 @@ TEST_F(BorrowedAnswers, ReplacingAThirdSeatsWardenMergesTwoListsThatDiffer) {
     EXPECT_TRUE(merged.covers(stage().keys.replace_warden(seat).list)) << "seat " << seat;
 }
 
-TEST_F(BorrowedAnswers, ANewWardenThatIsShownAnOldHeaderStillTakesOverEveryShard) {
-  Plan plan = calm_plan(
-      {.opening = {.accounts = 4, .gateways = 2, .institutions = 2, .balance = 1000}, .segment_bits = 4});
-  plan.wardens.shard_segments = 2;
-  begin(plan);
-  std::optional<AttestedHeader> old;
-  bool shows_old = false;
-  Seat seat = 1;
-  stage().network.tamper = [&](const FakeNode& /*door*/, const FakeNode& caller, FromDoor& message) {
-    auto* standing = std::get_if<DoorStanding>(&message);
-    if (standing != nullptr && !old) old = standing->attested;
-    if (standing != nullptr && shows_old && caller.site() == warden_site(seat)) standing->attested = old;
-    return true;
-  };
-  ASSERT_TRUE(eventually([&] { return old.has_value(); }));
-  // A new warden believes no header that its predecessor's replica has signed.
-  while (std::ranges::count(old->endorsements, seat, &Endorsement::seat) > 0) ++seat;
-  member().pay(std::vector(80, Payment{.debit = 0, .credit = 1, .amount = 1}));
-  stage().run_for(5s);
-  std::vector<Place> filled;
-  for (const DiskStatus& copy : machines(seat).warden()->status().shards) {
-    if (copy.vault && copy.vault->held_below > copy.vault->range.first) filled.push_back(copy.place);
-  }
-  ASSERT_EQ(filled.size(), 3U);
-
-  shows_old = true;
-  machines(seat).replace_warden(TestCluster::later_warden_key(seat, 1), stage().keys.replace_warden(seat));
-  stage().run_for(3s);
-  stage().network.tamper = nullptr;
-  const std::vector<DiskStatus> shards = machines(seat).warden()->status().shards;
-  for (const Place& place : filled) EXPECT_EQ(std::ranges::count(shards, place, &DiskStatus::place), 1);
-}
-
 }  // namespace
 }  // namespace keelhold::sim

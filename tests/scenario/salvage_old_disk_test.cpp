@@ -1,7 +1,7 @@
 // `recover` when the disk of an earlier incarnation is among the survivors.
 
 #include "disaster/trail.hpp"
-#include "history/segment_file.hpp"
+#include "fakes/fake_store.hpp"
 #include "scenario/salvages.hpp"
 
 namespace keelhold::sim {
@@ -59,7 +59,7 @@ TEST_F(SalvagesWithAnOldDisk, ItConfirmsNoCheckpointFromAfterItsHandover) {
   for (fakes::MemoryFiles* files : attackers_disks())
     ASSERT_TRUE(CheckpointFile::write(*files, forged->height(), forged->snapshot()));
   for (const SealedSegment& segment : forged->ledger().journal().take_sealed())
-    ASSERT_TRUE(write_segment(stage().cluster(), *attackers_disks()[1], segment));
+    ASSERT_TRUE(fakes::put_segment(stage().cluster(), *attackers_disks()[1], segment));
   expect_nothing_minted();
 }
 
@@ -99,7 +99,7 @@ TEST_F(SalvagesWithAnOldDisk, ItConfirmsNoSegmentBeyondTheLogs) {
     state.ledger().execute(OperatorOrder{serial, FundAccount{0, 1}}, state.chain().header.time);
   const SealedSegment segment = state.ledger().journal().take_sealed().at(0);
   for (fakes::MemoryFiles* files : attackers_disks())
-    ASSERT_TRUE(write_segment(stage().cluster(), *files, segment));
+    ASSERT_TRUE(fakes::put_segment(stage().cluster(), *files, segment));
   const auto refused = salvage_from(disks);
   ASSERT_FALSE(refused) << "the ledger has " << refused->ledger.accounts().money();
   EXPECT_THAT(refused.error().message, HasSubstr("nothing confirms"));
@@ -118,7 +118,7 @@ TEST_F(SalvagesWithAnOldDisk, AVaultsDiskCannotPassForAReplicas) {
   for (fakes::MemoryFiles* files : {&old, &present_vault})
     ASSERT_TRUE(CheckpointFile::write(*files, forged->height(), forged->snapshot()));
   for (const SealedSegment& segment : forged->ledger().journal().take_sealed())
-    ASSERT_TRUE(write_segment(stage().cluster(), present_vault, segment));
+    ASSERT_TRUE(fakes::put_segment(stage().cluster(), present_vault, segment));
   disks = disks_of({0, 2, 3}, Role::vault);
   disks.push_back({2, &old, Role::vault});
   disks.push_back({1, &present_vault, Role::vault});

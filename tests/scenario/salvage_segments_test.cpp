@@ -1,6 +1,6 @@
-// `recover` and the vaults: segments that are damaged, or ahead of every log.
+// `recover` and the stores: segments that are damaged, or ahead of every log.
 
-#include "history/segment_file.hpp"
+#include "fakes/fake_store.hpp"
 #include "scenario/salvages.hpp"
 
 namespace keelhold::sim {
@@ -44,7 +44,8 @@ TEST_F(Salvages, VaultsThatAreAheadOfTheOnlyLogCarryItOn) {
   ASSERT_NE(behind % stage().cluster().segment_entries(), 0U);
   ASSERT_TRUE(keeps_everything(salvage_from(disks_of({0, 1, 2}))));
   Bytes sealed = entries;
-  sealed.resize(sealed.size() - sealed.size() % SegmentLayout(stage().cluster()).entry_bytes());
+  sealed.resize(sealed.size() -
+                sealed.size() % (stage().cluster().segment_entries() * JournalEntry::encoded_bytes));
   ASSERT_GT(sealed.size() / JournalEntry::encoded_bytes, behind + 32);
   for (SurvivingDisk& disk : disks) disk.seat = 3;
   ASSERT_TRUE(salvage_from(disks, 3));
@@ -59,24 +60,24 @@ TEST_F(Salvages, ATrustedSeatsDamagedSegmentIsNeitherBelievedNorPassedOver) {
   stage().run_for(2s);
   cut_all_power();
   ASSERT_EQ(salvage_from(disks_of({1}, Role::vault), 1).value().ledger.accounts()[3].balance, 1001U);
-  for (const SeatMachines::Room& room : machines(1).rooms()) {
-    const Bytes* stored = room.disk().files.peek(segment_name(0));
-    if (stored == nullptr) continue;
-    Bytes bytes = *stored;
-    JournalEntry entry = decode<JournalEntry>(ByteView(bytes).first(JournalEntry::encoded_bytes)).value();
-    entry.amount ^= 256;
-    encode_at(bytes.data(), entry);
-    room.disk().files.put(segment_name(0), bytes);
-  }
+  const TreeShape shape(stage().cluster());
+  Bytes forged(entries.data(), entries.data() + shape.segment_entries() * JournalEntry::encoded_bytes);
+  JournalEntry entry = decode<JournalEntry>(ByteView(forged).first(JournalEntry::encoded_bytes)).value();
+  entry.amount ^= 256;
+  encode_at(forged.data(), entry);
+  ObjectContents contents = segment_contents(shape, 0, forged).value();
+  derive_rows(shape, contents);
+  machines(1).store().put(fakes::segment_file(machines(1).store(), 0).value(),
+                          encode_object(shape, contents));
   const auto expect_refused = [&](const std::vector<SurvivingDisk>& disks) {
     const auto salvaged = salvage_from(disks, 1);
     ASSERT_FALSE(salvaged) << "account 3 has " << salvaged->ledger.accounts()[3].balance;
-    EXPECT_THAT(salvaged.error().message, HasSubstr("no intact " + segment_name(0)));
+    EXPECT_THAT(salvaged.error().message, HasSubstr("no intact segment 0"));
   };
   std::vector<SurvivingDisk> disks = disks_of({1}, Role::vault);
   expect_refused(disks);
   fakes::MemoryFiles liars_disk;
-  liars_disk.put(segment_name(1'000'000), {});
+  liars_disk.put(file_name_of({{.node = {0, 1'000'000}}}), {});
   disks.push_back({2, &liars_disk});
   expect_refused(disks);
 }
@@ -87,48 +88,47 @@ TEST_F(Salvages, DamagedHistoryComesFromAnotherSeatOrIsMissed) {
   stage().run_for(2s);
   cut_all_power();
   const auto damage = [&](Seat seat) {
-    for (const SeatMachines::Room& room : machines(seat).rooms()) {
-      if (const Bytes* bytes = room.disk().files.peek(segment_name(0)))
-        room.disk().files.put(segment_name(0), Bytes(bytes->size()));
+    for (const SurvivingDisk& disk : disks_of({seat})) {
+      auto& files = static_cast<MemoryFiles&>(*disk.files);
+      if (const auto name = fakes::segment_file(files, 0)) files.put(*name, Bytes(files.peek(*name)->size()));
     }
   };
   damage(1);
   EXPECT_TRUE(keeps_everything(salvage_from(disks_of({1, 2}))));
   damage(2);
-  EXPECT_THAT(salvage_from(disks_of({1, 2})).error().message,
-              HasSubstr("no survivor has " + segment_name(0)));
+  EXPECT_THAT(salvage_from(disks_of({1, 2})).error().message, HasSubstr("no survivor has segment 0"));
 }
 
-TEST_F(Salvages, ASegmentDamagedAtADifferentEntryInEachSeatIsPiecedTogether) {
+TEST_F(Salvages, ASegmentDamagedAtADifferentChunkInEachSeatIsPiecedTogether) {
   begin();
   pay_for(600ms);
   stage().run_for(2s);
   cut_all_power();
-  for (const Seat seat : {1, 2}) {
-    for (const SeatMachines::Room& room : machines(seat).rooms()) {
-      if (room.disk().files.peek(segment_name(0)) != nullptr)
-        room.disk().files.flip_bit(segment_name(0), 8 * JournalEntry::encoded_bytes * seat);
-    }
+  for (const SurvivingDisk& disk : disks_of({1, 2})) {
+    auto& files = static_cast<MemoryFiles&>(*disk.files);
+    if (const auto name = fakes::segment_file(files, 0))
+      files.flip_bit(
+          *name,
+          8 * fakes::chunk_extent(TreeShape(stage().cluster()), files, *name, disk.seat).value().offset);
   }
   EXPECT_TRUE(keeps_everything(salvage_from(disks_of({1, 2}))));
 }
 
 // Over 100 days at peak. Only the names matter here.
 TEST_F(Salvages, ASeatMayHoldAnyNumberOfSegments) {
-  struct LongHistory : Files {
-    Expected<std::vector<std::string>> list() override {
-      std::vector<std::string> names;
-      for (SegmentNumber number = 0; number <= 4'000'000; ++number) names.push_back(segment_name(number));
-      return names;
+  struct LongHistory : StoreReader {
+    Expected<> list(ObjectKind kind, u8 /*level*/,
+                    const std::function<bool(const ObjectId&)>& visit) override {
+      for (SegmentNumber number = 0; number <= 4'000'000; ++number) visit({kind, {0, number}});
+      return {};
     }
-    Expected<std::shared_ptr<File>> create(const std::string& /*name*/) override { return failure("unused"); }
-    Expected<std::shared_ptr<File>> open(const std::string& /*name*/) override { return failure("unused"); }
-    Expected<> rename(const std::string& /*from*/, const std::string& /*to*/) override { return {}; }
-    Expected<> remove(const std::string& /*name*/) override { return {}; }
-    Expected<> sync_names() override { return {}; }
-  } disk;
+    Expected<Bytes> read(const StoredCopy& /*copy*/, u64 /*offset*/, std::size_t /*size*/) override {
+      return failure("unused");
+    }
+    Expected<std::vector<StoredCopy>> copies(const ObjectId& /*id*/) override { return failure("unused"); }
+  } store;
   begin();
-  const auto remains = read_remains(stage().cluster(), {{0, &disk, Role::vault}});
+  const auto remains = read_remains(stage().cluster(), {{0, nullptr, Role::vault, &store}});
   ASSERT_TRUE(remains) << remains.error().message;
   EXPECT_EQ(remains->segments.size(), 1U);
 }

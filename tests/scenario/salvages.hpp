@@ -29,9 +29,10 @@ class Salvages : public Scenario {
     std::vector<SurvivingDisk> disks;
     for (const Seat seat : seats) {
       for (const SeatMachines::Room& room : machines(seat).rooms()) {
-        if (room.host->role() == only.value_or(room.host->role()))
-          disks.push_back({seat, &room.disk().files, room.host->role()});
+        if (room.host->role() == Role::replica && only != Role::vault)
+          disks.push_back({seat, &room.disk().files});
       }
+      if (only != Role::replica) disks.push_back({seat, &machines(seat).store(), Role::vault});
     }
     return disks;
   }

@@ -37,6 +37,8 @@ void Scenario::begin_with_doors(Duration period, GatewayId gateways) {
 }
 
 void Scenario::prepare(const Plan& plan) {
+  callers_.clear();
+  results_.clear();
   outsider_.reset();
   world_ = std::make_unique<World>(seed, plan, verbosity_from_environment());
   outsider_ = std::make_unique<FakeRuntime>(stage().scheduler);

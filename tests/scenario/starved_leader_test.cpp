@@ -28,6 +28,9 @@ class StarvedLeader : public Scenario {
     for (terms.slot = 1; terms.slot <= 3; ++terms.slot) doors_.emplace_back(stage(), terms);
     drop([this](Seat from, Seat to, const PeerMessage& message) {
       if (is<FetchContents>(message) && from == leader && !first_asked) first_asked = to;
+      // Left to chance, the leader's request for the batches may reach the others just before they execute.
+      if (const SharedBatch* batch = as<SharedBatch>(message); batch != nullptr && to == leader)
+        return (*batch)->bytes() > 64 * kib;
       if (from != faulty) return false;
       return (holds_summaries_ && (is<SharedSummary>(message) || is<Reminder>(message))) ||
              (ignores_fetches && is<Contents>(message));

@@ -39,7 +39,7 @@ void AgreementWatch::on_send(const Lease& sender, const PeerMessage& message, Du
     stage_.count("pieces of state served");
   } else if (is<Contents>(message)) {
     stage_.count("old blocks served");
-  } else if (is<Slice>(message)) {
+  } else if (is<Chunks>(message)) {
     stage_.count("slices of history served");
   }
 }

@@ -1,7 +1,7 @@
 #include "sim/audit.hpp"
 
 #include "audit/slices.hpp"
-#include "history/segment_file.hpp"
+#include "fakes/fake_store.hpp"
 
 namespace keelhold::sim {
 namespace {
@@ -75,41 +75,59 @@ Expected<std::vector<JournalEntry>> read_journal(Stage& stage, Duration limit) {
   return journal;
 }
 
-bool holds_history(const Cluster& cluster, const SeatMachines& seat, std::span<const JournalEntry> journal) {
-  const std::vector<SeatMachines::Room> rooms = seat.rooms();
-  const u64 size = cluster.segment_entries();
-  for (SegmentNumber number = 0; number < journal.size() / size; ++number) {
-    Bytes entries;
-    for (const JournalEntry& entry : journal.subspan(number * size, size)) append_encoded(entries, entry);
-    const auto has_it = [&](const SeatMachines::Room& room) {
-      const Bytes* file = room.disk().files.peek_synced(segment_name(number));
-      return room.host->role() == Role::vault && file != nullptr && file->size() >= entries.size() &&
-             std::equal(entries.begin(), entries.end(), file->begin());
-    };
-    if (std::ranges::none_of(rooms, has_it)) return false;
+bool is_whole(const Cluster& cluster, const MemoryFiles& store, SegmentNumber sealed) {
+  const TreeShape shape(cluster);
+  MemoryFiles synced;
+  std::map<std::pair<ObjectKind, NodeId>, ObjectId> objects;
+  for (const std::string& file : store.names()) {
+    const auto name = object_in_file(file);
+    if (!name || store.peek_synced(file) == nullptr) continue;
+    synced.put(file, *store.peek_synced(file));
+    objects[{name->id.kind, name->id.node}] = name->id;
+  }
+  FileStore reader(synced);
+  StoredHistory history(shape, reader);
+  const auto has = [&](ObjectKind kind, NodeId node) {
+    return objects.contains({kind, node}) && history.check(objects.at({kind, node})).has_value();
+  };
+  for (unsigned level = 0; shape.over(sealed, level).number > 0; ++level) {
+    for (NodeId node = shape.over(0, level); shape.end_segment(node) <= sealed; ++node.number) {
+      if (level == 0 ? !has(ObjectKind::segment, node)
+                     : !has(ObjectKind::page, node) || !has(ObjectKind::index, node))
+        return false;
+    }
   }
   return true;
+}
+
+bool holds_history(const Cluster& cluster, const MemoryFiles& store, std::span<const JournalEntry> journal) {
+  const TreeShape shape(cluster);
+  const SegmentNumber sealed = journal.size() / cluster.segment_entries();
+  MerkleTree tree;
+  for (const JournalEntry& entry : journal) tree.append(digest_of(entry));
+  for (const std::string& file : store.names()) {
+    const auto name = object_in_file(file);
+    if (!name || shape.end_segment(name->id.node) > sealed) continue;
+    if (tree.level(shape.height(name->id.node.level))[name->id.node.number] != name->id.root) return false;
+  }
+  return is_whole(cluster, store, sealed);
 }
 
 void SegmentWatch::check() {
   constexpr Duration beat = 250ms;
   world_.stage.scheduler.after(beat, [this] { check(); });
   const Time last_check = world_.stage.now() - beat;
-  std::vector<std::size_t> seats_with(safe_.size());
+  std::vector<std::size_t> seats_with(safe_since_.size());
   for (const auto& seat : world_.seats) {
     Time& last_faulty = last_faulty_[seat->seat()];
     if (world_.is_harmed_since(seat->seat(), last_check)) last_faulty = world_.stage.now();
-    const std::vector<SeatMachines::Room> rooms = seat->rooms();
+    const std::set<SegmentNumber> stored = fakes::synced_segments(seat->store());
     for (std::size_t number = 0; number < seats_with.size(); ++number) {
-      const auto has_it = [&](const SeatMachines::Room& room) {
-        return room.host->role() == Role::vault &&
-               room.disk().files.peek_synced(safe_[number].file) != nullptr;
-      };
-      if (last_faulty >= safe_[number].since || std::ranges::any_of(rooms, has_it)) ++seats_with[number];
+      if (last_faulty >= safe_since_[number] || stored.contains(number)) ++seats_with[number];
     }
     if (!seat->is_voting()) continue;
     const SegmentNumber safe_below = seat->incumbent()->process()->replica()->report().archive.safe_below;
-    while (safe_.size() < safe_below) safe_.push_back({segment_name(safe_.size()), last_check});
+    if (safe_since_.size() < safe_below) safe_since_.resize(safe_below, last_check);
   }
   for (std::size_t number = 0; number < seats_with.size(); ++number) {
     if (seats_with[number] >= world_.stage.cluster().quorum()) continue;

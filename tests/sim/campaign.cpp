@@ -110,7 +110,7 @@ std::vector<std::string_view> never_exercised(const Counts& counts, u64 seeds) {
                                         "segments sealed",
                                         "replicas resumed",
                                         "replica disks wiped",
-                                        "vault disks wiped",
+                                        "vaults replaced",
                                         "doors replaced",
                                         "doors taken over",
                                         "batches forged by doors",

@@ -15,7 +15,7 @@ class ClockFaults {
 
   // Sets every clock right.
   void calm();
-  // Every replica and shard has been rebuilt since, and every window of vulnerability has been of its usual
+  // Every replica and vault has been rebuilt since, and every window of vulnerability has been of its usual
   // length. As the runbook says, this replaces each warden that raises postdated_lease, one at a time.
   bool has_healed();
 

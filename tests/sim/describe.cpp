@@ -66,6 +66,12 @@ std::string describe(const FromDoor& message) {
   return show(message);
 }
 
+std::string describe(const VaultReport& report) {
+  return fmt::format("{}stores {} of {}, confirms below {}, {} damaged, {} lost",
+                     report.serving ? "" : "starting, ", report.stored, report.sealed.value_or(0),
+                     report.confirmed_below, report.damaged.size(), report.lost.size());
+}
+
 std::string describe(const ReplicaReport& report) {
   constexpr std::array phases{"fetching", "catching up", "ready", "voting", "retired", "unfit"};
   return fmt::format("{}, epoch {}, view {}, leader {}, height {}, sealed {}, safe below {}",

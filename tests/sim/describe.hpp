@@ -11,5 +11,6 @@ std::string describe(const PeerMessage& message);
 std::string describe(const ToDoor& message);
 std::string describe(const FromDoor& message);
 std::string describe(const ReplicaReport& report);
+std::string describe(const VaultReport& report);
 
 }  // namespace keelhold::sim

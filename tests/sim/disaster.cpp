@@ -151,16 +151,20 @@ DiskCopies copy_disks(const World& world, Random& random) {
   DiskCopies copies;
   const bool loses_power = random.percent(70);
   for (const auto& seat : world.seats) {
-    for (const SeatMachines::Room& room : seat->rooms()) {
-      const BayDisk& disk = room.disk();
+    const auto add = [&](const LeaseTerms& lease, bool is_spoiled, const MemoryFiles& disk) {
       const auto files = std::make_shared<MemoryFiles>();
       if (loses_power) {
-        tear(disk.files, *files, random);
+        tear(disk, *files, random);
       } else {
-        files->copy_from(disk.files);
+        files->copy_from(disk);
       }
-      copies.push_back({disk.last_lease->terms, disk.spoiled, files});
+      copies.push_back({lease, is_spoiled, files});
+    };
+    for (const SeatMachines::Room& room : seat->rooms()) {
+      if (room.host->role() == Role::replica)
+        add(room.disk().last_lease->terms, room.disk().spoiled, room.disk().files);
     }
+    add({.seat = seat->seat(), .role = Role::vault}, world.is_store_spoiled(seat->seat()), seat->store());
   }
   return copies;
 }

@@ -17,7 +17,8 @@ struct DiskCopy {
 
 using DiskCopies = std::vector<DiskCopy>;
 
-// Every disk in use, as a power cut or a kill at this moment would leave it. The cluster is not disturbed.
+// Every replica's disk and every store, as a power cut or a kill at this moment would leave it. The cluster
+// is not disturbed.
 DiskCopies copy_disks(const World& world, Random& random);
 
 struct Wreck {

@@ -2,7 +2,7 @@
 
 #include "consensus/view_change.hpp"
 #include "execution/state_machine.hpp"
-#include "history/segment_file.hpp"
+#include "fakes/fake_store.hpp"
 #include "storage/log_format.hpp"
 #include "storage/numbered_files.hpp"
 
@@ -40,9 +40,9 @@ class Branch {
     }
     if (disk.lease.role == Role::vault && shows_segments_) {
       for (const SealedSegment& segment : sealed_)
-        std::ignore = write_segment(stage_.cluster(), *disk.files, segment);
+        std::ignore = fakes::put_segment(stage_.cluster(), *disk.files, segment);
     }
-    // On a vault's disk too, so that it looks like a replica's.
+    // In a store too, so that it looks like a replica's.
     if (shows_checkpoint_)
       std::ignore = CheckpointFile::write(*disk.files, state_.height(), state_.snapshot());
     FrameBuilder frame(1, 0);

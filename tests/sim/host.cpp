@@ -1,6 +1,5 @@
 #include "sim/host.hpp"
 
-#include "history/segment_file.hpp"
 #include "storage/first_disk.hpp"
 #include "storage/fork_notice.hpp"
 
@@ -14,12 +13,13 @@ constexpr Duration longest_wipe = 50ms;
 
 }  // namespace
 
-Host::Host(Stage& stage, Site site, const PoolHost& description, Duration skew,
+Host::Host(Stage& stage, Site site, const PoolHost& description, Duration skew, MemoryFiles& store,
            std::function<void(const AgentReport&)> to_warden)
     : stage_(stage),
       site_(site),
       role_(description.role),
       skew_(skew),
+      store_(store),
       name_(description.name),
       to_warden_(std::move(to_warden)),
       slots_(description.bays),
@@ -69,6 +69,9 @@ void Host::cut_power() {
     slot.disk.files.repair();
     slot.disk.files.cut_power(stage_.random());
   }
+  if (role_ != Role::vault) return;
+  store_.repair();
+  store_.cut_power(stage_.random());
 }
 
 void Host::keep_down(bool is_kept) {
@@ -106,15 +109,6 @@ bool Host::obeys(Term term) {
     return false;  // what is under way is of the old connection
   }
   return term == term_;
-}
-
-Expected<std::optional<SegmentNumber>> Host::any_segment(Bay bay) {
-  const auto names = disk(bay).files.list();
-  KEELHOLD_TRY(names);
-  for (const std::string& name : *names) {
-    if (const auto number = segment_number(name)) return number;
-  }
-  return std::nullopt;
 }
 
 void Host::deliver(const ToAgent& message, Duration delay) {
@@ -179,7 +173,7 @@ void Host::empty(Bay bay, bool sets_aside) {
       if (stage_.on_wipe) stage_.on_wipe(*wiped.last_lease, wiped.files);
       stage_.count(role_ == Role::door      ? "doors replaced"
                    : role_ == Role::replica ? "replica disks wiped"
-                                            : "vault disks wiped");
+                                            : "vaults replaced");
     }
     wiped.empty();
     agent_->on_wiped(bay, {});
@@ -207,7 +201,7 @@ void Host::launch(Bay bay, const Grant& grant) {
   slot.process =
       std::make_unique<Process>(stage_, *slot.key, grant, slot.disk.files,
                                 Process::Setting{site_, skew_, on_report, [this, bay] { on_halt(bay); },
-                                                 std::bind_front(&Host::route_to, this)});
+                                                 std::bind_front(&Host::route_to, this), &store_});
   if (const Duration wait = std::max(start_time, slot.disk.reading_time); wait > 0s)
     slot.process->runtime().pause_for(wait);
 }

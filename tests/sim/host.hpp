@@ -26,7 +26,7 @@ struct BayDisk {
 // One machine of a seat's pool, run by the real Agent.
 class Host final : Machine {
  public:
-  Host(Stage& stage, Site site, const PoolHost& description, Duration skew,
+  Host(Stage& stage, Site site, const PoolHost& description, Duration skew, MemoryFiles& store,
        std::function<void(const AgentReport&)> to_warden);
 
   void boot();
@@ -63,6 +63,8 @@ class Host final : Machine {
   Duration skew() const { return skew_; }
   Bay bays() const { return static_cast<Bay>(slots_.size()); }
   BayDisk& disk(Bay bay) { return slots_[bay].disk; }
+  // The seat's store, on a vault host.
+  MemoryFiles& written_by(Bay bay) { return role_ == Role::vault ? store_ : disk(bay).files; }
   // The disk with a fork notice that the host keeps. An operator may take it away.
   std::optional<MemoryFiles>& aside() { return aside_; }
   Process* process(Bay bay) { return slots_[bay].process.get(); }
@@ -77,7 +79,6 @@ class Host final : Machine {
   std::vector<std::string> approved_variants() override { return {"alder", "birch", "cedar"}; }
   bool has_sandbox() override { return true; }
   bool is_empty(Bay bay) override { return disk(bay).files.names().empty(); }
-  Expected<std::optional<SegmentNumber>> any_segment(Bay bay) override;
   Expected<Digest> start(Bay bay, const Start& order) override;
   u32 pid(Bay bay) override { return bay + 1U; }
   void tell(Bay bay, const ToProcess& message) override;
@@ -106,6 +107,7 @@ class Host final : Machine {
   Site site_;
   Role role_;
   Duration skew_;
+  MemoryFiles& store_;
   std::string name_;
   Term term_ = 0;
   bool is_kept_down_ = false;

@@ -56,6 +56,7 @@ void Nemesis::calm() {
       host->witness().files.repair();
     }
     seat->warden_disk().repair();
+    seat->store().repair();
     seat->boot();
   }
   for (const auto& member : world_.members) member->boot();
@@ -230,11 +231,11 @@ void Nemesis::crash_host(Host& host) {
 
 // Jobs are otherwise atomic. This ends one between any two of its calls to the disk.
 void Nemesis::crash_while_writing(const Room& room) {
-  room.disk().files.fail_after(random_.below(random_.one_of<u64>({4, 30, 200})), [this, room] {
+  room.written().fail_after(random_.below(random_.one_of<u64>({4, 30, 200})), [this, room] {
     room.host->freeze();
     stage_.scheduler.after(0us, [this, room] {
       stage_.count("crashes while writing");
-      room.disk().files.repair();
+      room.written().repair();
       crash_host(*room.host);
       if (random_.percent(30)) crash_seats(100, any_duration());
     });
@@ -300,27 +301,31 @@ void Nemesis::crash_seats(u64 percent, Duration down_for) {
 void Nemesis::fail_disk(const Room& room) {
   stage_.note("the disk of {} begins to fail", name_of(*room.disk().last_lease));
   room.disk().failing = true;
-  room.disk().files.fail_after(random_.below(20), [this] { stage_.count("failed writes"); });
-  in_storm(any_duration(), [room] { room.disk().files.repair(); });
+  room.written().fail_after(random_.below(20), [this] { stage_.count("failed writes"); });
+  in_storm(any_duration(), [room] { room.written().repair(); });
 }
 
 void Nemesis::spoil(const Room& room) {
   const LeaseTerms terms = room.disk().last_lease->terms;
   if (!world_.admit_fault(terms.seat, stage_.now())) return;
-  room.disk().spoiled = true;
-  if (terms.role == Role::replica) stage_.watch.note_spoiled(terms.seat, terms.incarnation);
+  if (terms.role == Role::vault) {
+    world_.note_spoiled_store(terms.seat);
+  } else {
+    room.disk().spoiled = true;
+    stage_.watch.note_spoiled(terms.seat, terms.incarnation);
+  }
   switch (random_.below(4)) {
     case 0:
       return roll_back_later(room);
     case 1:
       stage_.note("the disk of {} is emptied", name_of(*room.disk().last_lease));
       stage_.count("disks emptied");
-      room.disk().files.wipe();
+      room.written().wipe();
       return restart_on_spoiled_disk(room);
     default:
       stage_.note("the disk of {} is damaged", name_of(*room.disk().last_lease));
       stage_.count("disks damaged");
-      for (u64 times = random_.between(1, 4); times > 0; --times) damage(room.disk().files);
+      for (u64 times = random_.between(1, 4); times > 0; --times) damage(room.written());
       if (random_.percent(70)) restart_on_spoiled_disk(room);
   }
 }
@@ -342,13 +347,17 @@ void Nemesis::damage(MemoryFiles& files) {
 
 void Nemesis::roll_back_later(const Room& room) {
   const auto old = std::make_shared<MemoryFiles>();
-  old->copy_from(room.disk().files);
+  old->copy_from(room.written());
   in_storm(any_duration(), [this, room, old, incarnation = room.disk().last_lease->terms.incarnation] {
     const std::optional<Lease>& lease = room.disk().last_lease;
     if (!lease || lease->terms.incarnation != incarnation) return;
+    if (lease->terms.role == Role::vault) {
+      if (!world_.admit_fault(lease->terms.seat, stage_.now())) return;
+      world_.note_spoiled_store(lease->terms.seat);
+    }
     stage_.note("the disk of {} is rolled back", name_of(*lease));
     stage_.count("disks rolled back");
-    room.disk().files.copy_from(*old);
+    room.written().copy_from(*old);
     restart_on_spoiled_disk(room);
   });
 }

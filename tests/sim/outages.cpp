@@ -50,9 +50,6 @@ void draw_outages(u64 seed, Plan& plan) {
     plan.faults.insert(plan.faults.end(), 1 + plan.faults.size() / 4, Fault::flip_bits);
   if (!has_slow_disks && !outages.has_absent_vaults && random.percent(30)) {
     plan.shape.segment_bits = 4;
-    plan.wardens.shard_segments = 1;
-    plan.most_transfers_per_gateway = 30;
-    plan.vault_bays = 48;
   }
 }
 
@@ -73,7 +70,6 @@ Outages::Outages(World& world) : world_(world), stage_(world.stage), random_(sta
   if (chosen.has_slow_disks) during(10, 100, &Outages::slow_disks);
   if (chosen.has_slow_hosts) during(0, 50, &Outages::slow_hosts);
   if (chosen.has_bad_sectors && random_.percent(50)) during(20, 100, &Outages::spoil_sector);
-  if (world.plan.wardens.shard_segments == 1) stage_.count("runs with many shards");
 }
 
 void Outages::calm() {
@@ -85,7 +81,8 @@ void Outages::calm() {
 }
 
 // A seat loses at most one host of each role, so it keeps room for a rebuild, and most of its agents. One
-// that loses data is faulty for good.
+// that loses data is faulty for good. So is one that loses a second of its replica's witnesses, since that
+// replica cannot resume until a host is replaced.
 void Outages::lose_host() {
   SeatMachines& seat = *random_.pick(world_.seats);
   const std::vector<SeatMachines::Room> rooms = seat.rooms();
@@ -95,13 +92,23 @@ void Outages::lose_host() {
     host = (incumbent && random_.percent(50) ? *incumbent : random_.pick(rooms)).host;
   if (bereft_.contains({seat.seat(), host->role()})) return;
   const bool has_data = std::ranges::count(rooms, host, &SeatMachines::Room::host) > 0;
-  if (has_data && !world_.admit_fault(seat.seat(), stage_.now() + for_good)) return;
+  const std::vector<Host*> witnesses = incumbent ? seat.witnesses() : std::vector<Host*>();
+  const auto is_lost = [&](const Host* one) {
+    return one->is_kept_down() && bereft_.contains({seat.seat(), one->role()});
+  };
+  const bool is_second_witness =
+      std::ranges::count(witnesses, host) > 0 && std::ranges::any_of(witnesses, is_lost);
+  if ((has_data || is_second_witness) && !world_.admit_fault(seat.seat(), stage_.now() + for_good)) return;
   bereft_.insert({seat.seat(), host->role()});
   stage_.note("host {}/{} is lost for good", seat.seat(), host->site() % sites_per_seat);
   stage_.count(fmt::format("{} hosts lost", name_of(host->role())));
   std::erase(absent_, host);
   host->keep_down(true);
   for (Bay bay = 0; bay < host->bays(); ++bay) host->disk(bay).empty();
+  if (!has_data || host->role() != Role::vault) return;
+  stage_.count("stores lost");
+  world_.note_spoiled_store(seat.seat());
+  seat.store().wipe();
 }
 
 // Until the storm ends. With more than f seats' vaults away no segment is safe, so replicas' disks are kept.
@@ -160,13 +167,14 @@ void Outages::spoil_sector() {
   SeatMachines& seat = *random_.pick(world_.seats);
   if (!world_.admit_fault(seat.seat(), stage_.now())) return;
   for (const SeatMachines::Room& room : seat.rooms()) {
-    MemoryFiles& files = room.disk().files;
+    MemoryFiles& files = room.written();
     const std::vector<std::string> names = files.names();
     if (names.empty()) continue;
     const std::string& name = random_.pick(names);
     stage_.note("a sector of {} goes bad at {}", name, name_of(*room.disk().last_lease));
     stage_.count("bad sectors");
     room.disk().spoiled = true;
+    if (room.host->role() == Role::vault) world_.note_spoiled_store(seat.seat());
     files.spoil_sector(name, random_.below(std::min<u64>(files.peek(name)->size(), 16 * kib)));
     if (random_.percent(70)) room.host->crash(room.bay, "it crashed");
   }

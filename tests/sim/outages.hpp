@@ -4,12 +4,12 @@
 
 namespace keelhold::sim {
 
-// Gives some seeds Outages, and some of those many small shards.
+// Gives some seeds Outages.
 void draw_outages(u64 seed, Plan& plan);
 
 inline constexpr std::array outage_events{"replica hosts lost", "vault hosts lost", "door hosts lost",
                                           "long absences of vaults", "bad sectors"};
-inline constexpr std::array rare_outage_events{"slow disks", "slow hosts", "runs with many shards"};
+inline constexpr std::array rare_outage_events{"slow disks", "slow hosts"};
 
 // Faults that last for whole periods, or that the end of the storm does not undo: hosts that never return,
 // vaults that stay away, starts that take long, and sectors that can never be read.

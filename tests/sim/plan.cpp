@@ -48,8 +48,7 @@ Plan draw_plan(u64 seed) {
   plan.wardens = {.period = Schedule::shortest_turn * plan.shape.seats * random.one_of({1, 1, 2}),
                   .origin = fakes::start_of_time,
                   .kill_first = random.percent(10),
-                  .shard_segments = random.one_of<u64>({24, 1000, 1000}),
-                  .copy_bytes_per_second = random.one_of<u64>({0, 0, 20 * kib})};
+                  .scrub_bytes_per_second = random.one_of<u64>({20'000'000, 20'000'000, 4'000'000})};
   plan.shape.max_lease = Schedule(plan.wardens, plan.shape.seats).lease();
   plan.skew = random.one_of<Duration>({0s, 50ms, limits::clock_skew});
   const auto delay = random.one_of<Duration>({200us, 2ms, 15ms});

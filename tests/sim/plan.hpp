@@ -45,7 +45,6 @@ struct Plan {
 
   Duration request_gap{};  // on average, between the bursts of one gateway
   u64 burst = 1;
-  // More would outgrow the vaults' bays, at the sizes of segment and shard that a seed draws.
   std::size_t most_transfers_per_gateway = 300;
 
   Duration storm{};      // how long faults go on
@@ -84,7 +83,6 @@ struct Plan {
     bool has_bad_sectors = false;
   };
   std::optional<Outages> outages;
-  Bay vault_bays = 8;  // of each vault host
 };
 
 Plan draw_plan(u64 seed);

@@ -29,7 +29,10 @@ Process::Process(Stage& stage, const SigningKey& key, const Grant& grant, Memory
     caller_logic_ = door_.get();
     node_.open_door(*this);
   } else {
-    vault_ = std::make_unique<Vault>(stage.cluster(), grant, runtime_, disk, peers);
+    store_ = std::make_unique<fakes::FakeStore>(stage.cluster(), runtime_, *setting.store);
+    store_->is_full = [this] { return stage_.now() < stage_.stores_full_until[identity_.seat()]; };
+    vault_ = std::make_unique<Vault>(stage.cluster(), identity_.seat(), grant.vault, runtime_,
+                                     store_->reader(), *store_, peers);
     logic_ = vault_.get();
   }
   node_.join_mesh(lease(), *this);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "door/door.hpp"
+#include "fakes/fake_store.hpp"
 #include "fakes/fake_witness.hpp"
 #include "replica/replica.hpp"
 #include "sim/stage.hpp"
@@ -17,6 +18,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
     std::function<void(FromProcess)> on_report;
     std::function<void()> on_halt;
     FakeWitnessLinks::Router witnesses;  // without it, a replica's witnesses keep nothing
+    MemoryFiles* store = nullptr;        // a vault's
   };
 
   // Where an attacker sits: between the honest logic and the sockets. An unset hook changes nothing.
@@ -45,6 +47,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   Replica* replica() { return replica_.get(); }
   CallerLogic* caller_logic() { return caller_logic_; }  // null in a vault
   Vault* vault() { return vault_.get(); }
+  fakes::FakeStore* store() { return store_.get(); }
 
   // To its agent, past the hook.
   void report(FromProcess report) { on_report_(std::move(report)); }
@@ -83,6 +86,7 @@ class Process final : PeerLinks, CallerLinks, PeerLogic, CallerLogic {
   FakeNode node_;
   FakeWitnessLinks witness_links_;
   std::unique_ptr<Replica> replica_;
+  std::unique_ptr<fakes::FakeStore> store_;
   std::unique_ptr<Vault> vault_;
   std::unique_ptr<Door> door_;
   PeerLogic* logic_ = nullptr;

@@ -34,7 +34,7 @@ std::optional<std::string> Renewal::missing() {
 
 std::optional<std::string> Renewal::missing_in(const SeatMachines& seat) const {
   std::size_t doors = 0;
-  std::set<SegmentNumber> shards;
+  bool has_vault = false;
   for (const SeatMachines::Room& room : all_rooms(seat)) {
     const Lease& lease = *room.disk().last_lease;
     Process* process = room.process();
@@ -45,15 +45,12 @@ std::optional<std::string> Renewal::missing_in(const SeatMachines& seat) const {
     if (lease.terms.incarnation <= newest_.at({seat.seat(), lease.terms.role}))
       return fmt::format("{} is not replaced and wiped", name_of(lease));
     if (process != nullptr && process->door() != nullptr && process->door()->report().serving) ++doors;
-    if (process != nullptr && process->vault() != nullptr) shards.insert(process->grant().range.first);
+    if (process != nullptr && process->vault() != nullptr) has_vault = true;
   }
   const WardenSettings& settings = seat.settings();
-  const BlockHeader* header = world_.stage.watch.newest();
-  const u64 sealed = header != nullptr ? header->journal_size / world_.stage.cluster().segment_entries() : 0;
   if (!seat.is_voting()) return fmt::format("seat {} has no replica that votes", seat.seat());
   if (doors < settings.doors) return fmt::format("seat {} lacks a door", seat.seat());
-  if (shards.size() <= sealed / settings.shard_segments)
-    return fmt::format("seat {} lacks a shard", seat.seat());
+  if (!has_vault) return fmt::format("seat {} lacks a vault", seat.seat());
   return std::nullopt;
 }
 

@@ -4,7 +4,7 @@
 
 namespace keelhold::sim {
 
-// Promise 4, from one moment on: every replica, door and shard is replaced, and every old disk is wiped.
+// Promise 4, from one moment on: every replica, door and vault is replaced, and every old disk is wiped.
 class Renewal {
  public:
   explicit Renewal(const World& world);

@@ -5,7 +5,7 @@
 #include "consensus/cut.hpp"
 #include "disaster/salvage.hpp"
 #include "disaster/trail.hpp"
-#include "history/segment_file.hpp"
+#include "fakes/fake_store.hpp"
 #include "sim/forged_history.hpp"
 #include "storage/log_format.hpp"
 #include "storage/numbered_files.hpp"
@@ -33,7 +33,7 @@ class Ending {
     const std::set<Seat> behind = draw_seats(cluster.f());
     for (const DiskCopy& disk : disks_) {
       const Seat seat = disk.lease.seat;
-      // The history is beside the point here, so all vaults survive.
+      // The history is beside the point here, so all stores survive.
       if (disk.lease.role == Role::vault) wreck_.disks.push_back(disk);
       if (disk.lease.role == Role::vault || !survivors.contains(seat)) continue;
       add_disk(disk, liars.contains(seat) ? lies() : behind.contains(seat) ? stale_log() : sound_log(seat));
@@ -167,7 +167,7 @@ class Ending {
   std::set<Seat> witnesses_;  // honest survivors whose logs show the rival
 };
 
-// The seated replicas' disks, with a checkpoint of the trail's end and no logs, and the vaults' disks.
+// The seated replicas' disks, with a checkpoint of the trail's end and no logs, and the stores.
 DiskCopies disks_at(const Cluster& cluster, Trail& trail, const DiskCopies& sound) {
   DiskCopies disks;
   for (DiskCopy disk : sound) {
@@ -181,8 +181,8 @@ DiskCopies disks_at(const Cluster& cluster, Trail& trail, const DiskCopies& soun
     }
     if (!is_vault) {
       std::ignore = CheckpointFile::write(*disk.files, trail.state->height(), trail.state->snapshot());
-      for (const auto& [number, entries] : trail.sealed)
-        std::ignore = write_segment(*disk.files, number, derive_segment(SegmentLayout(cluster), entries));
+      for (const auto& [number, segment] : trail.sealed)
+        std::ignore = fakes::put_segment(cluster, *disk.files, segment);
     }
     disks.push_back(std::move(disk));
   }

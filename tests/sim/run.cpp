@@ -91,7 +91,7 @@ void await_rebuilds(World& world, const Roster& before) {
   });
 }
 
-// A new copy in the attacker's hands may refuse to fill. That fault ends only with its lease.
+// A new vault in the attacker's hands may refuse to serve. That fault ends only with its lease.
 Time end_of_hostile_vaults(const World& world) {
   Time end = world.stage.now();
   for (const auto& seat : world.seats) {
@@ -128,9 +128,10 @@ void audit(World& world, const Operators& operators, GatewayFaults& careless, co
     return stage.fail("{}", checked.error().message);
   }
   if (const auto checked = drills.check(*journal); !checked) return stage.fail("{}", checked.error().message);
-  expect(world, "a vault lacks a sealed segment", history_limit, [&] {
-    return std::ranges::all_of(
-        world.seats, [&](const auto& seat) { return holds_history(stage.cluster(), *seat, *journal); });
+  expect(world, "a store lacks a sealed segment", history_limit, [&] {
+    return std::ranges::all_of(world.seats, [&](const auto& seat) {
+      return holds_history(stage.cluster(), seat->store(), *journal);
+    });
   });
   stage.count("segments sealed", journal->size() / stage.cluster().segment_entries());
   stage.count("handovers", stage.watch.newest()->epoch.value - stage.watch.newest()->era);
@@ -182,7 +183,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   const Duration slewing = plan.has_clock_faults ? 2 * limits::clock_skew * limits::clock_slew : 0s;
   await_renewal(world, renewal, slewing + plan.shape.max_lease + outages.grace());
   await_rebuilds(world, before);
-  expect(world, "a shard is not rebuilt whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
+  expect(world, "a store is not whole", rebuild_limit, [&] { return segment_faults.has_healed(); });
   expect(world, "a seat is not whole after wrong clocks", rebuild_limit,
          [&] { return clock_faults.has_healed(); });
   expect(world, "a seat is not whole after a stolen warden", rebuild_limit,

@@ -9,12 +9,13 @@ namespace {
 constexpr Duration stream_delay = 200us;
 constexpr Duration restart_delay = 300ms;
 
-std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat, Bay vault_bays) {
+std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat) {
   const SeatCharter& charter = cluster.genesis().seats[seat];
   std::vector<PoolHost> pool;
   const auto name = [&] { return fmt::format("host {}/{}", seat, pool.size()); };
   for (const HostAddresses& host : charter.replica_hosts) pool.push_back({name(), Role::replica, host, 1});
-  for (const Address& host : charter.vault_hosts) pool.push_back({name(), Role::vault, {host}, vault_bays});
+  for (const Address& host : charter.vault_hosts)
+    pool.push_back({name(), Role::vault, {host}, limits::vault_bays});
   for (const HostAddresses& host : charter.door_hosts) pool.push_back({name(), Role::door, host, 1});
   for (PoolHost& host : pool) host.witness = witness_address_beside(host.addresses.peers);
   return pool;
@@ -22,16 +23,17 @@ std::vector<PoolHost> pool_of(const Cluster& cluster, Seat seat, Bay vault_bays)
 
 }  // namespace
 
-SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew, Bay vault_bays)
+SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew)
     : stage_(stage),
       settings_(std::move(settings)),
       key_(TestCluster::warden_key(settings_.seat)),
       warden_skew_(stage.draw_skew(skew)) {
-  settings_.hosts = pool_of(stage.cluster(), seat(), vault_bays);
+  settings_.shared_store = true;
+  settings_.hosts = pool_of(stage.cluster(), seat());
   for (HostId host = 0; host < settings_.hosts.size(); ++host) {
-    hosts_.push_back(
-        std::make_unique<Host>(stage, site_of(seat(), host), settings_.hosts[host], stage.draw_skew(skew),
-                               [this, host](const AgentReport& report) { on_agent_report(host, report); }));
+    hosts_.push_back(std::make_unique<Host>(
+        stage, site_of(seat(), host), settings_.hosts[host], stage.draw_skew(skew), store_,
+        [this, host](const AgentReport& report) { on_agent_report(host, report); }));
     hosts_.back()->find_witness = [this](const Address& address) -> Host* {
       const auto found = std::ranges::find(settings_.hosts, address, &PoolHost::witness);
       return found != settings_.hosts.end() ? hosts_[found - settings_.hosts.begin()].get() : nullptr;
@@ -50,7 +52,7 @@ SeatMachines::SeatMachines(Stage& stage, WardenSettings settings, Duration skew,
   format_first_disk(stage, seat(), hosts_[first.host]->disk(first.bay).files);
   for (const HostId host : founding_witnesses(stage.cluster().genesis().seats[seat()]))
     KEELHOLD_ASSERT(format_founding_copy(stage.cluster(), seat(), hosts_[host]->witness().files).has_value());
-  KEELHOLD_ASSERT(format_warden(settings_, 1, warden_disk_).has_value());
+  KEELHOLD_ASSERT(format_warden(settings_, warden_disk_).has_value());
 }
 
 SeatMachines::Running::Running(SeatMachines& seat)

@@ -10,7 +10,7 @@ namespace keelhold::sim {
 class SeatMachines final : WardenLinks {
  public:
   // Formats the first disks. `settings` needs no hosts. Each clock is off by up to `skew`.
-  SeatMachines(Stage& stage, WardenSettings settings, Duration skew, Bay vault_bays);
+  SeatMachines(Stage& stage, WardenSettings settings, Duration skew);
 
   // Starts whatever is down.
   void boot();
@@ -36,6 +36,8 @@ class SeatMachines final : WardenLinks {
   Term term() const { return term_; }
   const WardenSettings& settings() const { return settings_; }
   const std::vector<std::unique_ptr<Host>>& hosts() const { return hosts_; }
+  MemoryFiles& store() { return store_; }
+  const MemoryFiles& store() const { return store_; }
   MemoryFiles& warden_disk() { return warden_disk_; }
   // Each is null while the warden is down.
   Warden* warden() { return running_ ? running_->warden.get() : nullptr; }
@@ -46,6 +48,7 @@ class SeatMachines final : WardenLinks {
     Bay bay = 0;
 
     BayDisk& disk() const { return host->disk(bay); }
+    MemoryFiles& written() const { return host->written_by(bay); }
     Process* process() const { return host->process(bay); }
   };
 
@@ -83,6 +86,7 @@ class SeatMachines final : WardenLinks {
   u64 power_cuts_ = 0;
   Duration warden_skew_;
   MemoryFiles warden_disk_;
+  MemoryFiles store_;
   std::vector<std::unique_ptr<Host>> hosts_;
   std::map<Incarnation, std::vector<HostId>> chosen_witnesses_;
   std::unique_ptr<Running> running_;

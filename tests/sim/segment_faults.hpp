@@ -4,15 +4,16 @@
 
 namespace keelhold::sim {
 
-// Faults of stored history, during the storm: flipped bits and failed reads in any number of seats, and
-// hostile vaults in at most f. An intact copy of every entry always remains, so everything must heal.
+// Faults of stored history, during the storm: flipped bits, failed reads, and full and slow stores in any
+// number of seats, and hostile vaults and lost stores in at most f. An intact copy of every chunk always
+// remains, so everything must heal.
 class SegmentFaults {
  public:
   // Does nothing unless the plan asks for it.
   explicit SegmentFaults(World& world);
 
   void calm();
-  // Every vault disk that was in use at calm() has been wiped, and no vault has a damaged file.
+  // Every store has all that was sealed at calm(), intact, and no vault raises an alarm.
   bool has_healed() const;
 
  private:
@@ -22,16 +23,18 @@ class SegmentFaults {
   void flip_bits();
   void fail_reads();
   void take_vault();
-  void leave_file(const Room& room, SegmentRange range);
+  void leave_junk(Seat seat);
+  void fill_stores();
+  void slow_stores();
+  void lose_store();
 
   std::vector<Room> vault_rooms(Seat seat) const;
-  SegmentNumber sealed() const;
 
   World& world_;
   Stage& stage_;
   Random& random_;
   bool storming_ = true;
-  std::vector<Incarnation> newest_at_calm_;  // by seat
+  SegmentNumber sealed_at_calm_ = 0;
 };
 
 }  // namespace keelhold::sim

@@ -32,7 +32,7 @@ TEST(Simulator, ALostSegmentIsNoticedThoughEverySeatWasOnceFaulty) {
 
   for (const Seat seat : {Seat{0}, Seat{1}}) {
     world.seats[seat]->cut_power();
-    for (const SeatMachines::Room& room : world.seats[seat]->rooms()) room.disk().files.wipe();
+    world.seats[seat]->store().wipe();
   }
   world.stage.run_for(1s);
   EXPECT_NE(world.stage.failure().value_or("").find("was called safe"), std::string::npos);

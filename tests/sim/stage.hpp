@@ -62,6 +62,8 @@ class Stage {
   std::function<void(const Lease& last, const MemoryFiles&)> on_wipe;
   // By seat: takes what another seat's warden sends to this seat's.
   std::map<Seat, std::function<void(Seat from, const PublicKey& key, const ClockMessage&)>> wardens;
+  // By seat: its store has no room before then, whichever vault offers.
+  std::map<Seat, Time> stores_full_until;
 
   const Cluster& cluster() const { return keys.cluster(); }
   Random& random() { return scheduler.random(); }

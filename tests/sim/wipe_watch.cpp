@@ -1,6 +1,6 @@
 #include "sim/wipe_watch.hpp"
 
-#include "history/segment_file.hpp"
+#include "fakes/fake_store.hpp"
 #include "storage/checkpoint_file.hpp"
 #include "storage/log_format.hpp"
 #include "storage/numbered_files.hpp"
@@ -89,29 +89,27 @@ void WipeWatch::on_wiped(Seat seat, Incarnation incarnation) {
 void WipeWatch::check_segments(const Lease& last, const MemoryFiles& wiped) {
   Stage& stage = world_.stage;
   const LeaseTerms& terms = last.terms;
-  const BlockHeader* header = stage.watch.newest();
-  if (terms.role == Role::replica) {
-    // What it sealed after its handover, its successor seals too.
-    const auto handover = handover_from(stage.watch, terms.seat, terms.incarnation);
-    header = handover ? stage.watch.header_at(*handover) : nullptr;
-  }
+  if (terms.role != Role::replica) return;
+  // What it sealed after its handover, its successor seals too.
+  const auto handover = handover_from(stage.watch, terms.seat, terms.incarnation);
+  const BlockHeader* header = handover ? stage.watch.header_at(*handover) : nullptr;
   if (header == nullptr || world_.is_harmed_since(terms.seat, start_of_time)) return;
+  const SegmentNumber sealed = header->journal_size / stage.cluster().segment_entries();
   for (const std::string& name : wiped.names()) {
-    const std::optional<SegmentNumber> number = segment_number(name);
-    if (!number || *number >= header->journal_size / stage.cluster().segment_entries()) continue;
-    const auto has_it = [&](const SeatMachines& seat, Role role) {
-      return std::ranges::any_of(seat.rooms(), [&](const SeatMachines::Room& room) {
-        const MemoryFiles& files = room.disk().files;
-        return room.host->role() == role && &files != &wiped && files.peek_synced(name) != nullptr;
-      });
-    };
+    const auto object = object_in_file(name);
+    if (!object || TreeShape(stage.cluster()).end_segment(object->id.node) > sealed) continue;
     const SeatMachines& own = *world_.seats[terms.seat];
-    if (has_it(own, Role::vault) || has_it(own, terms.role)) continue;
+    const auto has_it = [&](const MemoryFiles& files) {
+      return &files != &wiped && files.peek_synced(name) != nullptr;
+    };
+    if (has_it(own.store()) ||
+        std::ranges::any_of(own.rooms(), [&](const auto& room) { return has_it(room.disk().files); }))
+      continue;
     const auto holders = std::ranges::count_if(world_.seats, [&](const auto& seat) {
-      return has_it(*seat, Role::vault) || world_.is_harmed_since(seat->seat(), start_of_time);
+      return has_it(seat->store()) || world_.is_harmed_since(seat->seat(), start_of_time);
     });
     if (std::cmp_greater_equal(holders, stage.cluster().quorum())) continue;
-    stage.fail("{} was wiped with its seat's last copy of {}, which only {} seats' vaults had", name_of(last),
+    stage.fail("{} was wiped with its seat's last copy of {}, which only {} seats' stores had", name_of(last),
                name, holders);
   }
 }

@@ -8,8 +8,8 @@ namespace keelhold::sim {
 // handover on disk. A seat is excused if it is faulty, or if its own door has said that it has the handover:
 // what happens to its disk after that is another fault.
 //
-// It also fails if a seat that was never faulty wipes its last copy of a sealed segment, unless the vaults of
-// 2f + 1 seats have that.
+// It also fails if a seat that was never faulty wipes its last copy of a segment or page, unless the stores
+// of 2f + 1 seats have that.
 class WipeWatch {
  public:
   explicit WipeWatch(World& world);

@@ -1,5 +1,6 @@
 #include "sim/world.hpp"
 
+#include "sim/audit.hpp"
 #include "sim/describe.hpp"
 
 namespace keelhold::sim {
@@ -11,7 +12,7 @@ World::World(u64 seed, const Plan& chosen, Verbosity verbosity)
   for (Seat seat = 0; seat < plan.shape.seats; ++seat) {
     WardenSettings settings = plan.wardens;
     settings.seat = seat;
-    seats.emplace_back(std::make_unique<SeatMachines>(stage, settings, plan.skew, plan.vault_bays))->boot();
+    seats.emplace_back(std::make_unique<SeatMachines>(stage, settings, plan.skew))->boot();
   }
   const GatewayId others = plan.faulty_gateways + (plan.has_careless_member ? 1 : 0);
   for (GatewayId gateway = 0; gateway < plan.shape.opening.gateways - others; ++gateway) {
@@ -51,11 +52,30 @@ bool World::admit_break_in(const Lease& stolen) {
   return true;
 }
 
+SegmentNumber World::sealed() const {
+  const BlockHeader* newest = stage.watch.newest();
+  return newest == nullptr ? 0 : newest->journal_size / stage.cluster().segment_entries();
+}
+
+void World::note_spoiled_store(Seat seat) {
+  if (spoiled_stores_.insert_or_assign(seat, sealed()).second) watch_store(seat);
+}
+
+void World::watch_store(Seat seat) {
+  stage.scheduler.after(1s, [this, seat] {
+    if (!is_whole(stage.cluster(), seats[seat]->store(), spoiled_stores_.at(seat))) return watch_store(seat);
+    spoiled_stores_.erase(seat);
+    faulty_until_[seat] = std::max(faulty_until_[seat], stage.now());
+    stage.count("stores made whole");
+  });
+}
+
 bool World::is_harmed_since(Seat seat, Time moment) const {
   const auto until = faulty_until_.find(seat);
   if (until == faulty_until_.end()) return false;
   const auto is_spoiled = [](const SeatMachines::Room& room) { return room.disk().spoiled; };
-  return moment <= until->second || std::ranges::any_of(seats[seat]->rooms(), is_spoiled);
+  return moment <= until->second || spoiled_stores_.contains(seat) ||
+         std::ranges::any_of(seats[seat]->rooms(), is_spoiled);
 }
 
 Seat World::leader() const {
@@ -73,10 +93,9 @@ std::string World::describe_seats() const {
   for (const auto& seat : seats) {
     for (const SeatMachines::Room& room : seat->rooms()) {
       Process* process = room.process();
-      const std::string state = process == nullptr ? "down"
-                                : process->replica() != nullptr
-                                    ? describe(process->replica()->report())
-                                    : fmt::format("holds below {}", process->vault()->report().held_below);
+      const std::string state = process == nullptr              ? "down"
+                                : process->replica() != nullptr ? describe(process->replica()->report())
+                                                                : describe(process->vault()->report());
       text += fmt::format("\n  {}: {}{}", name_of(*room.disk().last_lease), state,
                           room.disk().spoiled ? " (spoiled)" : "");
     }

@@ -27,6 +27,11 @@ class World {
   // Counts the seat as faulty until `until` at least. False if that would make more than f.
   bool admit_fault(Seat seat, Time until);
   bool admit_break_in(const Lease& stolen);
+  // After admit_fault(), before the harm. The seat stays faulty until its store has again all that is sealed
+  // now.
+  void note_spoiled_store(Seat seat);
+  bool is_store_spoiled(Seat seat) const { return spoiled_stores_.contains(seat); }
+  SegmentNumber sealed() const;
 
   // A disk of the seat is spoiled now, or a fault of its lasted until `moment` at least.
   bool is_harmed_since(Seat seat, Time moment) const;
@@ -36,7 +41,10 @@ class World {
   std::string describe_seats() const;
 
  private:
+  void watch_store(Seat seat);
+
   std::set<Seat> faulty_;
+  std::map<Seat, SegmentNumber> spoiled_stores_;
   std::map<Seat, Time> broken_into_;   // last
   std::map<Seat, Time> faulty_until_;  // at least; kept once the seat is whole again
 };

@@ -18,6 +18,7 @@ struct Options {
   fs::path directory;
   std::vector<std::string> survivors;
   std::vector<Seat> ignored;
+  std::vector<fs::path> vaults;
   std::optional<fs::path> images;
   bool only_examine = false;
   fs::path motion;
@@ -200,7 +201,7 @@ class UpgradeCommand {
     const auto motion = load_signed_upgrade(cluster_.id(), handout.upgrade_motion());
     KEELHOLD_TRY(motion);
     KEELHOLD_TRY(apply_upgrade(cluster_, *motion, handout, directory_, homes_,
-                               {options_.ignored.begin(), options_.ignored.end()}));
+                               {{options_.ignored.begin(), options_.ignored.end()}, options_.vaults}));
     report("upgraded", std::get<Upgrade>(motion->matter).terms);
     output_.say(
         "{} is upgraded, and ready to start. Its old files are in before-upgrade/, here and in each home.",
@@ -257,6 +258,11 @@ Action upgrade_command(CLI::App& command) {
       .add_option("--from", options->from,
                   "On each of many machines: apply what --into wrote, once it is signed")
       ->excludes(images, survivors, into, examine);
+  command
+      .add_option("--vault", options->vaults,
+                  "With --from: other vault hosts' old disks, for the store; repeat it")
+      ->type_name("DIR")
+      ->needs("--from");
   return [options](Output& output) { return upgrade(*options, output); };
 }
 

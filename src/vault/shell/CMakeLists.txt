@@ -1,1 +1,1 @@
-keelhold_layer(vault_shell USES keelhold_history keelhold_os)
+keelhold_layer(vault_shell USES keelhold_vault keelhold_net)

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "os/units.hpp"
+#include "protocol/limits.hpp"
 
 namespace keelhold {
 
@@ -12,7 +13,7 @@ PoolHost pool_host(std::string name, Role role, const Address& agent, Bay bays) 
   return {std::move(name),
           role,
           {peers, role == Role::vault ? Address{} : door},
-          bays,
+          role == Role::vault ? limits::vault_bays : bays,
           {},
           witness_address_beside(agent)};
 }
@@ -32,9 +33,9 @@ Expected<WardenConfig> read_warden_config(ConfigTable table) {
   settings.origin = Time(std::chrono::seconds(table.number<u32>("schedule_origin")));
   settings.doors = table.number<u16>("doors", 0);
   settings.kill_first = table.flag("kill_first", false);
-  settings.shard_segments = table.number<u32>("shard_segments");
-  config.first_shards = table.number<u32>("first_shards", 1);
-  settings.copy_bytes_per_second = table.size("copy_rate", 0);
+  settings.shared_store = table.flag("shared_store", false);
+  settings.scrub_bytes_per_second = table.size("scrub_rate", settings.scrub_bytes_per_second);
+  for (const char* retired : {"shard_segments", "first_shards", "copy_rate"}) table.size(retired, 0);
   settings.unsafe_history_bytes = table.size("max_unsafe_history", settings.unsafe_history_bytes);
   for (ConfigTable& host : table.tables("host")) {
     const std::optional<Role> role = role_named(host.text("role"));
@@ -73,17 +74,16 @@ schedule_origin = {}
 
 doors = {}  # how many to keep running; the door hosts need at least one bay more
 kill_first = {}
-shard_segments = {}  # cannot be changed
-first_shards = {}  # with which the cluster began
-copy_rate = {}  # bytes a second for each shard; 0 is no limit
+shared_store = {}  # all vault hosts reach the same store
+scrub_rate = {}  # bytes of journal a second; 0 is no scrub
 max_unsafe_history = {}  # bytes on a replica, beyond which transfers are refused; 0 is no limit
 
 # Add hosts at the end. The warden does not start if one is removed, renamed or moved.
 )",
       stored_format, settings.seat, config.genesis.string(), to_string(config.listen), to_hex(config.console),
       watcher, wardens, format_duration(settings.period), settings.origin.time_since_epoch() / 1s,
-      settings.doors, settings.kill_first, settings.shard_segments, config.first_shards,
-      settings.copy_bytes_per_second, settings.unsafe_history_bytes);
+      settings.doors, settings.kill_first, settings.shared_store, settings.scrub_bytes_per_second,
+      settings.unsafe_history_bytes);
   for (std::size_t index = 0; index < settings.hosts.size(); ++index) {
     const PoolHost& host = settings.hosts[index];
     text += fmt::format("\n[[host]]\nname = \"{}\"\nrole = \"{}\"\nagent = \"{}\"\nkey = \"{}\"\nbays = {}\n",

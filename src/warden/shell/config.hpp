@@ -21,7 +21,6 @@ struct WardenConfig {
   WardenSettings settings;
   std::vector<AgentContact> agents;  // one for each of the settings' hosts
   std::vector<Address> wardens;      // where each seat's listens
-  u32 first_shards = 1;              // those that were provisioned
 };
 
 Expected<WardenConfig> load_warden_config(const std::filesystem::path& file);

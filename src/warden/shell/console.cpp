@@ -17,7 +17,7 @@ void hide_layouts(WardenStatus& status) {
   status.incumbent.layout = {};
   if (status.successor) status.successor->layout = {};
   for (DiskStatus& disk : status.kept) disk.layout = {};
-  for (DiskStatus& disk : status.shards) disk.layout = {};
+  for (DiskStatus& disk : status.vaults) disk.layout = {};
   for (DoorStatus& door : status.doors) door.process.layout = {};
 }
 

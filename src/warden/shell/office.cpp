@@ -37,7 +37,7 @@ Expected<> check_hosts_differ(std::span<const PoolHost> hosts) {
 
 Expected<> begin_term(const Cluster& cluster, const WardenConfig& config, Term term, Files& files) {
   if (term == 0) KEELHOLD_TRY(check_first_hosts(cluster, config));
-  KEELHOLD_TRY(term == 0 ? format_warden(config.settings, config.first_shards, files)
+  KEELHOLD_TRY(term == 0 ? format_warden(config.settings, files)
                          : format_later_warden(config.settings, term, cluster.wardens(), files));
   KEELHOLD_TRY(files.rename(unused_key_name, key_name));
   return files.sync_names();
@@ -55,13 +55,6 @@ Expected<> check_first_hosts(const Cluster& cluster, const WardenConfig& config)
     if (founded != charter.agents.end() && place != index)
       return failure("{} must be the configuration's host number {}: put it back", hosts[index].name,
                      place + 1);
-  }
-  const auto vaults = static_cast<std::size_t>(std::ranges::count(hosts, Role::vault, &PoolHost::role));
-  if (vaults != charter.vault_hosts.size() &&
-      config.first_shards > std::min(vaults, charter.vault_hosts.size())) {
-    return failure(
-        "the first shards lie on {} vault hosts: list just those until the warden has started once",
-        charter.vault_hosts.size());
   }
   return {};
 }

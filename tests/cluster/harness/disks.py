@@ -34,6 +34,15 @@ def empty(directory):
     Path(directory).mkdir()
 
 
+def fill(directory):
+    """Takes all the room on its file system, with the file that is returned."""
+    ballast = Path(directory) / "ballast"
+    with suppress(OSError), ballast.open("ab", buffering=0) as opened:
+        while True:
+            opened.write(bytes(4096))
+    return ballast
+
+
 def damage(directory, pattern):
     """Flips a bit a third of the way into what each matching file holds, leaving aside unused space."""
     files = {file: contents for file in Path(directory).glob(pattern) if (contents := file.read_bytes()).strip(b"\0")}

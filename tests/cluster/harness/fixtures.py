@@ -64,12 +64,18 @@ class Fixture:
                      "--dir", self.dir)
         return handout
 
+    def apply(self, machine, handout):
+        """A seat's first vault host is shown the other's disks."""
+        other = self.home.glob(f"machines/{machine.name.replace('vault0', 'vault1')}/hosts/*/disks")
+        vaults = [word for disks in other for word in ("--vault", disks)] if machine.name.endswith("vault0") else []
+        keelhold("upgrade", "--dir", machine, "--from", handout, *vaults)
+
     def upgrade(self, *flags):
         """As docs/operator/upgrading.md says. Returns what the command said in the office."""
         if self.machines:
             flags = "--from", self.propose(*flags)
         for machine in self.machines:
-            keelhold("upgrade", "--dir", machine, *flags)
+            self.apply(machine, flags[1])
         return self.cluster.json("upgrade", *flags)
 
     def start(self, program=KEELHOLD, without=()):

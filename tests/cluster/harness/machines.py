@@ -28,7 +28,7 @@ class People:
         self.operators = [home / f"operator{index}" / "key" for index in range(3)]
         gateways = [home / "gateways" / str(index) for index in range(shape.gateways)]
         self.plan = [f"accounts = {shape.accounts}", f"institutions = {shape.institutions}",
-                     f"opening_balance = {shape.opening_balance}", "segment_bits = 8", 'shard_size = "100KB"',
+                     f"opening_balance = {shape.opening_balance}", "segment_bits = 8",
                      f"operator_keys = {[make_key(file) for file in self.operators]}",
                      f"gateway_keys = {[make_key(file) for file in gateways]}",
                      f"clerk_key = '{make_key(office / 'keys' / 'clerk')}'",

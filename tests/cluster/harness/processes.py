@@ -59,6 +59,10 @@ class Process:
         """An agent's watchdog is a fork of it, and so has the same command line."""
         return _read(self.pid, "comm") == "keelhold-watch\n"
 
+    def is_checker(self):
+        """A vault's checker runs the vault's program."""
+        return "--checker" in self.command().split("\0")
+
     def children(self):
         """Much quicker than families(), which looks at every process of the machine."""
         pids = [pid for task in _tasks(self.pid) for pid in _read(self.pid, f"task/{task}/children").split()]

@@ -31,7 +31,7 @@ class RebuildWatch:
         self._lease_s = lease_s(cluster)
         self._current = {}
         self._retiring = []
-        # By (seat, "replica"), (seat, "door N") and (seat, shard number): predecessors seen dead, with an empty disk.
+        # By (seat, "replica"), (seat, "vault") and (seat, "door N"): predecessors seen dead, with an empty disk.
         self.completed = Counter()
 
     def look(self):
@@ -41,18 +41,17 @@ class RebuildWatch:
             assert process.age_s() < self._lease_s + KILL_SLACK_S, f"{process} outlived its lease"
         looked_at = time.time()
         seats = self._cluster.seats()
-        in_use = {shard["data_dir"] for seat in seats for shard in seat["shards"] + seat["doors"]}
+        in_use = {one["data_dir"] for seat in seats for one in seat["vaults"] + seat["doors"]}
         for seat in seats:
             self._follow((seat["seat"], "replica"), seat, looked_at)
-            # While a shard is being copied it is listed twice. The older is the one that serves.
-            newest_first = sorted(seat["shards"], key=lambda shard: -shard["incarnation"])
-            for number, shard in {shard["shard"]: shard for shard in newest_first}.items():
-                self._follow((seat["seat"], number), shard, looked_at)
+            # While it is being rebuilt the vault is listed twice. The older is the one that serves.
+            for vault in sorted(seat["vaults"], key=lambda vault: vault["incarnation"])[:1]:
+                self._follow((seat["seat"], "vault"), vault, looked_at)
             for number, door in {door["door"]: door for door in reversed(seat["doors"])}.items():
                 self._follow((seat["seat"], f"door {number}"), door, looked_at)
         for retired in list(self._retiring):
             place, disk, process, last_seen = retired
-            # When copies are overdue, the next one starts on the old disk the moment that it is wiped.
+            # When rebuilds are overdue, the next process starts in the old bay the moment that it is wiped.
             wiped = is_empty(disk) or (disk in in_use and holds_nothing_from_before(disk, last_seen))
             if wiped and not process.alive():
                 self._retiring.remove(retired)
@@ -69,7 +68,7 @@ class RebuildWatch:
             self._retiring.append((place, old["data_dir"], old_process, last_seen))
         self._current[place] = (now, process, looked_at)
 
-    def wait_for(self, seats, times, parts=("replica", 0, "door 0")):
+    def wait_for(self, seats, times, parts=("replica", "vault", "door 0")):
         """Until these parts of these seats have been rebuilt so many times, with no predecessor left over."""
 
         def done():

@@ -128,7 +128,8 @@ class Nemesis:
         self._faults.enter_context(self._isolated([seat]))
 
     def _disks(self, seat):
-        return [disk for disk in self._cluster.dir.glob(f"hosts/seat{seat}-*/disks/*") if disk.is_dir()]
+        bays = self._cluster.dir.glob(f"hosts/seat{seat}-*/disks/*")
+        return [disk for disk in (*bays, *self._cluster.dir.glob(f"stores/seat{seat}/*/*/*/*")) if disk.is_dir()]
 
     def _spoil_running(self, seat):
         harm = self._draw("harm to a running seat", ["wipe", "damage"])

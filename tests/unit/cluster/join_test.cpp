@@ -5,8 +5,8 @@
 #include <gmock/gmock.h>
 
 #include "cluster/deploy.hpp"
+#include "fakes/fake_store.hpp"
 #include "fakes/test_cluster.hpp"
-#include "history/segment_file.hpp"
 #include "ledger/preload.hpp"
 #include "os/disk_files.hpp"
 #include "storage/checkpoint_file.hpp"
@@ -76,9 +76,9 @@ class Joining : public testing::Test {
   void found_recovery() {
     const Cluster lost = founding.cluster();
     const auto files = open_disk_files(handout.recovered()).value();
-    auto ledger =
-        preload_history(lost, plan.keys->gateways, {1, 2, Time{1'700'000'000s}}, 1,
-                        [&](const SealedSegment& segment) { return write_segment(lost, *files, segment); });
+    auto ledger = preload_history(
+        lost, plan.keys->gateways, {1, 2, Time{1'700'000'000s}}, 1,
+        [&](const SealedSegment& segment) { return fakes::put_segment(lost, *files, segment); });
     const Digest pages = CheckpointFile::write(*files, Height{}, ledger->snapshot())->name().manifest;
     const u64 size = ledger->journal().size();
     const Descent descent{id, id, pages, Time{1'700'000'000s}, size, ledger->journal().root(), size, {0, 1}};

@@ -187,7 +187,7 @@ TEST_F(Overviews, AWardenCanNeitherSpeakForAnotherSeatNorSwellThePages) {
       status.incumbent.place.host = 9999;
       status.incumbent.variant = std::string(1 * mib, '\xff');
       status.hosts.resize(9999);
-      status.shards.resize(9999, {.place = {9999}, .vault = VaultReport{}});
+      status.vaults.resize(9999, {.place = {9999}, .vault = VaultReport{}});
       for (int count = 0; count < 9999; ++count) {
         status.alarms.push_back({fmt::format("{}-{}", second, count), std::string(1 * kib, 'x')});
       }
@@ -202,7 +202,7 @@ TEST_F(Overviews, AWardenCanNeitherSpeakForAnotherSeatNorSwellThePages) {
 }
 
 TEST_F(Overviews, AWardenCannotCrowdOutTheEventsOfOtherSeats) {
-  pass_a_second([](Survey& survey) { survey.seats[0].status.alarms = {{"shard_down", "disk full"}}; });
+  pass_a_second([](Survey& survey) { survey.seats[0].status.alarms = {{"vault_down", "disk full"}}; });
   for (u64 second = 0; second < 100; ++second) {
     pass_a_second([&](Survey& survey) {
       WardenStatus& status = survey.seats[liar].status;
@@ -210,7 +210,7 @@ TEST_F(Overviews, AWardenCannotCrowdOutTheEventsOfOtherSeats) {
       for (int count = 0; count < 50; ++count) status.alarms.push_back({fmt::format("{}-{}", second, count)});
     });
   }
-  EXPECT_EQ(overview.events().front().text, "raises shard_down: disk full");
+  EXPECT_EQ(overview.events().front().text, "raises vault_down: disk full");
   EXPECT_LT(overview.events().size(), 50U);  // the rows that the page shows
   EXPECT_THAT(overview.events().back().text, testing::HasSubstr("incarnation 101"));
 }

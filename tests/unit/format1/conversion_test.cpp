@@ -60,8 +60,7 @@ TEST(Conversions, KeepAWardensTermAndCountersAndForgetItsReplicas) {
   format1::WardenState old = format1::read_warden_state(fixture.open(home)).value().value();
   old.postdated_until = old.latest_lease_start + 24h;
   UpgradeTerms terms = convert_state(fixture.cluster, fixture.ending().value(), {}).value().terms;
-  const WardenState state =
-      convert_warden(fixture.cluster, config, terms, old, false, old.latest_lease_start);
+  const WardenState state = convert_warden(fixture.cluster, config, terms, old, old.latest_lease_start);
   EXPECT_EQ(state.term, 1U);
   EXPECT_EQ(state.wardens, old.wardens);
   EXPECT_GT(state.last_serial, old.last_serial);
@@ -73,7 +72,7 @@ TEST(Conversions, KeepAWardensTermAndCountersAndForgetItsReplicas) {
 
   // Had it not seated a replica yet, the first disk would be its predecessor's.
   terms.last.roster[2] = first_incarnation;
-  EXPECT_TRUE(convert_warden(fixture.cluster, config, terms, old, false, {}).replicas.empty());
+  EXPECT_TRUE(convert_warden(fixture.cluster, config, terms, old, {}).replicas.empty());
 }
 
 }  // namespace

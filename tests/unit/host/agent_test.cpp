@@ -15,7 +15,7 @@ struct Agents : testing::Test, Machine {
   std::vector<std::string> approved_variants() override { return {}; }
   bool has_sandbox() override { return true; }
   bool is_empty(Bay /*bay*/) override { return true; }
-  Expected<std::optional<SegmentNumber>> any_segment(Bay /*bay*/) override { return std::nullopt; }
+
   bool prepare(Bay /*bay*/, const Start& /*order*/) override { return is_linked; }
   Expected<Digest> start(Bay /*bay*/, const Start& /*order*/) override {
     acts.emplace_back("start");

@@ -230,8 +230,7 @@ TEST(NetworkRules, ARoleReachesItsPeersAndNoAgent) {
   const Address peers{1, 7101}, door{1, 7102}, vault{2, 7101}, added{3, 7101}, archive{4, 80};
   const Genesis genesis{.seats = {{.replica_hosts = {{peers, door}}, .vault_hosts = {vault}}}};
   const auto reaches = [&](Role role, const Address& address) {
-    const AgentConfig config{.role = role,
-                             .network = {.vault_bays = 2, .more_vaults = {added}, .archive = {archive}}};
+    const AgentConfig config{.role = role, .network = {.more_vaults = {added}, .archive = {archive}}};
     return std::ranges::any_of(allowed_destinations(genesis, config),
                                [&](const PortRange& range) { return range.contains(address); });
   };

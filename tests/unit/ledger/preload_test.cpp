@@ -72,14 +72,16 @@ TEST_F(Preload, GivesTheStateThatExecutingItsTransfersWould) {
   EXPECT_GT(outcomes[Outcome::ok], executed.journal().size() * 9 / 10);
 }
 
-TEST_F(Preload, MakesTheSameSegmentsForOneShardAlone) {
+TEST_F(Preload, MakesTheSameSegmentsForAStoreAlone) {
   std::vector<SealedSegment> all;
-  std::vector<SealedSegment> shard;
+  std::vector<SealedSegment> alone;
   ASSERT_TRUE(preload(1, keep_in(all)));
-  ASSERT_TRUE(preload_ranges(world_.cluster(), plan_, {{25, 27}, {27, 1000}}, 4, keep_in(shard)));
-  ASSERT_EQ(shard.size(), 15U);
-  for (const SealedSegment& segment : shard) EXPECT_EQ(*segment.entries, *all[segment.number].entries);
-  EXPECT_EQ(shard.front().number, 25U);
+  ASSERT_TRUE(preload_segments(world_.cluster(), plan_, 4, keep_in(alone)));
+  ASSERT_EQ(alone.size(), all.size());
+  for (const SealedSegment& segment : alone) {
+    EXPECT_EQ(*segment.entries, *all[segment.number].entries);
+    EXPECT_EQ(segment.root, all[segment.number].root);
+  }
 }
 
 TEST_F(Preload, StopsAtTheSinksFirstError) {

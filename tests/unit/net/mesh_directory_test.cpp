@@ -41,7 +41,7 @@ TEST_F(MeshDirectories, AHostThatTheWardenNamesIsDialledWithoutALeaseAndPassedOn
   Lease moved = lease(1);
   moved.terms.addresses.peers = {0x0a636363, 7401};
   const AddedHost added[] = {{1, moved.terms.addresses}};
-  directory = MeshDirectory(keys.cluster(), lease(0), 0, added);
+  directory = MeshDirectory(keys.cluster(), lease(0), added);
   EXPECT_GT(count_dials(moved), 4U);
   EXPECT_GT(count_dials(moved), 3U);
   directory.on_up(1, moved, true, now);

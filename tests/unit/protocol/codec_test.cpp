@@ -32,7 +32,7 @@ TEST(Codec, NoReplyMayHaveThousandsOfParts) {
   for (const std::size_t parts : {256, 2000}) {
     for (const PeerMessage& reply : {PeerMessage(Contents{std::vector(parts, make_batch({}, {}))}),
                                      PeerMessage(Blocks{std::vector<Block>(parts)}),
-                                     PeerMessage(LookedUp{0, std::vector<ProvenEntry>(parts)})}) {
+                                     PeerMessage(LookedUp{0, std::vector<FoundEntry>(parts)})}) {
       EXPECT_EQ(encoded_size(reply) <= most_bytes(keys.cluster(), reply), parts == 256);
     }
   }

@@ -49,7 +49,7 @@ TEST_F(DoorLeases, AreVoidWithTheReplicasSlotOrOneOutOfRange) {
   EXPECT_FALSE(is_genuine(Role::door, limits::lanes_per_seat));
   EXPECT_FALSE(is_genuine(Role::door, 0));
   EXPECT_FALSE(is_genuine(Role::replica, 1));
-  EXPECT_TRUE(is_genuine(Role::vault, 1)) << "it names the shard";
+  EXPECT_FALSE(is_genuine(Role::vault, 1));
 }
 
 }  // namespace

@@ -1,67 +1,66 @@
-// Whose word a vault or a replica takes about history.
+// Whose word a vault or a replica takes about history. A process that has been paused wakes with links whose
+// leases have ended. Their word must not add up with that of seats which the attacker has taken since.
 
 #include <gtest/gtest.h>
 
 #include "fakes/fake_process.hpp"
-#include "vault/root_list.hpp"
+#include "vault/top_watch.hpp"
 
 namespace keelhold {
 namespace {
 
-struct Witnesses : testing::Test, fakes::SevenSeats {
-  Witnesses() : SevenSeats(Incarnation{1}) {}
+struct Counting : testing::Test, fakes::SevenSeats {
+  Counting() : SevenSeats(Incarnation{1}) {}
 
-  // It says that five segments are sealed and safe, and gives the first one's root if it is asked.
-  void hear_from(const Identity& peer, const Digest& root = agreed) {
+  void hear_from(const Identity& peer) {
     neighbours.on_up(++last_link, peer.lease);
-    neighbours.on_standing(last_link, ArchiveStanding{.sealed = 5, .safe_below = 5});
-    roots.on_standing();
-    said[last_link] = root;
-    roots.poll(runtime.now());
-    for (const auto& [link, its_root] : said) roots.on_roots(link, {0, {its_root}});
+    neighbours.on_holdings(last_link, ArchiveHoldings{.sealed = 1, .safe_below = 1});
   }
 
-  static constexpr Digest agreed{1};
+  void show_top(const std::vector<Identity>& attesters) {
+    JournalTop top{{{.journal_size = cluster.segment_entries(), .journal_root = Digest{1}}}, {Digest{1}}};
+    for (const Identity& one : attesters)
+      top.attested.endorsements.push_back(one.endorse(cluster, digest_of(top.attested.header)));
+    scheduler.run_for(1s);
+    watch.poll();
+    watch.on_top(last_link, top);
+  }
+
   fakes::Scheduler scheduler;
   fakes::FakeRuntime runtime{scheduler};
   fakes::FakePeerLinks links;
   Neighbours neighbours{cluster, runtime};
-  RootList roots{cluster, links, neighbours, {0, 10}};
+  JournalTree tree{TreeShape(cluster)};
+  TopWatch watch{cluster, runtime, links, neighbours, tree};
   PeerId last_link = 0;
-  std::map<PeerId, Digest> said;
 };
 
-TEST_F(Witnesses, WhatIsSealedOrSafeTakesReplicasOfFPlusOneSeatsUnderLiveLeases) {
+TEST_F(Counting, WhatIsSafeTakesReplicasOfDifferentSeatsUnderLiveLeases) {
   hear_from(expiring(0));
   scheduler.run_for(short_lease);
   for (const Identity& peer : {member(1), member(2), successor(2), vault(3)}) hear_from(peer);
-  EXPECT_EQ(roots.sealed(), std::nullopt);
-  EXPECT_EQ(neighbours.vouched_safe_below(), 0U);
+  EXPECT_EQ(neighbours.safe_below_by(3), std::nullopt);
   hear_from(member(3));
-  EXPECT_EQ(roots.sealed(), 5U);
-  EXPECT_EQ(neighbours.vouched_safe_below(), 5U);
+  EXPECT_EQ(neighbours.safe_below_by(3), 1U);
 }
 
-TEST_F(Witnesses, ARootTakesFPlusOneSeatsThatGiveTheSameUnderLiveLeases) {
-  hear_from(expiring(0));
-  hear_from(member(4), Digest{2});
-  hear_from(member(5), Digest{3});
+TEST_F(Counting, ATopTakesReplicasOfFPlusOneSeatsUnderLiveLeases) {
+  hear_from(member(1));
   scheduler.run_for(short_lease);
-  for (const Identity& peer : {member(1), member(2), successor(2)}) hear_from(peer);
-  EXPECT_EQ(roots.root(0), std::nullopt);
-  hear_from(member(3));
-  EXPECT_EQ(roots.root(0), agreed);
-  // A late copy of the first root says nothing about the second.
-  hear_from(member(6));
-  EXPECT_EQ(roots.root(1), std::nullopt);
+  for (const Identity& third : {expiring(0), successor(2), vault(3)}) {
+    show_top({member(1), member(2), third});
+    EXPECT_FALSE(watch.top());
+  }
+  show_top({member(1), member(2), member(3)});
+  EXPECT_EQ(tree.sealed(), 1U);
 }
 
-TEST_F(Witnesses, OnlyAVaultHoldsSegmentsAndOnlyThoseOfItsRange) {
+TEST_F(Counting, OnlyAVaultConfirmsSegments) {
   neighbours.on_up(1, member(0).lease);
   neighbours.on_up(2, vault(0).lease);
-  for (const PeerId link : {1, 2}) neighbours.on_standing(link, VaultStanding{{4, 8}, 100});
-  EXPECT_EQ(neighbours.find(1)->held, SegmentRange{});
-  EXPECT_EQ(neighbours.find(2)->held, (SegmentRange{4, 8}));
+  for (const PeerId link : {1, 2}) neighbours.on_holdings(link, VaultHoldings{{4, 8}});
+  EXPECT_EQ(neighbours.find(1)->confirmed[0], SegmentRange{});
+  EXPECT_EQ(neighbours.find(2)->confirmed[0], (SegmentRange{4, 8}));
 }
 
 }  // namespace

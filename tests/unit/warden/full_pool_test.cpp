@@ -20,12 +20,12 @@ class KeptDisks : public testing::Test {
 };
 
 TEST_F(KeptDisks, OneMakesRoomOnlyOnceTheVaultHoldsTheJournal) {
-  rig.vaults_copy = false;
+  rig.stores_fill = false;
   rig.run_for(3min);
   ASSERT_TRUE(rig.has_alarm("no_free_host"));
   EXPECT_TRUE(keeps_the_first());
   const Incarnation before = rig.seated;
-  rig.vaults_copy = true;
+  rig.stores_fill = true;
   EXPECT_TRUE(rig.run_until([&] { return rig.seated > before; }, 10s));
   EXPECT_FALSE(keeps_the_first());
 }

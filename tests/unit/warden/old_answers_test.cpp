@@ -37,17 +37,14 @@ TEST(OldAnswers, OneSeatThatAnswersAtEveryDoorIsOneSeat) {
   EXPECT_TRUE(rig.has_alarm("cluster_silent"));
 }
 
-// The old copy fetches two more segments after its host is last heard of, and doors hide those from the
-// warden.
-TEST(OldAnswers, DoNotGetAnOldShardWipedThatIsAheadOfThem) {
-  SeatRig rig;
-  rig.sealed = 2;
+// The replica says that the cluster has stopped, and the warden tests that by a read of the ledger.
+TEST(OldAnswers, DoNotPassForAReadOfTheLedger) {
+  SeatRig rig([](WardenSettings& settings) { settings.period = 16min; });
+  rig.tamper_report = [](Incarnation /*own*/, ReplicaReport& report) { report.disk.unfit_seats = 2; };
   std::optional<Answer> recorded;
   rig.tamper_with_answer = [&](Answer& answer) { recorded = answer; };
-  ASSERT_TRUE(rig.run_until([&] { return rig.warden->status().shard_rebuilds == 1; }, 1min));
-  rig.run_for(1s);
-  const Place old = rig.warden->status().shards.at(0).place;
-  RigHost& host = *rig.hosts[old.host];
+  rig.run_for(5s);
+  ASSERT_FALSE(rig.has_alarm("votes_lost"));
 
   bool takes_new_digest = false;
   rig.tamper_with_answer = [&](Answer& answer) {
@@ -56,16 +53,11 @@ TEST(OldAnswers, DoNotGetAnOldShardWipedThatIsAheadOfThem) {
     takes_new_digest = !takes_new_digest;
     if (takes_new_digest) answer.result.request = awaited;
   };
-  ASSERT_TRUE(rig.run_until([&] { return !host.processes.contains(old.bay); }, 1min));
-  host.disks.at(old.bay).held_below = 4;
-  rig.run_for(4s);
-  EXPECT_TRUE(host.disks.contains(old.bay));
-
+  rig.run_for(5s);
+  EXPECT_TRUE(rig.has_alarm("votes_lost"));
   rig.tamper_with_answer = nullptr;
-  rig.run_for(2s);
-  EXPECT_TRUE(host.disks.contains(old.bay));
-  rig.sealed = 4;
-  EXPECT_TRUE(rig.run_until([&] { return !host.disks.contains(old.bay); }, 5s));
+  rig.run_for(1s);
+  EXPECT_FALSE(rig.has_alarm("votes_lost"));
 }
 
 }  // namespace

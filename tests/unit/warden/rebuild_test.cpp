@@ -89,8 +89,13 @@ void at_every_step(const std::function<void(SeatRig&, u64 step, bool& struck)>& 
     EXPECT_TRUE(settles(rig, 10s));
     rig.run_for(1s);
     EXPECT_EQ(rig.warden->status().incumbent.incarnation, rig.seated);
-    EXPECT_TRUE(rig.run_until(
-        [&] { return rig.warden->status().shard_rebuilds > 0 && rig.disks_in_use(Role::vault) == 1; }, 5s));
+    // In its turn, or because it died with its host.
+    const auto is_vault_replaced = [&] {
+      const WardenStatus status = rig.warden->status();
+      return status.history_complete && status.vaults.at(0).incarnation > first &&
+             rig.disks_in_use(Role::vault) == 1;
+    };
+    EXPECT_TRUE(rig.run_until(is_vault_replaced, 5s));
   }
 }
 
@@ -358,7 +363,7 @@ TEST(Warden, DoesNotWaitForTimesThatItSavedWhileItsClockWasAhead) {
   rig.start_warden();
   EXPECT_TRUE(settles(rig, 5s));
   rig.run_for(2 * rig.settings.period);
-  EXPECT_GE(rig.warden->status().shard_rebuilds, state.shard_rebuilds + 2);
+  EXPECT_GE(rig.warden->status().vault_rebuilds, state.vault.rebuilds + 2);
 }
 
 TEST(Warden, DoesNothingOnADamagedOrMissingStateUntilItHasItsAgents) {

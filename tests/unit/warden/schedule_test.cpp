@@ -31,20 +31,11 @@ TEST(Schedule, AnOriginInTheFuturePutsNoTurnOff) {
   for (Seat seat = 0; seat < 4; ++seat) {
     const Schedule schedule({.seat = seat, .period = 16min, .origin = start_of_time + 1000h + 7s}, 4);
     for (const Time turn :
-         {schedule.replica_turn_after(start_of_time), schedule.shard_turn_after(3, start_of_time)}) {
+         {schedule.replica_turn_after(start_of_time), schedule.vault_turn_after(start_of_time)}) {
       EXPECT_GT(turn, start_of_time);
       EXPECT_LE(turn, start_of_time + 16min);
     }
   }
-}
-
-TEST(Schedule, NoTwoOfTenShardsStartTogether) {
-  const Schedule schedule({.origin = start_of_time}, 4);
-  std::vector<Time> turns;
-  for (u32 shard = 0; shard < 10; ++shard) turns.push_back(schedule.shard_turn_after(shard, start_of_time));
-  std::ranges::sort(turns);
-  for (std::size_t index = 1; index < turns.size(); ++index) EXPECT_GT(turns[index] - turns[index - 1], 45s);
-  EXPECT_LE(turns.back(), start_of_time + 16min);
 }
 
 TEST(Schedule, RefusesPeriodsWithTheReason) {

@@ -2,16 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/limits.hpp"
+
 namespace keelhold {
 namespace {
 
 constexpr Duration latency = 1ms;
 constexpr Duration tick_beat = 100ms;
 constexpr Duration time_to_get_ready = 300ms;
-
-u64 segment_bytes(const SeatRig& rig) {
-  return rig.cluster.cluster().segment_entries() * 94;
-}
 
 }  // namespace
 
@@ -91,10 +89,6 @@ void RigHost::save_record(const WardenRecord& record) {
 void RigHost::report_to_warden(const AgentReport& report) {
   AgentReport sent = report;
   sent.host.image_list_version = image_list_version;
-  if (capacity) {
-    sent.host.disk_bytes = *capacity * (segment_bytes(rig_) + 4 * kib);
-    sent.host.free_disk_bytes = free_segments() * (segment_bytes(rig_) + 4 * kib);
-  }
   if (rig_.tamper_bay) std::ranges::for_each(sent.bays, rig_.tamper_bay);
   rig_.to_warden([this, sent] { rig_.warden->on_agent_report(id_, sent); });
 }
@@ -102,8 +96,7 @@ void RigHost::report_to_warden(const AgentReport& report) {
 ReplicaReport RigHost::replica_report(const Process& process) const {
   ReplicaReport report{.epoch = rig_.epoch,
                        .executed = rig_.height(),
-                       .archive = {.holds_the_rest = rig_.archives_hold_the_rest,
-                                   .held_elsewhere_below = rig_.held_elsewhere_below}};
+                       .archive = {.holds_the_rest = rig_.archives_hold_the_rest}};
   const Incarnation own = process.grant->lease.terms.incarnation;
   if (process.unfit) {
     report.phase = ReplicaPhase::unfit;
@@ -116,18 +109,18 @@ ReplicaReport RigHost::replica_report(const Process& process) const {
   return report;
 }
 
-u64 RigHost::free_segments() const {
-  u64 used = 0;
-  for (const auto& [bay, disk] : disks)
-    used +=
-        disk.junk + (disk.grant ? disk.held_below - std::min(disk.held_below, disk.grant->range.first) : 0);
-  return *capacity - std::min(*capacity, used);
+VaultReport RigHost::vault_report(const Process& process) const {
+  const SegmentNumber stored = rig_.stores_fill ? rig_.sealed : 0;
+  VaultReport report{.serving = runtime_->now() >= process.granted + time_to_get_ready,
+                     .sealed = rig_.sealed,
+                     .confirmed_below = stored,
+                     .stored = stored};
+  if (rig_.tamper_vault) rig_.tamper_vault(process.grant->lease.terms.incarnation, report);
+  return report;
 }
 
 void RigHost::tick() {
-  for (const auto& [bay, disk] : disks) {
-    if (disk.crashes || (capacity && free_segments() == 0)) kill(bay);
-  }
+  while (vaults_crash && !processes.empty()) kill(processes.begin()->first);
   for (auto& [bay, process] : processes) {
     if (!process.grant) continue;
     EXPECT_LE(runtime_->now(), process.grant->lease.terms.expires + latency) << "it outlived its lease";
@@ -138,13 +131,7 @@ void RigHost::tick() {
       const bool serving = doors_serve && runtime_->now() >= process.granted + time_to_get_ready;
       agent_->on_process_message(bay, DoorReport{.serving = serving});
     } else {
-      const SegmentRange range = process.grant->range;
-      SegmentNumber& held = disks.at(bay).held_below;
-      held = std::max(held, range.first);
-      if (rig_.vaults_copy && disks.at(bay).fills && held < std::min(rig_.sealed, range.end)) ++held;
-      agent_->on_process_message(bay,
-                                 VaultReport{range, rig_.sealed, std::max(held, disks.at(bay).claims_below),
-                                             (held - range.first) * segment_bytes(rig_)});
+      agent_->on_process_message(bay, vault_report(process));
     }
     runtime_->wake();
   }
@@ -152,19 +139,19 @@ void RigHost::tick() {
 
 SeatRig::SeatRig(const std::function<void(WardenSettings&)>& adjust, u16 door_hosts, Seat seat)
     : cluster({.replica_hosts = 4, .vault_hosts = 2, .door_hosts = door_hosts}),
-      settings{.seat = seat, .period = 20s, .origin = scheduler.now(), .shard_segments = 8} {
+      settings{.seat = seat, .period = 20s, .origin = scheduler.now()} {
   const SeatCharter& charter = cluster.cluster().genesis().seats[seat];
   for (const HostAddresses& host : charter.replica_hosts)
     settings.hosts.push_back({"replica", Role::replica, host});
   for (const Address& host : charter.vault_hosts)
-    settings.hosts.push_back({"vault", Role::vault, {host, {}}, 8});
+    settings.hosts.push_back({"vault", Role::vault, {host, {}}, limits::vault_bays});
   for (const HostAddresses& host : charter.door_hosts)
     settings.hosts.push_back({"door", Role::door, host, 2});
   if (adjust) adjust(settings);
   for (HostId id = 0; id < settings.hosts.size(); ++id) hosts.push_back(std::make_unique<RigHost>(*this, id));
   hosts[0]->disks[0] = {};
   for (const auto& host : hosts) host->power_on();
-  EXPECT_TRUE(format_warden(settings, 1, files));
+  EXPECT_TRUE(format_warden(settings, files));
   start_warden();
   tick();
 }
@@ -260,17 +247,9 @@ BlockHeader SeatRig::header_with(SegmentNumber segments) const {
   return header;
 }
 
-// A segment that is on a vault's disk has been sealed, whatever doors show. An ordered read cannot miss it.
 Answer SeatRig::answer_to(const Request& read) {
-  SegmentNumber segments = sealed;
-  for (const auto& host : hosts) {
-    for (const auto& [bay, disk] : host->disks) {
-      if (disk.grant && disk.held_below > disk.grant->range.first)
-        segments = std::max(segments, disk.held_below);
-    }
-  }
   const Result result{request_digest(read), {{}}};
-  AttestedHeader attested{header_with(segments)};
+  AttestedHeader attested{header_with(sealed)};
   attested.header.result_count = 1;
   attested.header.results_root = digest_of(result);
   for (const Seat signer : {seat_after(1), seat_after(2)})
@@ -325,19 +304,8 @@ void SeatRig::check_grant(const Grant& grant, const RigHost::Disk& disk) {
 }
 
 void SeatRig::check_wipe(const RigHost::Disk& disk) const {
-  if (!disk.grant || disk.grant->lease.terms.role == Role::door) return;
+  if (!disk.grant || disk.grant->lease.terms.role != Role::replica) return;
   const LeaseTerms& terms = disk.grant->lease.terms;
-  if (terms.role == Role::vault) {
-    bool copied = held_elsewhere_below > 0 && held_elsewhere_below >= disk.held_below;
-    for (const auto& host : hosts) {
-      for (const auto& [bay, other] : host->disks) {
-        copied = copied || (&other != &disk && other.grant && other.grant->range == disk.grant->range &&
-                            other.held_below >= disk.held_below);
-      }
-    }
-    EXPECT_TRUE(copied) << "segments were wiped that no other copy has";
-    return;
-  }
   const bool was_seated = ever_seated.contains(terms.incarnation);
   if (was_seated || std::ranges::count(handovers, terms.incarnation, &HandoverOrder::to) != 0) {
     EXPECT_LT(terms.incarnation, seated) << "it may yet have to serve";

@@ -20,13 +20,7 @@ class RigHost final : public Machine {
  public:
   struct Disk {
     std::optional<Grant> grant;  // the last on it
-    SegmentNumber held_below = 0;
-    // What a hostile shard says, and what its files do to the next process.
-    SegmentNumber claims_below = 0;
-    std::optional<SegmentNumber> segment;
-    bool hangs = false;
-    bool crashes = false;
-    bool fills = true;
+    bool hangs = false;          // each process that is started on it
     bool has_fork_notice = false;
     u64 junk = 0;  // in segments
   };
@@ -48,7 +42,6 @@ class RigHost final : public Machine {
   void power_off();
   void deliver(const ToAgent& message);
   void tick();
-  u64 free_segments() const;
   void lose_record() { record_ = {}; }
   void meet_new_warden() {
     ++term_;
@@ -58,9 +51,6 @@ class RigHost final : public Machine {
   std::vector<std::string> approved_variants() override;
   bool has_sandbox() override { return true; }
   bool is_empty(Bay bay) override { return !disks.contains(bay); }
-  Expected<std::optional<SegmentNumber>> any_segment(Bay bay) override {
-    return disks.contains(bay) ? disks.at(bay).segment : std::nullopt;
-  }
   Expected<Digest> start(Bay bay, const Start& order) override;
   u32 pid(Bay /*bay*/) override { return 1; }
   void tell(Bay bay, const ToProcess& message) override;
@@ -78,10 +68,9 @@ class RigHost final : public Machine {
   bool doors_serve = true;
   u64 image_list_version = 0;
   bool wipes_fail = false;
+  bool vaults_crash = false;
   bool looks_fail = false;
   std::optional<Disk> aside;
-  // How many segments fit on its file system. While that is full, no process runs there.
-  std::optional<u64> capacity;
   std::map<Bay, Disk> disks;
   std::map<Bay, Process> processes;
 
@@ -89,6 +78,7 @@ class RigHost final : public Machine {
 
  private:
   ReplicaReport replica_report(const Process& process) const;
+  VaultReport vault_report(const Process& process) const;
 
   SeatRig& rig_;
   HostId id_;
@@ -142,17 +132,17 @@ class SeatRig final : public WardenLinks {
   bool handovers_commit = true;
   bool successors_get_ready = true;
   bool archives_hold_the_rest = true;
-  bool vaults_copy = true;
+  bool stores_fill = true;
   bool kills_arrive = true;
   std::array<std::optional<Duration>, 4> other_clocks{0s, 0s, 0s,
                                                       0s};  // wardens', from true time; nothing if silent
   // As the other wardens tell of them. A seat that has any answers at the first, and nowhere else.
   std::array<std::vector<HostAddresses>, 4> other_added_hosts;
   Seat seats_that_sync = 3;
-  SegmentNumber held_elsewhere_below = 0;
   SegmentNumber sealed = 0;  // as doors show it, and as vaults can fetch it
   std::function<void(Seat, DoorStanding&)> tamper;
   std::function<void(Incarnation, ReplicaReport&)> tamper_report;
+  std::function<void(Incarnation, VaultReport&)> tamper_vault;
   std::function<void(BayReport&)> tamper_bay;
   std::function<void(Answer&)> tamper_with_answer;
   std::function<void()> on_warden_acts;  // after each order or handover that it sends

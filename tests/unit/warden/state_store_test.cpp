@@ -17,7 +17,7 @@ class StateStores : public testing::Test, WardenLinks {
   // in `reporting` say what they have, and those in `recording` also take new records. True if all is saved.
   bool run(std::size_t hosts, int changes, const std::set<HostId>& reporting, std::set<HostId> recording) {
     recording_ = std::move(recording);
-    const WardenSettings settings{.hosts = std::vector<PoolHost>(hosts), .shard_segments = 0};
+    const WardenSettings settings{.hosts = std::vector<PoolHost>(hosts)};
     WardenState state = load_state(settings, disk).value();
     fakes::FakeRuntime runtime(scheduler_);
     Verifier verifier(keys.cluster());
@@ -44,9 +44,7 @@ class StateStores : public testing::Test, WardenLinks {
   }
 
   WardenRecord& record_at(HostId host) { return records_[host]; }
-  WardenState on_disk() {
-    return load_state({.hosts = std::vector<PoolHost>(6), .shard_segments = 0}, disk).value();
-  }
+  WardenState on_disk() { return load_state({.hosts = std::vector<PoolHost>(6)}, disk).value(); }
 
   fakes::TestCluster keys;
   fakes::MemoryFiles disk;

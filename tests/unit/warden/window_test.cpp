@@ -13,13 +13,13 @@ namespace {
 constexpr Duration skew_allowance = 2 * limits::clock_skew;
 constexpr Duration unbounded = Duration::max();
 
-// One replica disk and one vault disk on the default schedule: 16 minutes, and 4 of slack.
+// One replica disk and one vault on the default schedule: 16 minutes, and 4 of slack.
 class WindowFormula : public testing::Test {
  protected:
-  Disk& disk(Role role) { return role == Role::replica ? state.replicas[0].disk : state.shards[0].disk; }
+  Disk& disk(Role role) { return role == Role::replica ? state.replicas[0].disk : state.vault.bays[0]; }
   Time lease(Role role, Duration at) { return record_lease(disk(role), role, schedule, start + at); }
   Duration window(Duration at) const {
-    return window_of_vulnerability(state, schedule, wardens, start + at).length.value_or(unbounded);
+    return window_of_vulnerability(state, schedule, wardens, start + at, 0).length.value_or(unbounded);
   }
   void wipe(Role role, Duration at) {
     record_wipe(state, disk(role), role, schedule, start + at);
@@ -30,7 +30,7 @@ class WindowFormula : public testing::Test {
   Verifier wardens{keys.cluster()};
   Time start = Time{} + 1000h;
   Schedule schedule{WardenSettings(), 4};
-  WardenState state{.replicas = {{}}, .shards = {{}}};
+  WardenState state{.replicas = {{}}, .vault = {.bays = {{}}}};
 };
 
 TEST_F(WindowFormula, AResumedReplicasLeaseEndsWithTheFirstOrAfterTheSlack) {
@@ -57,11 +57,17 @@ TEST_F(WindowFormula, StretchesWhileADiskIsKeptAndUntilItsLastLeaseEnds) {
   EXPECT_EQ(window(64min), 20min + skew_allowance);
 }
 
-TEST_F(WindowFormula, CountsAVaultsDiskByItsAge) {
+TEST_F(WindowFormula, CountsAVaultByItsLeaseAlone) {
   lease(Role::vault, 0min);
-  EXPECT_EQ(lease(Role::vault, 15min), start + 35min);
+  EXPECT_EQ(window(25min), 20min + skew_allowance);
+  schedule = Schedule({.period = 20s}, 4);
   EXPECT_EQ(window(19min), 20min + skew_allowance);
-  EXPECT_EQ(window(25min), 25min + skew_allowance);
+}
+
+TEST_F(WindowFormula, IsUnboundedWhileLessIsKeptThanAVaultVouchedFor) {
+  state.vault.owed_below = 5;
+  EXPECT_FALSE(window_of_vulnerability(state, schedule, wardens, start, 4).length);
+  EXPECT_TRUE(window_of_vulnerability(state, schedule, wardens, start, 5).length);
 }
 
 TEST_F(WindowFormula, CountsLeasesOfAnEarlierLongerSchedule) {
@@ -73,9 +79,9 @@ TEST_F(WindowFormula, CountsLeasesOfAnEarlierLongerSchedule) {
 }
 
 TEST_F(WindowFormula, IsUnboundedWithoutASavedStateOrAConfirmedClock) {
-  EXPECT_TRUE(window_of_vulnerability(state, schedule, wardens, start).length);
-  EXPECT_FALSE(window_of_vulnerability(std::nullopt, schedule, wardens, start).length);
-  EXPECT_FALSE(window_of_vulnerability(state, schedule, wardens, std::nullopt).length);
+  EXPECT_TRUE(window_of_vulnerability(state, schedule, wardens, start, 0).length);
+  EXPECT_FALSE(window_of_vulnerability(std::nullopt, schedule, wardens, start, 0).length);
+  EXPECT_FALSE(window_of_vulnerability(state, schedule, wardens, std::nullopt, 0).length);
 }
 
 TEST_F(WindowFormula, IsUnboundedWhileItsLeasesLackNews) {
@@ -94,13 +100,6 @@ TEST_F(WindowFormula, IsUnboundedUntilEveryPartOfATakeoverIsDone) {
 
   state.has_regained_history = false;
   EXPECT_EQ(window(1h), unbounded);
-  state.has_regained_history = true;
-
-  state.shards[0].inherited = true;
-  lease(Role::vault, 59min);
-  EXPECT_EQ(window(1h), unbounded);
-  wipe(Role::vault, 1h);
-  EXPECT_EQ(window(1h), 20min + skew_allowance);
 }
 
 TEST_F(WindowFormula, WaitsOutTheLastConfirmationByAnotherSeatsReplacedWarden) {
@@ -120,7 +119,7 @@ TEST_F(WindowFormula, WaitsOutTheLastConfirmationByAnotherSeatsReplacedWarden) {
 TEST_F(WindowFormula, NeverClosesOnALiveLeaseOrADiskThatIsKept) {
   fakes::Random random(1);
   for (int history = 0; history < 2000; ++history) {
-    state = {.replicas = {{}}, .shards = {{}}};
+    state = {.replicas = {{}}, .vault = {.bays = {{}}}};
     Time last_end = lease(Role::replica, 0s);
     bool is_wiped = false;
     for (Duration at{}; at < 2h; at += random.between(1ms, random.one_of<Duration>({3s, 3min}))) {

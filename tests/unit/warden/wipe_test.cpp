@@ -122,18 +122,6 @@ TEST(Wipes, OfAReplacedWardensDiskWaitForTheHandoverAndTheSegmentsAlike) {
   }
 }
 
-TEST(Wipes, OfAShardWaitUntilTheNewCopyHasCheckedItsFiles) {
-  SeatRig rig;
-  rig.sealed = 5;
-  rig.run_for(2s);
-  rig.vaults_copy = false;
-  rig.tamper_bay = [](BayReport& bay) {
-    if (bay.process && bay.process->vault) bay.process->vault->present_below = 5;
-  };
-  rig.run_for(40s);
-  EXPECT_EQ(rig.disks_in_use(Role::vault), 2U);
-}
-
 TEST(Orders, AreSentOnlyOnceTheyAreSaved) {
   SeatRig rig;
   rig.run_for(1s);

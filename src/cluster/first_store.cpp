@@ -1,0 +1,71 @@
+#include "cluster/first_store.hpp"
+
+#include "history/file_store.hpp"
+#include "history/stored_history.hpp"
+#include "vault/shell/directory_store.hpp"
+
+namespace keelhold {
+
+FirstStores::FirstStores(TreeShape shape, const std::vector<std::filesystem::path>& stores,
+                         std::size_t threads)
+    : builder_(shape), threads_(threads) {
+  for (const std::filesystem::path& store : stores) stores_.push_back(directory_writer(store));
+}
+
+Expected<> FirstStores::write(const EncodedObject& object) const {
+  for (const auto& store : stores_) {
+    if (const WriteResult result = store->create({object.id}, object.bytes); !result.is_stored())
+      return failure("{}", result.cause);
+  }
+  return {};
+}
+
+Expected<> FirstStores::add(const SealedSegment& segment) {
+  if (stores_.empty()) return {};
+  writes_.push_back(std::async(std::launch::async, [this, segment, shape = builder_.pages().shape()] {
+    EncodedObject object = encode_segment(shape, segment);
+    return write(object).map([&] { return std::move(object); });
+  }));
+  return finish_all_but(threads_);
+}
+
+Expected<> FirstStores::finish_all_but(std::size_t count) {
+  while (writes_.size() > count) {
+    Expected<EncodedObject> segment = writes_.front().get();
+    writes_.pop_front();
+    KEELHOLD_TRY(segment);
+    for (const EncodedObject& above : builder_.add(segment->id.root, std::move(segment->summary)))
+      KEELHOLD_TRY(write(above));
+  }
+  return {};
+}
+
+Expected<> copy_recovered_segments(const OpenPages& pages, Files& recovered, FirstStores& stores) {
+  const TreeShape shape = pages.shape();
+  FileStore source(recovered);
+  std::map<SegmentNumber, Digest> roots;
+  KEELHOLD_TRY(source.list(ObjectKind::segment, 0, [&](const ObjectId& id) {
+    roots[id.node.number] = id.root;
+    return true;
+  }));
+  OpenPages named(shape);
+  while (named.sealed() < pages.sealed()) {
+    if (!roots.contains(named.sealed()))
+      return failure("this host needs segments {} to {}: copy them here", named.sealed(), pages.sealed() - 1);
+    named.add(roots[named.sealed()]);
+  }
+  if (named.roots() != pages.roots()) return failure("its segments are not part of the recovered ledger");
+
+  StoredHistory history(shape, source);
+  for (SegmentNumber number = 0; number < pages.sealed(); ++number) {
+    const StoredHistory::ChunkRun run = history.chunks({{0, number}, roots[number]}, 0, shape.chunks());
+    if (run.flaw)
+      return failure("segment {} is not part of the recovered ledger: {}", number, run.flaw->cause);
+    Bytes entries;
+    for (const Bytes& chunk : run.chunks) entries.insert(entries.end(), chunk.begin(), chunk.end());
+    KEELHOLD_TRY(stores.add({number, roots[number], std::make_shared<const Bytes>(std::move(entries))}));
+  }
+  return stores.finish();
+}
+
+}  // namespace keelhold

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <future>
+
+#include "history/store_builder.hpp"
+
+namespace keelhold {
+
+// Fills stores with a whole journal, before the cluster runs. It packs each segment once, on another thread.
+// What a store has already stays as it is, so a run that was cut short may be repeated.
+class FirstStores {
+ public:
+  FirstStores(TreeShape shape, const std::vector<std::filesystem::path>& stores, std::size_t threads);
+
+  // Every segment, in order. It must have its root.
+  Expected<> add(const SealedSegment& segment);
+  Expected<> finish() { return finish_all_but(0); }
+
+ private:
+  Expected<> write(const EncodedObject& object) const;
+  Expected<> finish_all_but(std::size_t count);
+
+  std::vector<std::unique_ptr<StoreWriter>> stores_;
+  StoreBuilder builder_;
+  std::size_t threads_;
+  std::deque<std::future<Expected<EncodedObject>>> writes_;
+};
+
+// Fills them from the folder that a recovery wrote, which is not trusted: nothing is stored unless the names
+// of its segments add up to `pages`, and each segment is checked against its name.
+Expected<> copy_recovered_segments(const OpenPages& pages, Files& recovered, FirstStores& stores);
+
+}  // namespace keelhold

@@ -1,0 +1,123 @@
+#include "disaster/surviving_history.hpp"
+
+#include "history/entries.hpp"
+
+namespace keelhold {
+namespace {
+
+// An honest disk has one, and a recovered cluster's perhaps its ancestors' too.
+constexpr std::size_t max_versions = 16;
+
+}  // namespace
+
+SurvivingHistory::SurvivingHistory(const Cluster& cluster, const Remains& remains, const Trail& trail)
+    : remains_(remains), trail_(trail), tree_(TreeShape(cluster)) {
+  if (trail.state) tree_.advance_to(trail.state->ledger().journal().pages());
+}
+
+SurvivingHistory::Source& SurvivingHistory::source_of(const SurvivingDisk& disk) {
+  return sources_.try_emplace({disk.files, disk.store}, tree_.shape(), disk).first->second;
+}
+
+std::vector<SurvivingDisk> SurvivingHistory::holders_of(SegmentNumber number) const {
+  std::vector<SurvivingDisk> disks;
+  for (const auto& [range, disk] : remains_.segments) {
+    if (range.contains(number)) disks.push_back(disk);
+  }
+  return disks;
+}
+
+std::optional<std::vector<Digest>> SurvivingHistory::children_of(const TreeNode& node,
+                                                                 std::span<const SurvivingDisk> disks) {
+  for (const SurvivingDisk& disk : disks) {
+    if (auto children = source_of(disk).history.roots(node)) return std::move(*children);
+  }
+  return std::nullopt;
+}
+
+std::vector<Digest> SurvivingHistory::roots_named_on(const SurvivingDisk& disk, SegmentNumber number) {
+  Source& source = source_of(disk);
+  if (!source.named) {
+    source.named.emplace();
+    std::ignore = source.reader->list(ObjectKind::segment, 0, [&](const ObjectId& id) {
+      source.named->emplace(id.node.number, id.root);
+      return true;
+    });
+  }
+  std::vector<Digest> roots;
+  for (auto next = source.named->lower_bound({number, {}});
+       next != source.named->end() && next->first == number && roots.size() < max_versions; ++next) {
+    roots.push_back(next->second);
+  }
+  return roots;
+}
+
+std::vector<Digest> SurvivingHistory::guess_children(NodeId page) {
+  const auto guess = [&](NodeId node) {
+    if (node.level > 0) return root_over(guess_children(node));
+    if (const auto fresh = trail_.sealed.find(node.number); fresh != trail_.sealed.end())
+      return fresh->second.root;
+    std::map<Digest, std::set<Seat>> seats{{Digest{}, {}}};
+    for (const SurvivingDisk& disk : holders_of(node.number)) {
+      for (const Digest& root : roots_named_on(disk, node.number)) seats[root].insert(disk.seat);
+    }
+    return std::ranges::max_element(seats, {}, [](const auto& one) { return one.second.size(); })->first;
+  };
+  std::vector<Digest> children;
+  while (children.size() < tree_.shape().fan_out())
+    children.push_back(guess(tree_.shape().child(page, children.size())));
+  return children;
+}
+
+std::optional<Digest> SurvivingHistory::root_of(SegmentNumber number) {
+  const TreeShape& shape = tree_.shape();
+  if (const auto known = tree_.root_of({0, number}); known || number >= followed()) return known;
+  tree_.forget_pages_if([&](NodeId page) { return !shape.contains(page, {0, number}); });
+  NodeId page = shape.over(number, 1);
+  while (!tree_.root_of(page)) page = shape.parent(page);
+  for (; page.level > 0; page = shape.over(number, page.level - 1U)) {
+    const TreeNode node{page, *tree_.root_of(page)};
+    const auto closer = trail_.sealed.find(shape.end_segment(page) - 1);
+    auto children = closer != trail_.sealed.end() ? closer->second.closed.at(page.level - 1U).children
+                                                  : children_of(node, remains_.object_holders);
+    if (!children) children = guess_children(page);
+    if (root_over(*children) != node.root) return std::nullopt;
+    tree_.learn(page, *children);
+  }
+  return tree_.root_of({0, number});
+}
+
+std::optional<Bytes> SurvivingHistory::entries_with(const TreeNode& segment) {
+  const auto fresh = trail_.sealed.find(segment.id.number);
+  if (fresh != trail_.sealed.end()) return *fresh->second.entries;
+  return entries_with(segment, holders_of(segment.id.number));
+}
+
+std::optional<Bytes> SurvivingHistory::entries_with(const TreeNode& segment,
+                                                    std::span<const SurvivingDisk> disks) {
+  const auto roots = children_of(segment, disks);
+  if (!roots) return std::nullopt;
+  std::vector<Bytes> chunks(roots->size());
+  for (const SurvivingDisk& disk : disks) {
+    std::vector<Bytes> read = source_of(disk).history.chunks(segment, 0, chunks.size()).chunks;
+    for (std::size_t index = 0; index < chunks.size(); ++index) {
+      if (chunks[index].empty() && root_of_chunk(tree_.shape(), read[index]) == (*roots)[index])
+        chunks[index] = std::move(read[index]);
+    }
+    if (std::ranges::any_of(chunks, &Bytes::empty)) continue;
+    Bytes entries;
+    for (const Bytes& chunk : chunks) entries.insert(entries.end(), chunk.begin(), chunk.end());
+    return entries;
+  }
+  return std::nullopt;
+}
+
+std::map<Digest, std::optional<Bytes>> SurvivingHistory::versions_on(const SurvivingDisk& disk,
+                                                                     SegmentNumber number) {
+  std::map<Digest, std::optional<Bytes>> versions;
+  for (const Digest& root : roots_named_on(disk, number))
+    versions[root] = entries_with({{0, number}, root}, {&disk, 1});
+  return versions;
+}
+
+}  // namespace keelhold

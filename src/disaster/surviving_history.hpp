@@ -1,0 +1,49 @@
+#pragma once
+
+#include "disaster/trail.hpp"
+#include "history/journal_tree.hpp"
+#include "history/stored_history.hpp"
+
+namespace keelhold {
+
+// Reads sealed segments from surviving stores and replicas' disks, any of which may be damaged or forged.
+class SurvivingHistory {
+ public:
+  // Both outlive this.
+  SurvivingHistory(const Cluster& cluster, const Remains& remains, const Trail& trail);
+
+  // Of the journal that the trail leads to.
+  SegmentNumber followed() const { return tree_.sealed(); }
+  // Of one of those, through the pages above it. Nothing if no survivor can make one of those whole.
+  std::optional<Digest> root_of(SegmentNumber number);
+  // Each chunk from any survivor that has it intact.
+  std::optional<Bytes> entries_with(const TreeNode& segment);
+
+  // For a segment that nothing confirms: the roots under which the disk has it, each with the entries if they
+  // are intact.
+  std::map<Digest, std::optional<Bytes>> versions_on(const SurvivingDisk& disk, SegmentNumber number);
+  std::vector<SurvivingDisk> holders_of(SegmentNumber number) const;
+
+ private:
+  struct Source {
+    Source(TreeShape shape, const SurvivingDisk& disk) : reader(objects_on(disk)), history(shape, *reader) {}
+
+    std::shared_ptr<StoreReader> reader;
+    StoredHistory history;
+    std::optional<std::set<std::pair<SegmentNumber, Digest>>> named;  // listed when first needed
+  };
+
+  Source& source_of(const SurvivingDisk& disk);
+  std::vector<Digest> roots_named_on(const SurvivingDisk& disk, SegmentNumber number);
+  std::optional<std::vector<Digest>> children_of(const TreeNode& node, std::span<const SurvivingDisk> disks);
+  // By the segments' names alone, as most seats have them.
+  std::vector<Digest> guess_children(NodeId page);
+  std::optional<Bytes> entries_with(const TreeNode& segment, std::span<const SurvivingDisk> disks);
+
+  const Remains& remains_;
+  const Trail& trail_;
+  JournalTree tree_;
+  std::map<std::pair<const void*, const void*>, Source> sources_;
+};
+
+}  // namespace keelhold

@@ -1,0 +1,69 @@
+#include "history/shared_cover.hpp"
+
+namespace keelhold {
+
+SharedCover::ByEnd::iterator SharedCover::erase(ByEnd::iterator subtree) {
+  rows_ -= subtree->second->summary.rows.size();
+  snapshot_ = nullptr;
+  return by_end_.erase(subtree);
+}
+
+void SharedCover::erase(SegmentRange range) {
+  auto next = by_end_.upper_bound(range.first);
+  while (next != by_end_.end() && shape_.first_segment(next->second->node.id) < range.end) next = erase(next);
+}
+
+void SharedCover::add(Subtree subtree) {
+  const NodeId id = subtree.node.id;
+  if (const auto known = over(id); known && known->id != id) return;
+  const std::scoped_lock lock(mutex_);
+  erase(SegmentRange{shape_.first_segment(id), shape_.end_segment(id)});
+  rows_ += subtree.summary.rows.size();
+  by_end_[shape_.end_segment(id)] = std::make_shared<const Subtree>(std::move(subtree));
+  snapshot_ = nullptr;
+}
+
+void SharedCover::remove(SegmentRange range) {
+  const std::scoped_lock lock(mutex_);
+  erase(range);
+}
+
+void SharedCover::trim_to(u64 rows) {
+  const std::scoped_lock lock(mutex_);
+  while (rows_ > rows) erase(by_end_.begin());
+}
+
+std::optional<TreeNode> SharedCover::over(NodeId node) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = by_end_.upper_bound(shape_.first_segment(node));
+  if (found == by_end_.end() || !shape_.contains(found->second->node.id, node)) return std::nullopt;
+  return found->second->node;
+}
+
+SegmentNumber SharedCover::end() const {
+  const std::scoped_lock lock(mutex_);
+  return by_end_.empty() ? 0 : by_end_.rbegin()->first;
+}
+
+SharedCover::Totals SharedCover::totals(SegmentNumber end) const {
+  Totals totals;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [its_end, subtree] : by_end_) {
+    totals.segments += std::min(its_end, end) - std::min(shape_.first_segment(subtree->node.id), end);
+    totals.entry_bytes += subtree->summary.entry_bytes;
+  }
+  return totals;
+}
+
+std::shared_ptr<const Cover> SharedCover::snapshot() const {
+  const std::scoped_lock lock(mutex_);
+  if (!snapshot_) {
+    Cover all;
+    all.reserve(by_end_.size());
+    for (const auto& [end, subtree] : by_end_) all.push_back(subtree);
+    snapshot_ = std::make_shared<const Cover>(std::move(all));
+  }
+  return snapshot_;
+}
+
+}  // namespace keelhold

@@ -1,0 +1,37 @@
+#include "vault/store_health.hpp"
+
+namespace keelhold {
+namespace {
+
+constexpr std::size_t max_failures_kept = 1024;
+
+}  // namespace
+
+void StoreHealth::on_read() {
+  ++reads_;
+  is_unreadable_ = false;
+}
+
+bool StoreHealth::on_unreadable(const Flaw& flaw) {
+  if (failed_after_.size() >= max_failures_kept) failed_after_.clear();
+  const auto [earlier, is_first] = failed_after_.try_emplace(flaw.node, reads_);
+  if (earlier->second != reads_) {
+    failed_after_.erase(earlier);
+    return true;
+  }
+  if (!std::exchange(is_unreadable_, true) && is_first)
+    runtime_.warn("the store cannot be read: {}", flaw.cause);
+  return false;
+}
+
+void StoreHealth::on_written() {
+  if (std::exchange(write_trouble_, StoreTrouble::none) != StoreTrouble::none)
+    runtime_.info("the store takes objects again");
+}
+
+void StoreHealth::on_write_failed(StoreTrouble trouble, std::string_view cause) {
+  if (std::exchange(write_trouble_, trouble) != trouble)
+    runtime_.warn("the store takes no object: {}", cause);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,202 @@
+#include "vault/store_prover.hpp"
+
+#include "history/entries.hpp"
+
+namespace keelhold {
+namespace {
+
+// One proves about 70 MB of entries a second.
+constexpr std::size_t max_confirming = 3;
+constexpr std::size_t max_scrubs = 3;
+// For segments that f + 1 seats call safe already. A faulty seat can ask for all of history that way.
+constexpr u64 laggards_bytes_per_second = 50'000'000;
+constexpr std::size_t max_suspects = 64;
+constexpr Duration suspect_gap = 50ms;
+constexpr Duration retry_gap = 1s;
+constexpr Duration sample_gap = 3s;
+// A tiny segment costs its files' opening, more than its bytes.
+constexpr u64 min_scrubbed_bytes = 64 * kib;
+// A scrub that falls further behind the clock skips ahead.
+constexpr Duration max_scrub_lag = 30s;
+constexpr Duration min_scrub_wake = 5ms;
+
+}  // namespace
+
+StoreProver::StoreProver(const StoreFiller::Parts& parts, StoreFiller& filler, const VaultDuties& duties)
+    : parts_(parts),
+      filler_(filler),
+      shape_(parts.cluster),
+      duties_(duties),
+      laggards_pace_(laggards_bytes_per_second) {
+  for (const NodeId node : duties.recheck) {
+    if (suspects_.size() < max_suspects / 2) suspect(node);
+  }
+}
+
+void StoreProver::suspect(NodeId node) {
+  if (shape_.is_valid(node) && suspects_.size() < max_suspects) suspects_.try_emplace(node);
+}
+
+Time StoreProver::poll(const std::optional<SafeMarks>& marks) {
+  const Time now = parts_.runtime.now();
+  if (marks && now >= confirming_resumes_) {
+    while (confirm_next({marks->by_weak_quorum, parts_.tree.sealed()})) {
+    }
+    while (laggards_pace_.allows(now) && confirm_next({marks->by_quorum, marks->by_weak_quorum}))
+      laggards_pace_.spend(now, nominal_segment_bytes(shape_));
+  }
+  if (now >= next_suspect_) check_suspect();
+  if (!is_sampling_ && now >= next_sample_) sample();
+  return scrub();
+}
+
+std::optional<StoreProver::Target> StoreProver::target(ObjectKind kind, NodeId node) const {
+  if (const auto above = parts_.cover.over(node)) return Target{kind, node, *above};
+  const auto root = parts_.tree.root_of(node);
+  if (kind != ObjectKind::page || !root || !filler_.has_page(node)) return std::nullopt;
+  return Target{kind, node, {node, *root}};
+}
+
+std::vector<NodeId> StoreProver::closed_by(SegmentNumber segment) const {
+  std::vector<NodeId> pages;
+  for (NodeId page = shape_.over(segment, 1); shape_.end_segment(page) == segment + 1;
+       page = shape_.parent(page))
+    pages.push_back(page);
+  return pages;
+}
+
+void StoreProver::prove(std::vector<Target> targets, bool syncs, std::function<void(bool)> done) {
+  const auto read_back = [&stored = parts_.stored, &intake = parts_.intake, targets, syncs] {
+    Reading reading;
+    for (const Target& one : targets) {
+      const auto name = stored.descend(one.above, one.node).and_then([&](const TreeNode& node) {
+        return stored.check({one.kind, node.id, node.root});
+      });
+      if (!name) return Reading{name.error()};
+      if (syncs) reading.synced = intake.sync(*name);
+      if (!reading.synced.is_stored()) break;
+    }
+    return reading;
+  };
+  parts_.runtime.run(Queue::bulk_read, read_back,
+                     [this, targets, done = std::move(done)](const Reading& reading) {
+                       if (reading.flaw) {
+                         on_flaw(*reading.flaw);
+                       } else {
+                         parts_.health.on_read();
+                         for (const Target& one : targets) parts_.health.on_intact(one.node);
+                       }
+                       if (!reading.synced.is_stored())
+                         parts_.health.on_write_failed(StoreTrouble::unwritable, reading.synced.cause);
+                       done(!reading.flaw && reading.synced.is_stored());
+                     });
+}
+
+void StoreProver::on_flaw(const Flaw& flaw) {
+  const Time now = parts_.runtime.now();
+  if (flaw.kind == Flaw::Kind::unreadable && !parts_.health.on_unreadable(flaw)) {
+    suspect(flaw.node);
+    if (suspects_.contains(flaw.node)) suspects_[flaw.node] = now + retry_gap;
+    // To find out whether the rest can be read.
+    next_sample_ = std::min(next_sample_, now + retry_gap / 2);
+    return;
+  }
+  ++losses_;
+  if (flaw.kind == Flaw::Kind::absent) confirmed_ = {};
+  confirmed_.erase(shape_.end_segment(flaw.node) - 1);
+  filler_.on_damage(flaw);
+}
+
+// Replicas' disks are wiped on this word. So it covers the pages too, without which nobody could prove the
+// segment, and rests on the writer's own sync.
+bool StoreProver::confirm_next(SegmentRange range) {
+  if (confirming_.size() >= max_confirming) return false;
+  SegmentNumber number = confirmed_.next_absent(range.first);
+  while (confirming_.contains(number)) number = confirmed_.next_absent(number + 1);
+  if (number >= std::min(range.end, parts_.tree.sealed())) return false;
+  std::vector<Target> targets;
+  std::vector<NodeId> nodes = closed_by(number);
+  nodes.push_back({0, number});
+  for (const NodeId node : nodes) {
+    const auto found = target(node.level == 0 ? ObjectKind::segment : ObjectKind::page, node);
+    if (!found) return false;
+    targets.push_back(*found);
+  }
+  confirming_.insert(number);
+  prove(std::move(targets), true, [this, number, losses = losses_](bool is_held) {
+    confirming_.erase(number);
+    if (!is_held) confirming_resumes_ = parts_.runtime.now() + retry_gap;
+    if (is_held && losses == losses_) confirmed_.insert(number);
+  });
+  return true;
+}
+
+void StoreProver::check_suspect() {
+  std::erase_if(suspects_, [&](const auto& one) { return filler_.damaged().contains(one.first); });
+  const auto next = std::ranges::find_if(suspects_, [&](const auto& one) {
+    return parts_.runtime.now() >= one.second && parts_.cover.over(one.first);
+  });
+  if (next == suspects_.end()) return;
+  const NodeId node = suspects_.extract(next).key();
+  std::vector<Target> targets{*target(node.level == 0 ? ObjectKind::segment : ObjectKind::index, node)};
+  if (node.level > 0) targets.push_back(*target(ObjectKind::page, node));
+  next_suspect_ = never;
+  prove(std::move(targets), false,
+        [this](bool /*is_intact*/) { next_suspect_ = parts_.runtime.now() + suspect_gap; });
+}
+
+void StoreProver::sample() {
+  if (parts_.tree.sealed() == 0) return;
+  const NodeId segment{0, parts_.runtime.random() % parts_.tree.sealed()};
+  const auto above = parts_.cover.over(segment);
+  next_sample_ = parts_.runtime.now() + (above ? sample_gap : retry_gap / 2);
+  if (!above) return;
+  is_sampling_ = true;
+  parts_.runtime.run(
+      Queue::store,
+      [&stored = parts_.stored, above, segment] {
+        return stored.descend(*above, segment).and_then([&](const TreeNode& node) {
+          return stored.summary(node);
+        });
+      },
+      [this](const Stored<RowSummary>& summary) {
+        is_sampling_ = false;
+        summary ? parts_.health.on_read() : on_flaw(summary.error());
+      });
+}
+
+// The clock picks the place, the same in all seats, so an attacker can skip it in only f of them, and a new
+// vault goes on where the last one stopped. A pass has a slot for each number up to a power of two. With any
+// other length, each new segment would move the place at random.
+Time StoreProver::scrub() {
+  const SegmentNumber sealed = parts_.tree.sealed();
+  if (duties_.scrub_bytes_per_second == 0 || sealed == 0 || !filler_.has_surveyed()) return never;
+  const u64 slots = std::bit_ceil(sealed);
+  const u64 bytes = std::max(nominal_segment_bytes(shape_), min_scrubbed_bytes);
+  const Duration length = std::max({Duration(bytes * 1'000'000 / duties_.scrub_bytes_per_second),
+                                    duties_.period / static_cast<Duration::rep>(slots), Duration(1)});
+  const Time now = parts_.runtime.now();
+  const auto present = static_cast<u64>(now.time_since_epoch() / length);
+  if (std::exchange(slot_length_, length) != length || next_slot_ + 1 + max_scrub_lag / length < present)
+    next_slot_ = present;
+  while (next_slot_ <= present && scrubs_ < max_scrubs) {
+    const SegmentNumber number = next_slot_++ % slots;
+    const auto segment = target(ObjectKind::segment, {0, number});
+    if (!segment) continue;
+    std::vector<Target> targets{*segment};
+    for (const NodeId page : closed_by(number)) {
+      for (const ObjectKind kind : {ObjectKind::page, ObjectKind::index}) {
+        if (const auto found = target(kind, page)) targets.push_back(*found);
+      }
+    }
+    ++scrubs_;
+    prove(std::move(targets), false, [this](bool is_intact) {
+      --scrubs_;
+      scrubbed_ += is_intact ? 1 : 0;
+    });
+  }
+  if (scrubs_ == max_scrubs) return never;
+  return std::max(Time(length * static_cast<Duration::rep>(next_slot_)), now + min_scrub_wake);
+}
+
+}  // namespace keelhold

@@ -1,0 +1,66 @@
+"""A period costs the same whatever the stores hold. It counts processes, links and bytes, never seconds."""
+
+import os
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness import Process, stores, wait_until
+from harness.rebuilds import SHORT_PERIOD, leased_processes
+
+SEGMENT_BITS = 8
+SEAT = 1
+
+
+@dataclass
+class Period:
+    processes: int
+    vault_sockets: int
+    warden_state_bytes: int
+    # Into the store, for each entry that the journal has gained.
+    stored_bytes: float
+
+
+def sockets_of(process):
+    count = 0
+    with suppress(OSError):
+        for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                count += os.readlink(descriptor).startswith("socket:")
+    return count
+
+
+def measure_a_period(new_cluster, history):
+    """The processes, links and state are those between rebuilds, so it takes the lower quartile of its looks."""
+    cluster = new_cluster(rebuild_period=SHORT_PERIOD, segment_bits=SEGMENT_BITS, history=history)
+    store, state = stores.store_of(cluster, SEAT), cluster.dir / "wardens" / f"seat{SEAT}" / "state"
+    stores.wait_until_history_is_complete(cluster)
+    old = {file: file.stat().st_mtime_ns for file in stores.files_in(store)}
+    load = cluster.start_load(rate=400)
+    looks = []
+
+    def is_rebuilt(times):
+        seats = cluster.seats()
+        is_settled = all(len(seat["vaults"]) == 1 and seat["vaults"][0]["serving"] and seat["vault_rebuilds"] for seat in seats)
+        if is_settled and (vault := Process.of(seats[SEAT]["vaults"][0]["pid"])) and vault.age_s() > 3:
+            looks.append((len(leased_processes(cluster)), sockets_of(vault), state.stat().st_size))
+        return all(min(seat["rebuilds"], seat["vault_rebuilds"]) >= times for seat in seats)
+
+    wait_until("everything is rebuilt twice", lambda: is_rebuilt(2))
+    load.finish()
+    cluster.verify()
+    cluster.down()
+    assert {file: file.stat().st_mtime_ns for file in old} == old
+    new = set(stores.files_in(store)) - old.keys()
+    assert {file.suffix for file in new} == {".0"}
+    entries = sum(file.is_relative_to(store / "segment") for file in new) << SEGMENT_BITS
+    usual = [sorted(column)[len(column) // 4] for column in zip(*looks)]
+    return Period(*usual, sum(file.stat().st_size for file in new) / entries)
+
+
+def test_a_period_costs_the_same_with_a_hundred_times_the_history(new_cluster):
+    small, large = (measure_a_period(new_cluster, history) for history in ("1MB", "100MB"))
+    print(small, large)
+    assert (large.processes, large.vault_sockets, large.warden_state_bytes) == (small.processes, small.vault_sockets, small.warden_state_bytes)
+    # A page that closes during one run may not during the other.
+    assert large.stored_bytes < 1.1 * small.stored_bytes
