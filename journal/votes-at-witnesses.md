@@ -36,6 +36,24 @@ Stand-ins on real processes, on one shared disk, added 1 to 1.5 ms to the median
 
 The preference changes only when a hedge has fired. Giving it to whichever two answer first would be simpler, but ten refreshes a second would then move it to vault hosts by chance, whose disks have long busy spells. That was argued, and not measured.
 
+## What it costs
+Commit 7f5a5401, which has only this change, against its parent 5714ed9d. They ran in turn, three times each, on an otherwise idle machine with 32 cores (AMD EPYC). All processes share its cores and its one disk, and no network lies between them.
+
+    bench/trial.py --replicas N --rate 30000 --seconds 40 --rebuild-period 40s --check
+
+Each cell has the median of the three runs, and the worst in brackets. Every run answered all 1,200,000 requests, and passed the audit and the checker.
+
+| | 4 seats, before | With witnesses | 7 seats, before | With witnesses |
+|---|---|---|---|---|
+| p50, ms | 9.9 (10.5) | 11.0 (11.0) | 18.9 (20.0) | 20.7 (21.0) |
+| p99, ms | 16.9 (20.0) | 19.7 (20.2) | 38.4 (39.9) | 42.0 (53.2) |
+| Longest wait, ms | 46 (57) | 48 (51) | 81 (108) | 104 (168) |
+| Cores of replicas | 6.3 (6.3) | 6.2 (6.2) | 9.1 (9.3) | 9.0 (9.1) |
+| Cores of doors, witnesses and the rest, without the load generator | 5.1 (5.2) | 5.8 (5.8) | 6.3 (6.6) | 7.0 (7.1) |
+
+So the median rises by 1.2 ms at four seats and 1.8 at seven, and the witnesses take about 0.7 cores. p99 rises by about 3 ms, but the runs' ranges overlap, so three runs do not settle that.
+The cause of the worst run at seven seats was not looked for. Separate machines were not measured.
+
 ## What building it changed
 - **A copy that comes late is joined too.** The design read its witnesses once. That leaves W110 open: three old witnesses answer, the replica votes, and the fourth comes with the truth. Calling the replica unfit then would be wrong,
   because after any power cut a late witness may hold a record that reached nobody else. Halting would lose the news, since the next process may again read the other three first. So the replica stops voting, joins, writes back and goes on.
