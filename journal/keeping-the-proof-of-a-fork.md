@@ -27,10 +27,13 @@ and commits although the start is refused. `ForkNotices.SuccessorsThatFillThePoo
 **Finding the fork sooner.** Replicas attest only their newest block, so a seat that came back had to execute the other side's blocks on its own state before it could compare a header, and those may not even apply.
 Now a replica that is shown a header which differs from one of its last 1,024 answers with its own, once for each seat and height.
 
+That was not enough. When the seat with the true block had been off, and came back beside three that served, its successor was seated within 0.6 s, and the old disk was wiped without ever being run: in three of five runs
+on real processes, nothing was found. So a warden that starts, and finds its replica not running, now resumes it once, as it does after a restart of the whole cluster. The successor then starts 2 s later for each seat up to this one.
+
 **What is left.**
 - A false notice pages. That is right, since only a break-in or a fault in execution leaves one.
 - A true proof is wiped if its host still keeps an earlier disk. That alarm has been paging since then.
-- A fork is found only by a replica that runs on the disk, and that is within 1,024 blocks of the others or catches up by blocks. One that is replaced without a restart, or that fetches a checkpoint, sees nothing.
+- A fork is found only by a replica that runs on the disk, and that is within 1,024 blocks of the others or catches up by blocks. One that is replaced while its host is down, or that fetches a checkpoint, sees nothing.
   To close that, a disk would have to be compared with the journal before every wipe.
 
 **Checks.** `spec/forks.pml` (65 states, and six broken rules that each fail), `ForkNotices.*`, `SetAside.*`, and `test_a_fork_keeps_its_proof.py`. In the simulator every host checks the rules, and the moving attacker leaves notices.

@@ -127,6 +127,7 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   if (incumbent.order.serial != 0 && now >= next_turn(incumbent)) begin_rebuild("its turn has come");
 
   const ReplicaReport* report = pool_.replica_report(incumbent);
+  has_tried_incumbent_ = has_tried_incumbent_ || report != nullptr;
   if (report != nullptr && report->disk.bad_files > 0) begin_rebuild("its disk is damaged");
   if (state_.awaits_first_vote && report != nullptr && report->phase == ReplicaPhase::voting) {
     state_.awaits_first_vote = false;
@@ -138,6 +139,8 @@ void ReplicaKeeper::tend_incumbent(Disk& incumbent) {
   if (!incumbent_lost_) incumbent_lost_ = now;
   const bool lease_ran_out = pool_.lease_has_ended(incumbent);
   if (lease_ran_out && state_.rebuild) state_.rebuild->lease_ran_out = true;
+  // The whole seat may have been away while the ledger forked. Only a replica on that disk can tell.
+  if (!std::exchange(has_tried_incumbent_, true)) return resume(incumbent);
   if (lease_ran_out || now >= *incumbent_lost_ + patience_for_handover()) resume(incumbent);
 }
 

@@ -63,6 +63,7 @@ class ReplicaKeeper : Keeper {
 
   Time opened_ = runtime_.now();
   std::optional<Time> incumbent_lost_;
+  bool has_tried_incumbent_ = false;  // it has run, or been resumed, since this warden started
   Time abandoned_starting_;           // when an abandoned successor last was
   std::optional<Height> must_reach_;  // attested when the successor was started, or first after that
 

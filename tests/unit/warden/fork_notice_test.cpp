@@ -56,6 +56,18 @@ TEST_F(ForkNotices, TheDiskIsKeptThoughNeitherWardenNorAgentSawItsReplicaStop) {
   EXPECT_TRUE(rig.has_alarm("fork_detected"));
 }
 
+TEST_F(ForkNotices, ASeatThatWasAwayRunsItsOldDiskBeforeItReplacesIt) {
+  rig.kill_warden();
+  RigHost& host = *rig.host_of(first);
+  host.power_off();
+  rig.start_warden();
+  rig.run_for(1s);  // it hears that the other seats serve
+  host.power_on();
+  ASSERT_TRUE(rig.run_until([&] { return rig.process_of(first) != nullptr; }, 1s));
+  EXPECT_EQ(rig.seated, first);
+  EXPECT_TRUE(rig.run_until([&] { return rig.seated > first; }, 10s));
+}
+
 TEST_F(ForkNotices, ADiskThatCannotBeLookedAtIsNotWiped) {
   RigHost& host = *rig.host_of(first);
   host.looks_fail = true;
