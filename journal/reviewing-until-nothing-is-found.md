@@ -77,26 +77,24 @@ Both need a process that has been broken into, and harm only its own machine. [T
   Ids are kept for ever, and so is the key of a payment that was held.
 
 ## Leads that testers had no time for
-None was reproduced, except where that is said.
-- A stopped predecessor that is kept, and one dead host, keep a warden in doubt of its marks although its incumbent votes. With another seat down, it renews no lease.
-- A warden that adopts an old state, in which its seated replica was only a waiting successor, resumes that disk with no mark. Seen twice on real processes; each time a peer showed the replica its lost vote, so it did not vote.
-- A seat with one vault host left, which has just fetched its shards again, can start a second copy that does not fit. With shards of 4 MB its disk was full for up to 15 s (seen in three runs). The free space that it goes by is up to a second old.
-- A first replica that was never leased may lose its first start, if the warden has given up a later successor's mark. That needs a late host at the very first start, and lost marks.
-- A door whose turn comes while another drains on the only free bay in the genesis file moves to an added host, so for about 0.4 s the seat may have no door at a first address (seen in a unit test).
-- A call that is given up after its first bytes were noticed still costs a handshake, and can count as a flood.
-- One process of `bench` froze for good in one run, on a starved machine. The cause is unknown.
-- `recover --into` writes no first disks if the plan has both `one_machine` and named keys. It compares disks that are not named only by heights and names of segments, so a damaged named copy may hide an intact one.
-- `transfer --id` may say "may yet settle" for ever of a payment with no key that `recover` lost. Retries of batches during an outage take about 1.3 MB each, so 512 callers come near the unit's limit on memory.
-- A segment that was deleted in all seats raised no alarm in 45 s; `status` only said that history was incomplete.
-- A hostile warden that names strangers as its hosts raises `forbidden_address` at honest seats, which looks like a break-in there (seen on real processes).
-- Hosts that are added while a warden doubts its marks enlarge the majority that it needs, and are given none. An incumbent that is catching up, or whose agent is paused, can still have its mark given up.
-- A vault host whose linker fails raises no alarm, and its shard is rebuilt on the other host alone (seen twice). With syncs of 300 ms, a copy filled more slowly than the journal grew, under `slow_copy` (seen once).
-- A seat that was asked can save up G23's allowance, and close a caller's connection.
-- A higher mark that reaches a warden late does not stop a replica that it has already resumed. No alarm says that agents fail to save marks.
-- Attested headers are outside S30's limit on signature checks.
-- A vault whose reads hang is killed every 65 s, and started on the same disk with no lasting alarm, until its turn moves it (seen once on real processes).
-- Syncs that take over 2 s in more than f seats may keep view changes from finishing while that lasts, since a view's timeout stops growing at 4 s.
-- A revoked key's open connections stay on its member's account. A watcher's 64 connections could displace the office's at a warden.
-- A failed commit that only forgets payments halts `transfer` with no word that its own payment is saved.
-- `deploy` accepts port 0, and agents' ports so high that the next ones wrap.
-- Seven seats at 30 ms stalled whenever one relay delayed all packets, and was saturated. With a relay for each hostile seat, two floods and pauses made nobody wait over 4.3 s. Rebuilding all seven at once has not been repeated in that way.
+Two of them lost data or hid a loss, and became [W150](bugs/w150-a-damaged-copy-hides-the-intact-disk.md) and [W151](bugs/w151-a-segment-is-gone-in-every-seat.md). A door's turn could leave a seat without a door
+at a first address for 0.4 s; it now waits for the bay that is being freed. `deploy` now refuses port 0, and ports that wrap. Those about marks and shards went with that code.
+
+These stay. None was reproduced, except where that is said, and each verdict is from reading.
+
+| Lead | Why it loses nothing and says nothing false |
+|---|---|
+| A call that is given up after its first bytes were noticed still costs a handshake, and can count as a flood | The alarm needs 200 connections displaced in a second, and says only that the address opens more than the listener serves. That is then true |
+| A hostile warden that names strangers as its hosts raises `forbidden_address` at honest seats (seen on real processes) | Their processes did try that address, and were refused. The runbook says that the same address in every seat points to a warden |
+| One process of `bench` froze for good in one run, on a starved machine. The cause is unknown | It is the load generator, and it gave no result |
+| `recover --into` writes no first disks if the plan has both `one_machine` and named keys | With named keys each machine's `join` writes them, from `recovered`, which is complete |
+| `transfer --id` may say "may yet settle" for ever of a payment with no key that `recover` lost | It reports an unknown outcome, and no verdict |
+| Retries of batches during an outage take about 1.3 MB each, so 512 callers come near the unit's limit on memory | A gateway that is killed has saved each payment before it sent it |
+| A vault host whose linker fails raises no alarm while another host serves the same store (seen twice) | The store is untouched. If no vault serves, `vault_down` says so |
+| A seat that was asked can save up G23's allowance, and close a caller's connection | The caller asks again. A closed connection is no answer |
+| Attested headers are outside S30's limit on signature checks | It costs processor time. Every signature is still checked |
+| Syncs that take over 2 s in more than f seats may keep view changes from finishing while that lasts, since a view's timeout stops growing at 4 s | Safety rests on no timeout |
+| A revoked key's open connections stay on its member's account. A watcher's 64 connections could displace the office's at a warden | Both only deny connections. A revoked key pays nothing, and `status` reports a warden that it cannot reach as silent |
+| Seven seats at 30 ms stalled whenever one relay delayed all packets, and was saturated. With a relay for each hostile seat, two floods and pauses made nobody wait over 4.3 s. Rebuilding all seven at once has not been repeated in that way | The relay was the test's, and answers were only late |
+
+One is not cleared: a failed commit of the outbox that only forgets payments halts `transfer` with no word that its own payment is saved. No verdict is false, but its user might pay again.

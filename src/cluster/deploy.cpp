@@ -178,6 +178,11 @@ Expected<> check_addresses(const std::vector<WardenConfig>& seats) {
       }
     }
   }
+  // A run of ports that wraps round passes through 0.
+  if (const auto zero = std::ranges::find(all, 0, &Address::port); zero != all.end()) {
+    return failure("{} would need port 0, or one above 65535: a host also uses the ports beside its agent's",
+                   ip_to_string(zero->ip));
+  }
   std::ranges::sort(all);
   const auto twice = std::ranges::adjacent_find(all);
   if (twice == all.end()) return {};
