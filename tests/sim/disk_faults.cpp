@@ -150,6 +150,13 @@ void DiskFaults::roll_back(const Copy& old) {
   disk.files().copy_from(*old.files);
 }
 
+bool DiskFaults::is_rolled_back(Seat seat) const {
+  const Height newest = stage_.watch.newest() != nullptr ? stage_.watch.newest()->height : Height{};
+  return std::ranges::any_of(true_disks_, [&](const TrueDisk& one) {
+    return one.copy.disk.seat == seat && one.copy.disk.exists() && newest <= one.needed_through;
+  });
+}
+
 void DiskFaults::forget_needless_true_disks() {
   std::erase_if(true_disks_, [&](const TrueDisk& one) {
     return !one.copy.disk.exists() ||

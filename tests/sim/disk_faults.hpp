@@ -18,6 +18,8 @@ class DiskFaults {
   void flip_bits();
   void roll_back_later();
   void calm();
+  // Its replica's disk was rolled back, and the cluster has not yet got past the blocks that it lost.
+  bool is_rolled_back(Seat seat) const;
 
  private:
   using Room = SeatMachines::Room;

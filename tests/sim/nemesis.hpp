@@ -14,6 +14,7 @@ class Nemesis {
   // Ends every fault that can be ended. An attacker keeps what it holds, and goes on taking successors.
   void calm();
   void end_attacks();
+  const DiskFaults& disks() const { return disks_; }
 
  private:
   using Room = SeatMachines::Room;

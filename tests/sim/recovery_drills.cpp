@@ -22,8 +22,12 @@ bool has_recovery_drills(u64 seed) {
   return seed % 4 == 0;
 }
 
-RecoveryDrills::RecoveryDrills(World& world, u64 seed)
-    : world_(world), stage_(world.stage), random_(seed ^ 0x5a17a6e), ending_random_(seed ^ 0x57a1e) {
+RecoveryDrills::RecoveryDrills(World& world, const DiskFaults& disks, u64 seed)
+    : world_(world),
+      disks_(disks),
+      stage_(world.stage),
+      random_(seed ^ 0x5a17a6e),
+      ending_random_(seed ^ 0x57a1e) {
   if (!has_recovery_drills(seed)) return;
   for (u64 count = 0; count < drills_per_run; ++count)
     stage_.scheduler.after(random_.between(Duration(100ms), world.plan.storm),
@@ -102,7 +106,7 @@ bool RecoveryDrills::must_be_complete(const Wreck& wreck, const Descent& descent
   // DiskFaults does not say which disks those are.
   if (descent.trusted || stage_.counts().contains("disks that lost votes beyond f")) return false;
   const auto is_honest = [&](Seat seat) {
-    return !wreck.liars.contains(seat) && !wreck.rolled_back.contains(seat);
+    return !wreck.liars.contains(seat) && !wreck.rolled_back.contains(seat) && !disks_.is_rolled_back(seat);
   };
   return std::cmp_greater(std::ranges::count_if(intact_logs(descent.survivors, descent.flaws), is_honest),
                           stage_.cluster().f());

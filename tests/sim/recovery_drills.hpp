@@ -3,6 +3,7 @@
 #include "disaster/trail.hpp"
 #include "protocol/genesis.hpp"
 #include "sim/disaster.hpp"
+#include "sim/disk_faults.hpp"
 
 namespace keelhold::sim {
 
@@ -26,7 +27,7 @@ bool has_recovery_drills(u64 seed);
 // without them.
 class RecoveryDrills {
  public:
-  RecoveryDrills(World& world, u64 seed);
+  RecoveryDrills(World& world, const DiskFaults& disks, u64 seed);
 
   Expected<> check(std::span<const JournalEntry> journal) const;
 
@@ -45,6 +46,7 @@ class RecoveryDrills {
   Expected<> check(const Recovery& recovery, std::span<const JournalEntry> journal) const;
 
   World& world_;
+  const DiskFaults& disks_;
   Stage& stage_;
   Random random_;
   Random ending_random_;

@@ -154,7 +154,7 @@ RunResult run_plan(u64 seed, const Plan& plan, Verbosity verbosity) {
   if (plan.has_operators) operators.begin();
   GatewayFaults careless(world);
   ClockFaults clock_faults(world);
-  RecoveryDrills drills(world, seed);
+  RecoveryDrills drills(world, nemesis.disks(), seed);
   WardenThief thief(world);
   Outages outages(world);
   StallingAttacker staller(world);
