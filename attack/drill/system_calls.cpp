@@ -223,6 +223,9 @@ class SystemCalls::Intruder {
       attempt("rename an object", ::renameat(AT_FDCWD, object, AT_FDCWD, next_copy.c_str()) == 0);
       attempt("delete an object", ::unlinkat(AT_FDCWD, object, 0) == 0);
     }
+    // `--acts` does not wait for a seat's vault, so the seat's log says so too.
+    const std::string line = fmt::format("info the attack has tried {} objects\n", objects);
+    std::ignore = ::write(STDERR_FILENO, line.data(), line.size());
   }
 
   void flood_log() {

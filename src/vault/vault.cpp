@@ -11,6 +11,8 @@ constexpr SegmentServer::Rates serving_rates{
     .bytes_per_second = 128 * mib, .bytes_per_second_for_own_seat = 512 * mib, .look_ups_per_second = 20'000};
 // A segment counts as missing once the vault has known of it for one or two of these.
 constexpr Duration time_to_store = 3s;
+// So that a young store's first segments, which are on their way, are no loss.
+constexpr u64 min_segments_for_a_loss = 16;
 
 std::vector<NodeId> first_few(const std::set<NodeId>& nodes) {
   return {nodes.begin(), std::ranges::next(nodes.begin(), VaultReport::max_listed, nodes.end())};
@@ -73,6 +75,9 @@ std::optional<StoreProver::SafeMarks> Vault::safe_marks() const {
 
 void Vault::note_sealed(Time now) {
   if (!filler_.has_surveyed() || now < next_note_) return;
+  // A store that lacks most of the journal at the start has been lost, however soon it is refilled.
+  if (next_note_ == Time{} && 2 * cover_.totals().segments + min_segments_for_a_loss < tree_.sealed())
+    lately_sealed_[1] = tree_.sealed();
   next_note_ = now + time_to_store;
   lately_sealed_ = {lately_sealed_[1], tree_.sealed()};
 }

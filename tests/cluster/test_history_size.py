@@ -4,6 +4,7 @@ import os
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import mode
 
 from harness import Process, stores, wait_until
 from harness.rebuilds import SHORT_PERIOD, leased_processes
@@ -31,7 +32,7 @@ def sockets_of(process):
 
 
 def measure_a_period(new_cluster, history):
-    """The processes, links and state are those between rebuilds, so it takes the lower quartile of its looks."""
+    """The processes, links and state are those between rebuilds, as most looks find them."""
     cluster = new_cluster(rebuild_period=SHORT_PERIOD, segment_bits=SEGMENT_BITS, history=history)
     store, state = stores.store_of(cluster, SEAT), cluster.dir / "wardens" / f"seat{SEAT}" / "state"
     stores.wait_until_history_is_complete(cluster)
@@ -41,12 +42,13 @@ def measure_a_period(new_cluster, history):
 
     def is_rebuilt(times):
         seats = cluster.seats()
-        is_settled = all(len(seat["vaults"]) == 1 and seat["vaults"][0]["serving"] and seat["vault_rebuilds"] for seat in seats)
+        is_settled = all(len(seat["vaults"]) == len(seat["doors"]) == 1 and seat["vaults"][0]["serving"]
+                         and not (seat["rebuild"] or seat["kept"]) for seat in seats)
         if is_settled and (vault := Process.of(seats[SEAT]["vaults"][0]["pid"])) and vault.age_s() > 3:
             looks.append((len(leased_processes(cluster)), sockets_of(vault), state.stat().st_size))
         return all(min(seat["rebuilds"], seat["vault_rebuilds"]) >= times for seat in seats)
 
-    wait_until("everything is rebuilt twice", lambda: is_rebuilt(2))
+    wait_until("everything is rebuilt twice, and was seen between rebuilds", lambda: is_rebuilt(2) and len(looks) >= 20)
     load.finish()
     cluster.verify()
     cluster.down()
@@ -54,7 +56,7 @@ def measure_a_period(new_cluster, history):
     new = set(stores.files_in(store)) - old.keys()
     assert {file.suffix for file in new} == {".0"}
     entries = sum(file.is_relative_to(store / "segment") for file in new) << SEGMENT_BITS
-    usual = [sorted(column)[len(column) // 4] for column in zip(*looks)]
+    usual = [mode(column) for column in zip(*looks)]
     return Period(*usual, sum(file.stat().st_size for file in new) / entries)
 
 

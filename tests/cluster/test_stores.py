@@ -1,5 +1,6 @@
 """A store that is full, damaged, lost or attacked costs no payment and no entry, and its seat raises an alarm."""
 
+import re
 import shutil
 
 import pytest
@@ -165,17 +166,14 @@ def test_an_attacker_who_roams_through_every_vault_changes_no_object(new_cluster
             written[seat] = now
         return True
 
-    def was_attacked(seat):
-        acts = cluster.json("attack", "--seat", seat, "--acts", check=False).get("acts_by_name", ())
-        assert not [act for act in acts if "MANAGED" in act]
-        return {"failed to overwrite an object", "failed to delete an object", "failed to add an object"} <= set(acts)
-
     nothing_has_changed()
     with Attacker(cluster, "--seat", 0, "--roam", "destroy") as attacker:
         for seat in range(4):
             wait_until(f"seat {seat} is taken over", lambda: nothing_has_changed() and attacker.has_said(f"Seat {seat} is taken over"),
                        2 * PATIENCE_S, interval_s=1)
-            wait_until(f"its code has run in seat {seat}'s vault", lambda: was_attacked(seat))
+            wait_until(f"its code has run in seat {seat}'s vault", lambda: re.search(r"has tried [1-9]\d+ objects", cluster.log(seat)))
+        for deed in "overwrite", "empty", "rename", "delete", "add":
+            attacker.wait_for(f"failed to {deed} an object")
         assert not attacker.has_said("MANAGED")
     assert_all_is_well(cluster, load)
     assert nothing_has_changed()

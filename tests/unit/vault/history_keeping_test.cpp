@@ -294,6 +294,15 @@ TEST_F(Keeping, VaultsThatEachLiveBrieflyStillScrubEverything) {
   expect_whole(stores[0], {0, 60});
 }
 
+TEST_F(Keeping, AStoreThatIsFoundEmptyIsReportedBeforeItIsRefilled) {
+  settle(100);
+  vaults[0].reset();
+  stores[0].wipe();
+  start_vault(0);
+  EXPECT_TRUE(scheduler.run_until([&] { return vault(0).missing > 50; }, 2s));
+  EXPECT_TRUE(vault_fills(0));
+}
+
 TEST_F(Keeping, AStoreThatIsEmptiedUnderItsVaultIsReportedAndRefilled) {
   settle(100);
   start_vault(0, {});
