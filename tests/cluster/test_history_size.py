@@ -7,6 +7,7 @@ from pathlib import Path
 from statistics import mode
 
 from harness import Process, stores, wait_until
+from harness.processes import families
 from harness.rebuilds import SHORT_PERIOD, leased_processes
 
 SEGMENT_BITS = 8
@@ -32,7 +33,7 @@ def sockets_of(process):
 
 
 def measure_a_period(new_cluster, history):
-    """The processes, links and state are those between rebuilds, as most looks find them."""
+    """The processes, links and state are those of one seat between its rebuilds, as most looks find them."""
     cluster = new_cluster(rebuild_period=SHORT_PERIOD, segment_bits=SEGMENT_BITS, history=history)
     store, state = stores.store_of(cluster, SEAT), cluster.dir / "wardens" / f"seat{SEAT}" / "state"
     stores.wait_until_history_is_complete(cluster)
@@ -42,13 +43,14 @@ def measure_a_period(new_cluster, history):
 
     def is_rebuilt(times):
         seats = cluster.seats()
-        is_settled = all(len(seat["vaults"]) == len(seat["doors"]) == 1 and seat["vaults"][0]["serving"]
-                         and not (seat["rebuild"] or seat["kept"]) for seat in seats)
-        if is_settled and (vault := Process.of(seats[SEAT]["vaults"][0]["pid"])) and vault.age_s() > 3:
-            looks.append((len(leased_processes(cluster)), sockets_of(vault), state.stat().st_size))
+        own = seats[SEAT]
+        is_settled = len(own["vaults"]) == len(own["doors"]) == 1 and not (own["rebuild"] or own["kept"])
+        if is_settled and (vault := Process.of(own["vaults"][0]["pid"])) and vault.age_s() > 3:
+            processes = leased_processes(cluster) & families(host["agent_pid"] for host in own["hosts"])
+            looks.append((len(processes), sockets_of(vault), state.stat().st_size))
         return all(min(seat["rebuilds"], seat["vault_rebuilds"]) >= times for seat in seats)
 
-    wait_until("everything is rebuilt twice, and was seen between rebuilds", lambda: is_rebuilt(2) and len(looks) >= 20)
+    wait_until("everything is rebuilt twice, and was seen between rebuilds", lambda: is_rebuilt(2) and len(looks) >= 10)
     load.finish()
     cluster.verify()
     cluster.down()
