@@ -32,6 +32,7 @@ Entries tell what was true when they were written, and name files by the paths o
 - [Reviewing until nothing is found](reviewing-until-nothing-is-found.md)
 - [The simulator, and what it found](simulator.md)
 - [A simulated attacker who moves between seats](the-moving-attacker.md)
+- [Trying to break the witnesses](trying-to-break-the-witnesses.md)
 - [What the changes for speed silently took away](what-speed-took-away.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [Where a transfer's time goes](where-the-time-goes.md)

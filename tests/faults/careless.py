@@ -213,7 +213,7 @@ class Episode:
             self.post(one, order, named=False)
 
     def command(self, *words):
-        done = subprocess.run(["keelhold", *map(str, words), "--timeout", "4"], capture_output=True, text=True)
+        done = subprocess.run(["keelhold", *map(str, words), "--timeout", "4"], capture_output=True, text=True, errors="replace")
         self.counts[f"{words[0]} {words[1]} {'done' if not done.returncode else 'refused'}"] += 1
         if done.returncode < 0:
             self.broke("crash", f"{words}: {done.stderr[-300:]}")

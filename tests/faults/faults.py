@@ -840,9 +840,10 @@ class Run:
         return {alarm["name"] for seat in self.status().get("seats", []) for alarm in seat.get("alarms", [])}
 
     def serves_again(self, unless=None):
-        """Waits for the answer to an HTTP request that is sent from now on. False if that alarm is raised first."""
+        """Waits for the answer to an HTTP request that is sent from now on. False if that alarm is raised first.
+        A resend proves nothing, since a cluster that has stopped can still answer it."""
         began, deadline = self.now_us(), time.monotonic() + args.patience
-        while not any(member.rows and member.rows[-1][0] > began for member in self.members):
+        while not any(row[0] > began and row[3] != "resend" for member in self.members for row in member.rows[-50:]):
             if unless and unless in self.alarms():
                 return False
             if time.monotonic() > deadline:
