@@ -48,7 +48,7 @@ No answer was wrong, no confirmed transfer was lost, and no honest seat voted tw
 - **Run 3.** The driver could not decode a command's error. A damaged outbox made SQLite name a table with a byte that is not UTF-8, which the command seems to pass on as it is. The driver now replaces such bytes.
 - **Runs 1 and 2** were started from a copy of the driver, in which the second judge could not find its module. It was run on their records afterwards.
 
-**A rollback of more than f disks is no small event.** Under load, even a few milliseconds off every disk took the last batches, and the cluster then needed a true disk. A restore that overwrites the true disks leaves only `recover`.
+**A rollback of more than f disks is no small event.** Under load, as few as eight blocks off every disk (run 6) took the last batches, and the cluster then needed a true disk. A restore that overwrites the true disks leaves only `recover`.
 
 **Not exercised:** the peak, and so P19, P23 and P24; the default 20-minute schedule; skewed clocks; a roaming attacker; a replaced warden; junk at the witnesses' ports under these faults. A witness's damaged files and `recover` were tried only in the simulator.
 
