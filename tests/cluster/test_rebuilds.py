@@ -6,7 +6,7 @@ import pytest
 
 from harness import PATIENCE_S, Process, disks, holds_for, paused, stores, wait_until
 from harness.attacker import Attacker
-from harness.processes import families
+from harness.processes import families, paused_with_newcomers
 from harness.rebuilds import KILL_SLACK_S, SHORT_PERIOD, RebuildWatch, lease_s, leased_processes
 
 soak = pytest.mark.soak
@@ -27,7 +27,7 @@ def test_rebuilds_go_on_with_f_seats_silent(new_cluster, replicas, times):
     cluster = new_cluster(replicas=replicas, rebuild_period=SHORT_PERIOD)
     silent = cluster.seat_processes(*range(replicas - cluster.f, replicas))
     watch = RebuildWatch(cluster, ignored_processes=silent)
-    with paused(silent):
+    with paused_with_newcomers(silent):
         load = cluster.start_load()
         watch.wait_for(range(replicas - cluster.f), times)
         load.finish()
@@ -113,7 +113,7 @@ def test_no_disk_is_wiped_while_no_handover_can_commit(new_cluster):
     stopped = cluster.seat_processes(0, 1)
     watch = RebuildWatch(cluster, ignored_processes=stopped)
     lease = lease_s(cluster)
-    with paused(stopped):
+    with paused_with_newcomers(stopped):
         before = cluster.seat(3)
         holds_for(lease + KILL_SLACK_S, "the disk is kept",
                   lambda: watch.look() and not disks.is_empty(before["data_dir"]))

@@ -5,7 +5,7 @@ import signal
 import socket
 import struct
 import time
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -128,6 +128,18 @@ def paused(processes):
     finally:
         for process in processes:
             process.resume()
+
+
+@contextmanager
+def paused_with_newcomers(processes):
+    """Also pauses what they have started since the set was made, and adds that to it."""
+    with ExitStack() as stack:
+        fresh = set(processes)
+        while fresh:
+            stack.enter_context(paused(fresh))
+            processes |= fresh
+            fresh = families(process.pid for process in processes if process.alive()) - processes
+        yield
 
 
 def _parents():
