@@ -34,15 +34,9 @@ std::vector<Digest> climb(const FoundEntry& found) {
 // `chunks` begin with that of `first`, whose path is true. Those after it make up its siblings to the right,
 // so this returns the entries from `first` on, up to the last whole sibling. Nothing if one is false.
 std::optional<Bytes> proved_run(TreeShape shape, const FoundEntry& first, std::span<const Bytes> chunks) {
-  // Another source may have the whole slice.
-  const auto has_room = [](std::span<const Bytes> all) {
-    std::size_t bytes = 0;
-    for (const Bytes& chunk : all) bytes += chunk.size();
-    return bytes < limits::chunks_reply_bytes;
-  };
   const u64 to_end = chunks_per_slice(shape) - (first.position >> shape.fan_bits()) % chunks_per_slice(shape);
-  if (std::ranges::any_of(chunks, &Bytes::empty) || (chunks.size() < to_end && has_room(chunks)))
-    return Bytes();
+  // Another source may have the whole slice. A caller would take less for a lie.
+  if (std::ranges::any_of(chunks, &Bytes::empty) || chunks.size() < to_end) return Bytes();
   std::size_t proved = 0;
   const auto take = [&](std::size_t count, const Digest& expected) {
     std::vector<Digest> roots;

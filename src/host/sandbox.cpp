@@ -81,7 +81,7 @@ Expected<Inmate> start_confined(const Image& image, const std::vector<std::strin
   KEELHOLD_TRY(program);
   const auto filter = private_file({});
   KEELHOLD_TRY(filter);
-  KEELHOLD_TRY(write_system_call_filter(*filter));
+  KEELHOLD_TRY(write_system_call_filter(*filter, !cell.store.empty()));
   ::lseek(filter->get(), 0, SEEK_SET);
   auto info = Pipe::open();
   KEELHOLD_TRY(info);

@@ -55,7 +55,7 @@ scmp_arg_cmp is_below(unsigned argument, u32 power_of_two) {
 
 }  // namespace
 
-Expected<> write_system_call_filter(const Descriptor& out) {
+Expected<> write_system_call_filter(const Descriptor& out, bool reads_store) {
   // An error, and the one that makes the C library fall back on an older call: clone3 on clone, for example.
   // Killing would turn one rare call that is missing here into the death of every seat at once.
   const std::unique_ptr<void, decltype(&seccomp_release)> filter(seccomp_init(SCMP_ACT_ERRNO(ENOSYS)),
@@ -85,7 +85,9 @@ Expected<> write_system_call_filter(const Descriptor& out) {
   // Urgent data on the agent's sockets would take the agent through kernel code that has had flaws.
   allow("sendto", {is(3, 0, ~u32{MSG_NOSIGNAL | MSG_DONTWAIT | MSG_MORE})});
   for (const u32 option : {SO_ERROR, SO_MEMINFO}) allow("getsockopt", {is(1, SOL_SOCKET), is(2, option)});
-  for (const u32 command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL, F_SETLEASE}) allow("fcntl", {is(1, command)});
+  for (const u32 command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL}) allow("fcntl", {is(1, command)});
+  // A lease works through a read-only bind too. It would make an object look damaged to the checker.
+  if (!reads_store) allow("fcntl", {is(1, F_SETLEASE)});
   for (const u32 option : {PR_SET_NAME, PR_GET_NAME, PR_SET_NO_NEW_PRIVS}) allow("prctl", {is(0, option)});
   allow("prctl", {is(0, PR_SET_DUMPABLE), is(1, 0)});
   // On itself only, and not on the init that has to run for the sandbox to end.

@@ -12,6 +12,7 @@ constexpr Duration min_walk_gap = 1ms;
 constexpr Duration max_walk_gap = 100ms;
 constexpr Duration retry_gap = 1s;
 constexpr Duration survey_gap = 30s;
+constexpr std::size_t max_noted_gaps = 256;
 // One no could be from sources that were each a moment behind.
 constexpr u8 denials_for_a_loss = 2;
 
@@ -152,6 +153,7 @@ void StoreFiller::probe(const TreeNode& node) {
             return Sighting{std::move(*summary)};
         }
         if (node.id.level == 0) return found;
+        found.has_index = is_damaged && stored.summary(node);
         found.has_page = note(stored.check({ObjectKind::page, node.id, node.root}));
         found.children = stored.roots(node).value_or(std::vector<Digest>());
         return found;
@@ -181,6 +183,12 @@ void StoreFiller::on_probed(const TreeNode& node, Sighting found) {
   if (!found.children.empty()) parts_.tree.learn(node.id, found.children);
   task.was_probed = true;
   task.has_page = found.has_page;
+  task.has_index = found.has_index;
+  // A successor would believe the index above it, unless it is told.
+  const auto parent = tasks_.find(shape_.parent(node.id));
+  if (!trusts_indexes_ && !found.has_index && parent != tasks_.end() && parent->second.has_index &&
+      damaged_.size() < max_noted_gaps)
+    damaged_.insert(node.id);
 }
 
 Offer StoreFiller::offer_for(ObjectKind kind, NodeId node) const {

@@ -49,7 +49,8 @@ class StoreFiller {
     bool is_busy = false;
     bool was_probed = false;
     bool has_page = false;
-    u8 denials = 0;  // fetches in a row that enough seats have answered with no
+    bool has_index = false;  // which is not believed
+    u8 denials = 0;          // fetches in a row that enough seats have answered with no
     Time not_before;
   };
 
@@ -57,6 +58,7 @@ class StoreFiller {
     std::optional<RowSummary> summary;  // if the store has all of the node
     std::vector<Digest> children;       // or else, of a page, if it has those
     bool has_page = false;
+    bool has_index = false;
     std::optional<Flaw> flaw;  // other than absence
   };
 

@@ -11,7 +11,6 @@ constexpr Duration time_to_serve = 15s;
 constexpr Duration time_to_recover = 5s;
 // A vault that leaves a store behind must copy all of history, so it waits out a reboot.
 constexpr Duration silence_before_moving = 5min;
-constexpr u32 failures_before_moving = 10;
 constexpr SegmentNumber segments_in_flight = 2;
 
 std::string list_of(const std::vector<NodeId>& nodes) {
@@ -137,13 +136,13 @@ void VaultKeeper::start() {
                 settings_.hosts[place->host].name);
 }
 
-// The hosts take turns, unless each has a store of its own.
+// The hosts take turns, unless each has a store of its own. Then no failure of a vault moves it, since a
+// hostile one could so make the seat give up its history.
 std::optional<Place> VaultKeeper::fresh_place() const {
   if (!has_hosts()) return std::nullopt;
   const std::optional<HostId> last = state_.vault.last_host;
   const HostId home = last.value_or(settings_.first_vault_host());
-  if (!settings_.shared_store && failures_ < failures_before_moving &&
-      !pool_.is_out_of_use(home, silence_before_moving))
+  if (!settings_.shared_store && !pool_.is_out_of_use(home, silence_before_moving))
     return pool_.free_place(home, Role::vault);
   for (std::size_t step = 0; step < settings_.hosts.size(); ++step) {
     const auto host = static_cast<HostId>((home + step + (last ? 1 : 0)) % settings_.hosts.size());
@@ -193,7 +192,8 @@ void VaultKeeper::describe_store(const VaultReport& report, WardenStatus& status
   };
   status.history_bytes = report.bytes;
   status.history_complete = !reports().empty() && watch_.header() && report.missing == 0 &&
-                            report.damaged.empty() && report.lost.empty() &&
+                            report.trouble != StoreTrouble::unreadable && report.damaged.empty() &&
+                            report.lost.empty() &&
                             report.stored >= watch_.sealed() - std::min(watch_.sealed(), segments_in_flight);
   if (report.trouble == StoreTrouble::full) {
     alarm("store_full", "has no room");

@@ -75,6 +75,16 @@ class SandboxTest : public testing::Test {
   Sandbox sandbox_;
 };
 
+TEST_F(SandboxTest, AStoreCannotBeLeased) {
+  const auto try_lease = [&](const Cell& cell) {
+    const Inmate inmate = sandbox_.start(image_, {"try-lease", disks_.path(1) / "log"}, cell).value();
+    EXPECT_TRUE(inmate.child.wait(60s));
+    return inmate.child.reap();
+  };
+  EXPECT_EQ(try_lease({.disk = disks_.path(1)}), worked);
+  EXPECT_EQ(try_lease({.store = disks_.path(1)}), refused);
+}
+
 TEST_F(SandboxTest, AllowsWhatAReplicaNeeds) {
   EXPECT_EQ(attempt("read", genesis_), worked);
   EXPECT_EQ(attempt("thread"), worked);

@@ -51,6 +51,8 @@ TEST_F(Counting, ATopTakesReplicasOfFPlusOneSeatsUnderLiveLeases) {
     show_top({member(1), member(2), third});
     EXPECT_FALSE(watch.top());
   }
+  show_top({member(1), member(2)});
+  EXPECT_FALSE(watch.top());
   show_top({member(1), member(2), member(3)});
   EXPECT_EQ(tree.sealed(), 1U);
 }

@@ -84,18 +84,19 @@ TEST_F(Keeping, SegmentsOutliveEveryReplicaWhileNoVaultRuns) {
 
 TEST_F(Keeping, ASuccessorDoesNotCopyAllHistoryBecauseVaultsAreDown) {
   settle(100);
-  vaults = {};
+  vaults[2].reset();
+  vaults[3].reset();
   ASSERT_TRUE(replica_disks[2].sync_names());
   replicas[2].reset();
   replicas[3].reset();
   replace_replica(0);
   scheduler.run_for(10s);
   EXPECT_FALSE(archive(0).holds_the_rest);
-  EXPECT_LE(segments_on(replica_disks[0]), 16U);
+  EXPECT_EQ(segments_on(replica_disks[0]), 16U);
   start_replica(2);
   scheduler.run_for(2s);
   EXPECT_TRUE(archive(0).holds_the_rest);
-  EXPECT_LE(segments_on(replica_disks[0]), 4U);
+  EXPECT_EQ(segments_on(replica_disks[0]), 4U);
 }
 
 TEST_F(Keeping, ASuccessorTakesTheWordOfEnoughReplicasForWhatVaultsHaveNotCheckedAgain) {
@@ -138,6 +139,33 @@ TEST_F(Keeping, AFileThatIsFoundAtTheStartIsSyncedBeforeItIsClaimed) {
   const VaultProcess restarted(*this, 0, disk);
   ASSERT_TRUE(scheduler.run_until([&] { return restarted.vault.report().confirmed_below == 1; }, 10s));
   expect_whole(disk, {0, 1});
+}
+
+TEST_F(Keeping, AReplicaSyncsAFileThatItFindsBeforeItHoldsIt) {
+  grow_unheard(segment_entries);
+  const EncodedObject whole = encode_segment(shape, segments.at(0));
+  fakes::MemoryFiles disk;
+  ASSERT_TRUE(disk.create(file_name_of({whole.id})).value()->write(0, whole.bytes));
+  const ReplicaProcess restarted(*this, 0, disk);
+  ASSERT_TRUE(scheduler.run_until([&] { return restarted.archive.report().holds_the_rest; }, 10s));
+  expect_whole(disk, {0, 1});
+}
+
+TEST_F(Keeping, ASuccessorLearnsOfGapsBelowAnIndex) {
+  settle(64);
+  for (const SegmentNumber number : {5, 41})
+    ASSERT_TRUE(stores[0].remove(*fakes::segment_file(stores[0], number)));
+  ASSERT_TRUE(stores[0].sync_names());
+  // This vault lives to mend only the one that it is told of.
+  start_vault(0, {.recheck = {{0, 41}}});
+  vaults[0]->store.tamper = [](Offer& offer) {
+    if (offer.node != NodeId{0, 41}) offer.entries.clear();
+  };
+  scheduler.run_for(2s);
+  ASSERT_EQ(vault(0).damaged, (std::vector<NodeId>{{0, 5}}));
+  start_vault(0, {.recheck = vault(0).damaged});
+  scheduler.run_for(2s);
+  expect_whole(stores[0], {0, 64});
 }
 
 TEST_F(Keeping, AFileThatIsFoundAtTheStartIsReadBackBeforeItIsClaimed) {
@@ -328,6 +356,10 @@ TEST_F(Keeping, ASegmentLostEverywhereIsReportedByEverySeatAndHoldsUpNoOther) {
   // A successor is told what to look at.
   start_vault(1, {.recheck = lost});
   EXPECT_TRUE(scheduler.run_until([&] { return vault(1).lost == lost; }, 2s));
+  // Even if no other vault asks it for that.
+  vaults = {};
+  start_vault(1, {.recheck = lost});
+  EXPECT_TRUE(scheduler.run_until([&] { return vault(1).damaged == lost; }, 2s));
 }
 
 TEST_F(Keeping, NothingIsCalledLostWhileTooFewSeatsAnswer) {

@@ -368,6 +368,19 @@ TEST_F(QueriesLarge, AllKindsWorkOnSegmentsOfSeveralSlicesAndTiers) {
   expect_statement(0, 5, segment_entries + 4097);
 }
 
+TEST_F(QueriesLarge, ASourceCannotCutARunShortWithJunkThatIsNeverHashed) {
+  settle(6 * segment_entries);
+  vaults[0]->tamper = [](HistoryMessage& message) {
+    if (auto* reply = std::get_if<Chunks>(&message)) {
+      reply->chunks.resize(2);
+      reply->chunks.emplace_back(limits::chunks_reply_bytes, 1);
+    }
+    return Duration{};
+  };
+  EXPECT_EQ(ask<JournalRun>(0, ReadJournal{1, 0, limits::entries_per_slice}).entries.size(),
+            limits::entries_per_slice * JournalEntry::encoded_bytes);
+}
+
 TEST_F(QueriesLarge, ThousandsOfResendsAfterAFailoverAreAllAnswered) {
   settle(segment_entries + 1500);
   ReplicaProcess& door = *replicas[0];

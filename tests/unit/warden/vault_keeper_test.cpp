@@ -76,12 +76,15 @@ TEST_F(VaultKeeping, ItStaysWithItsStoreThroughACrashAndARebootButLeavesADeadHos
   EXPECT_FALSE(seat->has_alarm("vault_down"));
 }
 
-TEST_F(VaultKeeping, ItLeavesAHostWhereEveryProcessCrashes) {
+TEST_F(VaultKeeping, NoNumberOfCrashesMakesItLeaveItsStore) {
   begin();
   RigHost& home = host();
   home.vaults_crash = true;
-  seat->run_for(1min);
-  EXPECT_NE(&host(), &home);
+  seat->run_for(10min);
+  EXPECT_TRUE(seat->has_alarm("vault_down"));
+  home.vaults_crash = false;
+  seat->run_for(10s);
+  EXPECT_EQ(&host(), &home);
   EXPECT_TRUE(seat->warden->status().history_complete);
 }
 
@@ -135,7 +138,9 @@ TEST_F(VaultKeeping, EachTroubleOfTheStoreHasItsAlarm) {
     };
     ASSERT_TRUE(raises(alarm, trouble.trouble == StoreTrouble::none ? 1s : 6s)) << alarm;
     EXPECT_EQ(seat->warden->status().alarms.size(), 1U) << alarm;
-    EXPECT_EQ(seat->warden->status().history_complete, trouble.trouble != StoreTrouble::none) << alarm;
+    EXPECT_EQ(seat->warden->status().history_complete,
+              trouble.trouble == StoreTrouble::full || trouble.trouble == StoreTrouble::unwritable)
+        << alarm;
     seat->tamper_vault = nullptr;
     const char* raised = alarm;
     EXPECT_TRUE(seat->run_until([&] { return !seat->has_alarm(raised); }, 10s)) << alarm;

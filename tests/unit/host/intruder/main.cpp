@@ -232,6 +232,7 @@ bool attempt(std::string_view deed, const char* target, const char* self) {
     return get_ready() && std::async(std::launch::async, open_port, deed, target).get() >= 0;
   if (deed == "leave-connection") return get_ready() && leave_connection(target);
   if (deed == "end-connection") return get_ready() && leave_connection(target, true);
+  if (deed == "try-lease") return ::fcntl(::open(target, O_RDONLY), F_SETLEASE, F_WRLCK) == 0;
   if (deed == "lease") return take_file_lease(target) && greet("!") && ::sleep(120) == 0;
   if (deed.starts_with("occupy-")) return get_ready() && occupy(deed.substr(deed.find('-') + 1), target);
   if (deed == "watch") return greet("!") && watch(std::atoi(target));
