@@ -205,6 +205,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
 - [R177: Segments that vanish below their indexes are not looked for](r177-segments-vanish-below-their-indexes.md)
 - [R178: A quick repair or refill raises no alarm](r178-a-quick-repair-raises-no-alarm.md)
+- [R179: A vault that starts before its checker is killed](r179-a-vault-starts-before-its-checker.md)
 
 ## Requests that are never answered
 - [G1: A flickering door keeps gateways from every honest one](g1-a-flickering-door-hides-the-honest-ones.md)

@@ -1,5 +1,7 @@
 #include "host/checker_process.hpp"
 
+#include <thread>
+
 #include "vault/shell/directory_store.hpp"
 
 namespace keelhold {
@@ -48,6 +50,13 @@ Expected<std::unique_ptr<CheckerProcess>> CheckerProcess::start(LogicLoop& loop,
 }
 
 // Its lanes to the writer are shut at once, so nobody need wait for it to die.
+Expected<> CheckerProcess::limit(const ResourceLimits& limits) const {
+  // Well below the time after which a warden calls the host silent.
+  const auto deadline = std::chrono::steady_clock::now() + 1s;
+  while (inmate_->pid() == 0 && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(1ms);
+  return inmate_->limit(limits);
+}
+
 CheckerProcess::~CheckerProcess() {
   if (!inmate_) return;
   inmate_->kill();

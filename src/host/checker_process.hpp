@@ -24,6 +24,8 @@ class CheckerProcess {
   ~CheckerProcess();
 
   const Inmate& inmate() const { return *inmate_; }
+  // It may wait a moment for the sandbox, which can be slower than the vault's.
+  Expected<> limit(const ResourceLimits& limits) const;
   // For the vault's cell. They must be closed here once it has started.
   std::vector<Descriptor> take_vaults_lanes() { return std::move(vaults_lanes_); }
 

@@ -314,7 +314,7 @@ class Host final : public Machine {
     process.meter = std::move(*meter);
     process.network.allow(allowed_destinations(destinations_, grant), allowed_listeners(lease, config_));
     if (process.checker) {
-      KEELHOLD_TRY(process.checker->inmate().limit(config_.limits));
+      KEELHOLD_TRY(process.checker->limit(config_.limits));
       KEELHOLD_TRY(kill_after(process.checker->inmate().root(), lease.expires));
     }
     // Killing the init kills the process only once the init gets a processor, for which the process competes.
