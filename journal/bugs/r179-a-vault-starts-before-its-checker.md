@@ -2,7 +2,7 @@
 
 **How it showed.** On an overloaded machine an agent logged "the process has ended" and killed a vault that had just started. The warden started another, and the predecessor served meanwhile.
 
-**Found by** reading the logs of tests of real processes. No test failed for it.
+**Found by** reading the logs of tests of real processes. The next vault starts on its predecessor's host, which can also fail a test that expects each rebuild to change hosts.
 
 **Cause.** From reading: the agent sets the checker's limits when the vault gets its lease. If the checker's sandbox had not yet started its process, that looked like a process that had ended.
 

@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 
 import pytest
 
@@ -131,13 +132,34 @@ def test_a_lost_store_is_noticed_and_refilled_under_load(new_cluster, how):
     assert not has_raised(cluster, SEAT, "history_lost")
 
 
-def test_a_store_that_cannot_be_written_raises_an_alarm_and_catches_up(new_cluster):
+def test_a_store_that_cannot_be_written_raises_an_alarm_and_catches_up(move_to_tmpfs, new_cluster):
+    cluster = new_cluster(**HISTORY)
+    store = store_of(cluster, SEAT)
+    cluster.down()
+    move_to_tmpfs(store, "64m")
+    cluster.up()
+    load = cluster.start_load(rate=400)
+
+    def remount(mode):
+        """It is refused while an object is being written."""
+        wait_until(f"the store is {mode}", lambda: subprocess.run(["mount", "-o", f"remount,{mode}", store]).returncode == 0)
+
+    remount("ro")
+    wait_until("just that seat says so", lambda: alarmed(cluster, "store_failing") == {SEAT})
+    cluster.wait_for_progress(300)
+    remount("rw")
+    assert_all_is_well(cluster, load)
+
+
+def test_a_folder_that_cannot_be_written_raises_an_alarm_and_catches_up(new_cluster):
+    """Other objects are still stored, so the store is incomplete, but does not fail as a whole."""
     cluster = new_cluster(**HISTORY)
     store = store_of(cluster, SEAT)
     # A file has the name of the folder that the segments from 256 on need.
     (obstacle := store / "segment/0/0/1").touch()
     load = cluster.start_load(rate=1000)
-    wait_until("just that seat says so", lambda: alarmed(cluster, "store_failing") == {SEAT})
+    wait_until("that seat says so", lambda: SEAT in alarmed(cluster, "store_incomplete"))
+    assert not cluster.seat(SEAT)["history_complete"]
     cluster.wait_for_progress(300)
     obstacle.unlink()
     assert_all_is_well(cluster, load)
