@@ -67,7 +67,7 @@ def test_bad_configuration_says_what_to_change(deployed):
         (agent, '"10.0.0.11:7000"', '"192.0.2.1:7000"', "set `listen`"),
         (agent, "seat = 0", "seat = 9", "set `seat`"),
         (agent, 'role = "replica"', 'role = "leader"', 'role: must be "replica", "vault" or "door"'),
-        (agent, 'role = "replica"', "role = replica", "agent.toml, line 4"),
+        (agent, 'role = "replica"', "role = replica", "agent.toml, line 5"),
         (agent, "/genesis", "/genesys", "genesys"),
     ]:
         good = file.read_text()
