@@ -59,6 +59,8 @@ def test_saved_transfers_survive_a_write_error_and_a_power_cut(drive, new_cluste
         # A rebuild would copy the block within seconds, and the cut has to come first. This only makes that certain.
         spares = families(host["agent_pid"] for seat in cluster.seats() for host in seat["hosts"]
                           if host["role"] == "replica" and host["host"] != seat["host"])
+        # Their witnesses go on, or no replica could vote.
+        spares = [process for process in spares if "\0witness\0" not in process.command()]
         assert pay().body["status"] == "settled"
         time.sleep(0.2)
         written = [log_of(seat).read_bytes() for seat in cluster.seats()]
