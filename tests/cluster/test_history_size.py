@@ -65,6 +65,7 @@ def measure_a_period(new_cluster, history):
 def test_a_period_costs_the_same_with_a_hundred_times_the_history(new_cluster):
     small, large = (measure_a_period(new_cluster, history) for history in ("1MB", "100MB"))
     print(small, large)
-    assert (large.processes, large.vault_sockets, large.warden_state_bytes) == (small.processes, small.vault_sockets, small.warden_state_bytes)
+    assert (large.processes, large.vault_sockets, large.warden_state_bytes) == (
+        small.processes, small.vault_sockets, small.warden_state_bytes)
     # A page that closes during one run may not during the other.
     assert large.stored_bytes < 1.1 * small.stored_bytes

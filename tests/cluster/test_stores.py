@@ -95,7 +95,8 @@ def test_an_entry_that_is_lost_everywhere_raises_an_alarm_until_a_backup_is_put_
 
     before = cluster.seats()
     wait_until("replicas and vaults are still rebuilt",
-               lambda: all(now[count] > old[count] for now, old in zip(cluster.seats(), before) for count in ("rebuilds", "vault_rebuilds")))
+               lambda: all(now[count] > old[count] for now, old in zip(cluster.seats(), before)
+                           for count in ("rebuilds", "vault_rebuilds")))
     wait_until("the new vaults say so too", lambda: alarmed(cluster, "history_lost") == {0, 1, 2, 3})
     cluster.wait_for_progress()
     assert all(len(copies_of(store, 2)) == 1 for store in all_stores), "nothing unproved is written"
