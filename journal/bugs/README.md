@@ -7,6 +7,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 ## Open
 - [G37: A statement waits behind a gateway's retried batches](g37-a-statement-waits-behind-retried-batches.md)
 - [R24: Two wardens that are replaced at once stop the bank](r24-two-wardens-replaced-at-once.md)
+- [R177: Segments that vanish below their indexes are not looked for](r177-segments-vanish-below-their-indexes.md)
 - [S35: An ending lease that only one follower sees deposes an honest leader](s35-an-ending-lease-that-only-a-follower-sees.md)
 - [S40: Hostile doors that flood the lanes can depose an honest leader](s40-flooded-lanes-depose-an-honest-leader.md)
 - [T2: Parts of `make soak` fail](t2-parts-of-the-soak-fail.md)
@@ -203,7 +204,6 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [R81: Junk that leaves a seat's vaults just enough room to run is never wiped](r81-junk-beside-a-running-copy-stays.md)
 - [R85: A log file whose last frame is damaged is removed](r85-a-damaged-last-frame-is-removed.md)
 - [R86: Shards that are made faster than replicas are rebuilt get no links](r86-shards-outgrow-a-replicas-links.md)
-- [R177: Segments that vanish below their indexes are not looked for](r177-segments-vanish-below-their-indexes.md)
 - [R178: A quick repair or refill raises no alarm](r178-a-quick-repair-raises-no-alarm.md)
 - [R179: A vault that starts before its checker is killed](r179-a-vault-starts-before-its-checker.md)
 
