@@ -95,6 +95,7 @@ One file for each: how it showed, its cause, its fix and its tests. The letter o
 - [W150: A damaged copy that is named to `recover` hides the intact disk](w150-a-damaged-copy-hides-the-intact-disk.md)
 - [W151: A segment that is gone in every seat goes unreported](w151-a-segment-is-gone-in-every-seat.md)
 - [W152: The disk that proves a fork is wiped, and nobody is told](w152-the-proof-of-a-fork-is-wiped.md)
+- [W188: A stale upgrade passes once the seats have been rebuilt](w188-a-stale-upgrade-passes-after-rebuilds.md)
 - [W190: A witness's file that was cut short passes for an older copy](w190-a-witness-file-cut-short.md)
 
 ## Crashes and security holes

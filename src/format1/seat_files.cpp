@@ -54,6 +54,17 @@ Expected<std::optional<WitnessedWardens>> read_witnessed_wardens(Files& home) {
   });
 }
 
+Expected<Incarnation> read_seated(Files& home, const Digest& cluster) {
+  const auto own = read_warden_state(home);
+  KEELHOLD_TRY(own);
+  if (*own) return (*own)->seated;
+  return read<AgentsRecord>(home, "warden-record").map([&](const std::optional<AgentsRecord>& record) {
+    if (!record || record->cluster != cluster) return Incarnation{};
+    const auto witnessed = decode<WardenState>(record->contents);
+    return witnessed ? witnessed->seated : Incarnation{};
+  });
+}
+
 Expected<std::vector<BayMark>> read_marks(Files& home) {
   const auto wardens = read<WardensMarks>(home, "marks");
   KEELHOLD_TRY(wardens);

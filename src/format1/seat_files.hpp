@@ -154,6 +154,10 @@ struct WitnessedWardens {
 
 Expected<std::optional<WitnessedWardens>> read_witnessed_wardens(Files& home);
 
+// The latest incarnation that a warden knew to fill its seat, from its home or an agent's. Zero if the home
+// does not say, as when an agent had no room for the state.
+Expected<Incarnation> read_seated(Files& home, const Digest& cluster);
+
 // How far the replica in one bay had reported its votes to reach.
 struct BayMark {
   Place place;

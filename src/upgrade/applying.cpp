@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cerrno>
+
 #include "base/mirrored_file.hpp"
 #include "cluster/first_store.hpp"
 #include "execution/state_machine.hpp"
@@ -58,6 +60,21 @@ Expected<> set_aside(const fs::path& home, const std::vector<std::string>& names
   }
   KEELHOLD_TRY(sync_names(home));
   for (const std::string& name : names) fs::remove_all(home / name);
+  return {};
+}
+
+// A mount or link would go into before-upgrade/ with the old disk. The new disk would then lie on the home's
+// file system, and the next boot would mount the old one over it.
+Expected<> check_movable(const fs::path& disks) {
+  std::vector<fs::path> places{disks};
+  if (fs::is_directory(disks)) places.insert(places.end(), fs::directory_iterator(disks), {});
+  for (const fs::path& place : places) {
+    struct statx found{};
+    if (::statx(AT_FDCWD, place.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &found) != 0 && errno != ENOENT)
+      return system_failure("cannot look at", place.native());
+    if (S_ISLNK(found.stx_mode) || (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
+      return failure("{} is a mount point or a link: put a plain copy in its place", place.string());
+  }
   return {};
 }
 
@@ -259,6 +276,7 @@ class Applier {
     if (home.stage == UpgradeStage::fenced) return {};
     if (fs::exists(home.path / before_upgrade_name))
       return failure("{} is in the way: move it elsewhere", before_upgrade_name);
+    KEELHOLD_TRY(check_movable(home.path / "disks"));
     // It joined after the upgrade, so it has no mark. To convert it would forget votes.
     const auto copies = folders_.open(witness_directory(home.path)).and_then([](Files* folder) {
       return CopyFiles::slots(*folder);
@@ -271,7 +289,20 @@ class Applier {
     KEELHOLD_TRY(format1::read_witnessed_wardens(**files));
     if (is_ignored) return {};
     KEELHOLD_TRY(check_marks(home.seat, **files));
-    return home.is_host_of(Role::replica) ? check_disks(home) : Expected<>{};
+    if (home.is_host_of(Role::replica)) KEELHOLD_TRY(check_disks(home));
+    return check_seated(home.seat, **files);
+  }
+
+  // A mark is overwritten when its bay is used again, so after enough rebuilds only this shows a later run.
+  // A successor that was merely started or offered proves nothing: the stop may have come in a handover.
+  Expected<> check_seated(Seat seat, Files& home) const {
+    const auto seated = format1::read_seated(home, cluster_.id());
+    KEELHOLD_TRY(seated);
+    if (*seated <= terms_.last.roster[seat]) return {};
+    return failure(
+        "the motion ends with incarnation {} in seat {}, which has since been rebuilt as {}. If the old "
+        "release has run since the disks were copied, the motion must not be applied anywhere",
+        terms_.last.roster[seat], seat, *seated);
   }
 
   // They reach the wardens and hosts that have no old disk to compare.

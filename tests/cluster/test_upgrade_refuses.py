@@ -2,8 +2,10 @@
 Whatever refuses changes no byte."""
 
 import fcntl
+import hashlib
 import shutil
 import socket
+import struct
 import tomllib
 
 import pytest
@@ -186,8 +188,9 @@ class TestOnManyMachines:
         assert "other findings" in refused(old, *examine, *old.survivors())
         assert "other images" in refused(old, *examine, *old.survivors((0, 1, 2)), "--images", BUILD / "images")
 
-    def test_a_motion_from_old_copies_is_applied_nowhere(self, old):
-        """The copies end with the first log file, and the cluster served on."""
+    @staticmethod
+    def propose_from_stale_copies(old):
+        """The copies end with the first log file. The cluster served on, and rebuilt seat 0."""
         shutil.copytree(old.home / "machines", old.home / "served")
         for seat in 1, 2, 3:
             disk = old.home / f"machines/seat{seat}-replica0/hosts/seat{seat}-replica0/disks/0"
@@ -196,9 +199,47 @@ class TestOnManyMachines:
         old.propose(*old.images, seats=(1, 2, 3))
         shutil.rmtree(old.home / "machines")
         (old.home / "served").rename(old.home / "machines")
+
+    def test_a_motion_from_old_copies_is_applied_nowhere(self, old):
+        self.propose_from_stale_copies(old)
         for machine in "seat1", "seat1-replica0", "seat1-replica2", "seat1-vault0":
             assert "its marks show votes" in self.applying(old, machine)
         assert "a disk has executed block" in self.applying(old, "seat0-replica1")
+
+    def test_a_motion_from_before_a_rebuild_is_refused_without_marks(self, old):
+        self.propose_from_stale_copies(old)
+        # Later rebuilds leave no mark of the incarnation that the motion knows.
+        for marks in old.home.glob("machines/seat0*/*/*/*marks"):
+            marks.unlink()
+        for machine in "seat0", "seat0-replica0", "seat0-replica2", "seat0-vault0", "seat0-vault1":
+            assert "has since been rebuilt" in self.applying(old, machine)
+        keelhold("upgrade", "--dir", old.home / "machines/seat0", "--from", old.home / "handout", "--ignore-seat", 0)
+
+    @pytest.mark.parametrize("seated, started", [(2, 3), (1, 2)], ids=["not decided", "decided and not heard of"])
+    def test_a_stop_in_a_handover_is_not_taken_for_a_later_run(self, old, seated, started):
+        """Incarnation 2 holds seat 0, after one rebuild. Its warden's counters are set as they are in a handover."""
+        file = old.home / "machines/seat0/wardens/seat0/state"
+        copy = file.read_bytes()
+        state = copy[36:36 + int.from_bytes(copy[32:36], "little")]
+        counters = struct.pack("<QQH?Q", 2, 2, 1, False, 1)
+        assert state.count(counters) == 1
+        state = state.replace(counters, struct.pack("<QQH?Q", seated, started, 1, False, 1))
+        file.write_bytes(2 * (hashlib.sha256(state).digest() + copy[32:36] + state).ljust(len(copy) // 2, b"\0"))
+        old.apply(old.home / "machines/seat0", old.propose(*old.images))
+        assert (file.parent / "upgraded").exists()
+
+    @pytest.mark.parametrize("name", ["disks", "disks/0"])
+    @pytest.mark.parametrize("kind", ["link", "mount"])
+    def test_disks_that_lie_elsewhere_are_refused(self, old, name, kind):
+        handout, machine = old.propose(*old.images), old.home / "machines/seat1-replica0"
+        place = machine / "hosts" / machine.name / name
+        if kind == "link":
+            place.symlink_to(place.rename(old.home / "elsewhere"))
+            said = self.applying(old)
+        else:
+            said = refused(old, "-rm", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"', place,
+                           KEELHOLD, "upgrade", "--dir", machine, "--from", handout, program="unshare")
+        assert f"{place} is a mount point or a link" in said
 
     def test_a_machine_is_upgraded_once(self, old):
         handout, machine = old.propose(*old.images), old.home / "machines" / "seat1-replica0"
