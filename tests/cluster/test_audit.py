@@ -13,9 +13,11 @@ def tamper_with_the_first_segment(cluster):
     assert len(copies) >= cluster.replicas
     for copy in copies:
         stores.flip_a_bit(copy, segment_bits=16, chunk=0)
-    # A replica may have been stopped while it wrote its own.
     for copy in cluster.dir.glob("hosts/*/disks/*/segment_0_0_0_0-*"):
-        copy.unlink()
+        if copy.stat().st_size == copies[0].stat().st_size:
+            stores.flip_a_bit(copy, segment_bits=16, chunk=0)
+        else:  # its replica was stopped while it wrote it
+            copy.unlink()
 
 
 def test_audit_is_clean_under_load_and_through_rebuilds(new_cluster):

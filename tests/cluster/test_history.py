@@ -65,12 +65,11 @@ def test_damage_in_all_seats_but_one_is_bypassed_and_repaired(new_cluster):
     for store, before in zip(harmed, damaged):
         assert [len(copies_of(store, number)) for number in (0, 1, 2)] == [2, 2, 1]
         assert stores.holds_all(store, before), "a repair changes no file"
-    # An object that is found missing during a survey counts as missing, and is no repair.
     wait_until("the repairs are reported", lambda: all(f"segment {number} is repaired" in cluster.log(seat)
-                                                       for seat in range(1, cluster.replicas) for number in (0, 1)))
+                                                       for seat in range(1, cluster.replicas) for number in (0, 1, 2)))
     for seat in range(cluster.replicas):
-        assert sorted(re.findall(r"(\w+ [\d-]+) is repaired", cluster.log(seat))) in (
-            [["segment 0", "segment 1"], ["segment 0", "segment 1", "segment 2"]] if seat else [[]])
+        assert sorted(re.findall(r"(\w+ [\d-]+) is repaired", cluster.log(seat))) == (
+            ["segment 0", "segment 1", "segment 2"] if seat else [])
     cluster.verify()
 
 

@@ -44,13 +44,13 @@ def measure_a_period(new_cluster, history):
     def is_rebuilt(times):
         seats = cluster.seats()
         own = seats[SEAT]
-        is_settled = len(own["vaults"]) == len(own["doors"]) == 1 and not (own["rebuild"] or own["kept"])
+        is_settled = len(own["vaults"]) == len(own["doors"]) == 1 and own["vaults"][0]["serving"] and not (own["rebuild"] or own["kept"])
         if is_settled and (vault := Process.of(own["vaults"][0]["pid"])) and vault.age_s() > 3:
             processes = leased_processes(cluster) & families(host["agent_pid"] for host in own["hosts"])
             looks.append((len(processes), sockets_of(vault), state.stat().st_size))
         return all(min(seat["rebuilds"], seat["vault_rebuilds"]) >= times for seat in seats)
 
-    wait_until("everything is rebuilt twice, and was seen between rebuilds", lambda: is_rebuilt(2) and len(looks) >= 10)
+    wait_until("everything is rebuilt twice, and was seen between rebuilds", lambda: is_rebuilt(2) and len(looks) >= 20)
     load.finish()
     cluster.verify()
     cluster.down()

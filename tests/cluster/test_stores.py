@@ -159,7 +159,7 @@ def test_a_folder_that_cannot_be_written_raises_an_alarm_and_catches_up(new_clus
     # A file has the name of the folder that the segments from 256 on need.
     (obstacle := store / "segment/0/0/1").touch()
     load = cluster.start_load(rate=1000)
-    wait_until("that seat says so", lambda: SEAT in alarmed(cluster, "store_incomplete"))
+    wait_until("just that seat says so", lambda: alarmed(cluster, "store_incomplete") == {SEAT})
     assert not cluster.seat(SEAT)["history_complete"]
     cluster.wait_for_progress(300)
     obstacle.unlink()
