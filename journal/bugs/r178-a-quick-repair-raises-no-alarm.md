@@ -11,3 +11,6 @@
 **Tests.** `test_the_scrub_repairs_a_flipped_bit`, `test_a_lost_store_is_noticed_and_refilled_under_load`, and `Keeping.AStoreThatIsFoundEmptyIsReportedBeforeItIsRefilled`.
 
 **Cost.** None.
+
+**More of it.** A segment that was missing beside a damaged one came back without being logged or counted, since a gap below an index counted as damage only during a survey.
+`test_damage_in_all_seats_but_one_is_bypassed_and_repaired` showed that, and we first took the test for wrong. Such a gap now always counts.

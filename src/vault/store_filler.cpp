@@ -186,7 +186,7 @@ void StoreFiller::on_probed(const TreeNode& node, Sighting found) {
   task.has_index = found.has_index;
   // A successor would believe the index above it, unless it is told.
   const auto parent = tasks_.find(shape_.parent(node.id));
-  if (!trusts_indexes_ && !found.has_index && parent != tasks_.end() && parent->second.has_index &&
+  if (!found.has_index && parent != tasks_.end() && parent->second.has_index &&
       damaged_.size() < max_noted_gaps)
     damaged_.insert(node.id);
 }
