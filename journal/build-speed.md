@@ -4,7 +4,7 @@ Topic: Checking and measuring
 **The problem.** At 607c68a6 the default programs and tests took 4,560 s of compiling, by ninja's log, and 509 of 608 files include `protocol/request.hpp`. A change of format touches that header again and again.
 The 74 files of scenarios took 1,256 s of it, and the simulator 559 s. Only the mutant runner used ccache.
 
-**How it was measured.** In CPU seconds of single files, with clang 19, on 32 cores that other builds kept busy. The same file varies by a fifth there, so only large differences count.
+**How each change was measured.** In CPU seconds of single files, with clang 19, on 32 cores that other builds kept busy. The same file varies by a fifth there, so only large differences count.
 
 ## Where the time went
 `-ftime-trace` on eight files showed that the optimizer was not the problem. A small scenario took 13 s: 7 s to parse headers, 3 s for the templates that they instantiate, and 3.7 s in the back end.
@@ -22,6 +22,33 @@ Almost none of that last part was the test. The fixture's implicit destructor de
 | `Equivocation` in `protocol/ballot.hpp` | No time in any one file. The messages of doors and agents no longer include those of ordering, so a change to ordering rebuilds less |
 
 Together, a cold build of the default programs and tests took 2,350 CPU s, for a tree that had grown by about 30 files.
+
+## A rebuild after a change to `request.hpp`
+The target was to rebuild the default programs and tests, after a real change to `protocol/request.hpp` and with no cache, in at most 0.6 of the time that 607c68a6 takes.
+At 52ce614e the median rebuild takes 0.52 of that time, which meets the target. One of the three pairs of runs missed it, at 0.63, and another only just met it.
+
+| | 607c68a6 | 52ce614e | Ratio |
+|---|---|---|---|
+| Median rebuild | 205.0 s | 105.6 s | 0.52 |
+| First pair, the worst run of each | 212.7 s | 134.8 s | 0.634 |
+| Second pair, the median of each | 205.0 s | 105.6 s | 0.515 |
+| Third pair, the best run of each | 157.9 s | 94.4 s | 0.598 |
+| CPU seconds, median | 6,179 | 3,033 | 0.49 |
+| CPU seconds, worst run | 6,440 | 3,946 | 0.61 |
+| Cold build with configuring, one run | 234.4 s | 148.6 s | 0.63 |
+| Build steps in the rebuild | 561 | 805 | 1.43 |
+
+52ce614e also has more code: 747 `.cpp` files, against 608. So this compares the two trees as they are, and not the changes above alone.
+
+**The method.** Both commits were built on a quiet 32-core machine (AMD EPYC) with `make configure && CCACHE_DISABLE=1 cmake --build build -j 32`, which is the cold build in the table.
+Then this ran three times in each checkout, in turn, starting with 607c68a6, with no warm-up:
+
+    set -o pipefail; export CCACHE_DISABLE=1
+    echo "namespace keelhold { inline constexpr long touched_$(date +%s) = 1; }" >> src/protocol/request.hpp
+    cmake --build build -j 32 | tail -n 1
+
+The machine ran nothing else, but it was a virtual one on a shared host, and both commits got faster from run to run, by a quarter or more in all.
+So the gain is clear, since the worst run of 52ce614e beat the best of 607c68a6, but three runs do not show that the ratio stays under 0.6.
 
 ## Sharing one cache
 The presets' launcher, `scripts/cached-compile`, sets ccache's `base_dir`, so clones and the mutant runner's copies share objects. Precompiled headers got in its way four times.
